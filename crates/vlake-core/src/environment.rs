@@ -1,0 +1,97 @@
+//! Everything nondeterministic that node code uses, apart from the store and the peer transport.
+//!
+//! Durations and timeouts use `tokio::time` directly: the simulator pauses that clock.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, RemoteHandle};
+use parking_lot::Mutex;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{Rng, SeedableRng};
+
+use crate::Compute;
+
+/// The machine that a node runs on. The simulator's host can pause or end all of a node's tasks
+/// and skew its clock.
+pub trait Host: Send + Sync + 'static {
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// The wall clock. It may be wrong by any amount, so safety must not depend on it.
+    fn get_unix_time(&self) -> Duration;
+}
+
+struct SystemHost;
+
+#[allow(clippy::disallowed_methods)]
+impl Host for SystemHost {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+    }
+}
+
+#[derive(Clone)]
+pub struct Environment {
+    host: Arc<dyn Host>,
+    rng: Arc<Mutex<Xoshiro256PlusPlus>>,
+    compute: Compute,
+}
+
+impl Environment {
+    pub fn new(host: Arc<dyn Host>, seed: u64, compute: Compute) -> Self {
+        let rng = Arc::new(Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed)));
+        Self { host, rng, compute }
+    }
+
+    /// The environment of a real process, with `thread_count` CPU threads of each priority.
+    #[allow(clippy::disallowed_methods)]
+    pub fn for_system(thread_count: usize) -> Self {
+        Self::new(Arc::new(SystemHost), rand::random(), Compute::with_threads(thread_count))
+    }
+
+    /// Seeded, with CPU work run in the calling task.
+    pub fn for_test(seed: u64) -> Self {
+        Self::new(Arc::new(SystemHost), seed, Compute::inline())
+    }
+
+    /// Runs `task` until it ends or the node stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.host.spawn(task.boxed());
+    }
+
+    /// Runs `task` concurrently. Awaiting the handle gives its output; dropping it cancels the task.
+    pub fn spawn_scoped<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> RemoteHandle<T> {
+        let (task, handle) = task.remote_handle();
+        self.spawn(task);
+        handle
+    }
+
+    pub fn get_unix_time(&self) -> Duration {
+        self.host.get_unix_time()
+    }
+
+    pub fn generate_u64(&self) -> u64 {
+        self.rng.lock().next_u64()
+    }
+
+    /// An identifier that is unique across nodes. Not a secret.
+    pub fn generate_id(&self) -> u128 {
+        u128::from(self.generate_u64()) << 64 | u128::from(self.generate_u64())
+    }
+
+    pub fn create_rng(&self) -> Xoshiro256PlusPlus {
+        Xoshiro256PlusPlus::seed_from_u64(self.generate_u64())
+    }
+
+    pub fn compute(&self) -> &Compute {
+        &self.compute
+    }
+}

@@ -1,0 +1,91 @@
+//! The error type of all crates. Its kind tells the caller what to do next.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// The request is malformed. Nothing was committed.
+    InvalidArgument,
+    Unauthenticated,
+    PermissionDenied,
+    TableNotFound,
+    /// The snapshot is newer than the newest.
+    SnapshotNotFound,
+    TableExists,
+    IdempotencyKeyReused,
+    SnapshotExpired,
+    /// The request exceeds a documented limit.
+    TooLarge,
+    /// The node has no capacity left. A retry is safe.
+    Overloaded,
+    /// The store or a peer did not answer. A write may or may not have been applied.
+    Unavailable,
+    /// An object is absent from the store.
+    ObjectNotFound,
+    /// Stored or cached bytes failed a checksum or a structural check.
+    Corrupt,
+    /// The catalog state no longer admits the operation. Plan it again on a newer snapshot.
+    Conflict,
+    /// The operation's `seen_snapshot` is below the fence. Stage its objects again.
+    Fenced,
+    Internal,
+}
+
+/// Cloneable, so that one failure reaches every waiter of a shared request, and serializable, so
+/// that it crosses an RPC. The source stays in the process that saw it.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+#[error("{message}")]
+pub struct Error {
+    kind: ErrorKind,
+    message: String,
+    #[serde(skip)]
+    source: Option<Arc<dyn std::error::Error + Send + Sync>>,
+}
+
+impl Error {
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+        Self { kind, message: message.into(), source: None }
+    }
+
+    pub fn invalid_argument(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::InvalidArgument, message)
+    }
+
+    pub fn unavailable(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::Unavailable, message)
+    }
+
+    pub fn corrupt(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::Corrupt, message)
+    }
+
+    pub fn conflict(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::Conflict, message)
+    }
+
+    pub fn internal(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::Internal, message)
+    }
+
+    /// Keeps `source` and appends its text to the message.
+    pub fn with_source(mut self, source: impl std::error::Error + Send + Sync + 'static) -> Self {
+        self.message = format!("{}: {source}", self.message);
+        self.source = Some(Arc::new(source));
+        self
+    }
+
+    /// Prefixes the message, for example with the path of the object.
+    pub fn with_context(mut self, context: impl Display) -> Self {
+        self.message = format!("{context}: {}", self.message);
+        self
+    }
+
+    pub fn kind(&self) -> ErrorKind {
+        self.kind
+    }
+}

@@ -1,0 +1,15 @@
+//! What every vlake crate shares: the error type, identifiers, the envelope of stored objects, and
+//! the [`Environment`] through which a node gets time, randomness, tasks and CPU.
+
+mod compute;
+pub mod envelope;
+mod environment;
+mod error;
+mod memory;
+mod types;
+
+pub use compute::{Compute, Priority};
+pub use environment::{Environment, Host};
+pub use error::{Error, ErrorKind, Result};
+pub use memory::{MemoryBudget, Reservation};
+pub use types::{FileId, IdType, Metric, Neighbor, RowId, RowIdRef, SnapshotId};

@@ -1,0 +1,92 @@
+//! Identifiers and table settings that every layer names.
+
+use std::cmp::Ordering;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The number of a log entry, and of the catalog state after it.
+pub type SnapshotId = u64;
+
+/// The position of a data file in commit order. Never reused within a table.
+pub type FileId = u32;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Metric {
+    /// `1 - cos(query, row)`.
+    #[default]
+    Cosine,
+    /// Squared Euclidean distance.
+    L2,
+    /// `-dot(query, row)`.
+    Dot,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum IdType {
+    #[default]
+    Int64,
+    String,
+}
+
+/// The value of a row's id column. Ids need not be unique.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum RowId {
+    Int64(i64),
+    String(Box<str>),
+}
+
+/// A borrowed [`RowId`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum RowIdRef<'a> {
+    Int64(i64),
+    String(&'a str),
+}
+
+impl<'a> From<&'a RowId> for RowIdRef<'a> {
+    fn from(id: &'a RowId) -> Self {
+        match id {
+            RowId::Int64(value) => Self::Int64(*value),
+            RowId::String(value) => Self::String(value),
+        }
+    }
+}
+
+impl From<RowIdRef<'_>> for RowId {
+    fn from(id: RowIdRef<'_>) -> Self {
+        match id {
+            RowIdRef::Int64(value) => Self::Int64(value),
+            RowIdRef::String(value) => Self::String(value.into()),
+        }
+    }
+}
+
+impl fmt::Display for RowIdRef<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Int64(value) => write!(formatter, "{value}"),
+            Self::String(value) => write!(formatter, "{value:?}"),
+        }
+    }
+}
+
+/// One result of a search.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Neighbor {
+    pub id: RowId,
+    pub file_id: FileId,
+    /// The position in the data file.
+    pub row: u32,
+    /// In the table's [`Metric`]. An `f64`, because squares of `f32` values overflow `f32`.
+    pub distance: f64,
+}
+
+impl Neighbor {
+    /// Orders nearest first, and ties by position, so that every node returns the same order.
+    pub fn compare_distance(&self, other: &Self) -> Ordering {
+        let positions = (self.file_id, self.row).cmp(&(other.file_id, other.row));
+        self.distance.total_cmp(&other.distance).then(positions)
+    }
+}
