@@ -1,0 +1,127 @@
+//! The contract between vlake and an object store.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use vlake_core::{Error, ErrorKind, Result};
+
+/// The longest key that S3 accepts.
+const MAX_PATH_SIZE_BYTES: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectMetadata {
+    pub path: String,
+    pub size_bytes: u64,
+    /// Since the Unix epoch, on the store's clock. S3 truncates it to seconds.
+    pub modified_at: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum PutOutcome {
+    /// This call created the object, and it is durable.
+    Created,
+    /// The path may hold another writer's object, this call's own object (after an internal
+    /// retry), or nothing (S3 status 409). Only a read of the path tells which.
+    Rejected,
+}
+
+/// A strongly consistent object store.
+///
+/// A path is relative to the store's root and passes [`validate_path`]. A prefix is the path of a
+/// directory, without a trailing slash; the empty prefix is the root.
+///
+/// Objects appear atomically. A read that starts after a write has returned observes that write.
+/// A write that returns [`ErrorKind::Unavailable`], or whose future is dropped, may have been
+/// applied or may be applied at any later time.
+#[async_trait]
+pub trait Store: Send + Sync + 'static {
+    /// Reads a whole object. A miss is as cheap as the store allows, so this serves as a probe.
+    async fn get_if_present(&self, path: &str) -> Result<Option<Bytes>>;
+
+    /// Reads exactly `range`. Fails with `ObjectNotFound`, or with `Corrupt` if the object ends
+    /// before `range` does.
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes>;
+
+    /// Returns `None` if the object is absent.
+    async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>>;
+
+    /// Creates or replaces an object, durably.
+    async fn put(&self, path: &str, content: Bytes) -> Result<()>;
+
+    /// Creates an object unless its path is taken. Of concurrent calls, at most one stores its
+    /// content.
+    async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome>;
+
+    /// Starts a put of an object that is too large to hold in memory.
+    async fn start_upload(&self, path: &str) -> Result<Box<dyn Upload>>;
+
+    /// Makes a visible object durable: on a directory, its writer may have died before its own
+    /// fsync. Sends no request to S3. Fails with `ObjectNotFound` if it finds the object absent.
+    async fn sync(&self, path: &str) -> Result<()>;
+
+    /// Succeeds if the object is absent, too. A power failure may undo a deletion.
+    async fn delete(&self, path: &str) -> Result<()>;
+
+    /// Lists the objects below `prefix` at any depth, in no particular order.
+    fn list<'a>(&'a self, prefix: &'a str) -> BoxStream<'a, Result<ObjectMetadata>>;
+
+    /// Lists the names of the directories directly below `prefix`, in no particular order. A
+    /// listed directory may hold no object.
+    async fn list_directories(&self, prefix: &str) -> Result<Vec<String>>;
+
+    /// Frees the space of unfinished writes below `prefix` that are older than `min_age`, and
+    /// returns their count. A write that is still running then fails, so any age is safe.
+    async fn remove_abandoned_uploads(&self, prefix: &str, min_age: Duration) -> Result<usize>;
+
+    /// Reads a whole object. Fails with `ObjectNotFound` if it is absent.
+    async fn get(&self, path: &str) -> Result<Bytes> {
+        self.get_if_present(path).await?.ok_or_else(|| create_not_found_error(path))
+    }
+
+    /// Collects [`Store::list`].
+    async fn list_all(&self, prefix: &str) -> Result<Vec<ObjectMetadata>> {
+        self.list(prefix).try_collect().await
+    }
+}
+
+/// An object that is written in pieces. It is invisible until [`Upload::finish`], and dropping the
+/// upload discards it. An upload to S3 buffers up to 24 MiB.
+#[async_trait]
+pub trait Upload: Send {
+    /// Appends `content`, of any size.
+    async fn write(&mut self, content: Bytes) -> Result<()>;
+
+    /// Creates or replaces the object, durably.
+    async fn finish(self: Box<Self>) -> Result<()>;
+}
+
+/// Accepts segments joined by `/` that cannot name anything outside the store's root.
+pub fn validate_path(path: &str) -> Result<()> {
+    let reason = if path.len() > MAX_PATH_SIZE_BYTES {
+        "is longer than 1024 bytes"
+    } else if path.split('/').any(|segment| matches!(segment, "" | "." | "..")) {
+        "has a segment that is empty, \".\" or \"..\""
+    } else if path.bytes().any(|byte| byte.is_ascii_control()) {
+        "contains a control character"
+    } else {
+        return Ok(());
+    };
+    Err(Error::invalid_argument(format!("path {path:?} {reason}")))
+}
+
+pub(crate) fn validate_prefix(prefix: &str) -> Result<()> {
+    if prefix.is_empty() { Ok(()) } else { validate_path(prefix) }
+}
+
+pub(crate) fn create_not_found_error(path: &str) -> Error {
+    Error::new(ErrorKind::ObjectNotFound, format!("object {path:?} does not exist"))
+}
+
+pub(crate) fn create_range_error(path: &str, range: &Range<u64>) -> Error {
+    Error::corrupt(format!("object {path:?} does not contain the byte range {range:?}"))
+}
