@@ -1,0 +1,338 @@
+//! A node's handle on the cluster: calls, the view, and the tasks that keep the view current.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{self, BoxFuture, RemoteHandle};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use vlake_core::{Environment, Error, Result};
+use vlake_storage::Store;
+
+use crate::peers::{Announcement, Peers};
+use crate::service::Registry;
+use crate::{Address, MemberState, Role, Service, Transport, View, heartbeat};
+
+const PING: Service<Announcement, Announcement> = Service::new("cluster.ping.v1");
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    pub heartbeat_interval: Duration,
+    /// A node whose heartbeat is older is no member.
+    pub heartbeat_timeout: Duration,
+    /// The period of the failure detector. A call that is unanswered for this long causes a ping.
+    pub detection_interval: Duration,
+    /// Also the shortest interval between pings of a healthy peer.
+    pub ping_timeout: Duration,
+    /// A member that is unreachable for this long leaves the view, and its keys move.
+    pub removal_timeout: Duration,
+}
+
+impl Default for ClusterOptions {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_secs(5),
+            heartbeat_timeout: Duration::from_secs(20),
+            detection_interval: Duration::from_millis(100),
+            ping_timeout: Duration::from_millis(400),
+            removal_timeout: Duration::from_secs(10),
+        }
+    }
+}
+
+/// An injected network fault. Blocked messages are lost silently, as in a real partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Partition {
+    /// Requests and responses from peers do not arrive.
+    pub blocks_incoming: bool,
+    /// Requests and responses to peers are not sent.
+    pub blocks_outgoing: bool,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Cluster {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    environment: Environment,
+    store: Arc<dyn Store>,
+    transport: Arc<dyn Transport>,
+    options: ClusterOptions,
+    address: Address,
+    registry: Registry,
+    peers: Mutex<Peers>,
+    view: watch::Sender<Arc<View>>,
+    is_incoming_blocked: AtomicBool,
+    is_outgoing_blocked: AtomicBool,
+    background_task: Mutex<Option<RemoteHandle<()>>>,
+}
+
+/// Handlers usually own a clone of the cluster. This breaks that cycle when the node's tasks end.
+struct HandlerGuard(Cluster);
+
+impl Drop for HandlerGuard {
+    fn drop(&mut self) {
+        self.0.shared.registry.clear();
+    }
+}
+
+impl Cluster {
+    /// Does no I/O. Until [`Self::join`], the view holds only this node, which is `Ready`.
+    pub fn new(
+        environment: Environment,
+        store: Arc<dyn Store>,
+        transport: Arc<dyn Transport>,
+        address: &str,
+        roles: &[Role],
+        options: ClusterOptions,
+    ) -> Self {
+        let peers = Peers::new(Announcement {
+            address: address.into(),
+            roles: roles.to_vec(),
+            state: MemberState::Ready,
+            has_heartbeat: false,
+            has_left: false,
+            incarnation: environment.generate_u64(),
+            sequence: 0,
+        });
+        let view = View { version: 0, members: peers.list_members() };
+        let shared = Shared {
+            environment,
+            store,
+            transport,
+            options,
+            address: address.into(),
+            registry: Registry::default(),
+            peers: Mutex::new(peers),
+            view: watch::Sender::new(Arc::new(view)),
+            is_incoming_blocked: AtomicBool::new(false),
+            is_outgoing_blocked: AtomicBool::new(false),
+            background_task: Mutex::new(None),
+        };
+        Self { shared: Arc::new(shared) }
+    }
+
+    /// Starts to serve peers, and returns when each live peer has this node in its view or has
+    /// timed out. If the store is unavailable, the node joins later.
+    pub async fn join(&self, state: MemberState) {
+        let weak = Arc::downgrade(&self.shared);
+        self.shared.transport.listen(Arc::new(move |request| match weak.upgrade() {
+            Some(shared) => Self { shared }.handle_request(request),
+            None => future::pending().boxed(),
+        }));
+        let cluster = self.clone();
+        self.register(&PING, move |announcement| {
+            cluster.update_peers(|peers| peers.record_announcement(announcement));
+            future::ready(Ok(cluster.shared.peers.lock().local.clone()))
+        });
+        let guard = HandlerGuard(self.clone());
+        self.update_announcement(|local| local.state = state);
+        self.exchange_heartbeats().await;
+        let task = self.shared.environment.spawn_scoped(async move {
+            let guard = guard;
+            future::join(guard.0.run_heartbeats(), guard.0.run_failure_detector()).await;
+        });
+        *self.shared.background_task.lock() = Some(task);
+    }
+
+    /// Changes the local view at once. Returns when each peer knows or has timed out.
+    pub async fn set_state(&self, state: MemberState) {
+        self.update_announcement(|local| local.state = state);
+        self.announce().await;
+    }
+
+    /// Leaves the views of all peers, then stops.
+    pub async fn leave(&self) {
+        self.update_announcement(|local| (local.has_left, local.has_heartbeat) = (true, false));
+        self.announce().await;
+        self.stop();
+        let removal = heartbeat::remove(&*self.shared.store, &self.shared.address);
+        // A heartbeat that stays behind expires.
+        timeout(self.shared.options.heartbeat_interval, removal).await.ok();
+    }
+
+    /// Ends the heartbeats and drops all handlers without telling any peer.
+    pub fn stop(&self) {
+        self.shared.background_task.lock().take();
+        self.shared.registry.clear();
+    }
+
+    pub fn get_address(&self) -> &Address {
+        &self.shared.address
+    }
+
+    pub fn get_view(&self) -> Arc<View> {
+        self.shared.view.borrow().clone()
+    }
+
+    pub fn watch_view(&self) -> watch::Receiver<Arc<View>> {
+        self.shared.view.subscribe()
+    }
+
+    /// Serves `service`, before or after [`Self::join`]. The handler runs on an I/O thread, and
+    /// runs to its end even if a remote caller has given up. Panics if the name is taken.
+    pub fn register<Request, Response, Reply>(
+        &self,
+        service: &Service<Request, Response>,
+        handler: impl Fn(Request) -> Reply + Send + Sync + 'static,
+    ) where
+        Request: DeserializeOwned,
+        Response: Serialize,
+        Reply: Future<Output = Result<Response>> + Send + 'static,
+    {
+        self.shared.registry.insert(service, handler);
+    }
+
+    /// Calls `service` on the node at `address`, which may be this one. Returns the handler's
+    /// result, or `Unavailable`, after which the handler may still run, at most once.
+    pub async fn call<Request: Serialize, Response: DeserializeOwned>(
+        &self,
+        address: &str,
+        service: &Service<Request, Response>,
+        request: &Request,
+        call_timeout: Duration,
+    ) -> Result<Response> {
+        let exchange = self.exchange_messages(address, service.encode_request(request));
+        let Ok(response) = timeout(call_timeout, exchange).await else {
+            let name = service.name;
+            let message = format!("{address} did not answer {name} within {call_timeout:?}");
+            return Err(Error::unavailable(message));
+        };
+        service.decode_response(&response?)
+    }
+
+    /// The fault hook of black-box tests. `Partition::default()` heals the network.
+    pub fn set_partition(&self, partition: Partition) {
+        self.shared.is_incoming_blocked.store(partition.blocks_incoming, Ordering::Relaxed);
+        self.shared.is_outgoing_blocked.store(partition.blocks_outgoing, Ordering::Relaxed);
+    }
+
+    async fn exchange_messages(&self, address: &str, request: Bytes) -> Result<Bytes> {
+        if address == &*self.shared.address {
+            return Ok(self.shared.registry.dispatch(request).await);
+        }
+        self.shared.peers.lock().record_call(address);
+        hang_if_blocked(&self.shared.is_outgoing_blocked).await;
+        let response = self.shared.transport.call(address, request).await;
+        hang_if_blocked(&self.shared.is_incoming_blocked).await;
+        self.update_peers(|peers| match response {
+            Ok(_) => peers.record_response(address),
+            Err(_) => peers.record_failure(address),
+        });
+        response
+    }
+
+    fn handle_request(self, request: Bytes) -> BoxFuture<'static, Bytes> {
+        async move {
+            hang_if_blocked(&self.shared.is_incoming_blocked).await;
+            let response = self.shared.registry.dispatch(request).await;
+            hang_if_blocked(&self.shared.is_outgoing_blocked).await;
+            response
+        }
+        .boxed()
+    }
+
+    async fn run_heartbeats(&self) {
+        loop {
+            sleep(self.shared.options.heartbeat_interval).await;
+            self.exchange_heartbeats().await;
+        }
+    }
+
+    async fn exchange_heartbeats(&self) {
+        let Shared { store, address, options, .. } = &*self.shared;
+        let started_at = Instant::now();
+        let exchange = heartbeat::exchange(&**store, address, options.heartbeat_timeout);
+        let listing = timeout(options.heartbeat_interval, exchange)
+            .await
+            .unwrap_or_else(|_| Err(Error::unavailable("store did not answer")));
+        let has_heartbeat = listing.is_ok();
+        match listing {
+            Ok(addresses) => self.update_peers(|peers| {
+                peers.record_listing(addresses, started_at);
+                true
+            }),
+            Err(error) => tracing::warn!(%error, "heartbeat failed"),
+        }
+        if self.shared.peers.lock().local.has_heartbeat != has_heartbeat {
+            self.update_announcement(|local| local.has_heartbeat = has_heartbeat);
+            self.announce().await;
+        }
+    }
+
+    async fn run_failure_detector(&self) {
+        let options = &self.shared.options;
+        loop {
+            sleep(options.detection_interval).await;
+            self.update_peers(|peers| peers.remove_unreachable(options));
+            let targets = self.shared.peers.lock().select_ping_targets(options);
+            for address in targets {
+                let cluster = self.clone();
+                self.shared.environment.spawn(async move { cluster.ping(&address).await });
+            }
+        }
+    }
+
+    async fn announce(&self) {
+        let addresses = self.shared.peers.lock().list_addresses();
+        future::join_all(addresses.iter().map(|address| self.ping(address))).await;
+    }
+
+    async fn ping(&self, address: &str) {
+        let local = {
+            let mut peers = self.shared.peers.lock();
+            peers.record_call(address);
+            peers.local.clone()
+        };
+        let started_at = Instant::now();
+        let response = self.call(address, &PING, &local, self.shared.options.ping_timeout).await;
+        self.update_peers(|peers| {
+            let is_changed = match response {
+                Ok(announcement) => peers.record_announcement(announcement),
+                Err(_) => false,
+            };
+            is_changed | peers.record_ping_end(address, started_at)
+        });
+    }
+
+    fn update_announcement(&self, update: impl FnOnce(&mut Announcement)) {
+        self.update_peers(|peers| {
+            update(&mut peers.local);
+            peers.local.sequence += 1;
+            true
+        });
+    }
+
+    /// Publishes a new view if `update` returns true and the members differ.
+    fn update_peers(&self, update: impl FnOnce(&mut Peers) -> bool) {
+        let mut peers = self.shared.peers.lock();
+        if !update(&mut peers) {
+            return;
+        }
+        let (members, previous) = (peers.list_members(), self.get_view());
+        if members == previous.members {
+            return;
+        }
+        let unreachable_count = members.iter().filter(|member| !member.is_reachable).count();
+        tracing::info!(member_count = members.len(), unreachable_count, "cluster view changed");
+        metrics::gauge!("vlake_cluster_members").set(members.len() as f64);
+        metrics::gauge!("vlake_cluster_unreachable_members").set(unreachable_count as f64);
+        self.shared.view.send_replace(Arc::new(View { version: previous.version + 1, members }));
+    }
+}
+
+/// Loses the message of the calling task if `is_blocked` is set.
+async fn hang_if_blocked(is_blocked: &AtomicBool) {
+    if is_blocked.load(Ordering::Relaxed) {
+        future::pending().await
+    }
+}

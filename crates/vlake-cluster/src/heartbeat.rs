@@ -1,0 +1,46 @@
+//! Discovery through the store: each node rewrites one object that is named after its address.
+//!
+//! A round costs one put and one listing, whatever the number of nodes. Ages are differences
+//! between timestamps of one listing, so no node's clock is involved.
+
+use std::time::Duration;
+
+use vlake_core::Result;
+use vlake_core::envelope::Format;
+use vlake_storage::Store;
+
+use crate::Address;
+
+const PREFIX: &str = "_cluster/nodes";
+const FORMAT: Format = Format { name: "heartbeat", magic: *b"VLHB", version: 1 };
+
+/// A heartbeat is deleted at this multiple of the timeout. A live node writes it again.
+const DELETION_AGE_FACTOR: u32 = 10;
+
+/// Writes the heartbeat of `address`, and returns the other addresses whose heartbeat is younger
+/// than `timeout`. The put comes first, so of two nodes that join at once, one finds the other.
+pub async fn exchange(store: &dyn Store, address: &str, timeout: Duration) -> Result<Vec<Address>> {
+    let own_path = get_path(address);
+    store.put(&own_path, FORMAT.seal(Vec::new())).await?;
+    let heartbeats = store.list_all(PREFIX).await?;
+    let own_heartbeat = heartbeats.iter().find(|heartbeat| heartbeat.path == own_path);
+    let now = own_heartbeat.map_or(Duration::ZERO, |heartbeat| heartbeat.modified_at);
+    let mut addresses = Vec::new();
+    for heartbeat in heartbeats.iter().filter(|heartbeat| heartbeat.path != own_path) {
+        let age = now.saturating_sub(heartbeat.modified_at);
+        if age <= timeout {
+            addresses.push(heartbeat.path[PREFIX.len() + 1..].into());
+        } else if age > timeout * DELETION_AGE_FACTOR {
+            store.delete(&heartbeat.path).await?;
+        }
+    }
+    Ok(addresses)
+}
+
+pub async fn remove(store: &dyn Store, address: &str) -> Result<()> {
+    store.delete(&get_path(address)).await
+}
+
+fn get_path(address: &str) -> String {
+    format!("{PREFIX}/{address}")
+}

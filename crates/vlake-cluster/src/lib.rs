@@ -1,0 +1,19 @@
+//! Membership and calls between nodes.
+//!
+//! A node creates one [`Cluster`], registers a handler for each [`Service`] that it offers, and
+//! joins. The [`View`] says which nodes exist and which of them own a key. Views differ between
+//! nodes and may be stale: they decide who does work, never whether a result is correct.
+
+mod cluster;
+mod heartbeat;
+mod local;
+mod peers;
+mod service;
+mod transport;
+mod view;
+
+pub use cluster::{Cluster, ClusterOptions, Partition};
+pub use local::LocalNetwork;
+pub use service::Service;
+pub use transport::{Handler, Transport};
+pub use view::{Address, Member, MemberState, Role, View};

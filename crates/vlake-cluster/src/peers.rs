@@ -1,0 +1,173 @@
+//! The failure detector: which peers exist, which answer, and which to ping next. No I/O.
+//!
+//! Ordinary calls do most of the detection. A peer is pinged at once when a call to it has gone
+//! unanswered, and otherwise in rotation, so a node's ping rate does not grow with the cluster.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::{Address, ClusterOptions, Member, MemberState, Role};
+
+/// The healthy peers that one round pings.
+const ROTATION_PING_COUNT: usize = 2;
+
+/// What a node says about itself in a ping and in the response to one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Announcement {
+    pub address: Address,
+    pub roles: Vec<Role>,
+    pub state: MemberState,
+    /// False after a failed heartbeat, and after the node has left.
+    pub has_heartbeat: bool,
+    pub has_left: bool,
+    /// Random for each process.
+    pub incarnation: u64,
+    /// Orders the announcements of one incarnation.
+    pub sequence: u64,
+}
+
+impl Announcement {
+    fn to_member(&self, is_reachable: bool) -> Member {
+        let (address, roles) = (self.address.clone(), self.roles.clone());
+        Member { address, roles, state: self.state, is_reachable }
+    }
+}
+
+#[derive(Default)]
+struct Peer {
+    /// `None` until the first contact.
+    announcement: Option<Announcement>,
+    /// The last evidence of a live heartbeat: a listing or the peer's own word.
+    confirmed_at: Option<Instant>,
+    /// The start of the first call since the last response.
+    unanswered_since: Option<Instant>,
+    unreachable_since: Option<Instant>,
+    pinged_at: Option<Instant>,
+    is_ping_in_flight: bool,
+    is_removed: bool,
+}
+
+/// A method that returns a `bool` says whether [`Peers::list_members`] may have changed.
+pub struct Peers {
+    pub local: Announcement,
+    peers: BTreeMap<Address, Peer>,
+}
+
+impl Peers {
+    pub fn new(local: Announcement) -> Self {
+        Self { local, peers: BTreeMap::new() }
+    }
+
+    /// Applies a listing of live heartbeats that began at `listed_at`.
+    pub fn record_listing(&mut self, addresses: Vec<Address>, listed_at: Instant) {
+        for address in addresses {
+            self.peers.entry(address).or_default().confirmed_at = Some(listed_at);
+        }
+        // After an outage of the store every heartbeat is old, so the first listing removes none.
+        if self.local.has_heartbeat {
+            self.peers.retain(|_, peer| peer.confirmed_at >= Some(listed_at));
+        }
+    }
+
+    pub fn record_announcement(&mut self, announcement: Announcement) -> bool {
+        let is_known = self.peers.contains_key(&announcement.address);
+        if announcement.address == self.local.address || !(is_known || announcement.has_heartbeat) {
+            return false;
+        }
+        let peer = self.peers.entry(announcement.address.clone()).or_default();
+        if announcement.has_heartbeat {
+            peer.confirmed_at = Some(Instant::now());
+        }
+        match &peer.announcement {
+            Some(known) if known.incarnation == announcement.incarnation => {
+                if known.sequence >= announcement.sequence {
+                    return false;
+                }
+            }
+            _ => (peer.unreachable_since, peer.is_removed) = (None, false),
+        }
+        peer.announcement = Some(announcement);
+        true
+    }
+
+    pub fn record_call(&mut self, address: &str) {
+        if let Some(peer) = self.peers.get_mut(address) {
+            peer.unanswered_since.get_or_insert_with(Instant::now);
+        }
+    }
+
+    pub fn record_response(&mut self, address: &str) -> bool {
+        let Some(peer) = self.peers.get_mut(address) else { return false };
+        (peer.unanswered_since, peer.is_removed) = (None, false);
+        peer.unreachable_since.take().is_some()
+    }
+
+    pub fn record_failure(&mut self, address: &str) -> bool {
+        let Some(peer) = self.peers.get_mut(address) else { return false };
+        let was_reachable = peer.unreachable_since.is_none();
+        peer.unreachable_since.get_or_insert_with(Instant::now);
+        was_reachable
+    }
+
+    /// A ping that timed out is no failure if another call was answered meanwhile.
+    pub fn record_ping_end(&mut self, address: &str, started_at: Instant) -> bool {
+        let Some(peer) = self.peers.get_mut(address) else { return false };
+        peer.is_ping_in_flight = false;
+        peer.unanswered_since.is_some_and(|since| since <= started_at)
+            && self.record_failure(address)
+    }
+
+    pub fn remove_unreachable(&mut self, options: &ClusterOptions) -> bool {
+        let mut is_changed = false;
+        for peer in self.peers.values_mut().filter(|peer| !peer.is_removed) {
+            peer.is_removed = peer
+                .unreachable_since
+                .is_some_and(|since| since.elapsed() >= options.removal_timeout);
+            is_changed |= peer.is_removed;
+        }
+        is_changed
+    }
+
+    /// Chooses the peers to ping in this round, and marks their pings as in flight.
+    pub fn select_ping_targets(&mut self, options: &ClusterOptions) -> Vec<Address> {
+        let now = Instant::now();
+        let is_older = |instant: Option<Instant>, age| instant.is_some_and(|at| now - at >= age);
+        let (mut targets, mut healthy): (Vec<_>, Vec<_>) =
+            self.peers.iter_mut().filter(|(_, peer)| !peer.is_ping_in_flight).partition(
+                |(_, peer)| {
+                    peer.announcement.is_none()
+                        || peer.unreachable_since.is_some()
+                        || is_older(peer.unanswered_since, options.detection_interval)
+                },
+            );
+        healthy.retain(|(_, peer)| {
+            peer.pinged_at.is_none() || is_older(peer.pinged_at, options.ping_timeout)
+        });
+        healthy.sort_by_key(|(_, peer)| peer.pinged_at);
+        targets.extend(healthy.into_iter().take(ROTATION_PING_COUNT));
+        for (_, peer) in &mut targets {
+            (peer.pinged_at, peer.is_ping_in_flight) = (Some(now), true);
+        }
+        targets.into_iter().map(|(address, _)| address.clone()).collect()
+    }
+
+    pub fn list_addresses(&self) -> Vec<Address> {
+        self.peers.keys().cloned().collect()
+    }
+
+    /// Sorted by address.
+    pub fn list_members(&self) -> Vec<Member> {
+        let mut members = vec![self.local.to_member(true)];
+        members.extend(self.peers.values().filter(|peer| !peer.is_removed).filter_map(|peer| {
+            let announcement = peer.announcement.as_ref().filter(|known| !known.has_left)?;
+            Some(
+                announcement
+                    .to_member(announcement.has_heartbeat && peer.unreachable_since.is_none()),
+            )
+        }));
+        members.sort_by(|left, right| left.address.cmp(&right.address));
+        members
+    }
+}

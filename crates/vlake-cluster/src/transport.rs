@@ -1,0 +1,22 @@
+//! The contract between a node and the network.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use vlake_core::Result;
+
+/// Turns a request into its response.
+pub type Handler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
+
+/// Carries requests and responses between nodes, in any order.
+#[async_trait]
+pub trait Transport: Send + Sync + 'static {
+    /// Starts to pass incoming requests to `handler`, each in a task of its own. Called once.
+    fn listen(&self, handler: Handler);
+
+    /// Delivers `request` at most once. After an error, or when the future is dropped, the peer
+    /// may still handle it. There is no timeout: a call to a paused peer never returns.
+    async fn call(&self, address: &str, request: Bytes) -> Result<Bytes>;
+}

@@ -1,0 +1,100 @@
+//! One node's knowledge of the cluster, and rendezvous hashing over it.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A node's advertised `HOST:PORT`. It identifies the node across restarts, so a restarted node
+/// owns the keys that its disk cache holds.
+pub type Address = Arc<str>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Query,
+    Ingest,
+    Index,
+}
+
+impl Role {
+    pub const ALL: [Self; 3] = [Self::Query, Self::Ingest, Self::Index];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MemberState {
+    /// Loads what it will own, and owns nothing yet.
+    Warming,
+    Ready,
+    /// Still serves what it owns, while its successors load it.
+    Draining,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub address: Address,
+    pub roles: Vec<Role>,
+    pub state: MemberState,
+    /// False from the first failed call or ping until the next response. An unreachable member
+    /// keeps its keys for `ClusterOptions::removal_timeout`, so a short outage moves no data.
+    pub is_reachable: bool,
+}
+
+/// Immutable. A change of membership, state or reachability makes a new view.
+#[derive(Debug, PartialEq, Eq)]
+pub struct View {
+    /// Rises with each change. Local to one node.
+    pub version: u64,
+    /// Sorted by address. Includes the local node.
+    pub members: Vec<Member>,
+}
+
+impl View {
+    pub fn find_member(&self, address: &str) -> Option<&Member> {
+        let index = self.members.binary_search_by(|member| (*member.address).cmp(address)).ok()?;
+        Some(&self.members[index])
+    }
+
+    /// All members with `role`, in their order of preference for `key`. Adding or removing a member
+    /// does not change the order of the others. Hot paths should cache the result by `version`.
+    pub fn rank_members(&self, role: Role, key: u64) -> Vec<&Member> {
+        let mut members: Vec<&Member> =
+            self.members.iter().filter(|member| member.roles.contains(&role)).collect();
+        members.sort_by_cached_key(|member| {
+            Reverse(xxh3_64_with_seed(member.address.as_bytes(), key))
+        });
+        members
+    }
+
+    /// The members that serve `key` now: the first `replica_count` that are not warming, with the
+    /// unreachable ones last.
+    pub fn select_owners(&self, role: Role, key: u64, replica_count: usize) -> Vec<&Member> {
+        let mut owners = self.rank_members(role, key);
+        owners.retain(|member| member.state != MemberState::Warming);
+        owners.truncate(replica_count);
+        owners.sort_by_key(|member| !member.is_reachable);
+        owners
+    }
+
+    /// The members that should have `key` loaded: its owners, and those that become owners when
+    /// a member finishes warming or draining.
+    pub fn select_holders(&self, role: Role, key: u64, replica_count: usize) -> Vec<&Member> {
+        let mut holders = self.rank_members(role, key);
+        let mut ready_count = 0;
+        holders.retain(|member| {
+            let is_holder = ready_count < replica_count;
+            ready_count += usize::from(member.state == MemberState::Ready);
+            is_holder
+        });
+        holders
+    }
+
+    /// The one member that should do the work named by `key`, such as committing for a table: the
+    /// first that is reachable and ready.
+    pub fn select_leader(&self, role: Role, key: u64) -> Option<&Member> {
+        let mut members = self.rank_members(role, key).into_iter();
+        members.find(|member| member.is_reachable && member.state == MemberState::Ready)
+    }
+}
