@@ -1,0 +1,189 @@
+//! Brute-force neighbors and recall.
+//!
+//! A result is correct if its true distance is at most the true k-th distance plus a tolerance for
+//! ties: 1e-6 for cosine, and otherwise 1e-6 times the sum of the query's squared norm and the
+//! rows' mean squared norm.
+
+use ndarray::{ArrayView1, Axis};
+use rayon::prelude::*;
+use vlake_core::Metric;
+
+use crate::{CHUNK_ROW_COUNT, RowSource, Vectors};
+
+const TIE_TOLERANCE: f64 = 1e-6;
+/// Bounds the error of a cosine computed in `f32`.
+const FILTER_MARGIN: f64 = 1e-4;
+/// The number of queries in one matrix product, whose output then fits in the L2 cache.
+const QUERY_BLOCK_SIZE: usize = 128;
+
+/// The correct results of each query.
+pub struct GroundTruth {
+    k: usize,
+    candidates: Vec<Candidates>,
+}
+
+/// The rows within `tolerance` of the k-th distance so far, nearest first.
+#[derive(Clone)]
+struct Candidates {
+    rows: Vec<(f64, i64)>,
+    tolerance: f64,
+    max_distance: f64,
+}
+
+impl Candidates {
+    fn insert_row(&mut self, k: usize, row: (f64, i64)) {
+        if row.0 > self.max_distance {
+            return;
+        }
+        self.rows.insert(self.rows.partition_point(|other| *other < row), row);
+        if let Some((kth_distance, _)) = self.rows.get(k - 1) {
+            self.max_distance = kth_distance + self.tolerance;
+            self.rows.truncate(self.rows.partition_point(|row| row.0 <= self.max_distance));
+        }
+    }
+}
+
+impl GroundTruth {
+    /// Scans `rows` once, on all cores. A query sees the rows for which
+    /// `is_visible(query_index, id)` holds.
+    pub fn compute(
+        rows: &impl RowSource,
+        queries: &Vectors,
+        metric: Metric,
+        k: usize,
+        is_visible: impl Fn(usize, i64) -> bool + Sync,
+    ) -> Self {
+        let row_count = rows.get_row_count();
+        let read_chunk =
+            |start: usize| rows.read_rows(start..row_count.min(start + CHUNK_ROW_COUNT));
+        // The first chunk estimates the mean, which only scales the tolerance.
+        let norms = compute_squared_norms(&read_chunk(0));
+        let mean_squared_norm = norms.iter().sum::<f64>() / norms.len().max(1) as f64;
+        let create_candidates = |squared_norm: f64| {
+            let scale =
+                if metric == Metric::Cosine { 1.0 } else { squared_norm + mean_squared_norm };
+            let tolerance = TIE_TOLERANCE * scale;
+            Candidates { rows: Vec::new(), tolerance, max_distance: f64::INFINITY }
+        };
+        let initial: Vec<_> =
+            compute_squared_norms(queries).into_iter().map(create_candidates).collect();
+
+        let scan = Scan { queries, filter_queries: scale_rows(queries).0, metric, k, is_visible };
+        let thread_count = rayon::current_num_threads();
+        let scan_stripe = |stripe: usize| {
+            let mut candidates = initial.clone();
+            let starts = stripe * CHUNK_ROW_COUNT..row_count;
+            for start in starts.step_by(thread_count * CHUNK_ROW_COUNT) {
+                scan.scan_chunk(&read_chunk(start), start as i64, &mut candidates);
+            }
+            candidates
+        };
+        let stripes: Vec<_> = (0..thread_count).into_par_iter().map(scan_stripe).collect();
+        let mut candidates = initial;
+        for stripe in stripes {
+            for (merged, partial) in candidates.iter_mut().zip(stripe) {
+                partial.rows.into_iter().for_each(|row| merged.insert_row(k, row));
+            }
+        }
+        Self { k, candidates }
+    }
+
+    /// The `k` nearest ids, nearest first; fewer if fewer rows are visible.
+    pub fn get_ids(&self, query_index: usize) -> impl Iterator<Item = i64> {
+        self.candidates[query_index].rows.iter().take(self.k).map(|&(_, id)| id)
+    }
+
+    /// The share of the expected results that `result_ids` holds. A repeated id counts once.
+    pub fn compute_recall(
+        &self,
+        query_index: usize,
+        result_ids: impl IntoIterator<Item = i64>,
+    ) -> f64 {
+        let rows = &self.candidates[query_index].rows;
+        let result_ids: Vec<i64> = result_ids.into_iter().take(self.k).collect();
+        let correct_count = rows.iter().filter(|(_, id)| result_ids.contains(id)).count();
+        if rows.is_empty() { 1.0 } else { correct_count as f64 / rows.len().min(self.k) as f64 }
+    }
+}
+
+struct Scan<'a, F> {
+    queries: &'a Vectors,
+    filter_queries: Vectors,
+    metric: Metric,
+    k: usize,
+    is_visible: F,
+}
+
+impl<F: Fn(usize, i64) -> bool> Scan<'_, F> {
+    /// Filters on `f32` cosines from a matrix product, and scores the remaining rows in `f64`.
+    fn scan_chunk(&self, rows: &Vectors, first_id: i64, candidates: &mut [Candidates]) {
+        let (filter_rows, row_norms) = scale_rows(rows);
+        let min_norm = row_norms.iter().copied().fold(f64::INFINITY, f64::min);
+        let max_norm = row_norms.iter().copied().fold(0.0, f64::max);
+        let blocks = self.filter_queries.axis_chunks_iter(Axis(0), QUERY_BLOCK_SIZE);
+        for (block_index, block) in blocks.enumerate() {
+            for (offset, cosines) in block.dot(&filter_rows.t()).outer_iter().enumerate() {
+                let query_index = block_index * QUERY_BLOCK_SIZE + offset;
+                let (query, candidates) =
+                    (self.queries.row(query_index), &mut candidates[query_index]);
+                let query_norm = compute_dot(query, query).sqrt();
+                let compute_min_cosine = |max_distance: f64| {
+                    let min_dot = match self.metric {
+                        Metric::Cosine => return (1.0 - max_distance - FILTER_MARGIN) as f32,
+                        Metric::L2 => (query_norm.powi(2) + min_norm.powi(2) - max_distance) / 2.0,
+                        Metric::Dot => -max_distance,
+                    };
+                    let row_norm = if min_dot > 0.0 { max_norm } else { min_norm };
+                    (min_dot / (query_norm * row_norm) - FILTER_MARGIN) as f32
+                };
+                let mut min_cosine = compute_min_cosine(candidates.max_distance);
+                let cosines = cosines.as_slice().expect("a product is row-major");
+                // A zero vector gives a NaN, which passes the filter.
+                if cosines.iter().fold(true, |is_far, &cosine| is_far & (cosine < min_cosine)) {
+                    continue;
+                }
+                for (index, &cosine) in cosines.iter().enumerate() {
+                    let id = first_id + index as i64;
+                    if cosine < min_cosine || !(self.is_visible)(query_index, id) {
+                        continue;
+                    }
+                    let distance = compute_distance(self.metric, query, rows.row(index));
+                    candidates.insert_row(self.k, (distance, id));
+                    min_cosine = compute_min_cosine(candidates.max_distance);
+                }
+            }
+        }
+    }
+}
+
+/// Returns the rows scaled to unit norm, whose products cannot overflow, and their norms.
+fn scale_rows(rows: &Vectors) -> (Vectors, Vec<f64>) {
+    let norms: Vec<f64> = compute_squared_norms(rows).into_iter().map(f64::sqrt).collect();
+    let mut scaled = rows.clone();
+    for (mut row, norm) in scaled.outer_iter_mut().zip(&norms) {
+        let scale = 1.0 / norm;
+        row.mapv_inplace(|value| (f64::from(value) * scale) as f32);
+    }
+    (scaled, norms)
+}
+
+fn compute_squared_norms(rows: &Vectors) -> Vec<f64> {
+    rows.outer_iter().map(|row| compute_dot(row, row)).collect()
+}
+
+fn compute_dot(left: ArrayView1<f32>, right: ArrayView1<f32>) -> f64 {
+    left.iter().zip(right).map(|(&x, &y)| f64::from(x) * f64::from(y)).sum()
+}
+
+pub fn compute_distance(metric: Metric, query: ArrayView1<f32>, row: ArrayView1<f32>) -> f64 {
+    match metric {
+        Metric::Cosine => {
+            1.0 - compute_dot(query, row)
+                / (compute_dot(query, query) * compute_dot(row, row)).sqrt()
+        }
+        Metric::L2 => {
+            query.iter().zip(row).map(|(&x, &y)| (f64::from(x) - f64::from(y)).powi(2)).sum()
+        }
+        Metric::Dot => -compute_dot(query, row),
+    }
+}
