@@ -1,0 +1,73 @@
+//! A [`RowId`] in JSON is a bare integer or string. Use with `#[serde(with = "crate::id")]`.
+
+use std::fmt;
+
+use serde::de::{self, Unexpected, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::ToSchema;
+use vlake_core::RowId;
+
+/// The id of a row, of the table's `id_type`.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+pub enum Id<'a> {
+    Int64(i64),
+    String(&'a str),
+}
+
+impl<'a> From<&'a RowId> for Id<'a> {
+    fn from(id: &'a RowId) -> Self {
+        match id {
+            RowId::Int64(value) => Self::Int64(*value),
+            RowId::String(value) => Self::String(value),
+        }
+    }
+}
+
+pub fn serialize<S: Serializer>(id: &RowId, serializer: S) -> Result<S::Ok, S::Error> {
+    Id::from(id).serialize(serializer)
+}
+
+pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<RowId, D::Error> {
+    deserializer.deserialize_any(IdVisitor)
+}
+
+struct IdVisitor;
+
+impl Visitor<'_> for IdVisitor {
+    type Value = RowId;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a signed 64-bit integer or a string")
+    }
+
+    fn visit_i64<E: de::Error>(self, value: i64) -> Result<RowId, E> {
+        Ok(RowId::Int64(value))
+    }
+
+    fn visit_u64<E: de::Error>(self, value: u64) -> Result<RowId, E> {
+        let out_of_range = |_| E::invalid_value(Unexpected::Unsigned(value), &self);
+        i64::try_from(value).map(RowId::Int64).map_err(out_of_range)
+    }
+
+    fn visit_str<E: de::Error>(self, value: &str) -> Result<RowId, E> {
+        Ok(RowId::String(value.into()))
+    }
+}
+
+/// The same for a `Vec<RowId>`.
+pub mod list {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(ids: &[RowId], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(ids.iter().map(Id::from))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<RowId>, D::Error> {
+        #[derive(Deserialize)]
+        struct Element(#[serde(with = "super")] RowId);
+
+        let elements = Vec::<Element>::deserialize(deserializer)?;
+        Ok(elements.into_iter().map(|element| element.0).collect())
+    }
+}

@@ -1,0 +1,42 @@
+//! The requests, responses and limits of the HTTP API, which `docs/api.md` describes.
+//!
+//! The server, the client and the in-process `Node` share these types. Requests reject unknown
+//! fields; responses accept them, so that an older client can read a newer server.
+
+mod error;
+mod id;
+mod operations;
+mod search;
+mod table;
+mod vector;
+mod write;
+
+pub use error::{ErrorBody, ErrorCode, ErrorResponse};
+pub use operations::{ClusterStatus, Faults, LatencyProfile, NodeStatus, StoreLatency};
+pub use search::{
+    BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse, SearchResult,
+    SearchStats,
+};
+pub use table::{
+    CreateTableRequest, FileInfo, FileList, GcResponse, ListFilesRequest, ListSnapshotsRequest,
+    RebuildProgress, RebuildResponse, SnapshotInfo, SnapshotList, TableStatus, VerifyResponse,
+};
+pub use vector::{Vector, VectorEncoding};
+pub use vlake_core::{IdType, Metric, RowId, SnapshotId};
+pub use write::{AddFilesRequest, DeleteRequest, DeleteResponse, RowFormat, WriteResponse};
+
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+
+pub const MAX_BODY_SIZE_BYTES: usize = 256 << 20;
+pub const MAX_K: usize = 1_000;
+pub const MAX_BATCH_VECTOR_COUNT: usize = 1_000;
+pub const MAX_DELETE_ID_COUNT: usize = 1_000_000;
+/// The largest `limit` of a listing.
+pub const MAX_PAGE_SIZE: usize = 10_000;
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+#[cfg(test)]
+mod tests;

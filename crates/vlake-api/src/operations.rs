@@ -1,0 +1,52 @@
+//! The state of the cluster, and latency and fault injection.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The live nodes, as the answering node sees them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    /// The advertised `HOST:PORT` of its HTTP API.
+    pub address: String,
+    /// Any of `query`, `ingest` and `index`.
+    pub roles: Vec<String>,
+    /// `joining`, `ready` or `draining`.
+    pub state: String,
+}
+
+/// The latency that one node adds to each of its store calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StoreLatency {
+    pub profile: LatencyProfile,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum LatencyProfile {
+    #[default]
+    None,
+    /// Lognormal delays and a bandwidth limit like those of Amazon S3.
+    S3,
+}
+
+/// The faults that one node injects into itself. The default is none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Faults {
+    /// Every store call fails.
+    pub store_unreachable: bool,
+    /// The share of store calls that fail, 0 to 1. A failed write may still take effect.
+    pub store_error_rate: f64,
+    /// This node's calls to other nodes get no response.
+    pub drop_outgoing_peer_calls: bool,
+    /// Other nodes' calls to this node get no response.
+    pub drop_incoming_peer_calls: bool,
+    /// Added to this node's wall clock.
+    pub clock_offset_seconds: i64,
+}

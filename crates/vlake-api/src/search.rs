@@ -1,0 +1,116 @@
+//! Similarity search.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use utoipa::ToSchema;
+
+use crate::id::Id;
+use crate::vector::EncodedVector;
+use crate::{RowId, Vector, is_default};
+
+fn get_default_k() -> usize {
+    10
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SearchRequest {
+    #[schema(value_type = EncodedVector)]
+    pub vector: Vector,
+    /// The number of results, 1 to 1,000.
+    #[serde(default = "get_default_k")]
+    pub k: usize,
+    /// By default, a snapshot that has every write that returned before the search was sent.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub snapshot: Option<u64>,
+    /// Searches by brute force.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub exact: bool,
+    /// Computes exact distances from the data files.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rescore: bool,
+    /// Columns of the data files to return with each result.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub columns: Vec<String>,
+}
+
+impl SearchRequest {
+    pub fn new(vector: impl Into<Vector>, k: usize) -> Self {
+        let vector = vector.into();
+        Self { vector, k, snapshot: None, exact: false, rescore: false, columns: Vec::new() }
+    }
+}
+
+/// Up to 1,000 searches of one snapshot. The other fields are those of a single search.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BatchSearchRequest {
+    #[schema(value_type = Vec<EncodedVector>)]
+    pub vectors: Vec<Vector>,
+    #[serde(default = "get_default_k")]
+    pub k: usize,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub snapshot: Option<u64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub exact: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rescore: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub columns: Vec<String>,
+}
+
+impl BatchSearchRequest {
+    pub fn new(vectors: impl IntoIterator<Item = impl Into<Vector>>, k: usize) -> Self {
+        let vectors = vectors.into_iter().map(Into::into).collect();
+        Self { vectors, k, snapshot: None, exact: false, rescore: false, columns: Vec::new() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SearchResponse {
+    pub snapshot: u64,
+    /// Null before the table's first index generation.
+    pub generation: Option<u64>,
+    /// Nearest first.
+    pub results: Vec<SearchResult>,
+    pub stats: SearchStats,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BatchSearchResponse {
+    pub snapshot: u64,
+    pub generation: Option<u64>,
+    /// One list for each vector of the request, in its order.
+    pub results: Vec<Vec<SearchResult>>,
+    /// Sums over the batch, except for `uncovered_file_count`.
+    pub stats: SearchStats,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SearchResult {
+    #[serde(with = "crate::id")]
+    #[schema(value_type = Id)]
+    pub id: RowId,
+    /// `1 - cos`, squared Euclidean distance or `-dot`.
+    pub distance: f64,
+    /// The data file, relative to the store.
+    #[schema(value_type = String)]
+    pub file: Arc<str>,
+    /// The position in the data file.
+    pub row: u32,
+    /// Present if the request named columns.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub columns: Option<Map<String, Value>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SearchStats {
+    pub probed_cluster_count: u64,
+    pub scanned_row_count: u64,
+    pub uncovered_file_count: u64,
+    /// Reads of index or data objects that the query waited for, on all nodes.
+    pub storage_read_count: u64,
+}

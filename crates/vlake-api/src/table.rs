@@ -1,0 +1,173 @@
+//! Tables, their snapshots and files, and their maintenance.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{IdType, Metric};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateTableRequest {
+    pub name: String,
+    /// 1 to 4,096.
+    pub dimension: usize,
+    /// `cosine`, `l2` or `dot`.
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub metric: Metric,
+    /// `int64` or `string`.
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub id_type: IdType,
+    #[serde(default = "get_default_id_column")]
+    pub id_column: String,
+    #[serde(default = "get_default_vector_column")]
+    pub vector_column: String,
+    /// How long a snapshot stays readable after the commit that superseded it.
+    #[serde(default = "get_default_retention_seconds")]
+    pub retention_seconds: u64,
+}
+
+fn get_default_id_column() -> String {
+    "id".to_owned()
+}
+
+fn get_default_vector_column() -> String {
+    "vector".to_owned()
+}
+
+fn get_default_retention_seconds() -> u64 {
+    86_400
+}
+
+impl CreateTableRequest {
+    /// Takes the default of every other setting.
+    pub fn new(name: impl Into<String>, dimension: usize) -> Self {
+        Self {
+            name: name.into(),
+            dimension,
+            metric: Metric::default(),
+            id_type: IdType::default(),
+            id_column: get_default_id_column(),
+            vector_column: get_default_vector_column(),
+            retention_seconds: get_default_retention_seconds(),
+        }
+    }
+}
+
+/// A table's settings and its newest snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TableStatus {
+    pub name: String,
+    pub dimension: usize,
+    #[schema(value_type = String)]
+    pub metric: Metric,
+    #[schema(value_type = String)]
+    pub id_type: IdType,
+    pub id_column: String,
+    pub vector_column: String,
+    pub retention_seconds: u64,
+    pub snapshot: u64,
+    pub oldest_snapshot: u64,
+    pub file_count: u64,
+    /// Rows in the data files, deleted rows included.
+    pub row_count: u64,
+    /// Files that the index does not cover yet. Queries scan them exactly.
+    pub uncovered_file_count: u64,
+    pub uncovered_row_count: u64,
+    /// Deleted ids that the index has not applied yet.
+    pub tombstone_count: u64,
+    /// Null before the first index generation.
+    pub generation: Option<u64>,
+    pub index_size_bytes: u64,
+    /// Null unless a rebuild is requested or running.
+    pub rebuild: Option<RebuildProgress>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RebuildProgress {
+    /// `requested` until an index node begins it, then the name of the running phase.
+    pub phase: String,
+    /// The finished share of the whole rebuild, 0 to 1.
+    pub progress: f64,
+    /// An estimate; null while there is too little progress for one.
+    pub remaining_seconds: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RebuildResponse {
+    /// The snapshot that recorded the request.
+    pub snapshot: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GcResponse {
+    pub oldest_snapshot: u64,
+    pub deleted_object_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VerifyResponse {
+    pub snapshot: u64,
+    pub checked_object_count: u64,
+    /// Each names a missing or corrupt object, or a broken invariant. Empty if the table is intact.
+    pub problems: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListSnapshotsRequest {
+    /// The newest snapshot to list. By default, the newest of the table.
+    pub snapshot: Option<u64>,
+    /// 20 by default.
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotList {
+    pub oldest_snapshot: u64,
+    /// Newest first.
+    pub snapshots: Vec<SnapshotInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotInfo {
+    pub snapshot: u64,
+    pub file_count: u64,
+    /// Rows in the data files, deleted rows included.
+    pub row_count: u64,
+    pub uncovered_file_count: u64,
+    pub generation: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListFilesRequest {
+    /// By default, the newest. Pass the first page's snapshot for the later pages.
+    pub snapshot: Option<u64>,
+    /// The `next_offset` of the previous page.
+    pub offset: Option<u64>,
+    /// 1,000 by default.
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FileList {
+    pub snapshot: u64,
+    /// In commit order.
+    pub files: Vec<FileInfo>,
+    /// Null on the last page.
+    pub next_offset: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FileInfo {
+    /// Relative to the store.
+    pub path: String,
+    pub size_bytes: u64,
+    pub row_count: u64,
+    /// The positions of the rows that the snapshot hides, ascending.
+    pub deleted_rows: Vec<u32>,
+}

@@ -1,0 +1,56 @@
+//! Appends, upserts, registrations and deletes.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::RowId;
+use crate::id::Id;
+
+/// The format of the body of an append or upsert.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowFormat {
+    Parquet,
+    ArrowStream,
+    /// `{"rows": [{"id": 1, "vector": [...], ...}]}`
+    Json,
+}
+
+impl RowFormat {
+    pub const ALL: [Self; 3] = [Self::Parquet, Self::ArrowStream, Self::Json];
+
+    pub fn get_content_type(self) -> &'static str {
+        match self {
+            Self::Parquet => "application/vnd.apache.parquet",
+            Self::ArrowStream => "application/vnd.apache.arrow.stream",
+            Self::Json => "application/json",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AddFilesRequest {
+    /// Parquet files that are already in the store, relative to it.
+    pub paths: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DeleteRequest {
+    #[serde(with = "crate::id::list")]
+    #[schema(value_type = Vec<Id>)]
+    pub ids: Vec<RowId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WriteResponse {
+    /// The first snapshot that has the rows.
+    pub snapshot: u64,
+    pub row_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DeleteResponse {
+    /// The first snapshot that hides the rows.
+    pub snapshot: u64,
+}

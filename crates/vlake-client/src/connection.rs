@@ -1,0 +1,122 @@
+//! Sends requests to one node, with authentication and retries.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::header::RETRY_AFTER;
+use reqwest::{Certificate, Method, RequestBuilder, Url};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+use vlake_api::{ErrorBody, ErrorCode, ErrorResponse, IDEMPOTENCY_KEY_HEADER};
+
+use crate::{ClientError, Result};
+
+const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Default)]
+pub struct ClientOptions {
+    /// The bearer token.
+    pub token: Option<String>,
+    /// Bounds one attempt. Unbounded by default.
+    pub request_timeout: Option<Duration>,
+    /// How long after its first attempt a request that failed with a retryable error is sent
+    /// again. Zero by default: one attempt.
+    pub retry_timeout: Duration,
+    /// PEM certificates to trust in place of the system's.
+    pub ca_certificates: Option<Vec<u8>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Connection {
+    http: reqwest::Client,
+    pub url: Url,
+    token: Option<String>,
+    retry_timeout: Duration,
+}
+
+impl Connection {
+    pub fn new(url: &str, options: ClientOptions) -> Result<Self> {
+        let url = Url::parse(url)
+            .ok()
+            .filter(|url| matches!(url.scheme(), "http" | "https"))
+            .ok_or_else(|| ClientError::InvalidUrl { url: url.to_owned() })?;
+        let mut builder = reqwest::Client::builder().no_proxy();
+        if let Some(timeout) = options.request_timeout {
+            builder = builder.timeout(timeout);
+        }
+        if let Some(pem) = &options.ca_certificates {
+            builder = builder.tls_certs_only(Certificate::from_pem_bundle(pem)?);
+        } else if url.scheme() == "http" {
+            // Loading the system's certificates is slow, and fails on a machine that has none.
+            builder = builder.tls_certs_only([]);
+        }
+        let ClientOptions { token, retry_timeout, .. } = options;
+        Ok(Self { http: builder.build()?, url, token, retry_timeout })
+    }
+
+    /// Each of `segments` is percent-encoded.
+    pub fn create_request(&self, method: Method, segments: &[&str]) -> RequestBuilder {
+        let mut url = self.url.clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(segments);
+        let request = self.http.request(method, url);
+        match &self.token {
+            Some(token) => request.bearer_auth(token),
+            None => request,
+        }
+    }
+
+    pub async fn fetch_json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
+        Ok(serde_json::from_slice(&self.fetch(request).await?)?)
+    }
+
+    /// A write that may be retried gets a random idempotency key if the caller gave none.
+    #[allow(clippy::disallowed_methods)]
+    pub async fn write<T: DeserializeOwned>(
+        &self,
+        mut request: RequestBuilder,
+        idempotency_key: Option<&str>,
+    ) -> Result<T> {
+        if let Some(key) = idempotency_key {
+            request = request.header(IDEMPOTENCY_KEY_HEADER, key);
+        } else if !self.retry_timeout.is_zero() {
+            let key = format!("{:032x}", rand::random::<u128>());
+            request = request.header(IDEMPOTENCY_KEY_HEADER, key);
+        }
+        self.fetch_json(request).await
+    }
+
+    pub async fn fetch(&self, request: RequestBuilder) -> Result<Bytes> {
+        let deadline = Instant::now() + self.retry_timeout;
+        let mut backoff = INITIAL_BACKOFF;
+        while Instant::now() < deadline
+            && let Some(attempt) = request.try_clone()
+        {
+            let delay = match fetch_once(attempt).await {
+                Err(ClientError::Api { retry_after: Some(delay), .. }) => delay.max(backoff),
+                Err(error) if error.is_retryable() => backoff,
+                result => return result,
+            };
+            sleep(delay).await;
+            backoff = MAX_BACKOFF.min(backoff * 2);
+        }
+        fetch_once(request).await
+    }
+}
+
+pub(crate) async fn fetch_once(request: RequestBuilder) -> Result<Bytes> {
+    let response = request.send().await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response.bytes().await?);
+    }
+    let retry_after = response.headers().get(RETRY_AFTER);
+    let retry_after = retry_after.and_then(|value| value.to_str().ok()?.parse().ok());
+    let ErrorBody { code, message } = match serde_json::from_slice(&response.bytes().await?) {
+        Ok(ErrorResponse { error }) => error,
+        // A proxy answered, or another server.
+        Err(_) => ErrorBody { code: ErrorCode::Internal, message: format!("HTTP status {status}") },
+    };
+    let retry_after = retry_after.map(Duration::from_secs);
+    Err(ClientError::Api { status: status.as_u16(), code, message, retry_after })
+}

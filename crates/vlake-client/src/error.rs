@@ -1,0 +1,36 @@
+use std::time::Duration;
+
+use vlake_api::ErrorCode;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The server answered with an error.
+    #[error("{message}")]
+    Api { status: u16, code: ErrorCode, message: String, retry_after: Option<Duration> },
+    /// No complete response arrived. A write may or may not have been applied.
+    #[error(transparent)]
+    Transport(#[from] reqwest::Error),
+    #[error("url {url:?} is not an http:// or https:// URL")]
+    InvalidUrl { url: String },
+    #[error("the response is not the expected JSON")]
+    InvalidResponse(#[from] serde_json::Error),
+}
+
+impl ClientError {
+    /// The server's error code, if the server answered.
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Api { code, .. } => Some(*code),
+            _ => None,
+        }
+    }
+
+    /// Whether the same request may succeed later. Repeat a write with its idempotency key.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Api { status, .. } => matches!(status, 429 | 502..=504),
+            Self::Transport(error) => !error.is_builder(),
+            Self::InvalidUrl { .. } | Self::InvalidResponse(_) => false,
+        }
+    }
+}

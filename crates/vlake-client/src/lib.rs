@@ -1,0 +1,187 @@
+//! The Rust client of the HTTP API. It re-exports the request and response types of `vlake-api`.
+//!
+//! ```no_run
+//! use vlake_client::{Client, CreateTableRequest, RowFormat, SearchRequest};
+//!
+//! # async fn search() -> vlake_client::Result<()> {
+//! let client = Client::new("http://127.0.0.1:7700")?;
+//! client.create_table(&CreateTableRequest::new("media", 2)).await?;
+//! let rows = r#"{"rows": [{"id": 1, "vector": [0.6, 0.8]}]}"#;
+//! client.append("media", RowFormat::Json, rows.into(), None).await?;
+//! let response = client.search("media", &SearchRequest::new(vec![1.0, 0.0], 10)).await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod connection;
+mod error;
+
+use bytes::Bytes;
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Method, RequestBuilder};
+pub use vlake_api::*;
+
+pub use crate::connection::ClientOptions;
+use crate::connection::{Connection, fetch_once};
+pub use crate::error::ClientError;
+
+pub type Result<T, E = ClientError> = std::result::Result<T, E>;
+
+/// A client of one node. Clones share a connection pool.
+#[derive(Clone)]
+pub struct Client {
+    connection: Connection,
+}
+
+impl Client {
+    /// A client with no token, timeout or retries.
+    pub fn new(url: &str) -> Result<Self> {
+        Self::with_options(url, ClientOptions::default())
+    }
+
+    pub fn with_options(url: &str, options: ClientOptions) -> Result<Self> {
+        Ok(Self { connection: Connection::new(url, options)? })
+    }
+
+    pub fn get_url(&self) -> &str {
+        self.connection.url.as_str()
+    }
+
+    pub async fn create_table(&self, request: &CreateTableRequest) -> Result<TableStatus> {
+        let request = self.connection.create_request(Method::POST, &["v1", "tables"]).json(request);
+        self.connection.write(request, None).await
+    }
+
+    pub async fn list_tables(&self) -> Result<Vec<String>> {
+        self.connection.fetch_json(self.create_get(&["v1", "tables"])).await
+    }
+
+    pub async fn drop_table(&self, table: &str) -> Result<DeleteResponse> {
+        let request = self.connection.create_request(Method::DELETE, &["v1", "tables", table]);
+        self.connection.write(request, None).await
+    }
+
+    pub async fn get_table_status(&self, table: &str) -> Result<TableStatus> {
+        self.connection.fetch_json(self.create_get(&["v1", "tables", table])).await
+    }
+
+    pub async fn append(
+        &self,
+        table: &str,
+        format: RowFormat,
+        body: Bytes,
+        idempotency_key: Option<&str>,
+    ) -> Result<WriteResponse> {
+        let request = self.create_post(table, "append").body(body);
+        let request = request.header(CONTENT_TYPE, format.get_content_type());
+        self.connection.write(request, idempotency_key).await
+    }
+
+    pub async fn upsert(
+        &self,
+        table: &str,
+        format: RowFormat,
+        body: Bytes,
+        idempotency_key: Option<&str>,
+    ) -> Result<WriteResponse> {
+        let request = self.create_post(table, "upsert").body(body);
+        let request = request.header(CONTENT_TYPE, format.get_content_type());
+        self.connection.write(request, idempotency_key).await
+    }
+
+    /// Registers Parquet files that are already in the store.
+    pub async fn add_files(
+        &self,
+        table: &str,
+        paths: Vec<String>,
+        idempotency_key: Option<&str>,
+    ) -> Result<WriteResponse> {
+        let request = self.create_post(table, "files").json(&AddFilesRequest { paths });
+        self.connection.write(request, idempotency_key).await
+    }
+
+    pub async fn delete(
+        &self,
+        table: &str,
+        ids: Vec<RowId>,
+        idempotency_key: Option<&str>,
+    ) -> Result<DeleteResponse> {
+        let request = self.create_post(table, "delete").json(&DeleteRequest { ids });
+        self.connection.write(request, idempotency_key).await
+    }
+
+    pub async fn search(&self, table: &str, request: &SearchRequest) -> Result<SearchResponse> {
+        self.connection.fetch_json(self.create_post(table, "search").json(request)).await
+    }
+
+    pub async fn search_batch(
+        &self,
+        table: &str,
+        request: &BatchSearchRequest,
+    ) -> Result<BatchSearchResponse> {
+        self.connection.fetch_json(self.create_post(table, "search-batch").json(request)).await
+    }
+
+    pub async fn request_rebuild(&self, table: &str) -> Result<RebuildResponse> {
+        self.connection.write(self.create_post(table, "rebuild"), None).await
+    }
+
+    pub async fn collect_garbage(&self, table: &str) -> Result<GcResponse> {
+        self.connection.fetch_json(self.create_post(table, "gc")).await
+    }
+
+    /// Checks every object that a retained snapshot references.
+    pub async fn verify_table(&self, table: &str) -> Result<VerifyResponse> {
+        self.connection.fetch_json(self.create_post(table, "verify")).await
+    }
+
+    pub async fn list_snapshots(
+        &self,
+        table: &str,
+        request: &ListSnapshotsRequest,
+    ) -> Result<SnapshotList> {
+        let request = self.create_get(&["v1", "tables", table, "snapshots"]).query(request);
+        self.connection.fetch_json(request).await
+    }
+
+    /// One page of a snapshot's data files, with their deleted positions.
+    pub async fn list_files(&self, table: &str, request: &ListFilesRequest) -> Result<FileList> {
+        let request = self.create_get(&["v1", "tables", table, "files"]).query(request);
+        self.connection.fetch_json(request).await
+    }
+
+    pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
+        self.connection.fetch_json(self.create_get(&["v1", "cluster"])).await
+    }
+
+    /// Whether this node is up and should get traffic. Never retries.
+    pub async fn is_ready(&self) -> bool {
+        fetch_once(self.create_get(&["readyz"])).await.is_ok()
+    }
+
+    /// This node's metrics as Prometheus text.
+    pub async fn get_metrics(&self) -> Result<String> {
+        let text = self.connection.fetch(self.create_get(&["metrics"])).await?;
+        Ok(String::from_utf8_lossy(&text).into_owned())
+    }
+
+    /// Affects this node only.
+    pub async fn set_store_latency(&self, profile: LatencyProfile) -> Result<()> {
+        let request = self.connection.create_request(Method::PUT, &["v1", "node", "latency"]);
+        self.connection.fetch(request.json(&StoreLatency { profile })).await.map(drop)
+    }
+
+    /// Replaces this node's faults. The node must run with `--allow-fault-injection`.
+    pub async fn set_faults(&self, faults: &Faults) -> Result<()> {
+        let request = self.connection.create_request(Method::PUT, &["v1", "node", "faults"]);
+        self.connection.fetch(request.json(faults)).await.map(drop)
+    }
+
+    fn create_get(&self, segments: &[&str]) -> RequestBuilder {
+        self.connection.create_request(Method::GET, segments)
+    }
+
+    fn create_post(&self, table: &str, call: &str) -> RequestBuilder {
+        self.connection.create_request(Method::POST, &["v1", "tables", table, call])
+    }
+}
