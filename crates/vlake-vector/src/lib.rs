@@ -1,53 +1,30 @@
-//! SIMD kernels, quantization, rotation and k-means. No I/O.
-#![allow(unused)]
+//! Vector arithmetic without I/O: SIMD kernels, quantization, rotation, principal components and
+//! k-means.
+//!
+//! The instruction set is chosen at run time. Search kernels give identical results on all of them,
+//! so an answer does not depend on the processor of the node that computed it.
 
-/// Accumulates in `f64`, so that no finite input overflows.
-pub fn compute_dot_f64(left: &[f32], right: &[f32]) -> f64 {
-    todo!()
-}
-pub fn compute_squared_distance_f64(left: &[f32], right: &[f32]) -> f64 {
-    todo!()
-}
-/// Codes have a length that is a multiple of this; pad vectors with zeros.
+mod float;
+#[allow(unsafe_code)]
+mod kernels;
+mod kmeans;
+mod matrix;
+mod principal;
+mod quantize;
+mod rotation;
+mod scan_code;
+
+pub use float::{
+    ScaledCode, compute_decoded_dot, compute_decoded_squared_distance, compute_dot,
+    compute_dot_f64, compute_squared_distance, compute_squared_distance_f64, get_sort_key,
+};
+pub use kernels::{InstructionSet, prefetch, vectorize};
+pub use kmeans::{Clustering, assign_points, train_kmeans};
+pub use matrix::{CodeMatrix, compute_mean};
+pub use principal::{compute_principal_axes, measure_axis_variances};
+pub use quantize::{QuantizedQuery, find_max_magnitude, quantize_i8, quantize_two_levels};
+pub use rotation::Rotation;
+pub use scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanCodec, ScanJob};
+
+/// The length of every code is a multiple of this, so that no kernel has a remainder loop.
 pub const DIMENSION_ALIGNMENT: usize = 64;
-/// Writes `round(vector / scale)` to `code`, zero-padded, and returns the scale.
-pub fn quantize_i8(vector: &[f32], code: &mut [i8]) -> f32 {
-    todo!()
-}
-
-/// A vector in 16-bit fixed point, zero-padded, for exact integer products with 8-bit rows.
-#[derive(Default)]
-pub struct QuantizedQuery {}
-impl QuantizedQuery {
-    pub fn new(vector: &[f32]) -> Self {
-        todo!()
-    }
-    /// Each component is within `scale / 2` of `scale * value`.
-    pub fn get_scale(&self) -> f32 {
-        todo!()
-    }
-    /// Writes the exact integer dot product with each row of the row-major `codes`.
-    pub fn multiply_rows(&self, codes: &[i8], products: &mut [i32]) {
-        todo!()
-    }
-}
-
-/// The result of k-means: at most the requested number of clusters, none of them empty.
-pub struct Clustering {
-    pub centroids: Vec<f32>,
-    pub assignments: Vec<u32>,
-}
-/// Balanced k-means on row-major `points`.
-pub fn train_kmeans(
-    points: &[f32],
-    dimension: usize,
-    cluster_count: usize,
-    iteration_count: usize,
-    seed: u64,
-) -> Clustering {
-    todo!()
-}
-/// Returns the index of the nearest centroid for each point.
-pub fn assign_points(points: &[f32], centroids: &[f32], dimension: usize) -> Vec<u32> {
-    todo!()
-}

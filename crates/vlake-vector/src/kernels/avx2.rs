@@ -1,0 +1,97 @@
+//! Kernels for AVX2.
+
+use std::arch::x86_64::*;
+
+use bytemuck::cast;
+
+use super::{compact_hits, for_each_block};
+use crate::scan_code::{Hits, LookupTables, ScanJob};
+
+pub fn is_supported() -> bool {
+    is_x86_feature_detected!("avx2")
+}
+
+#[target_feature(enable = "avx2")]
+pub fn run_job<T>(job: impl FnOnce() -> T) -> T {
+    job()
+}
+
+/// Four rows at a time share each load of the query and one horizontal reduction.
+#[target_feature(enable = "avx2")]
+pub fn multiply_rows(query: &[i16], codes: &[i8], products: &mut [i32]) {
+    let (query, codes) = (query.as_chunks::<16>().0, codes.as_chunks::<16>().0);
+    let (groups, remainder) = products.as_chunks_mut::<4>();
+    let (group_codes, remainder_codes) = codes.split_at(groups.len() * 4 * query.len());
+    for (group, codes) in groups.iter_mut().zip(group_codes.chunks_exact(4 * query.len())) {
+        let [a, b, c, d] = accumulate_rows(query, codes);
+        let halves = _mm256_hadd_epi32(_mm256_hadd_epi32(a, b), _mm256_hadd_epi32(c, d));
+        let [low, high]: [__m128i; 2] = cast(halves);
+        *group = cast(_mm_add_epi32(low, high));
+    }
+    for (product, code) in remainder.iter_mut().zip(remainder_codes.chunks_exact(query.len())) {
+        let lanes: [i32; 8] = cast(accumulate_rows::<1>(query, code)[0]);
+        *product = lanes.into_iter().fold(0, i32::wrapping_add);
+    }
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn accumulate_rows<const N: usize>(query: &[[i16; 16]], codes: &[[i8; 16]]) -> [__m256i; N] {
+    assert_eq!(codes.len(), N * query.len());
+    let mut sums = [_mm256_setzero_si256(); N];
+    for (index, values) in query.iter().enumerate() {
+        for (row, sum) in sums.iter_mut().enumerate() {
+            // SAFETY: row < N and index < query.len(), and the assertion above holds.
+            let code = unsafe { codes.get_unchecked(row * query.len() + index) };
+            let products = _mm256_madd_epi16(cast(*values), _mm256_cvtepi8_epi16(cast(*code)));
+            *sum = _mm256_add_epi32(*sum, products);
+        }
+    }
+    sums
+}
+
+/// Sums are kept in 16 bits. A lane gains at most 2 * 254 a word, and a code has at most 128 words.
+#[target_feature(enable = "avx2")]
+pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {
+    let nibble_mask = _mm256_set1_epi8(15);
+    let scale = _mm256_set1_ps(tables.scale);
+    let split_halves = cast::<[u8; 64], [__m256i; 2]>;
+    for_each_block(tables, jobs, hits, |job, block, slots| {
+        // A lane of `pair_sums` wraps: it holds an even row's sum plus 256 times the next row's.
+        let (mut pair_sums, mut odd_sums) = (_mm256_setzero_si256(), _mm256_setzero_si256());
+        for (word, [low_tables, high_tables]) in block.words.iter().zip(&tables.words) {
+            for (half, codes) in split_halves(*word).into_iter().enumerate() {
+                let low = _mm256_and_si256(codes, nibble_mask);
+                let high = _mm256_and_si256(_mm256_srli_epi16::<4>(codes), nibble_mask);
+                let values = _mm256_add_epi8(
+                    _mm256_shuffle_epi8(split_halves(*low_tables)[half], low),
+                    _mm256_shuffle_epi8(split_halves(*high_tables)[half], high),
+                );
+                pair_sums = _mm256_add_epi16(pair_sums, values);
+                odd_sums = _mm256_add_epi16(odd_sums, _mm256_srli_epi16::<8>(values));
+            }
+        }
+        let even_sums = _mm256_sub_epi16(pair_sums, _mm256_slli_epi16::<8>(odd_sums));
+        let interleaved = [
+            _mm256_unpacklo_epi16(even_sums, odd_sums),
+            _mm256_unpackhi_epi16(even_sums, odd_sums),
+        ];
+        let mut mask = 0;
+        let bounds: [__m256; 2] = std::array::from_fn(|half| {
+            let [low, high]: [__m128i; 2] = cast(interleaved[half]);
+            let sums = _mm256_add_epi32(_mm256_cvtepu16_epi32(low), _mm256_cvtepu16_epi32(high));
+            let packed = split_halves(*block.factors)[half];
+            let factors = cast(_mm256_slli_epi32::<16>(packed));
+            let offsets = cast(_mm256_and_si256(packed, _mm256_set1_epi32(!0xffff)));
+            let products = _mm256_mul_ps(_mm256_cvtepi32_ps(sums), scale);
+            let products = _mm256_add_ps(products, _mm256_set1_ps(tables.bias + job.margin));
+            let bounds = _mm256_add_ps(_mm256_mul_ps(products, factors), offsets);
+            let bounds = _mm256_add_ps(bounds, _mm256_set1_ps(job.base_score));
+            let is_hit = _mm256_cmp_ps::<_CMP_GE_OQ>(bounds, _mm256_set1_ps(threshold));
+            mask |= (_mm256_movemask_ps(is_hit) as u32) << (8 * half);
+            bounds
+        });
+        *slots.0 = cast(bounds);
+        compact_hits(mask, block.first_index, slots)
+    });
+}

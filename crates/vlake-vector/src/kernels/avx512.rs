@@ -1,0 +1,102 @@
+//! Kernels for AVX-512 with VBMI and VNNI: Ice Lake, Zen 4 and later.
+
+use std::arch::x86_64::*;
+use std::array;
+
+use bytemuck::cast;
+
+use super::for_each_block;
+use crate::scan_code::{Hits, LookupTables, ScanJob};
+
+pub fn is_supported() -> bool {
+    is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("avx512dq")
+        && is_x86_feature_detected!("avx512vl")
+        && is_x86_feature_detected!("avx512vbmi")
+        && is_x86_feature_detected!("avx512vnni")
+        && is_x86_feature_detected!("popcnt")
+}
+
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,popcnt")]
+pub fn run_job<T>(job: impl FnOnce() -> T) -> T {
+    job()
+}
+
+/// Eight rows at a time share each load of the query and one horizontal reduction.
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vnni")]
+pub fn multiply_rows(query: &[i16], codes: &[i8], products: &mut [i32]) {
+    let (query, codes) = (query.as_chunks::<32>().0, codes.as_chunks::<32>().0);
+    let (groups, remainder) = products.as_chunks_mut::<8>();
+    let (group_codes, remainder_codes) = codes.split_at(groups.len() * 8 * query.len());
+    for (group, codes) in groups.iter_mut().zip(group_codes.chunks_exact(8 * query.len())) {
+        *group = cast(reduce_rows(accumulate_rows(query, codes)));
+    }
+    for (product, code) in remainder.iter_mut().zip(remainder_codes.chunks_exact(query.len())) {
+        *product = _mm512_reduce_add_epi32(accumulate_rows::<1>(query, code)[0]);
+    }
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vnni")]
+fn accumulate_rows<const N: usize>(query: &[[i16; 32]], codes: &[[i8; 32]]) -> [__m512i; N] {
+    assert_eq!(codes.len(), N * query.len());
+    let mut sums = [_mm512_setzero_si512(); N];
+    for (index, values) in query.iter().enumerate() {
+        for (row, sum) in sums.iter_mut().enumerate() {
+            // SAFETY: row < N and index < query.len(), and the assertion above holds.
+            let code = unsafe { codes.get_unchecked(row * query.len() + index) };
+            *sum = _mm512_dpwssd_epi32(*sum, cast(*values), _mm512_cvtepi8_epi16(cast(*code)));
+        }
+    }
+    sums
+}
+
+/// Returns the sum of the lanes of each of `sums`.
+#[inline]
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl")]
+fn reduce_rows(sums: [__m512i; 8]) -> __m256i {
+    let even: __m512i = cast(array::from_fn::<i32, 16, _>(|lane| 2 * lane as i32));
+    let odd = _mm512_add_epi32(even, _mm512_set1_epi32(1));
+    let add_pairs = |left, right| {
+        let evens = _mm512_permutex2var_epi32(left, even, right);
+        _mm512_add_epi32(evens, _mm512_permutex2var_epi32(left, odd, right))
+    };
+    let [a, b, c, d, e, f, g, h] = sums;
+    let first_half = add_pairs(add_pairs(a, b), add_pairs(c, d));
+    let all = add_pairs(first_half, add_pairs(add_pairs(e, f), add_pairs(g, h)));
+    _mm512_castsi512_si256(add_pairs(all, all))
+}
+
+/// A word has one 128-bit lane for each code byte. After the lookups, a byte permutation gathers
+/// the four values of each row into one 32-bit lane, where a dot product with ones adds them.
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,popcnt")]
+pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {
+    let transpose: __m512i = cast(array::from_fn::<u8, 64, _>(|i| (i % 4 * 16 + i / 4) as u8));
+    let rows: __m512i = cast(array::from_fn::<u32, 16, _>(|row| row as u32));
+    let (nibble_mask, ones) = (_mm512_set1_epi8(15), _mm512_set1_epi8(1));
+    let scale = _mm512_set1_ps(tables.scale);
+    for_each_block(tables, jobs, hits, |job, block, (bound_slots, index_slots)| {
+        let mut sums = _mm512_setzero_si512();
+        for (word, [low_tables, high_tables]) in block.words.iter().zip(&tables.words) {
+            let low = _mm512_and_si512(cast(*word), nibble_mask);
+            let high = _mm512_and_si512(_mm512_srli_epi16::<4>(cast(*word)), nibble_mask);
+            let values = _mm512_add_epi8(
+                _mm512_shuffle_epi8(cast(*low_tables), low),
+                _mm512_shuffle_epi8(cast(*high_tables), high),
+            );
+            sums = _mm512_dpbusd_epi32(sums, _mm512_permutexvar_epi8(transpose, values), ones);
+        }
+        let packed: __m512i = cast(*block.factors);
+        let factors = cast(_mm512_slli_epi32::<16>(packed));
+        let offsets = cast(_mm512_and_si512(packed, _mm512_set1_epi32(!0xffff)));
+        let products = _mm512_mul_ps(_mm512_cvtepi32_ps(sums), scale);
+        let products = _mm512_add_ps(products, _mm512_set1_ps(tables.bias + job.margin));
+        let bounds = _mm512_add_ps(_mm512_mul_ps(products, factors), offsets);
+        let bounds = _mm512_add_ps(bounds, _mm512_set1_ps(job.base_score));
+        let mask = _mm512_cmp_ps_mask::<_CMP_GE_OQ>(bounds, _mm512_set1_ps(threshold));
+        let indexes = _mm512_add_epi32(rows, _mm512_set1_epi32(block.first_index as i32));
+        *bound_slots = cast(_mm512_maskz_compress_ps(mask, bounds));
+        *index_slots = cast(_mm512_maskz_compress_epi32(mask, indexes));
+        mask.count_ones() as usize
+    });
+}

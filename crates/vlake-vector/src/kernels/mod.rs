@@ -1,0 +1,208 @@
+//! Run-time dispatch, and the kernels that the compiler cannot vectorize by itself.
+//!
+//! Each instruction set has one file with the same functions; `scalar` is the reference.
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod scalar;
+#[cfg(test)]
+mod tests;
+
+use std::sync::LazyLock;
+
+use crate::DIMENSION_ALIGNMENT;
+use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
+
+const CACHE_LINE_SIZE_BYTES: usize = 64;
+
+/// How far the scan prefetches ahead, across cells: about the memory latency times the bandwidth.
+const PREFETCH_DISTANCE_BYTES: usize = 4096;
+
+/// An instruction set that this processor supports. Only detection constructs one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InstructionSet(Level);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Level {
+    Portable,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    #[cfg(target_arch = "x86_64")]
+    Avx512,
+}
+
+/// Calls the named function of the instruction set's module.
+macro_rules! dispatch {
+    ($instruction_set:expr, $function:ident($($argument:expr),*)) => {
+        match $instruction_set.0 {
+            Level::Portable => scalar::$function($($argument),*),
+            // SAFETY: an `InstructionSet` exists only after its features were detected.
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 => unsafe { avx2::$function($($argument),*) },
+            // SAFETY: as above.
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx512 => unsafe { avx512::$function($($argument),*) },
+        }
+    };
+}
+
+impl InstructionSet {
+    /// The fastest supported set, or the supported set that `VLAKE_INSTRUCTION_SET` names.
+    #[inline]
+    pub fn get_active() -> Self {
+        static ACTIVE: LazyLock<InstructionSet> = LazyLock::new(|| {
+            let supported = InstructionSet::detect_supported();
+            let requested = std::env::var("VLAKE_INSTRUCTION_SET").unwrap_or_default();
+            *supported.iter().find(|set| set.get_name() == requested).unwrap_or(&supported[0])
+        });
+        *ACTIVE
+    }
+
+    /// Fastest first.
+    fn detect_supported() -> Vec<Self> {
+        let levels = [
+            #[cfg(target_arch = "x86_64")]
+            (Level::Avx512, avx512::is_supported()),
+            #[cfg(target_arch = "x86_64")]
+            (Level::Avx2, avx2::is_supported()),
+            (Level::Portable, true),
+        ];
+        levels.iter().filter(|(_, is_supported)| *is_supported).map(|(set, _)| Self(*set)).collect()
+    }
+
+    pub fn get_name(self) -> &'static str {
+        match self.0 {
+            Level::Portable => "portable",
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 => "avx2",
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx512 => "avx512",
+        }
+    }
+
+    /// Writes the wrapping dot product of `query` with each row of `codes`.
+    pub(crate) fn multiply_rows(self, query: &[i16], codes: &[i8], products: &mut [i32]) {
+        assert!(!query.is_empty() && query.len().is_multiple_of(DIMENSION_ALIGNMENT));
+        assert_eq!(codes.len(), query.len() * products.len());
+        dispatch!(self, multiply_rows(query, codes, products))
+    }
+
+    /// Appends the rows of `jobs` whose bound is at least `threshold`.
+    pub(crate) fn scan_blocks(
+        self,
+        tables: &LookupTables,
+        jobs: &[ScanJob<'_>],
+        threshold: f32,
+        hits: &mut Hits,
+    ) {
+        dispatch!(self, scan_blocks(tables, jobs, threshold, hits))
+    }
+}
+
+/// Compiles `job` once for each instruction set and runs the active one. Mark the closure and the
+/// functions that it calls `#[inline(always)]`; other code keeps the baseline instruction set.
+#[inline(always)]
+pub fn vectorize<T>(job: impl FnOnce() -> T) -> T {
+    dispatch!(InstructionSet::get_active(), run_job(job))
+}
+
+/// Starts to load `bytes` into the processor's cache.
+#[inline(always)]
+pub fn prefetch(bytes: &[u8]) {
+    for line in bytes.chunks(CACHE_LINE_SIZE_BYTES) {
+        prefetch_line(&line[0]);
+    }
+    if let Some(last) = bytes.last() {
+        prefetch_line(last);
+    }
+}
+
+#[inline(always)]
+fn prefetch_line(_byte: &u8) {
+    // SAFETY: SSE is part of x86-64, and a prefetch has no observable effect.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(_byte).cast());
+    }
+}
+
+/// One block of scan codes, split as the kernels read it.
+struct Block<'a> {
+    words: &'a [[u8; 64]],
+    factors: &'a [u8; 64],
+    first_index: u32,
+}
+
+/// Room for the hits of one block: their bounds and indexes.
+type HitSlots<'a> = (&'a mut [f32; BLOCK_ROW_COUNT], &'a mut [u32; BLOCK_ROW_COUNT]);
+
+/// The scan loop of every instruction set. `scan_block` writes a block's hits and counts them.
+#[inline(always)]
+fn for_each_block(
+    tables: &LookupTables,
+    jobs: &[ScanJob<'_>],
+    hits: &mut Hits,
+    mut scan_block: impl FnMut(&ScanJob<'_>, Block<'_>, HitSlots<'_>) -> usize,
+) {
+    let line_count = tables.words.len() + 1;
+    let mut upcoming_lines = jobs.iter().flat_map(|job| job.blocks.as_chunks::<64>().0);
+    let mut prefetch_lines = |count: usize| {
+        for _ in 0..count {
+            if let Some(line) = upcoming_lines.next() {
+                prefetch_line(&line[0]);
+            }
+        }
+    };
+    prefetch_lines(PREFETCH_DISTANCE_BYTES / CACHE_LINE_SIZE_BYTES);
+    for job in jobs {
+        let mut first_index = job.first_index;
+        for lines in job.blocks.as_chunks::<64>().0.chunks_exact(line_count) {
+            prefetch_lines(line_count);
+            let (factors, words) = lines.split_last().expect("a block has a line of factors");
+            let count = scan_block(job, Block { words, factors, first_index }, hits.get_slots());
+            hits.advance(count);
+            first_index += BLOCK_ROW_COUNT as u32;
+        }
+    }
+}
+
+/// Moves the rows whose bit is set in `mask` to the front of `slots`.
+#[inline(always)]
+fn compact_hits(mut mask: u32, first_index: u32, (bounds, indexes): HitSlots<'_>) -> usize {
+    let mut count = 0;
+    while mask != 0 {
+        let row = mask.trailing_zeros();
+        bounds[count] = bounds[row as usize];
+        indexes[count] = first_index + row;
+        count += 1;
+        mask &= mask - 1;
+    }
+    count
+}
+
+/// A matrix with its row stride and column stride.
+type StridedMatrix<'a> = (&'a [f32], [usize; 2]);
+
+/// Returns the row-major product of an `m` x `k` and a `k` x `n` matrix.
+pub(crate) fn multiply_matrices(
+    [m, k, n]: [usize; 3],
+    left: StridedMatrix<'_>,
+    right: StridedMatrix<'_>,
+) -> Vec<f32> {
+    let mut product = vec![0.0; m * n];
+    if m * k * n == 0 {
+        return product;
+    }
+    assert!((m - 1) * left.1[0] + (k - 1) * left.1[1] < left.0.len());
+    assert!((k - 1) * right.1[0] + (n - 1) * right.1[1] < right.0.len());
+    let [[a, b], [c, d]] = [left.1, right.1].map(|strides| strides.map(|stride| stride as isize));
+    let (left, right, output) = (left.0.as_ptr(), right.0.as_ptr(), product.as_mut_ptr());
+    // SAFETY: the assertions bound the last element of each input, and `product` has m * n elements.
+    unsafe {
+        matrixmultiply::sgemm(m, k, n, 1.0, left, a, b, right, c, d, 0.0, output, n as isize, 1)
+    };
+    product
+}

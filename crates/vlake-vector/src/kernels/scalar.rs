@@ -1,0 +1,39 @@
+//! The portable reference kernels.
+
+use super::{compact_hits, for_each_block};
+use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
+
+pub fn run_job<T>(job: impl FnOnce() -> T) -> T {
+    job()
+}
+
+pub fn multiply_rows(query: &[i16], codes: &[i8], products: &mut [i32]) {
+    for (code, product) in codes.chunks_exact(query.len()).zip(products) {
+        let terms =
+            query.iter().zip(code).map(|(&left, &right)| i32::from(left) * i32::from(right));
+        *product = terms.fold(0, i32::wrapping_add);
+    }
+}
+
+pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {
+    for_each_block(tables, jobs, hits, |job, block, slots| {
+        let mut sums = [0u32; BLOCK_ROW_COUNT];
+        for (word, [low_tables, high_tables]) in block.words.iter().zip(&tables.words) {
+            for (position, &byte) in word.iter().enumerate() {
+                let table_start = position / 16 * 16;
+                let low = low_tables[table_start + usize::from(byte & 15)];
+                let high = high_tables[table_start + usize::from(byte >> 4)];
+                sums[position % 16] += u32::from(low) + u32::from(high);
+            }
+        }
+        let mut mask = 0;
+        for (row, packed) in block.factors.as_chunks::<4>().0.iter().enumerate() {
+            let packed = u32::from_le_bytes(*packed);
+            let (factor, offset) = (f32::from_bits(packed << 16), f32::from_bits(packed & !0xffff));
+            let product = sums[row] as f32 * tables.scale + (tables.bias + job.margin);
+            slots.0[row] = product * factor + offset + job.base_score;
+            mask |= u32::from(slots.0[row] >= threshold) << row;
+        }
+        compact_hits(mask, block.first_index, slots)
+    });
+}

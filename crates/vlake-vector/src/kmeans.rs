@@ -1,0 +1,196 @@
+//! Lloyd's k-means, which moves the centroids of small clusters into large ones.
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use crate::matrix::multiply_row_pairs;
+use crate::{compute_dot, compute_mean, get_sort_key, vectorize};
+
+/// A cluster is dissolved to split another when that one is this many times larger.
+const MAX_SIZE_RATIO: usize = 4;
+
+/// The products of one batch of points with all centroids stay in the L2 cache.
+const BATCH_PRODUCT_COUNT: usize = 1 << 16;
+
+/// At most the requested number of clusters, none of them empty.
+pub struct Clustering {
+    /// The mean of each cluster's points, row-major.
+    pub centroids: Vec<f32>,
+    pub assignments: Vec<u32>,
+}
+
+/// Clusters the row-major `points`, of which there is at least one.
+pub fn train_kmeans(
+    points: &[f32],
+    dimension: usize,
+    cluster_count: usize,
+    iteration_count: usize,
+    seed: u64,
+) -> Clustering {
+    let point_count = points.len() / dimension;
+    let cluster_count = cluster_count.clamp(1, point_count);
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let get_point = |index: usize| &points[index * dimension..][..dimension];
+    let initial_indexes = rand::seq::index::sample(&mut rng, point_count, cluster_count);
+    let mut centroids: Vec<f32> = initial_indexes.iter().flat_map(get_point).copied().collect();
+    let mut assignments = assign_points(points, &centroids, dimension);
+    let mut sizes = update_centroids(points, &assignments, &mut centroids, dimension);
+    for remaining_count in (1..iteration_count).rev() {
+        // The last iterations only let the split clusters settle.
+        if remaining_count > 2 {
+            split_large_clusters(points, &assignments, &sizes, &mut centroids, &mut rng);
+        }
+        assignments = assign_points(points, &centroids, dimension);
+        sizes = update_centroids(points, &assignments, &mut centroids, dimension);
+    }
+    remove_empty_clusters(&centroids, assignments, &sizes)
+}
+
+/// Returns the index of the nearest centroid for each point.
+pub fn assign_points(points: &[f32], centroids: &[f32], dimension: usize) -> Vec<u32> {
+    // Centering keeps the products precise for points that lie far from the origin.
+    let mean = compute_mean(centroids, dimension);
+    let mut centered = centroids.to_vec();
+    let mut biases = Vec::new();
+    for centroid in centered.chunks_exact_mut(dimension) {
+        centroid.iter_mut().zip(&mean).for_each(|(value, mean)| *value -= mean);
+        biases.push(compute_dot(centroid, &mean) + compute_dot(centroid, centroid) / 2.0);
+    }
+    let mut assignments = vec![0; points.len() / dimension];
+    let batch_size = (BATCH_PRODUCT_COUNT / biases.len()).clamp(128, 1024);
+    for (batch, nearest) in
+        points.chunks(batch_size * dimension).zip(assignments.chunks_mut(batch_size))
+    {
+        let products = multiply_row_pairs(&centered, batch, dimension);
+        let mut best_scores = vec![f32::NEG_INFINITY; nearest.len()];
+        vectorize(
+            #[inline(always)]
+            || {
+                for ((cluster, bias), products) in
+                    (0..).zip(&biases).zip(products.chunks_exact(nearest.len()))
+                {
+                    for ((best, nearest), product) in
+                        best_scores.iter_mut().zip(&mut *nearest).zip(products)
+                    {
+                        let score = product - bias;
+                        (*best, *nearest) =
+                            if score > *best { (score, cluster) } else { (*best, *nearest) };
+                    }
+                }
+            },
+        );
+    }
+    assignments
+}
+
+/// Moves each centroid to the mean of its points, and returns the cluster sizes.
+fn update_centroids(
+    points: &[f32],
+    assignments: &[u32],
+    centroids: &mut [f32],
+    dimension: usize,
+) -> Vec<usize> {
+    let mut sizes = vec![0; centroids.len() / dimension];
+    // Sums of differences from the old centroid lose less precision than sums of points.
+    let mut sums = vec![0.0; centroids.len()];
+    vectorize(
+        #[inline(always)]
+        || {
+            for (point, &cluster) in points.chunks_exact(dimension).zip(assignments) {
+                let start = cluster as usize * dimension;
+                sizes[cluster as usize] += 1;
+                for ((sum, centroid), value) in
+                    sums[start..].iter_mut().zip(&centroids[start..]).zip(point)
+                {
+                    *sum += value - centroid;
+                }
+            }
+        },
+    );
+    for ((centroid, sum), &size) in
+        centroids.chunks_exact_mut(dimension).zip(sums.chunks_exact(dimension)).zip(&sizes)
+    {
+        centroid.iter_mut().zip(sum).for_each(|(value, sum)| *value += sum / size.max(1) as f32);
+    }
+    sizes
+}
+
+/// Pairs the smallest clusters with the largest. The two centroids of a pair become the means of the
+/// halves of the large cluster, cut across the line through two of its points.
+fn split_large_clusters(
+    points: &[f32],
+    assignments: &[u32],
+    sizes: &[usize],
+    centroids: &mut [f32],
+    rng: &mut Xoshiro256PlusPlus,
+) {
+    let dimension = centroids.len() / sizes.len();
+    let mut order: Vec<usize> = (0..sizes.len()).collect();
+    order.sort_by_key(|&cluster| sizes[cluster]);
+    for (&small, &large) in order.iter().zip(order.iter().rev()) {
+        if sizes[large] <= MAX_SIZE_RATIO * sizes[small].max(1) {
+            break;
+        }
+        let is_member = |(_, cluster): &(&[f32], &u32)| **cluster as usize == large;
+        let mut members: Vec<&[f32]> = points
+            .chunks_exact(dimension)
+            .zip(assignments)
+            .filter(is_member)
+            .map(|(point, _)| point)
+            .collect();
+        let [from, to] = [(); 2].map(|()| members[rng.random_range(0..members.len())]);
+        let direction: Vec<f32> = to.iter().zip(from).map(|(to, from)| to - from).collect();
+        members.sort_by_cached_key(|point| get_sort_key(compute_dot(point, &direction)));
+        let (first_half, second_half) = members.split_at(members.len() / 2);
+        for (cluster, half) in [(small, first_half), (large, second_half)] {
+            centroids[cluster * dimension..][..dimension]
+                .copy_from_slice(&compute_mean(&half.concat(), dimension));
+        }
+    }
+}
+
+fn remove_empty_clusters(
+    centroids: &[f32],
+    mut assignments: Vec<u32>,
+    sizes: &[usize],
+) -> Clustering {
+    let dimension = centroids.len() / sizes.len();
+    let (mut kept_centroids, mut new_indexes) = (Vec::new(), Vec::new());
+    for (centroid, &size) in centroids.chunks_exact(dimension).zip(sizes) {
+        new_indexes.push((kept_centroids.len() / dimension) as u32);
+        if size > 0 {
+            kept_centroids.extend_from_slice(centroid);
+        }
+    }
+    assignments.iter_mut().for_each(|cluster| *cluster = new_indexes[*cluster as usize]);
+    Clustering { centroids: kept_centroids, assignments }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dense_region_gets_most_centroids() {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(5);
+        let points: Vec<f32> = (0..4000 * 8)
+            .map(|index| rng.random_range(-1.0..1.0) * if index < 3000 * 8 { 0.1 } else { 1.0 })
+            .collect();
+        let clustering = train_kmeans(&points, 8, 20, 10, 0);
+        let mut sizes = vec![0; clustering.centroids.len() / 8];
+        clustering.assignments.iter().for_each(|&cluster| sizes[cluster as usize] += 1);
+        assert!(sizes.iter().all(|size| (1..=500).contains(size)), "{sizes:?}");
+    }
+
+    #[test]
+    fn identical_points_form_one_cluster() {
+        let clustering = train_kmeans(&[2.5; 300], 3, 10, 8, 0);
+        assert_eq!(clustering.centroids, [2.5; 3]);
+        assert_eq!(clustering.assignments, [0; 100]);
+    }
+
+    #[test]
+    fn assignment_is_precise_far_from_the_origin() {
+        assert_eq!(assign_points(&[1000.01, 1000.09, 1000.04], &[1000.0, 1000.1], 1), [0, 1, 0]);
+    }
+}

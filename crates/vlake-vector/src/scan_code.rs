@@ -1,0 +1,252 @@
+//! Scan codes: one or two bits a dimension, scored by table lookups, 16 rows at a time.
+//!
+//! ```text
+//! block = | word 0 | word 1 | ... | factors |                       64 bytes each
+//! word  = | code byte 4w of rows 0..16 | byte 4w+1 | byte 4w+2 | byte 4w+3 |
+//! factors = | row 0: factor bf16, offset bf16 | row 1 | ... | row 15 |
+//! ```
+//!
+//! Dimensions fill a code from its lowest bit. A code stands for a vector of *levels* with a mean
+//! square of about 1, and a row's bound is
+//! `base_score + offset + factor * (dot(query, levels) + margin)`.
+
+use crate::{DIMENSION_ALIGNMENT, InstructionSet, compute_dot, vectorize};
+
+pub const BLOCK_ROW_COUNT: usize = 16;
+
+/// Two entries must add up within a byte.
+const MAX_TABLE_ENTRY: f32 = 127.0;
+
+/// The two-bit Lloyd-Max quantizer of a standard normal value, with levels scaled to unit variance.
+const TWO_BIT_THRESHOLD: f32 = 0.9816;
+const TWO_BIT_LEVELS: [f32; 4] = [-0.482, 0.482, -1.608, 1.608];
+const ONE_BIT_LEVELS: [f32; 2] = [-1.0, 1.0];
+
+/// A factor of 0 and an offset of minus infinity, which no finite threshold admits.
+const PADDING_FACTORS: u32 = f32::NEG_INFINITY.to_bits();
+
+#[derive(Clone, Copy, Debug)]
+pub struct ScanCodec {
+    dimension: usize,
+    bit_count: usize,
+}
+
+/// For each nibble of a code, its 16 possible contributions to the dot product with one query.
+pub struct LookupTables {
+    /// For each word, the tables of the low and of the high nibbles of its four code bytes.
+    pub(crate) words: Vec<[[u8; 64]; 2]>,
+    pub(crate) scale: f32,
+    pub(crate) bias: f32,
+}
+
+/// Consecutive blocks that share a centroid.
+#[derive(Clone, Copy)]
+pub struct ScanJob<'a> {
+    pub blocks: &'a [u8],
+    /// The index that hits report for the first row.
+    pub first_index: u32,
+    pub base_score: f32,
+    pub margin: f32,
+}
+
+/// The rows that passed a scan's threshold. The vectors extend beyond `len`, because kernels store
+/// whole blocks.
+#[derive(Default)]
+pub struct Hits {
+    bounds: Vec<f32>,
+    indexes: Vec<u32>,
+    len: usize,
+}
+
+impl ScanCodec {
+    pub fn new(dimension: usize, bit_count: usize) -> Self {
+        assert!(dimension.is_multiple_of(DIMENSION_ALIGNMENT) && matches!(bit_count, 1 | 2));
+        assert!(dimension * bit_count <= 4096, "16-bit sums would overflow");
+        Self { dimension, bit_count }
+    }
+
+    pub fn get_dimension(&self) -> usize {
+        self.dimension
+    }
+
+    pub fn get_block_size_bytes(&self) -> usize {
+        (self.dimension * self.bit_count / 8 + 4) * BLOCK_ROW_COUNT
+    }
+
+    /// The sine of the angle between a randomly rotated vector and its levels.
+    pub fn get_relative_error(&self) -> f32 {
+        if self.bit_count == 1 { 0.603 } else { 0.343 }
+    }
+
+    /// Appends the code of `residual` as row `row` of its cell. `compute_factors` gets the levels and
+    /// returns the row's factor and offset.
+    pub fn push_row(
+        &self,
+        blocks: &mut Vec<u8>,
+        row: usize,
+        residual: &[f32],
+        levels: &mut [f32],
+        compute_factors: impl FnOnce(&[f32]) -> (f32, f32),
+    ) {
+        let (block_size, row) = (self.get_block_size_bytes(), row % BLOCK_ROW_COUNT);
+        if row == 0 {
+            blocks.resize(blocks.len() + block_size - 64, 0);
+            blocks.extend([PADDING_FACTORS.to_le_bytes(); BLOCK_ROW_COUNT].as_flattened());
+        }
+        let block_start = blocks.len() - block_size;
+        let (words, factors) = blocks[block_start..].split_at_mut(block_size - 64);
+        let code_bytes =
+            words.as_chunks_mut::<BLOCK_ROW_COUNT>().0.iter_mut().map(|rows| &mut rows[row]);
+        if self.bit_count == 1 {
+            encode_levels::<8>(residual, f32::INFINITY, levels, code_bytes);
+        } else {
+            let deviation = (compute_dot(residual, residual) / self.dimension as f32).sqrt();
+            encode_levels::<4>(residual, TWO_BIT_THRESHOLD * deviation, levels, code_bytes);
+        }
+        let (factor, offset) = compute_factors(levels);
+        let round_to_bf16 = |value: f32| value.to_bits().wrapping_add(0x8000) >> 16;
+        let packed = round_to_bf16(offset) << 16 | round_to_bf16(factor);
+        factors[4 * row..][..4].copy_from_slice(&packed.to_le_bytes());
+    }
+
+    pub fn create_tables(&self, query: &[f32]) -> LookupTables {
+        assert_eq!(query.len(), self.dimension);
+        match self.bit_count {
+            1 => create_tables::<4>(query, &ONE_BIT_LEVELS),
+            _ => create_tables::<2>(query, &TWO_BIT_LEVELS),
+        }
+    }
+}
+
+/// Encodes `N` dimensions a byte. The low bit of a dimension is its sign; the high bit, if there is
+/// one, tells whether its magnitude exceeds `threshold`.
+fn encode_levels<'a, const N: usize>(
+    residual: &[f32],
+    threshold: f32,
+    levels: &mut [f32],
+    code_bytes: impl Iterator<Item = &'a mut u8>,
+) {
+    let [small, large] = if N == 8 { [1.0; 2] } else { [TWO_BIT_LEVELS[1], TWO_BIT_LEVELS[3]] };
+    vectorize(
+        #[inline(always)]
+        || {
+            for (level, value) in levels.iter_mut().zip(residual) {
+                *level = if value.abs() > threshold { large } else { small }.copysign(*value);
+            }
+            for (byte, levels) in code_bytes.zip(levels.as_chunks::<N>().0) {
+                *byte = levels.iter().enumerate().fold(0, |byte, (index, &level)| {
+                    let bits = u8::from(level > 0.0) | u8::from(level.abs() > small) << 1;
+                    byte | bits << (index * 8 / N)
+                });
+            }
+        },
+    );
+}
+
+/// Builds one table for each `N` dimensions.
+fn create_tables<const N: usize>(query: &[f32], levels: &[f32]) -> LookupTables {
+    let patterns: [[f32; 16]; N] = std::array::from_fn(|index| {
+        std::array::from_fn(|nibble| levels[(nibble >> (index * 4 / N)) % levels.len()])
+    });
+    let groups = query.as_chunks::<N>().0;
+    let magnitudes = groups.iter().map(|group| group.iter().map(|value| value.abs()).sum::<f32>());
+    let max_entry = magnitudes.fold(f32::MIN_POSITIVE, f32::max) * levels[levels.len() - 1];
+    let scale = 2.0 * max_entry / MAX_TABLE_ENTRY;
+    let mut words = vec![[[0; 64]; 2]; groups.len() / 8];
+    vectorize(
+        #[inline(always)]
+        || {
+            for (nibble_index, group) in groups.iter().enumerate() {
+                let mut entries = [MAX_TABLE_ENTRY / 2.0; 16];
+                for (value, pattern) in group.iter().zip(&patterns) {
+                    let value = value / scale;
+                    entries =
+                        std::array::from_fn(|nibble| entries[nibble] + value * pattern[nibble]);
+                }
+                let tables = words[nibble_index / 8][nibble_index % 2].as_chunks_mut::<16>().0;
+                tables[nibble_index / 2 % 4] =
+                    entries.map(|entry| crate::quantize::round(entry) as u8);
+            }
+        },
+    );
+    LookupTables { words, scale, bias: -max_entry * groups.len() as f32 }
+}
+
+impl LookupTables {
+    /// The standard deviation of the rounding error in `dot(query, levels)`.
+    pub fn get_rounding_error(&self) -> f32 {
+        self.scale * (8.0 * self.words.len() as f32 / 12.0).sqrt()
+    }
+
+    /// Appends the rows of `jobs` whose bound is at least `threshold`, which must be finite.
+    pub fn scan(&self, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {
+        InstructionSet::get_active().scan_blocks(self, jobs, threshold, hits);
+    }
+}
+
+impl Hits {
+    pub fn clear(&mut self) {
+        self.len = 0;
+    }
+
+    /// Each hit's bound and index.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (f32, u32)> {
+        self.bounds[..self.len].iter().copied().zip(self.indexes[..self.len].iter().copied())
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_slots(
+        &mut self,
+    ) -> (&mut [f32; BLOCK_ROW_COUNT], &mut [u32; BLOCK_ROW_COUNT]) {
+        if self.bounds.len() < self.len + BLOCK_ROW_COUNT {
+            self.grow();
+        }
+        let slots = self.bounds[self.len..]
+            .first_chunk_mut()
+            .zip(self.indexes[self.len..].first_chunk_mut());
+        slots.expect("the vectors have room for a block")
+    }
+
+    #[inline(always)]
+    pub(crate) fn advance(&mut self, count: usize) {
+        self.len += count;
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        let capacity = (2 * self.bounds.len()).max(1024);
+        self.bounds.resize(capacity, 0.0);
+        self.indexes.resize(capacity, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::Xoshiro256PlusPlus;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn scan_returns_the_dot_product_with_the_levels() {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(3);
+        let mut sample = || (0..128).map(|_| rng.random_range(-1.0..1.0)).collect::<Vec<f32>>();
+        for bit_count in [1, 2] {
+            let (codec, query) = (ScanCodec::new(128, bit_count), sample());
+            let (mut blocks, mut levels, mut expected) = (Vec::new(), vec![0.0; 128], Vec::new());
+            for row in 0..40 {
+                let residual = sample();
+                codec.push_row(&mut blocks, row, &residual, &mut levels, |_| (2.0, 1.0));
+                assert!(levels.iter().zip(&residual).all(|(level, value)| level * value >= 0.0));
+                expected.push(10.0 + 1.0 + 2.0 * (compute_dot(&query, &levels) + 0.5));
+            }
+            let (tables, mut hits) = (codec.create_tables(&query), Hits::default());
+            let job = ScanJob { blocks: &blocks, first_index: 0, base_score: 10.0, margin: 0.5 };
+            tables.scan(&[job], f32::MIN, &mut hits);
+            assert_eq!(hits.iter().len(), 40);
+            for (bound, row) in hits.iter() {
+                assert!((bound - expected[row as usize]).abs() < 8.0 * tables.get_rounding_error());
+            }
+        }
+    }
+}
