@@ -1,0 +1,204 @@
+//! What a snapshot records about a table, its data files and its index.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vlake_core::{Error, FileId, IdType, Metric, Result, SnapshotId};
+
+const MAX_DIMENSION: usize = 4096;
+
+/// Fixed when the table is created.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableSettings {
+    pub dimension: usize,
+    pub metric: Metric,
+    pub id_type: IdType,
+    pub id_column: String,
+    pub vector_column: String,
+    pub retention_seconds: u64,
+}
+
+impl TableSettings {
+    /// The default settings.
+    pub fn new(dimension: usize) -> Self {
+        Self {
+            dimension,
+            metric: Metric::default(),
+            id_type: IdType::default(),
+            id_column: "id".to_owned(),
+            vector_column: "vector".to_owned(),
+            retention_seconds: 86_400,
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        let Self { dimension, id_column, vector_column, .. } = self;
+        let message = if !(1..=MAX_DIMENSION).contains(dimension) {
+            format!("dimension {dimension} is not between 1 and {MAX_DIMENSION}")
+        } else if id_column.is_empty() || vector_column.is_empty() || id_column == vector_column {
+            format!(
+                "id_column {id_column:?} and vector_column {vector_column:?} must differ and must \
+                 not be empty"
+            )
+        } else {
+            return Ok(());
+        };
+        Err(Error::invalid_argument(message))
+    }
+}
+
+/// An immutable object. `path` is relative to the store and unique, so it is a valid cache key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectRef {
+    pub path: Arc<str>,
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataFile {
+    pub path: Arc<str>,
+    pub size_bytes: u64,
+    pub row_count: u32,
+    /// Checksums and page positions, in an encoding that the catalog does not interpret.
+    pub layout: Bytes,
+    /// The file index. A snapshot reports `None` for files below its file index watermark.
+    pub index: Option<ObjectRef>,
+}
+
+/// An object of index entries that ends with a directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunObject {
+    pub path: Arc<str>,
+    pub size_bytes: u64,
+    pub directory_size_bytes: u64,
+}
+
+/// The entries of one shard for the files below `file_id_end`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BaseRun {
+    pub object: RunObject,
+    /// The number of entries.
+    pub row_count: u64,
+    pub file_id_end: FileId,
+    /// The run holds no row that is deleted in this snapshot.
+    pub applied_snapshot: SnapshotId,
+}
+
+/// The entries of all shards for every row of the files `file_ids`, deleted or not.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeltaRun {
+    pub object: RunObject,
+    pub file_ids: Range<FileId>,
+    /// The sum of the files' row counts.
+    pub row_count: u64,
+    /// The sum of the rows' squared distances to their centroids.
+    pub squared_error_sum: f64,
+}
+
+/// The folds that bring every shard's base to `file_id_end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoldRound {
+    /// The snapshot that began the round.
+    pub snapshot: SnapshotId,
+    /// The cut: `covered_end` when the round began.
+    pub file_id_end: FileId,
+}
+
+impl FoldRound {
+    pub fn is_folded(&self, base: &BaseRun) -> bool {
+        base.file_id_end == self.file_id_end && base.applied_snapshot >= self.snapshot
+    }
+}
+
+/// One set of centroids with its runs. For each shard, its base and [`Self::get_shard_deltas`]
+/// tile `0..covered_end` with no gap or overlap.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Generation {
+    /// Counts from 1. An abandoned build and its replacement have the same number, so caches must
+    /// use `model.path`.
+    pub number: u64,
+    pub model: ObjectRef,
+    pub search_effort: f32,
+    /// One for each shard.
+    pub bases: Arc<[BaseRun]>,
+    /// In file order. They start at the smallest `file_id_end` of the bases.
+    pub deltas: Vec<DeltaRun>,
+    pub fold_round: Option<FoldRound>,
+    /// The rows of the files that the build read.
+    pub trained_row_count: u64,
+    /// Sums over all deltas that were ever added to this generation, folded or not.
+    pub added_row_count: u64,
+    pub added_squared_error_sum: f64,
+}
+
+impl Generation {
+    /// Files below this id are in the index. The others must be scanned.
+    pub fn get_covered_end(&self) -> FileId {
+        let base_end = self.bases.first().map_or(0, |base| base.file_id_end);
+        self.deltas.last().map_or(base_end, |delta| delta.file_ids.end)
+    }
+
+    /// The deltas that follow the base of `shard`. During a fold round, a folded shard must ignore
+    /// the others.
+    pub fn get_shard_deltas(&self, shard: usize) -> &[DeltaRun] {
+        let base_end = self.bases[shard].file_id_end;
+        &self.deltas[self.deltas.partition_point(|delta| delta.file_ids.start < base_end)..]
+    }
+}
+
+/// A registered rebuild.
+///
+/// Its tasks read the files below `file_id_end`, and take deletes from any snapshot in which the
+/// build is registered. No tombstone retires meanwhile, so the tasks may use different snapshots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Build {
+    /// The snapshot that registered the build, which is its base snapshot.
+    pub id: SnapshotId,
+    /// The number that the generation gets if it is published.
+    pub generation: u64,
+    pub file_id_end: FileId,
+    /// The sum of the row counts of the files below `file_id_end`.
+    pub row_count: u64,
+    /// What other index nodes need to join the build. The catalog does not interpret it.
+    pub parameters: Bytes,
+    /// Whether the build serves a rebuild request.
+    pub is_requested: bool,
+}
+
+impl Build {
+    /// The generation that publishing `output` makes current.
+    pub fn create_generation(&self, output: &BuildOutput) -> Generation {
+        let create_base = |(object, row_count): &(RunObject, u64)| BaseRun {
+            object: object.clone(),
+            row_count: *row_count,
+            file_id_end: self.file_id_end,
+            applied_snapshot: self.id,
+        };
+        let deltas = &output.deltas;
+        Generation {
+            number: self.generation,
+            model: output.model.clone(),
+            search_effort: output.search_effort,
+            bases: output.bases.iter().map(create_base).collect(),
+            deltas: deltas.clone(),
+            fold_round: None,
+            trained_row_count: self.row_count,
+            added_row_count: deltas.iter().map(|delta| delta.row_count).sum(),
+            added_squared_error_sum: deltas.iter().map(|delta| delta.squared_error_sum).sum(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BuildOutput {
+    pub model: ObjectRef,
+    pub search_effort: f32,
+    /// Each shard's base run and its number of entries.
+    pub bases: Vec<(RunObject, u64)>,
+    /// The catch-up deltas: contiguous, from the build's `file_id_end`.
+    pub deltas: Vec<DeltaRun>,
+    /// The positions of all rows that the build dropped because a tombstone hid them.
+    pub deletion_vectors: Vec<ObjectRef>,
+}
