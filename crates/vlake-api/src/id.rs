@@ -55,9 +55,11 @@ impl Visitor<'_> for IdVisitor {
     }
 }
 
-/// The same for a `Vec<RowId>`.
+/// The same for the ids of a delete.
 pub mod list {
     use super::*;
+    use crate::MAX_DELETE_ID_COUNT;
+    use crate::list::deserialize_truncated;
 
     pub fn serialize<S: Serializer>(ids: &[RowId], serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(ids.iter().map(Id::from))
@@ -67,7 +69,7 @@ pub mod list {
         #[derive(Deserialize)]
         struct Element(#[serde(with = "super")] RowId);
 
-        let elements = Vec::<Element>::deserialize(deserializer)?;
+        let elements = deserialize_truncated::<MAX_DELETE_ID_COUNT, Element, _>(deserializer)?;
         Ok(elements.into_iter().map(|element| element.0).collect())
     }
 }

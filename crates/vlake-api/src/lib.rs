@@ -5,6 +5,7 @@
 
 mod error;
 mod id;
+mod list;
 mod operations;
 mod search;
 mod table;
@@ -19,7 +20,8 @@ pub use search::{
 };
 pub use table::{
     CreateTableRequest, FileInfo, FileList, GcResponse, ListFilesRequest, ListSnapshotsRequest,
-    RebuildProgress, RebuildResponse, SnapshotInfo, SnapshotList, TableStatus, VerifyResponse,
+    RebuildProgress, RebuildResponse, Sample, SampleRequest, SampledRow, SnapshotInfo,
+    SnapshotList, TableStatus, VerifyResponse,
 };
 pub use vector::{Vector, VectorEncoding};
 pub use vlake_core::{IdType, Metric, RowId, SnapshotId};
@@ -31,6 +33,8 @@ pub const MAX_BODY_SIZE_BYTES: usize = 256 << 20;
 pub const MAX_K: usize = 1_000;
 pub const MAX_BATCH_VECTOR_COUNT: usize = 1_000;
 pub const MAX_DELETE_ID_COUNT: usize = 1_000_000;
+pub const MAX_PATH_COUNT: usize = 100_000;
+pub const MAX_COLUMN_COUNT: usize = 1_000;
 /// The largest `limit` of a listing.
 pub const MAX_PAGE_SIZE: usize = 10_000;
 

@@ -15,7 +15,7 @@ pub struct NodeStatus {
     pub address: String,
     /// Any of `query`, `ingest` and `index`.
     pub roles: Vec<String>,
-    /// `joining`, `ready` or `draining`.
+    /// `warming`, `ready`, `draining` or `unreachable`.
     pub state: String,
 }
 
@@ -43,9 +43,9 @@ pub struct Faults {
     pub store_unreachable: bool,
     /// The share of store calls that fail, 0 to 1. A failed write may still take effect.
     pub store_error_rate: f64,
-    /// This node's calls to other nodes get no response.
+    /// This node's requests and responses to other nodes are lost.
     pub drop_outgoing_peer_calls: bool,
-    /// Other nodes' calls to this node get no response.
+    /// Other nodes' requests and responses to this node are lost.
     pub drop_incoming_peer_calls: bool,
     /// Added to this node's wall clock.
     pub clock_offset_seconds: i64,

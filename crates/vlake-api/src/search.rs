@@ -7,8 +7,9 @@ use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
 use crate::id::Id;
+use crate::list::deserialize_truncated;
 use crate::vector::EncodedVector;
-use crate::{RowId, Vector, is_default};
+use crate::{MAX_BATCH_VECTOR_COUNT, MAX_COLUMN_COUNT, RowId, Vector, is_default};
 
 fn get_default_k() -> usize {
     10
@@ -33,6 +34,7 @@ pub struct SearchRequest {
     pub rescore: bool,
     /// Columns of the data files to return with each result.
     #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(deserialize_with = "deserialize_truncated::<MAX_COLUMN_COUNT, _, _>")]
     pub columns: Vec<String>,
 }
 
@@ -48,6 +50,7 @@ impl SearchRequest {
 #[serde(deny_unknown_fields)]
 pub struct BatchSearchRequest {
     #[schema(value_type = Vec<EncodedVector>)]
+    #[serde(deserialize_with = "deserialize_truncated::<MAX_BATCH_VECTOR_COUNT, _, _>")]
     pub vectors: Vec<Vector>,
     #[serde(default = "get_default_k")]
     pub k: usize,
@@ -58,6 +61,7 @@ pub struct BatchSearchRequest {
     #[serde(default, skip_serializing_if = "is_default")]
     pub rescore: bool,
     #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(deserialize_with = "deserialize_truncated::<MAX_COLUMN_COUNT, _, _>")]
     pub columns: Vec<String>,
 }
 

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{IdType, Metric};
+use crate::vector::EncodedVector;
+use crate::{IdType, Metric, Vector};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -170,4 +171,29 @@ pub struct FileInfo {
     pub row_count: u64,
     /// The positions of the rows that the snapshot hides, ascending.
     pub deleted_rows: Vec<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct SampleRequest {
+    /// By default, the newest.
+    pub snapshot: Option<u64>,
+    /// 100 by default, and at most 1,000.
+    pub limit: Option<usize>,
+}
+
+/// Random rows of the data files, drawn with replacement. Deleted rows are drawn too.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Sample {
+    pub snapshot: u64,
+    pub rows: Vec<SampledRow>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SampledRow {
+    pub file: String,
+    pub row: u32,
+    #[schema(value_type = EncodedVector)]
+    pub vector: Vector,
 }

@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::RowId;
 use crate::id::Id;
+use crate::list::deserialize_truncated;
+use crate::{MAX_PATH_COUNT, RowId};
 
 /// The format of the body of an append or upsert.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +32,7 @@ impl RowFormat {
 #[serde(deny_unknown_fields)]
 pub struct AddFilesRequest {
     /// Parquet files that are already in the store, relative to it.
+    #[serde(deserialize_with = "deserialize_truncated::<MAX_PATH_COUNT, _, _>")]
     pub paths: Vec<String>,
 }
 

@@ -150,6 +150,11 @@ impl Client {
         self.connection.fetch_json(request).await
     }
 
+    pub async fn sample_rows(&self, table: &str, request: &SampleRequest) -> Result<Sample> {
+        let request = self.create_get(&["v1", "tables", table, "sample"]).query(request);
+        self.connection.fetch_json(request).await
+    }
+
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
         self.connection.fetch_json(self.create_get(&["v1", "cluster"])).await
     }
