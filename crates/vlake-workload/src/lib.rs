@@ -17,6 +17,8 @@
 mod dataset;
 mod generator;
 mod ground_truth;
+#[cfg(feature = "live")]
+pub mod live;
 pub mod npy;
 
 pub use dataset::{Dataset, QueryClass, RowSource};

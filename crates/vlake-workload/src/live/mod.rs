@@ -1,0 +1,110 @@
+//! The live load: open-loop searches over HTTP during appends, deletes and rebuilds.
+//!
+//! 1. [`LiveTable::create`] and [`LiveTable::load_rows`] fill a table.
+//! 2. [`LiveTable::run_load`] records a run. Searches arrive as a Poisson process whatever the
+//!    servers do, and their latency counts from the scheduled time. One writer commits in
+//!    sequence, so its [`History`] gives the exact rows of every snapshot.
+//! 3. [`LiveTable::check_recording`] compares every answer with that history, and a sample of the
+//!    answers with brute force on their own snapshots.
+
+mod answers;
+mod connection;
+mod history;
+mod queries;
+mod report;
+mod sender;
+mod table;
+mod writer;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::time::Instant;
+use vlake_client::VectorEncoding;
+
+pub use self::history::History;
+use self::queries::QueryMix;
+pub use self::report::{Latencies, LatencySummary, NodeReport, Report, SearchSummary};
+use self::sender::SearchLog;
+pub use self::table::{LiveTable, Target, create_record_batch};
+use self::writer::{WriteLog, Writer};
+
+/// The number of results of every search.
+pub const K: usize = 10;
+
+#[derive(Clone, Debug)]
+pub struct LoadOptions {
+    pub seed: u64,
+    pub queries_per_second: f64,
+    pub duration: Duration,
+    /// The share of searches that are cross-modal, if the data set has such queries.
+    pub cross_modal_fraction: f64,
+    pub vector_encoding: VectorEncoding,
+    /// Rows in the append of each second, which a delete of `K` rows follows. Zero: no writes.
+    pub commit_row_count: usize,
+    /// Requests a rebuild at the start, and another whenever one is published.
+    pub rebuilds_continuously: bool,
+    /// The number of answers of each query class that are compared with brute force.
+    pub recall_sample_count: usize,
+    /// Each thread sends about 50,000 searches a second.
+    pub thread_count: usize,
+    /// Bounds the searches in flight. Further ones wait, and the wait counts as latency.
+    pub max_connection_count: usize,
+    /// A search with no response this long after its scheduled time has failed.
+    pub timeout: Duration,
+}
+
+impl Default for LoadOptions {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            queries_per_second: 2000.0,
+            duration: Duration::from_secs(300),
+            cross_modal_fraction: 0.2,
+            vector_encoding: VectorEncoding::default(),
+            commit_row_count: 1000,
+            rebuilds_continuously: true,
+            recall_sample_count: 2000,
+            thread_count: 2,
+            max_connection_count: 800,
+            timeout: Duration::from_secs(5),
+        }
+    }
+}
+
+/// What the clients of one run sent and received.
+pub struct Recording {
+    options: LoadOptions,
+    searches: SearchLog,
+    writes: WriteLog,
+}
+
+/// What the threads of one run share.
+struct Run {
+    options: LoadOptions,
+    target: Target,
+    queries: QueryMix,
+    start: Instant,
+    /// The newest snapshot in any response so far. No later search may read an older one.
+    newest_snapshot: AtomicU64,
+}
+
+impl LiveTable {
+    pub async fn run_load(&mut self, options: &LoadOptions) -> Result<Recording> {
+        let queries = QueryMix::new(&self.dataset, options.cross_modal_fraction)?;
+        let run = Arc::new(Run {
+            options: options.clone(),
+            target: self.target.clone(),
+            queries,
+            start: Instant::now(),
+            newest_snapshot: AtomicU64::new(self.history.get_last_snapshot()),
+        });
+        let (searches, writes) =
+            tokio::join!(sender::send_searches(&run), Writer::new(self, &run).write_until_end());
+        let (writes, history) = writes?;
+        self.history = history;
+        Ok(Recording { options: options.clone(), searches: searches?, writes })
+    }
+}

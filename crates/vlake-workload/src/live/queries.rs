@@ -1,0 +1,54 @@
+//! Skewed query traffic in which no vector is sent twice.
+
+use anyhow::{Result, ensure};
+use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand_distr::{StandardNormal, Zipf};
+
+use crate::{Dataset, QueryClass, Vectors};
+
+/// The number of distinct queries of each class, if the data set has as many.
+const POOL_SIZE: usize = 20_000;
+const ZIPF_EXPONENT: f64 = 1.0;
+/// The norm of the Gaussian noise that each search adds to its unit-norm query.
+const NOISE_NORM: f32 = 0.1;
+
+pub struct QueryMix {
+    in_distribution: Vectors,
+    cross_modal: Vectors,
+    cross_modal_fraction: f64,
+}
+
+impl QueryMix {
+    pub fn new(dataset: &Dataset, cross_modal_fraction: f64) -> Result<Self> {
+        let in_distribution = dataset.read_queries(QueryClass::InDistribution, POOL_SIZE);
+        let cross_modal = dataset.read_queries(QueryClass::CrossModal, POOL_SIZE);
+        ensure!(!in_distribution.is_empty(), "the data set has no queries");
+        ensure!(
+            (0.0..=1.0).contains(&cross_modal_fraction),
+            "cross_modal_fraction {cross_modal_fraction} is not between 0 and 1"
+        );
+        let cross_modal_fraction = if cross_modal.is_empty() { 0.0 } else { cross_modal_fraction };
+        Ok(Self { in_distribution, cross_modal, cross_modal_fraction })
+    }
+
+    /// The share of searches that are of `class`.
+    pub fn get_fraction(&self, class: QueryClass) -> f64 {
+        match class {
+            QueryClass::InDistribution => 1.0 - self.cross_modal_fraction,
+            QueryClass::CrossModal => self.cross_modal_fraction,
+        }
+    }
+
+    pub fn sample_query(&self, rng: &mut Xoshiro256PlusPlus) -> (QueryClass, Vec<f32>) {
+        let (class, pool) = match rng.random_bool(self.cross_modal_fraction) {
+            true => (QueryClass::CrossModal, &self.cross_modal),
+            false => (QueryClass::InDistribution, &self.in_distribution),
+        };
+        let ranks = Zipf::new(pool.nrows() as f64, ZIPF_EXPONENT).expect("the pool has queries");
+        let query = pool.row(rng.sample(ranks) as usize - 1);
+        let noise_scale = NOISE_NORM / (query.len() as f32).sqrt();
+        let add_noise = |value: &f32| value + noise_scale * rng.sample::<f32, _>(StandardNormal);
+        (class, query.iter().map(add_noise).collect())
+    }
+}

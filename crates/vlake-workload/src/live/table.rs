@@ -1,0 +1,184 @@
+//! The table under load, and every call on it other than the measured searches.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, Int64Array, RecordBatch};
+use arrow_ipc::writer::StreamWriter;
+use arrow_schema::{DataType, Field};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+use vlake_client::{
+    Client, ClientOptions, CreateTableRequest, RowFormat, RowId, SearchRequest, TableStatus,
+};
+use vlake_core::SnapshotId;
+
+use super::{History, K};
+use crate::{Dataset, RowSource, Vectors};
+
+const RETENTION_SECONDS: u64 = 60;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a call that fails with a retryable error is repeated, on one node after another.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The number of calls in flight during a bulk load or check.
+const CONCURRENCY: usize = 64;
+const MAX_CHECKED_ROW_COUNT: usize = 20_000;
+
+#[derive(Clone, Debug)]
+pub struct Target {
+    /// `HOST:PORT` of each node that takes requests, over plain HTTP.
+    pub addresses: Vec<String>,
+    pub token: Option<String>,
+    pub table: String,
+}
+
+/// A cosine table whose ids are the row numbers of a data set. It must have no other writer.
+pub struct LiveTable {
+    pub(super) target: Target,
+    pub(super) dataset: Arc<Dataset>,
+    pub(super) history: History,
+    clients: Vec<Client>,
+    call_count: AtomicUsize,
+}
+
+impl LiveTable {
+    /// Continues with a table that `history` describes.
+    pub fn open(target: Target, dataset: Arc<Dataset>, history: History) -> Result<Self> {
+        ensure!(!target.addresses.is_empty(), "addresses is empty");
+        let (token, request_timeout) = (target.token.clone(), Some(REQUEST_TIMEOUT));
+        let options = ClientOptions { token, request_timeout, ..ClientOptions::default() };
+        let connect = |address| Client::with_options(&format!("http://{address}"), options.clone());
+        let clients = target.addresses.iter().map(connect).collect::<Result<_, _>>()?;
+        Ok(Self { target, dataset, history, clients, call_count: AtomicUsize::new(0) })
+    }
+
+    pub async fn create(target: Target, dataset: Arc<Dataset>) -> Result<Self> {
+        let mut request = CreateTableRequest::new(&target.table, dataset.get_dimension());
+        request.retention_seconds = RETENTION_SECONDS;
+        let table = Self::open(target, dataset, History::default())?;
+        table.call_any_node(|client| client.create_table(&request)).await?;
+        Ok(table)
+    }
+
+    pub fn get_history(&self) -> &History {
+        &self.history
+    }
+
+    /// Appends `rows` concurrently, as files of `file_row_count` rows.
+    pub async fn load_rows(&mut self, rows: Range<usize>, file_row_count: usize) -> Result<()> {
+        let (end, available) = (rows.end, self.dataset.get_row_count());
+        ensure!(end <= available, "row count {end} exceeds the data set's {available} rows");
+        let table = &*self;
+        let append_file = |start: usize| async move {
+            let rows = start..end.min(start + file_row_count);
+            table.append_rows(start, table.encode_rows(rows).await?).await
+        };
+        let snapshots = stream::iter(rows.step_by(file_row_count)).map(append_file);
+        let snapshots: Vec<_> = snapshots.buffer_unordered(CONCURRENCY).try_collect().await?;
+        self.history.record_append(end, snapshots.into_iter().max().unwrap_or(0));
+        Ok(())
+    }
+
+    /// Waits until the index covers every file and no rebuild is requested or running.
+    pub async fn wait_until_indexed(&self) -> Result<TableStatus> {
+        loop {
+            let status = self.get_status().await?;
+            if status.rebuild.is_none() && status.generation.is_none() {
+                self.request_rebuild().await?;
+            } else if status.rebuild.is_none() && status.uncovered_file_count == 0 {
+                return Ok(status);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Searches for one row in every `step`, and returns the ids that are missing. A large table is
+    /// sampled more sparsely.
+    pub async fn find_missing_rows(&self, step: usize) -> Result<Vec<i64>> {
+        let (row_count, snapshot) = (self.history.get_row_count(), SnapshotId::MAX);
+        let step = step.max(row_count / MAX_CHECKED_ROW_COUNT);
+        let ids = (0..row_count).step_by(step).enumerate();
+        let ids = ids.map(|(index, start)| (start + index % step) as i64);
+        let check_row = |id| async move { Ok((!self.is_row_found(id).await?).then_some(id)) };
+        let checks = stream::iter(ids.filter(|&id| self.history.is_visible(id, snapshot)));
+        let results = checks.map(check_row).buffer_unordered(CONCURRENCY);
+        results.try_filter_map(|id| async move { Ok(id) }).try_collect().await
+    }
+
+    /// Whether a default search for the row's own vector returns it, or returns `K` rows that are
+    /// as near within the error of an estimated distance.
+    pub(super) async fn is_row_found(&self, id: i64) -> Result<bool> {
+        let dataset = self.dataset.clone();
+        let row = spawn_blocking(move || dataset.read_rows(id as usize..id as usize + 1)).await?;
+        let request = SearchRequest::new(row.row(0).to_vec(), K);
+        let results = self.call_any_node(|client| client.search(self.get_name(), &request));
+        let results = results.await?.results;
+        let has_duplicates = results.get(K - 1).is_some_and(|result| result.distance < 1e-4);
+        Ok(has_duplicates || results.iter().any(|result| result.id == RowId::Int64(id)))
+    }
+
+    pub async fn get_status(&self) -> Result<TableStatus> {
+        self.call_any_node(|client| client.get_table_status(self.get_name())).await
+    }
+
+    pub async fn request_rebuild(&self) -> Result<()> {
+        self.call_any_node(|client| client.request_rebuild(self.get_name())).await.map(drop)
+    }
+
+    pub(super) fn get_name(&self) -> &str {
+        &self.target.table
+    }
+
+    pub(super) async fn encode_rows(&self, rows: Range<usize>) -> Result<Bytes> {
+        let dataset = self.dataset.clone();
+        let encode_batch = move || {
+            let batch = create_record_batch(rows.start, dataset.read_rows(rows));
+            let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema())?;
+            writer.write(&batch)?;
+            Ok(writer.into_inner()?.into())
+        };
+        spawn_blocking(encode_batch).await?
+    }
+
+    pub(super) async fn append_rows(&self, first_id: usize, body: Bytes) -> Result<SnapshotId> {
+        let (name, key) = (self.get_name(), format!("append-{first_id}"));
+        let response = self.call_any_node(|client| {
+            client.append(name, RowFormat::ArrowStream, body.clone(), Some(&key))
+        });
+        Ok(response.await?.snapshot)
+    }
+
+    /// Successive calls and retries go to successive nodes.
+    pub async fn call_any_node<'a, T, F>(&'a self, call: impl Fn(&'a Client) -> F) -> Result<T>
+    where
+        F: Future<Output = vlake_client::Result<T>>,
+    {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        let mut index = self.call_count.fetch_add(1, Ordering::Relaxed);
+        loop {
+            let client = &self.clients[index % self.clients.len()];
+            match call(client).await {
+                Err(error) if error.is_retryable() && Instant::now() < deadline => index += 1,
+                result => return result.with_context(|| format!("call to {}", client.get_url())),
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// The columns `id`, which counts from `first_id`, and `vector`.
+pub fn create_record_batch(first_id: usize, rows: Vectors) -> RecordBatch {
+    let (row_count, dimension) = rows.dim();
+    let ids = Int64Array::from_iter_values(first_id as i64..(first_id + row_count) as i64);
+    let values = Arc::new(Float32Array::from(rows.into_raw_vec_and_offset().0));
+    let item = Arc::new(Field::new_list_field(DataType::Float32, false));
+    let vectors = FixedSizeListArray::new(item, dimension as i32, values, None);
+    let columns: [(_, ArrayRef); 2] = [("id", Arc::new(ids)), ("vector", Arc::new(vectors))];
+    RecordBatch::try_from_iter(columns).expect("the columns have equal lengths")
+}
