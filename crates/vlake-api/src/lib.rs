@@ -20,8 +20,8 @@ pub use search::{
 };
 pub use table::{
     CreateTableRequest, FileInfo, FileList, GcResponse, ListFilesRequest, ListSnapshotsRequest,
-    RebuildProgress, RebuildResponse, Sample, SampleRequest, SampledRow, SnapshotInfo,
-    SnapshotList, TableStatus, VerifyResponse,
+    ListStoreFilesRequest, RebuildProgress, RebuildResponse, Sample, SampleRequest, SampledRow,
+    SnapshotInfo, SnapshotList, StoreFile, StoreFileList, TableStatus, VerifyResponse,
 };
 pub use vector::{Vector, VectorEncoding};
 pub use vlake_core::{IdType, Metric, RowId, SnapshotId};

@@ -125,21 +125,20 @@ pub struct ListSnapshotsRequest {
     pub limit: Option<usize>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SnapshotList {
     pub oldest_snapshot: u64,
     /// Newest first.
     pub snapshots: Vec<SnapshotInfo>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SnapshotInfo {
     pub snapshot: u64,
-    pub file_count: u64,
-    /// Rows in the data files, deleted rows included.
-    pub row_count: u64,
-    pub uncovered_file_count: u64,
-    pub generation: Option<u64>,
+    /// Seconds since the Unix epoch, on the store's clock.
+    pub written_at: f64,
+    /// The kinds of the commit's operations, such as `append` or `publish_delta`.
+    pub operations: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -152,6 +151,9 @@ pub struct ListFilesRequest {
     pub offset: Option<u64>,
     /// 1,000 by default.
     pub limit: Option<usize>,
+    /// Leaves `deleted_rows` empty, which can save a read of every file.
+    #[serde(default)]
+    pub omit_deleted_rows: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -196,4 +198,28 @@ pub struct SampledRow {
     pub row: u32,
     #[schema(value_type = EncodedVector)]
     pub vector: Vector,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListStoreFilesRequest {
+    /// A directory or a file, relative to the store.
+    pub prefix: String,
+    /// The `next_after` of the previous page.
+    pub after: Option<String>,
+}
+
+/// Up to 100,000 Parquet files of the store, sorted by path.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoreFileList {
+    pub files: Vec<StoreFile>,
+    /// Null on the last page.
+    pub next_after: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoreFile {
+    pub path: String,
+    pub size_bytes: u64,
 }

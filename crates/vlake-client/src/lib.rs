@@ -19,6 +19,7 @@ mod error;
 use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
+use serde::de::IgnoredAny;
 pub use vlake_api::*;
 
 pub use crate::connection::ClientOptions;
@@ -56,9 +57,9 @@ impl Client {
         self.connection.fetch_json(self.create_get(&["v1", "tables"])).await
     }
 
-    pub async fn drop_table(&self, table: &str) -> Result<DeleteResponse> {
+    pub async fn drop_table(&self, table: &str) -> Result<()> {
         let request = self.connection.create_request(Method::DELETE, &["v1", "tables", table]);
-        self.connection.write(request, None).await
+        self.connection.write::<IgnoredAny>(request, None).await.map(drop)
     }
 
     pub async fn get_table_status(&self, table: &str) -> Result<TableStatus> {
@@ -148,6 +149,11 @@ impl Client {
     pub async fn list_files(&self, table: &str, request: &ListFilesRequest) -> Result<FileList> {
         let request = self.create_get(&["v1", "tables", table, "files"]).query(request);
         self.connection.fetch_json(request).await
+    }
+
+    /// One page of the Parquet files under a prefix of the store.
+    pub async fn list_store_files(&self, request: &ListStoreFilesRequest) -> Result<StoreFileList> {
+        self.connection.fetch_json(self.create_get(&["v1", "store", "files"]).query(request)).await
     }
 
     pub async fn sample_rows(&self, table: &str, request: &SampleRequest) -> Result<Sample> {
