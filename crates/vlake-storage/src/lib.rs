@@ -1,9 +1,34 @@
-//! Access to the object store, which holds all of vlake's state.
+//! Access to the object store, which holds all of vlake's state, and the local disk cache.
 //!
-//! [`Store`] is the contract. [`MemoryStore`] implements it for tests and the simulator.
+//! [`Store`] is the contract. [`open_store`] opens a directory or an S3 prefix, and [`MemoryStore`]
+//! serves tests and the simulator. [`InstrumentedStore`] wraps any of them to count requests and to
+//! inject latency and faults.
 
+mod directory;
+mod disk_cache;
+mod fault;
+mod instrumented;
 mod memory;
+mod open;
+mod request;
+mod s3;
 mod store;
 
+pub use disk_cache::{CacheReader, DiskCache};
+pub use fault::{Fault, Latency, LatencyProfile};
+pub use instrumented::InstrumentedStore;
 pub use memory::MemoryStore;
+pub use open::{check_put_if_absent, open_store};
+pub use request::{Request, RequestKind, RequestTotals};
+pub use s3::S3Options;
 pub use store::{ObjectMetadata, PutOutcome, Store, Upload, validate_path};
+
+/// Runs file I/O off the runtime's threads. The job completes even if the future is dropped.
+async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(job).await {
+        Ok(output) => output,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and drops this task next.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -12,6 +12,7 @@ use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use vlake_core::Result;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::store::{create_not_found_error, create_range_error, validate_prefix};
 use crate::{ObjectMetadata, PutOutcome, Store, Upload, validate_path};
@@ -141,7 +142,11 @@ impl Store for MemoryStore {
 
     fn list<'a>(&'a self, prefix: &'a str) -> BoxStream<'a, Result<ObjectMetadata>> {
         match self.list_sorted(prefix) {
-            Ok(objects) => stream::iter(objects).map(Ok).boxed(),
+            Ok(mut objects) => {
+                // A repeatable disorder, which exposes callers that assume a sorted listing.
+                objects.sort_by_cached_key(|object| xxh3_64(object.path.as_bytes()));
+                stream::iter(objects).map(Ok).boxed()
+            }
             Err(error) => stream::iter([Err(error)]).boxed(),
         }
     }
@@ -157,10 +162,6 @@ impl Store for MemoryStore {
             .collect();
         names.dedup();
         Ok(names)
-    }
-
-    async fn remove_abandoned_uploads(&self, _prefix: &str, _min_age: Duration) -> Result<usize> {
-        Ok(0)
     }
 }
 

@@ -74,10 +74,6 @@ pub trait Store: Send + Sync + 'static {
     /// listed directory may hold no object.
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>>;
 
-    /// Frees the space of unfinished writes below `prefix` that are older than `min_age`, and
-    /// returns their count. A write that is still running then fails, so any age is safe.
-    async fn remove_abandoned_uploads(&self, prefix: &str, min_age: Duration) -> Result<usize>;
-
     /// Reads a whole object. Fails with `ObjectNotFound` if it is absent.
     async fn get(&self, path: &str) -> Result<Bytes> {
         self.get_if_present(path).await?.ok_or_else(|| create_not_found_error(path))

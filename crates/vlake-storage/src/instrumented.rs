@@ -1,0 +1,281 @@
+//! The wrapper through which a node reaches its store.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::RwLock;
+use tokio::time::{Instant, sleep, sleep_until};
+use vlake_core::{Environment, Error, ErrorKind, Result};
+
+use crate::request::{Outcome, RequestMeter};
+use crate::{
+    Fault, LatencyProfile, ObjectMetadata, PutOutcome, Request, RequestKind, RequestTotals, Store,
+    Upload,
+};
+
+/// As on S3.
+const LIST_PAGE_SIZE: usize = 1000;
+/// How long a request takes to fail during an outage.
+const OUTAGE_DELAY: Duration = Duration::from_millis(100);
+
+type FaultHook = Arc<dyn Fn(Request<'_>) -> Option<Fault> + Send + Sync>;
+
+/// Counts and times each request, and injects latency and faults, which are off at first and can
+/// change at any time. Clones share all of these.
+#[derive(Clone)]
+pub struct InstrumentedStore {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    inner: Arc<dyn Store>,
+    environment: Environment,
+    injection: RwLock<Injection>,
+    meters: [RequestMeter; RequestKind::LABELS.len()],
+}
+
+#[derive(Clone, Default)]
+struct Injection {
+    latency: Option<LatencyProfile>,
+    is_outage: bool,
+    hook: Option<FaultHook>,
+}
+
+impl InstrumentedStore {
+    /// Install the metrics recorder first. A [`Fault::ApplyLater`] is a task of `environment`.
+    pub fn new(inner: Arc<dyn Store>, environment: Environment) -> Self {
+        let meters = RequestKind::LABELS.map(RequestMeter::new);
+        Self {
+            shared: Arc::new(Shared { inner, environment, injection: RwLock::default(), meters }),
+        }
+    }
+
+    pub fn get_totals(&self, kind: RequestKind) -> RequestTotals {
+        self.shared.meters[kind as usize].get_totals()
+    }
+
+    pub fn set_latency(&self, latency: Option<LatencyProfile>) {
+        self.shared.injection.write().latency = latency;
+    }
+
+    /// During an outage every request fails without effect.
+    pub fn set_outage(&self, is_outage: bool) {
+        self.shared.injection.write().is_outage = is_outage;
+    }
+
+    /// `hook` sees each request before it is sent, outages aside. It replaces the previous hook.
+    pub fn set_fault_hook(
+        &self,
+        hook: impl Fn(Request<'_>) -> Option<Fault> + Send + Sync + 'static,
+    ) {
+        self.shared.injection.write().hook = Some(Arc::new(hook));
+    }
+
+    pub fn clear_fault_hook(&self) {
+        self.shared.injection.write().hook = None;
+    }
+
+    /// Runs `operation` under the current injection, and records it. `classify` describes a
+    /// successful response. `divert` may handle a fault that only some requests support.
+    async fn run<T>(
+        &self,
+        request: Request<'_>,
+        operation: impl Future<Output = Result<T>>,
+        classify: impl FnOnce(&T) -> Outcome,
+        divert: impl FnOnce(Fault) -> Option<T>,
+    ) -> Result<T> {
+        let started_at = Instant::now();
+        let Injection { latency, is_outage, hook } = self.shared.injection.read().clone();
+        let latency = latency
+            .map(|profile| profile.sample(request.kind, &mut self.shared.environment.create_rng()));
+        let fault = if is_outage {
+            sleep(OUTAGE_DELAY).await;
+            Some(Fault::Fail)
+        } else {
+            hook.and_then(|hook| hook(request))
+        };
+        if let Some(latency) = &latency {
+            wait_until(started_at + latency.get_arrival_delay()).await;
+        }
+        let create_error = || {
+            Error::unavailable(format!("injected failure of {:?} {:?}", request.kind, request.path))
+        };
+        let result = match fault {
+            None => operation.await,
+            Some(Fault::FailAfterApply) => operation.await.and_then(|_| Err(create_error())),
+            Some(Fault::PauseBefore(pause)) => {
+                pause.await;
+                operation.await
+            }
+            Some(Fault::PauseAfter(pause)) => {
+                let result = operation.await;
+                pause.await;
+                result
+            }
+            Some(fault) => divert(fault).ok_or_else(create_error),
+        };
+        let outcome = match &result {
+            Ok(response) => classify(response),
+            Err(error) if error.kind() == ErrorKind::ObjectNotFound => Outcome::Missed,
+            Err(_) => Outcome::Failed,
+        };
+        if let Some(latency) = &latency {
+            wait_until(started_at + latency.get_duration(outcome)).await;
+        }
+        self.shared.meters[request.kind as usize].record(outcome, started_at.elapsed());
+        result
+    }
+
+    /// Runs a request for which only the faults of [`Self::run`] make sense.
+    async fn run_plain<T>(
+        &self,
+        kind: RequestKind,
+        path: &str,
+        operation: impl Future<Output = Result<T>>,
+        classify: impl FnOnce(&T) -> Outcome,
+    ) -> Result<T> {
+        self.run(Request { kind, path, content: None }, operation, classify, |_| None).await
+    }
+
+    /// Runs a put, put-if-absent or delete.
+    async fn run_write(
+        &self,
+        kind: RequestKind,
+        path: &str,
+        content: Option<Bytes>,
+    ) -> Result<PutOutcome> {
+        let request = Request { kind, path, content: content.as_ref() };
+        let operation = apply_write(&*self.shared.inner, request);
+        let classify = |_: &_| transfer(content.as_ref().map_or(0, Bytes::len));
+        self.run(request, operation, classify, |fault| match fault {
+            Fault::Reject if kind == RequestKind::PutIfAbsent => Some(PutOutcome::Rejected),
+            Fault::ApplyLater(delay) => {
+                let (inner, path, content) =
+                    (self.shared.inner.clone(), path.to_owned(), content.clone());
+                self.shared.environment.spawn(async move {
+                    sleep(delay).await;
+                    apply_write(&*inner, Request { kind, path: &path, content: content.as_ref() })
+                        .await
+                        .ok();
+                });
+                None
+            }
+            _ => None,
+        })
+        .await
+    }
+}
+
+async fn apply_write(store: &dyn Store, request: Request<'_>) -> Result<PutOutcome> {
+    let Request { kind, path, content } = request;
+    match content.cloned() {
+        Some(content) if kind == RequestKind::PutIfAbsent => {
+            return store.put_if_absent(path, content).await;
+        }
+        Some(content) => store.put(path, content).await?,
+        None => store.delete(path).await?,
+    }
+    Ok(PutOutcome::Created)
+}
+
+/// Unlike `sleep_until`, does not round a past deadline up to the next timer tick.
+async fn wait_until(deadline: Instant) {
+    if deadline > Instant::now() {
+        sleep_until(deadline).await;
+    }
+}
+
+fn transfer(size_bytes: usize) -> Outcome {
+    Outcome::Transferred { size_bytes }
+}
+
+#[async_trait]
+impl Store for InstrumentedStore {
+    async fn get_if_present(&self, path: &str) -> Result<Option<Bytes>> {
+        let operation = self.shared.inner.get_if_present(path);
+        self.run_plain(RequestKind::Get, path, operation, |content| {
+            content.as_ref().map_or(Outcome::Missed, |content| transfer(content.len()))
+        })
+        .await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        let operation = self.shared.inner.get_range(path, range);
+        self.run_plain(RequestKind::Get, path, operation, |content| transfer(content.len())).await
+    }
+
+    async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>> {
+        self.run_plain(RequestKind::Head, path, self.shared.inner.head(path), |object| {
+            object.as_ref().map_or(Outcome::Missed, |_| transfer(0))
+        })
+        .await
+    }
+
+    async fn put(&self, path: &str, content: Bytes) -> Result<()> {
+        self.run_write(RequestKind::Put, path, Some(content)).await.map(drop)
+    }
+
+    async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
+        self.run_write(RequestKind::PutIfAbsent, path, Some(content)).await
+    }
+
+    async fn start_upload(&self, path: &str) -> Result<Box<dyn Upload>> {
+        let inner = self.shared.inner.start_upload(path).await?;
+        Ok(Box::new(InstrumentedUpload { store: self.clone(), path: path.to_owned(), inner }))
+    }
+
+    async fn sync(&self, path: &str) -> Result<()> {
+        self.run_plain(RequestKind::Sync, path, self.shared.inner.sync(path), |()| transfer(0))
+            .await
+    }
+
+    async fn delete(&self, path: &str) -> Result<()> {
+        self.run_write(RequestKind::Delete, path, None).await.map(drop)
+    }
+
+    /// Each page is one request.
+    fn list<'a>(&'a self, prefix: &'a str) -> BoxStream<'a, Result<ObjectMetadata>> {
+        let objects = stream::once(async { self.shared.inner.list(prefix) }).flatten().boxed();
+        let pages = stream::try_unfold(Some(objects), move |objects| async move {
+            let Some(mut objects) = objects else { return Ok::<_, Error>(None) };
+            let read_page = objects.by_ref().take(LIST_PAGE_SIZE).try_collect::<Vec<_>>();
+            let page =
+                self.run_plain(RequestKind::List, prefix, read_page, |_| transfer(0)).await?;
+            let remainder = (page.len() == LIST_PAGE_SIZE).then_some(objects);
+            Ok(Some((stream::iter(page).map(Ok), remainder)))
+        });
+        pages.try_flatten().boxed()
+    }
+
+    async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
+        let operation = self.shared.inner.list_directories(prefix);
+        self.run_plain(RequestKind::List, prefix, operation, |_| transfer(0)).await
+    }
+}
+
+struct InstrumentedUpload {
+    store: InstrumentedStore,
+    path: String,
+    inner: Box<dyn Upload>,
+}
+
+#[async_trait]
+impl Upload for InstrumentedUpload {
+    async fn write(&mut self, content: Bytes) -> Result<()> {
+        let request =
+            Request { kind: RequestKind::UploadPiece, path: &self.path, content: Some(&content) };
+        let operation = self.inner.write(content.clone());
+        self.store.run(request, operation, |()| transfer(content.len()), |_| None).await
+    }
+
+    async fn finish(self: Box<Self>) -> Result<()> {
+        self.store
+            .run_plain(RequestKind::Put, &self.path, self.inner.finish(), |()| transfer(0))
+            .await
+    }
+}
