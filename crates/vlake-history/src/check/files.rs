@@ -1,0 +1,90 @@
+//! Checks of the data files: their number, their paths and their bytes.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use super::model::Model;
+use super::timeline::TableHistory;
+use super::{Guarantee, Report};
+use crate::history::Response;
+
+pub fn check_files(table: &TableHistory, model: &Model, report: &mut Report) {
+    let paths = check_paths(table, model, report);
+    check_bytes(table, paths, report);
+    if !table.table.is_recreated {
+        check_file_counts(table, model, report);
+    }
+}
+
+/// Checks that the rows of one written file always have one path, and returns the paths.
+fn check_paths<'a>(table: &TableHistory<'a>, model: &Model, report: &mut Report) -> Vec<&'a str> {
+    let data_directory = format!("{}/data/", table.table.name);
+    let mut paths = BTreeMap::new();
+    for call in &table.calls {
+        let Response::Answer(answer) = &call.response else { continue };
+        for result in &answer.results {
+            let Some(row) = model.find_row(result).map(|row| &model.rows[row]) else { continue };
+            let is_expected = match &table.writes[row.write].write.files[row.file].registered_path {
+                Some(path) => result.file == *path,
+                None => result.file.starts_with(&data_directory),
+            };
+            let first_path = *paths.entry((row.write, row.file)).or_insert(result.file.as_str());
+            if !is_expected {
+                let problem = format!("{result:?} has the wrong file");
+                report.add_call_violation(Guarantee::ResultValues, call, problem);
+            } else if result.file != first_path {
+                let problem = format!("the write of {result:?} also committed {first_path}");
+                report.add_call_violation(Guarantee::Idempotency, call, problem);
+            }
+        }
+    }
+    paths.into_values().collect()
+}
+
+fn check_bytes<'a>(table: &TableHistory<'a>, mut paths: Vec<&'a str>, report: &mut Report) {
+    if table.table.is_recreated {
+        // The files that vlake wrote for a dropped table are deleted; registered ones never are.
+        paths.clear();
+    }
+    let files = table.writes.iter().flat_map(|write| &write.write.files);
+    paths.extend(files.filter_map(|file| file.registered_path.as_deref()));
+    paths.sort_unstable();
+    paths.dedup();
+    let mut checksums_by_path: FxHashMap<&str, Vec<Option<u32>>> = FxHashMap::default();
+    for read in &table.history.file_reads {
+        checksums_by_path.entry(&read.path).or_default().push(read.checksum);
+    }
+    if checksums_by_path.is_empty() {
+        // The run had no direct access to the store.
+        return;
+    }
+    for path in paths {
+        let checksums = checksums_by_path.get(path).map_or(&[None][..], Vec::as_slice);
+        report.add_count("data files read twice", usize::from(checksums.len() > 1));
+        if checksums.iter().any(|checksum| checksum.is_none() || *checksum != checksums[0]) {
+            let description = format!("{path} was changed or deleted: checksums {checksums:?}");
+            report.add_violation(Guarantee::ImmutableFiles, description);
+        }
+    }
+}
+
+/// A write that was committed twice shows in `file_count`, even if all its rows are hidden.
+fn check_file_counts(table: &TableHistory, model: &Model, report: &mut Report) {
+    for call in &table.calls {
+        let Response::Status(status) = call.response else { continue };
+        let (mut minimum, mut maximum) = (0, 0);
+        for (write, model_write) in table.writes.iter().zip(&model.writes) {
+            let is_committed = model_write.is_in_snapshot(status.snapshot);
+            minimum += write.write.files.len() * usize::from(is_committed == Some(true));
+            maximum += write.write.files.len() * usize::from(is_committed != Some(false));
+        }
+        let guarantee = match status.file_count {
+            count if count < minimum => Guarantee::NoLostRow,
+            count if count > maximum => Guarantee::Idempotency,
+            _ => continue,
+        };
+        let problem = format!("the snapshot has {minimum} to {maximum} files");
+        report.add_call_violation(guarantee, call, problem);
+    }
+}

@@ -1,0 +1,82 @@
+//! Checks of the snapshot and generation numbers in responses.
+
+use super::timeline::TableHistory;
+use super::{Guarantee, Report, describe_call};
+use crate::history::{Request, Response, Search, WriteKind};
+
+pub fn check_freshness(table: &TableHistory, report: &mut Report) {
+    for (call, snapshot) in table.iterate_fresh_reads() {
+        let newest = table.newest_snapshot.get_before(call.sent_at).unwrap_or(0);
+        if snapshot < newest {
+            let problem = format!("snapshot {newest} was returned before the call was sent");
+            report.add_call_violation(Guarantee::Freshness, call, problem);
+        }
+    }
+    for call in &table.calls {
+        let Request::Search(Search { snapshot: Some(pinned), .. }) = call.request else { continue };
+        if call.response.get_snapshot().is_some_and(|snapshot| snapshot != pinned) {
+            let problem = "the answer is not from the requested snapshot".to_owned();
+            report.add_call_violation(Guarantee::SnapshotIsolation, call, problem);
+        }
+        if call.response.has_error_code("snapshot_not_found")
+            && Some(pinned) <= table.newest_snapshot.get_before(call.sent_at)
+            && !table.may_be_dropped_after(pinned, call.returned_at)
+        {
+            let problem = "the snapshot existed before the call was sent".to_owned();
+            report.add_call_violation(Guarantee::Freshness, call, problem);
+        }
+    }
+}
+
+pub fn check_generations(table: &TableHistory, report: &mut Report) {
+    let mut reads: Vec<_> = table
+        .calls
+        .iter()
+        .filter_map(|call| Some((call.response.get_generation()?, call)))
+        .collect();
+    reads.sort_by_key(|&(snapshot_and_generation, _)| snapshot_and_generation);
+    for [previous, next] in reads.array_windows() {
+        let ((previous_snapshot, previous_generation), previous_call) = *previous;
+        let ((snapshot, generation), call) = *next;
+        if generation == previous_generation {
+            continue;
+        }
+        report.add_count("generations", usize::from(generation.is_some()));
+        if snapshot == previous_snapshot
+            || generation < previous_generation
+                && !table.may_be_dropped_after(previous_snapshot, call.returned_at)
+        {
+            let problem = format!("the generation contradicts ({})", describe_call(previous_call));
+            report.add_call_violation(Guarantee::Generation, call, problem);
+        }
+    }
+}
+
+pub fn check_commits(table: &TableHistory, report: &mut Report) {
+    for write in &table.writes {
+        let commits: Vec<_> = (write.calls.iter())
+            .filter_map(|call| match call.response {
+                Response::Commit(commit) => Some((call, commit)),
+                _ => None,
+            })
+            .collect();
+        let is_acknowledged = write.get_acknowledgement().is_some();
+        report.add_count(&format!("writes, {:?}", write.write.kind), usize::from(is_acknowledged));
+        report.add_count("writes, unacknowledged", usize::from(!is_acknowledged));
+        report.add_count("writes, acknowledged repeatedly", usize::from(commits.len() > 1));
+        let Some(&(first_call, first_commit)) = commits.first() else { continue };
+        if Some(first_commit.snapshot) <= table.newest_snapshot.get_before(write.first_sent_at) {
+            let problem = "the snapshot existed before the write was sent".to_owned();
+            report.add_call_violation(Guarantee::Freshness, first_call, problem);
+        }
+        let row_count = write.write.iterate_rows().count();
+        if write.write.kind != WriteKind::Delete && first_commit.row_count != Some(row_count) {
+            let problem = format!("the write has {row_count} rows");
+            report.add_call_violation(Guarantee::Protocol, first_call, problem);
+        }
+        for (call, _) in commits.iter().filter(|(_, commit)| *commit != first_commit) {
+            let problem = format!("the first answer was {first_commit:?}");
+            report.add_call_violation(Guarantee::Idempotency, call, problem);
+        }
+    }
+}

@@ -1,0 +1,395 @@
+//! Each test shows that a correct history passes, and that one change to it violates a guarantee.
+
+mod script;
+
+use std::time::Duration;
+
+use super::{Guarantee, check_history};
+use crate::history::{
+    CacheState, Direction, Episode, Fault, FileRead, GcRound, Neighbor, ProcessReport, Request,
+    Response, Search, WriteKind,
+};
+use crate::vectors::Query;
+use script::{Script, create_error};
+
+/// Asserts that `script` passes, and that it violates only `expected` after `corrupt`.
+#[track_caller]
+fn assert_detects(expected: Guarantee, script: &Script, corrupt: impl FnOnce(&mut Script)) {
+    assert_eq!(script.list_violations(), []);
+    let mut script = script.clone();
+    corrupt(&mut script);
+    assert_eq!(script.list_violations(), [expected]);
+}
+
+fn create_exact_search(query: Query) -> Search {
+    Search { exact: true, ..Search::new(query) }
+}
+
+#[test]
+fn exact_search_that_omits_a_row_is_detected() {
+    let mut script = Script::new();
+    script.add_search(create_exact_search(Query::Similar(0)));
+    assert_detects(Guarantee::NoLostRow, &script, |script| {
+        let nearest = script.get_last_answer().results[0].id;
+        script.forget_row(nearest);
+        script.add_search(create_exact_search(Query::Similar(0)));
+    });
+}
+
+#[test]
+fn row_that_is_missing_from_the_index_is_detected() {
+    assert_detects(Guarantee::NoLostRow, &Script::new(), |script| {
+        script.forget_row(7);
+        script.add_search(Search::new(Query::Row(7)));
+    });
+}
+
+#[test]
+fn answer_with_too_few_results_is_detected() {
+    let mut script = Script::new();
+    script.add_search(Search::new(Query::Similar(0)));
+    assert_detects(Guarantee::NoLostRow, &script, |script| {
+        script.get_last_answer().results.pop();
+    });
+}
+
+#[test]
+fn duplicate_and_unknown_rows_are_detected() {
+    let mut script = Script::new();
+    script.add_search(Search::new(Query::Similar(0)));
+    assert_detects(Guarantee::SnapshotIsolation, &script, |script| {
+        let results = &mut script.get_last_answer().results;
+        results[1] = results[0].clone();
+    });
+    assert_detects(Guarantee::SnapshotIsolation, &script, |script| {
+        script.get_last_answer().results[3].id = 123_456;
+    });
+}
+
+#[test]
+fn row_that_a_delete_upsert_or_drop_hides_is_detected() {
+    for kind in [WriteKind::Delete, WriteKind::Upsert, WriteKind::Drop] {
+        let mut script = Script::new();
+        script.history.tables[0].is_recreated = true;
+        script.add_search(Search::new(Query::Row(7)));
+        let old_results = script.get_last_answer().results.clone();
+        script.add_write(kind, &[7]);
+        script.add_search(Search::new(Query::Row(7)));
+        assert_detects(Guarantee::SnapshotIsolation, &script, |script| {
+            script.get_last_answer().results = old_results;
+        });
+    }
+}
+
+#[test]
+fn row_from_a_later_snapshot_is_detected() {
+    let mut script = Script::new();
+    let old_snapshot = script.snapshot;
+    script.add_write(WriteKind::Append, &[100]);
+    script.add_search(Search { snapshot: Some(script.snapshot), ..Search::new(Query::Row(100)) });
+    assert_detects(Guarantee::SnapshotIsolation, &script, |script| {
+        script.get_last_answer().snapshot = old_snapshot;
+        let search = Search { snapshot: Some(old_snapshot), ..Search::new(Query::Row(100)) };
+        script.get_last_call().request = Request::Search(search);
+    });
+}
+
+#[test]
+fn answer_from_another_snapshot_than_the_pinned_one_is_detected() {
+    let mut script = Script::new();
+    script.add_search(Search { snapshot: Some(script.snapshot), ..Search::new(Query::Row(0)) });
+    assert_detects(Guarantee::SnapshotIsolation, &script, |script| {
+        script.snapshot += 1;
+        script.get_last_answer().snapshot += 1;
+    });
+}
+
+#[test]
+fn concurrent_upserts_in_one_snapshot_leave_one_row() {
+    let mut script = Script::new();
+    script.add_write(WriteKind::Upsert, &[100, 7]);
+    let first_sent_at = script.get_last_call().sent_at;
+    script.add_search(Search { k: 1000, ..Search::new(Query::Row(0)) });
+    let first_results = script.get_last_answer().results.clone();
+    script.history.calls.pop();
+    script.snapshot -= 1;
+    script.add_write(WriteKind::Upsert, &[101, 102, 7]);
+    script.get_last_call().sent_at = first_sent_at;
+    script.add_search(Search { k: 1000, ..Search::new(Query::Row(0)) });
+    assert_detects(Guarantee::SnapshotIsolation, &script, |script| {
+        let results = &mut script.get_last_answer().results;
+        results.extend(first_results.into_iter().filter(|result| result.id == 7));
+        results.sort_by(|left, right| left.distance.total_cmp(&right.distance));
+    });
+}
+
+#[test]
+fn unacknowledged_append_may_be_absent_but_not_partial_or_undone() {
+    let mut script = Script::new();
+    script.add_write(WriteKind::Append, &[100, 101]);
+    script.get_last_call().response = Response::Lost("timeout".into());
+    script.history.episodes.push(script.create_episode(Fault::Pause));
+    let mut absent = script.clone();
+    absent.file_count -= 1;
+    for id in [100, 101] {
+        absent.forget_row(id);
+        absent.add_search(create_exact_search(Query::Row(id)));
+    }
+    assert_eq!(absent.list_violations(), []);
+
+    script.add_search(Search { k: 1, ..Search::new(Query::Row(100)) });
+    for (forgotten_id, later_commit_count) in [(101, 0), (100, 1)] {
+        assert_detects(Guarantee::AtomicWrite, &script, |script| {
+            script.forget_row(forgotten_id);
+            script.snapshot += later_commit_count;
+            script.add_search(create_exact_search(Query::Row(forgotten_id)));
+        });
+    }
+}
+
+#[test]
+fn partial_unacknowledged_delete_is_detected() {
+    let mut script = Script::new();
+    script.add_write(WriteKind::Delete, &[7]);
+    script.get_last_call().response = create_error(503, "unavailable");
+    script.history.episodes.push(script.create_episode(Fault::CutFromStore));
+    script.add_search(Search { k: 1, ..create_exact_search(Query::Row(7)) });
+    script.add_search(Search { k: 1, ..Search::new(Query::Row(8)) });
+    assert_detects(Guarantee::AtomicWrite, &script, |script| {
+        script.history.writes.last_mut().unwrap().hidden_ids.push(8);
+    });
+}
+
+#[test]
+fn repeated_write_with_another_answer_or_file_is_detected() {
+    let mut script = Script::new();
+    script.add_write(WriteKind::Append, &[100]);
+    let first_call = script.get_last_call().clone();
+    script.add_call(first_call.request, first_call.response);
+    assert_detects(Guarantee::Idempotency, &script, |script| {
+        let Response::Commit(commit) = &mut script.get_last_call().response else { unreachable!() };
+        commit.snapshot += 1;
+        script.snapshot += 1;
+    });
+    assert_detects(Guarantee::Idempotency, &script, |script| script.file_count += 1);
+    script.add_search(Search::new(Query::Row(100)));
+    script.add_search(Search::new(Query::Row(100)));
+    assert_detects(Guarantee::Idempotency, &script, |script| {
+        script.get_last_answer().results[0].file = "table/data/copy".into();
+    });
+}
+
+#[test]
+fn missing_file_in_the_status_is_detected() {
+    assert_detects(Guarantee::NoLostRow, &Script::new(), |script| script.file_count -= 1);
+}
+
+#[test]
+fn stale_read_is_detected_unless_it_overlaps_the_newer_one() {
+    let mut script = Script::new();
+    script.snapshot += 1;
+    script.add_status();
+    let status_sent_at = script.get_last_call().sent_at;
+    script.add_search(Search::new(Query::Row(0)));
+    script.get_last_answer().snapshot -= 1;
+    let sent_at = std::mem::replace(&mut script.get_last_call().sent_at, status_sent_at);
+    assert_detects(Guarantee::Freshness, &script, |script| {
+        script.get_last_call().sent_at = sent_at
+    });
+}
+
+#[test]
+fn write_into_an_existing_snapshot_is_detected() {
+    assert_detects(Guarantee::Freshness, &Script::new(), |script| {
+        script.snapshot -= 1;
+        script.add_write(WriteKind::Append, &[100]);
+    });
+}
+
+#[test]
+fn existing_snapshot_that_is_not_found_is_detected() {
+    let mut script = Script::new();
+    let pin = |snapshot| Request::Search(Search { snapshot, ..Search::new(Query::Row(0)) });
+    script.add_call(pin(Some(script.snapshot + 1)), create_error(404, "snapshot_not_found"));
+    assert_detects(Guarantee::Freshness, &script, |script| {
+        script.get_last_call().request = pin(Some(script.snapshot));
+    });
+}
+
+#[test]
+fn generation_that_differs_in_one_snapshot_or_decreases_is_detected() {
+    let mut script = Script::new();
+    script.add_status();
+    assert_detects(Guarantee::Generation, &script, |script| script.generation = Some(2));
+    assert_detects(Guarantee::Generation, &script, |script| {
+        script.snapshot += 1;
+        script.generation = None;
+    });
+}
+
+#[test]
+fn wrong_order_distance_column_or_file_is_detected() {
+    let mut script = Script::new();
+    let query = Query::Similar(0);
+    script.add_search(Search { rescore: true, reads_serial_column: true, ..Search::new(query) });
+    let corruptions: [fn(&mut Vec<Neighbor>); 4] = [
+        |results| results.swap(0, 5),
+        |results| results[0].distance -= 0.001,
+        |results| results[0].serial = None,
+        |results| results[9].file = "other/data/0".into(),
+    ];
+    for corrupt in corruptions {
+        assert_detects(Guarantee::ResultValues, &script, |script| {
+            corrupt(&mut script.get_last_answer().results);
+        });
+    }
+}
+
+#[test]
+fn low_recall_of_one_query_class_is_detected() {
+    let mut script = Script::new();
+    for serial in 0..1000 {
+        script.add_search(Search::new(Query::Similar(serial)));
+    }
+    assert_detects(Guarantee::Recall, &script, |script| {
+        for serial in 0..100 {
+            let search = Search::new(Query::CrossModal(serial));
+            script.add_search(Search { k: 11, ..search });
+            script.get_last_call().request = Request::Search(search);
+            script.get_last_answer().results.remove(0);
+        }
+    });
+}
+
+#[test]
+fn early_expiry_is_detected() {
+    let mut script = Script::new();
+    let (snapshot, retention) = (script.snapshot, script.history.tables[0].retention);
+    script.add_write(WriteKind::Append, &[100]);
+    script.time += retention;
+    let search = Search { snapshot: Some(snapshot), ..Search::new(Query::Row(0)) };
+    let gc_round = GcRound { oldest_snapshot: snapshot + 1, deleted_object_count: 0 };
+    for (request, response) in [
+        (Request::Search(search), create_error(410, "snapshot_expired")),
+        (Request::Gc, Response::Gc(gc_round)),
+    ] {
+        let mut script = script.clone();
+        script.add_call(request, response);
+        assert_detects(Guarantee::Retention, &script, |script| {
+            script.get_last_call().sent_at -= retention / 2;
+            script.get_last_call().returned_at -= retention / 2;
+        });
+    }
+}
+
+#[test]
+fn answer_from_an_expired_snapshot_is_detected() {
+    let mut script = Script::new();
+    script.add_search(Search { snapshot: Some(script.snapshot), ..Search::new(Query::Row(0)) });
+    let pinned_call = script.get_last_call().clone();
+    script.snapshot += 1;
+    script.time += script.history.tables[0].retention;
+    let gc_round = GcRound { oldest_snapshot: script.snapshot, deleted_object_count: 0 };
+    script.add_call(Request::Gc, Response::Gc(gc_round));
+    assert_detects(Guarantee::Retention, &script, |script| {
+        script.add_call(pinned_call.request, pinned_call.response);
+    });
+}
+
+#[test]
+fn changed_or_deleted_data_file_is_detected() {
+    let mut script = Script::new();
+    script.add_search(Search::new(Query::Row(0)));
+    let path = script.get_last_answer().results[0].file.clone();
+    script.history.file_reads = vec![FileRead { path, checksum: Some(1) }; 2];
+    for checksum in [Some(2), None] {
+        assert_detects(Guarantee::ImmutableFiles, &script, |script| {
+            script.history.file_reads[1].checksum = checksum;
+        });
+    }
+}
+
+#[test]
+fn failure_of_an_available_node_is_detected() {
+    let mut script = Script::new();
+    script.add_search(Search::new(Query::Row(0)));
+    script.add_call(Request::Status, create_error(503, "unavailable"));
+    script.history.episodes.push(script.create_episode(Fault::Kill(CacheState::Empty)));
+    assert_detects(Guarantee::NeverBlocked, &script, |script| {
+        script.history.episodes[0].faults = vec![(0, Fault::CutFromPeers(Direction::Both))];
+    });
+}
+
+#[test]
+fn work_that_waits_for_a_paused_peer_is_detected() {
+    let mut script = Script::new();
+    script.add_search(Search::new(Query::Row(0)));
+    let episode =
+        Episode { faults: vec![(1, Fault::Pause)], ..script.create_episode(Fault::Pause) };
+    script.history.episodes.push(episode);
+    assert_detects(Guarantee::NeverBlocked, &script, |script| {
+        script.history.episodes[0].held.end = script.get_last_call().sent_at;
+    });
+}
+
+#[test]
+fn slow_call_is_detected_only_with_a_latency_limit() {
+    let mut script = Script::new();
+    script.add_search(Search::new(Query::Row(0)));
+    script.get_last_call().returned_at += Duration::from_secs(4);
+    assert_eq!(script.list_violations(), []);
+    let report = check_history(&script.finish_history(), Some(Duration::from_secs(3)));
+    assert_eq!(report.violations.into_keys().collect::<Vec<_>>(), [Guarantee::NeverBlocked]);
+}
+
+#[test]
+fn missing_progress_is_detected() {
+    let mut script = Script::new();
+    script.add_status();
+    script.add_call(Request::Rebuild, Response::Accepted);
+    script.snapshot += 1;
+    script.generation = Some(2);
+    assert_detects(Guarantee::Progress, &script, |script| script.generation = Some(1));
+    assert_detects(Guarantee::Progress, &script, |script| script.uncovered_file_count = 1);
+    assert_detects(Guarantee::Progress, &script, |script| script.problems.push("missing".into()));
+    assert_detects(Guarantee::Progress, &script, |script| {
+        script.history.faults_ended_at = script.time;
+    });
+    assert_detects(Guarantee::Progress, &script, |script| {
+        script.add_write(WriteKind::Delete, &[1]);
+        script.history.writes.last_mut().unwrap().has_idempotency_key = true;
+        script.get_last_call().response = create_error(429, "overloaded");
+    });
+}
+
+#[test]
+fn undocumented_response_is_detected() {
+    let search = Request::Search(Search::new(Query::Row(0)));
+    for response in [
+        create_error(500, "internal"),
+        create_error(410, "snapshot_expired"),
+        create_error(404, "table_not_found"),
+        Response::Malformed("no field snapshot".into()),
+    ] {
+        assert_detects(Guarantee::Protocol, &Script::new(), |script| {
+            script.add_call(search, response);
+        });
+    }
+}
+
+#[test]
+fn crash_or_excess_memory_is_detected() {
+    let mut script = Script::new();
+    script.history.processes.push(ProcessReport {
+        node: 0,
+        unexpected_exit: None,
+        peak_resident_bytes: 100,
+        memory_limit_bytes: 100,
+    });
+    assert_detects(Guarantee::ProcessHealth, &script, |script| {
+        script.history.processes[0].peak_resident_bytes += 1;
+    });
+    assert_detects(Guarantee::ProcessHealth, &script, |script| {
+        script.history.processes[0].unexpected_exit = Some("SIGSEGV".into());
+    });
+}

@@ -1,0 +1,295 @@
+//! The record of one run. All times are measured on one monotonic clock from the start of the run.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::vectors::{Metric, Query};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    pub tables: Vec<Table>,
+    pub writes: Vec<Write>,
+    pub calls: Vec<Call>,
+    /// The nodes that clients call are `0..serving_node_count`; index-only nodes follow them.
+    pub serving_node_count: usize,
+    pub episodes: Vec<Episode>,
+    pub faults_ended_at: Duration,
+    pub file_reads: Vec<FileRead>,
+    pub processes: Vec<ProcessReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Table {
+    pub name: String,
+    /// Seeds the vectors of the rows and queries.
+    pub seed: u64,
+    pub dimension: usize,
+    pub metric: Metric,
+    pub has_string_ids: bool,
+    pub retention: Duration,
+    /// Whether the workload drops and recreates this table.
+    pub is_recreated: bool,
+}
+
+/// One logical write. It has several calls if it was repeated with an idempotency key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    pub table: usize,
+    pub kind: WriteKind,
+    pub has_idempotency_key: bool,
+    pub files: Vec<DataFile>,
+    /// The ids of a delete or an upsert.
+    pub hidden_ids: Vec<u64>,
+}
+
+impl Write {
+    pub fn iterate_rows(&self) -> impl Iterator<Item = &Row> {
+        self.files.iter().flat_map(|file| &file.rows)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteKind {
+    Append,
+    Upsert,
+    Register,
+    Delete,
+    Drop,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DataFile {
+    /// Set for a file that the client wrote to the store and registered in place.
+    pub registered_path: Option<String>,
+    pub rows: Vec<Row>,
+}
+
+/// No two rows of a table have both the same id and the same position in their files, so that a
+/// search result identifies the write that it came from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Row {
+    pub id: u64,
+    /// Unique in the table. It determines the vector, and is stored in the column `serial`.
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub node: usize,
+    pub table: usize,
+    pub sent_at: Duration,
+    pub returned_at: Duration,
+    pub request: Request,
+    pub response: Response,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    Create,
+    /// An index into [`History::writes`].
+    Write(usize),
+    Search(Search),
+    Status,
+    Rebuild,
+    Gc,
+    Verify,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Search {
+    pub query: Query,
+    pub k: usize,
+    pub snapshot: Option<u64>,
+    pub exact: bool,
+    pub rescore: bool,
+    pub reads_serial_column: bool,
+}
+
+impl Search {
+    /// Returns a top-10 search with default settings.
+    pub fn new(query: Query) -> Self {
+        Self {
+            query,
+            k: 10,
+            snapshot: None,
+            exact: false,
+            rescore: false,
+            reads_serial_column: false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    /// Success of a create, drop or rebuild request.
+    Accepted,
+    Commit(Commit),
+    Answer(Answer),
+    Status(Status),
+    Gc(GcRound),
+    Verification {
+        problems: Vec<String>,
+    },
+    Error {
+        status: u16,
+        code: String,
+        message: String,
+        has_retry_after: bool,
+    },
+    /// A connection error or a timeout.
+    Lost(String),
+    /// A body that does not have the documented shape.
+    Malformed(String),
+}
+
+impl Response {
+    pub fn is_success(&self) -> bool {
+        !matches!(self, Self::Error { .. } | Self::Lost(_) | Self::Malformed(_))
+    }
+
+    /// Whether the API allows or requires the client to send the request again.
+    pub fn is_transient_failure(&self) -> bool {
+        matches!(self, Self::Lost(_) | Self::Error { status: 429 | 500.., .. })
+    }
+
+    pub fn has_error_code(&self, expected_code: &str) -> bool {
+        matches!(self, Self::Error { code, .. } if code == expected_code)
+    }
+
+    pub fn get_snapshot(&self) -> Option<u64> {
+        match self {
+            Self::Commit(commit) => Some(commit.snapshot),
+            Self::Answer(answer) => Some(answer.snapshot),
+            Self::Status(status) => Some(status.snapshot),
+            _ => None,
+        }
+    }
+
+    /// Returns the snapshot that was read and its generation.
+    pub fn get_generation(&self) -> Option<(u64, Option<u64>)> {
+        match self {
+            Self::Answer(answer) => Some((answer.snapshot, answer.generation)),
+            Self::Status(status) => Some((status.snapshot, status.generation)),
+            _ => None,
+        }
+    }
+
+    pub fn get_oldest_snapshot(&self) -> Option<u64> {
+        match self {
+            Self::Status(status) => Some(status.oldest_snapshot),
+            Self::Gc(round) => Some(round.oldest_snapshot),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    pub snapshot: u64,
+    pub row_count: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub snapshot: u64,
+    pub generation: Option<u64>,
+    pub results: Vec<Neighbor>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Neighbor {
+    pub id: u64,
+    pub distance: f32,
+    pub file: String,
+    pub row: usize,
+    pub serial: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub snapshot: u64,
+    pub oldest_snapshot: u64,
+    pub file_count: usize,
+    pub uncovered_file_count: usize,
+    pub generation: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GcRound {
+    pub oldest_snapshot: u64,
+    pub deleted_object_count: usize,
+}
+
+/// Faults that hold at the same time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Episode {
+    pub faults: Vec<(usize, Fault)>,
+    /// Before the first fault was injected.
+    pub started_at: Duration,
+    /// From after the last fault was injected until before the first one was removed.
+    pub held: std::ops::Range<Duration>,
+    /// After every node answered again.
+    pub recovered_at: Duration,
+}
+
+impl Episode {
+    /// Whether `node` runs and reaches the store, and therefore has to serve every call.
+    pub fn is_available(&self, node: usize) -> bool {
+        self.faults.iter().all(|&(target, fault)| {
+            target != node || matches!(fault, Fault::CutFromPeers(_) | Fault::ClockOffset { .. })
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fault {
+    /// SIGKILL, then a restart with this cache directory.
+    Kill(CacheState),
+    /// SIGTERM, then a restart.
+    Terminate,
+    Pause,
+    CutFromPeers(Direction),
+    CutFromStore,
+    CutFromAll,
+    /// A share of the node's store requests fails.
+    StoreErrors,
+    ClockOffset {
+        seconds: i64,
+    },
+    /// Faults that another program injects at unknown times.
+    External,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Direction {
+    Incoming,
+    Outgoing,
+    Both,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CacheState {
+    Intact,
+    Empty,
+    Old,
+    Corrupt,
+}
+
+/// One read of a data file directly from the store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileRead {
+    pub path: String,
+    /// `None` if the file did not exist.
+    pub checksum: Option<u32>,
+}
+
+/// How one process of a node ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProcessReport {
+    pub node: usize,
+    /// The exit status, if the process exited without a signal from the check.
+    pub unexpected_exit: Option<String>,
+    pub peak_resident_bytes: u64,
+    pub memory_limit_bytes: u64,
+}

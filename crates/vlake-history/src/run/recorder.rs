@@ -1,0 +1,234 @@
+//! Sends requests over HTTP and records each call in the history.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::{Mutex, MutexGuard};
+use reqwest::Method;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::encoding::{Body, decode_id, encode_json};
+use crate::history::{
+    Answer, Call, History, Neighbor, Request, Response, Search, Table, Write, WriteKind,
+};
+
+/// Only a hung call reaches this timeout, even on a slow and busy machine.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A request that can be sent to any node, any number of times.
+#[derive(Clone)]
+pub struct Message {
+    pub table: usize,
+    request: Request,
+    method: Method,
+    path: String,
+    body: Option<Body>,
+    idempotency_key: Option<String>,
+}
+
+pub struct Recorder {
+    pub tables: Vec<Table>,
+    urls: Vec<String>,
+    token: Option<String>,
+    http_client: reqwest::Client,
+    started_at: Instant,
+    history: Mutex<History>,
+}
+
+impl Recorder {
+    pub fn new(tables: Vec<Table>, urls: Vec<String>, token: Option<String>) -> Result<Self> {
+        let history = History {
+            tables: tables.clone(),
+            serving_node_count: urls.len(),
+            ..History::default()
+        };
+        Ok(Self {
+            tables,
+            urls,
+            token,
+            http_client: create_http_client()?,
+            started_at: Instant::now(),
+            history: Mutex::new(history),
+        })
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.urls.len()
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    pub fn lock_history(&self) -> MutexGuard<'_, History> {
+        self.history.lock()
+    }
+
+    /// Adds `write` to the history and returns its message.
+    pub fn prepare_write(&self, write: Write, body: Option<Body>) -> Message {
+        let mut history = self.lock_history();
+        let index = history.writes.len();
+        let (method, suffix) = match write.kind {
+            WriteKind::Append => (Method::POST, "/append"),
+            WriteKind::Upsert => (Method::POST, "/upsert"),
+            WriteKind::Register => (Method::POST, "/files"),
+            WriteKind::Delete => (Method::POST, "/delete"),
+            WriteKind::Drop => (Method::DELETE, ""),
+        };
+        let name = &self.tables[write.table].name;
+        let message = Message {
+            table: write.table,
+            request: Request::Write(index),
+            method,
+            path: format!("/v1/tables/{name}{suffix}"),
+            body,
+            idempotency_key: write.has_idempotency_key.then(|| format!("{name}-{index}")),
+        };
+        history.writes.push(write);
+        message
+    }
+
+    /// Returns the message of a request that is not a write.
+    pub fn prepare_request(&self, table_index: usize, request: Request) -> Message {
+        let table = &self.tables[table_index];
+        let table_path = format!("/v1/tables/{}", table.name);
+        let (method, path, body) = match request {
+            Request::Create => (Method::POST, "/v1/tables".into(), Some(encode_settings(table))),
+            Request::Search(search) => {
+                (Method::POST, table_path + "/search", Some(encode_search(table, search)))
+            }
+            Request::Status => (Method::GET, table_path, None),
+            Request::Rebuild => (Method::POST, table_path + "/rebuild", None),
+            Request::Gc => (Method::POST, table_path + "/gc", None),
+            Request::Verify => (Method::POST, table_path + "/verify", None),
+            Request::Write(_) => unreachable!("the message of a write comes from prepare_write"),
+        };
+        Message { table: table_index, request, method, path, body, idempotency_key: None }
+    }
+
+    pub async fn call_node(&self, node: usize, message: &Message) -> Response {
+        let sent_at = self.get_time();
+        let response = (self.send_message(node, message).await)
+            .unwrap_or_else(|error| Response::Lost(format!("{:#}", anyhow::Error::from(error))));
+        let call = Call {
+            node,
+            table: message.table,
+            sent_at,
+            returned_at: self.get_time(),
+            request: message.request,
+            response: response.clone(),
+        };
+        self.lock_history().calls.push(call);
+        response
+    }
+
+    async fn send_message(&self, node: usize, message: &Message) -> reqwest::Result<Response> {
+        let url = format!("{}{}", self.urls[node], message.path);
+        let mut builder = self.http_client.request(message.method.clone(), url);
+        if let Some(token) = &self.token {
+            builder = builder.bearer_auth(token);
+        }
+        if let Some(key) = &message.idempotency_key {
+            builder = builder.header("Idempotency-Key", key);
+        }
+        if let Some(body) = &message.body {
+            builder = builder.header("Content-Type", body.content_type).body(body.bytes.clone());
+        }
+        let response = builder.send().await?;
+        let (status, has_retry_after) =
+            (response.status(), response.headers().contains_key("Retry-After"));
+        let body = response.bytes().await?;
+        let decoded = if status.is_success() {
+            decode_success(&self.tables[message.table], message, &body)
+        } else {
+            decode_error(status.as_u16(), has_retry_after, &body)
+        };
+        Ok(decoded.unwrap_or_else(|error| {
+            let excerpt = String::from_utf8_lossy(&body[..body.len().min(300)]);
+            Response::Malformed(format!("{error:#}: status {status}, body {excerpt}"))
+        }))
+    }
+}
+
+pub fn create_http_client() -> reqwest::Result<reqwest::Client> {
+    reqwest::Client::builder().no_proxy().timeout(CALL_TIMEOUT).build()
+}
+
+fn encode_settings(table: &Table) -> Body {
+    encode_json(&json!({
+        "name": table.name,
+        "dimension": table.dimension,
+        "metric": table.metric,
+        "id_type": if table.has_string_ids { "string" } else { "int64" },
+        "retention_seconds": table.retention.as_secs(),
+    }))
+}
+
+/// Omits the fields that have their default values.
+fn encode_search(table: &Table, search: Search) -> Body {
+    let optional_fields = [
+        (search.k != 10, "k", json!(search.k)),
+        (search.snapshot.is_some(), "snapshot", json!(search.snapshot)),
+        (search.exact, "exact", json!(true)),
+        (search.rescore, "rescore", json!(true)),
+        (search.reads_serial_column, "columns", json!(["serial"])),
+    ];
+    let mut body = json!({"vector": table.generate_query_vector(search.query)});
+    for (_, name, value) in optional_fields.into_iter().filter(|(is_set, ..)| *is_set) {
+        body[name] = value;
+    }
+    encode_json(&body)
+}
+
+fn decode_success(table: &Table, message: &Message, body: &[u8]) -> Result<Response> {
+    #[derive(Deserialize)]
+    struct Verification {
+        problems: Vec<Value>,
+    }
+    Ok(match message.request {
+        Request::Create | Request::Rebuild => Response::Accepted,
+        Request::Write(_) if message.method == Method::DELETE => Response::Accepted,
+        Request::Write(_) => Response::Commit(serde_json::from_slice(body)?),
+        Request::Search(_) => Response::Answer(decode_answer(table, body)?),
+        Request::Status => Response::Status(serde_json::from_slice(body)?),
+        Request::Gc => Response::Gc(serde_json::from_slice(body)?),
+        Request::Verify => {
+            let Verification { problems } = serde_json::from_slice(body)?;
+            Response::Verification { problems: problems.iter().map(Value::to_string).collect() }
+        }
+    })
+}
+
+fn decode_answer(table: &Table, body: &[u8]) -> Result<Answer> {
+    #[derive(Deserialize)]
+    struct JsonAnswer {
+        snapshot: u64,
+        generation: Option<u64>,
+        results: Vec<JsonResult>,
+    }
+    #[derive(Deserialize)]
+    struct JsonResult {
+        id: Value,
+        distance: f32,
+        file: String,
+        row: usize,
+        #[serde(default)]
+        columns: Value,
+    }
+    let JsonAnswer { snapshot, generation, results } = serde_json::from_slice(body)?;
+    let results = results.into_iter().map(|JsonResult { id, distance, file, row, columns }| {
+        let id = decode_id(table, &id).with_context(|| format!("no client wrote the id {id}"))?;
+        Ok(Neighbor { id, distance, file, row, serial: columns["serial"].as_u64() })
+    });
+    Ok(Answer { snapshot, generation, results: results.collect::<Result<_>>()? })
+}
+
+fn decode_error(status: u16, has_retry_after: bool, body: &[u8]) -> Result<Response> {
+    let body: Value = serde_json::from_slice(body)?;
+    let get_field = |name: &str| {
+        body["error"][name].as_str().map(str::to_owned).with_context(|| format!("no error.{name}"))
+    };
+    let (code, message) = (get_field("code")?, get_field("message")?);
+    Ok(Response::Error { status, code, message, has_retry_after })
+}

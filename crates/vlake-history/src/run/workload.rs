@@ -1,0 +1,260 @@
+//! The clients that run while faults are injected.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngExt, SeedableRng};
+use serde_json::{Value, json};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::encoding::{RowFormat, encode_id, encode_json, encode_rows};
+use super::recorder::{Message, Recorder};
+use super::row_pool::RowPool;
+use super::session::Session;
+use super::store::Store;
+use crate::history::{DataFile, Request, Response, Row, Search, Write, WriteKind};
+use crate::vectors::Query;
+
+pub struct Workload {
+    pub recorder: Arc<Recorder>,
+    pub store: Option<Store>,
+    pub pending_calls: TaskTracker,
+    /// Ends the clients' loops.
+    pub stop: CancellationToken,
+    row_pools: Vec<Mutex<RowPool>>,
+    next_session_seed: AtomicU64,
+}
+
+/// A write that is ready to be sent.
+pub struct PreparedWrite {
+    pub message: Message,
+    /// Some of the rows that it adds or hides.
+    affected_rows: Vec<Row>,
+}
+
+impl Workload {
+    pub fn new(recorder: Recorder, store: Option<Store>, seed: u64) -> Self {
+        Self {
+            row_pools: recorder.tables.iter().map(|_| Mutex::default()).collect(),
+            recorder: Arc::new(recorder),
+            store,
+            pending_calls: TaskTracker::new(),
+            stop: CancellationToken::new(),
+            next_session_seed: AtomicU64::new(seed << 32),
+        }
+    }
+
+    pub fn create_session(&self) -> Session {
+        self.create_session_on(0..self.recorder.get_node_count())
+    }
+
+    pub fn create_session_on(&self, nodes: impl IntoIterator<Item = usize>) -> Session {
+        let seed = self.next_session_seed.fetch_add(1, Ordering::Relaxed);
+        let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        Session::new(self.recorder.clone(), self.pending_calls.clone(), nodes, rng)
+    }
+
+    /// Sleeps for a random time with the given mean. Returns false once the clients must stop.
+    pub async fn wait_for_turn(&self, rng: &mut impl Rng, mean_milliseconds: u64) -> bool {
+        let delay = Duration::from_millis(rng.random_range(0..=2 * mean_milliseconds));
+        self.stop.run_until_cancelled(tokio::time::sleep(delay)).await.is_some()
+    }
+
+    /// The first table gets half of the traffic.
+    fn choose_table(&self, rng: &mut impl Rng) -> usize {
+        if rng.random() { 0 } else { rng.random_range(1..self.recorder.tables.len()) }
+    }
+
+    /// Prepares a write of `row_count` rows a file, or a delete of up to `row_count` ids.
+    pub async fn prepare_write(
+        &self,
+        table_index: usize,
+        kind: WriteKind,
+        row_count: usize,
+        has_idempotency_key: bool,
+        rng: &mut impl Rng,
+    ) -> Result<PreparedWrite> {
+        let table = &self.recorder.tables[table_index];
+        let (reused_row_count, file_count) = match kind {
+            // An append does not check ids: an id that it repeats has two rows.
+            WriteKind::Append => (usize::from(rng.random_bool(0.2)), 1),
+            WriteKind::Upsert => (row_count, 1),
+            WriteKind::Register => (0, rng.random_range(1..=3)),
+            WriteKind::Delete => (row_count, 0),
+            WriteKind::Drop => (0, 0),
+        };
+        let (reused_rows, mut files) = {
+            let mut pool = self.row_pools[table_index].lock();
+            let reused_rows = pool.choose_rows(reused_row_count, rng);
+            let files = (0..file_count).map(|_| pool.generate_file(row_count, &reused_rows));
+            let files: Vec<_> =
+                files.map(|rows| DataFile { registered_path: None, rows }).collect();
+            (reused_rows, files)
+        };
+        let new_rows = files.iter().flat_map(|file| &file.rows);
+        let ends = [new_rows.clone().next(), new_rows.clone().last()];
+        let reused_ends = [reused_rows.first(), reused_rows.last()];
+        let affected_rows = ends.into_iter().chain(reused_ends).flatten().copied().collect();
+        let hidden_ids: Vec<u64> = match kind {
+            WriteKind::Upsert => new_rows.map(|row| row.id).collect(),
+            WriteKind::Delete => reused_rows.iter().map(|row| row.id).collect(),
+            _ => Vec::new(),
+        };
+        let body = match kind {
+            WriteKind::Append | WriteKind::Upsert => {
+                let formats = [RowFormat::Json, RowFormat::Arrow, RowFormat::Parquet];
+                Some(encode_rows(table, &files[0].rows, formats[rng.random_range(0..3)])?)
+            }
+            WriteKind::Register => {
+                let paths = self.put_files(table_index, &mut files).await?;
+                Some(encode_json(&json!({"paths": paths})))
+            }
+            WriteKind::Delete => {
+                let ids: Value = hidden_ids.iter().map(|&id| encode_id(table, id)).collect();
+                Some(encode_json(&json!({"ids": ids})))
+            }
+            WriteKind::Drop => None,
+        };
+        let write = Write { table: table_index, kind, has_idempotency_key, files, hidden_ids };
+        Ok(PreparedWrite { message: self.recorder.prepare_write(write, body), affected_rows })
+    }
+
+    /// Writes `files` to the store, outside any table's directory, and returns their paths.
+    async fn put_files(&self, table_index: usize, files: &mut [DataFile]) -> Result<Vec<String>> {
+        let table = &self.recorder.tables[table_index];
+        let store = self.store.as_ref().expect("files are registered only with a store");
+        let mut paths = Vec::new();
+        for file in files {
+            let path = format!("{}-input/{}.parquet", table.name, file.rows[0].serial);
+            let body = encode_rows(table, &file.rows, RowFormat::Parquet)?;
+            let file_read = store.put_file(&path, body.bytes).await?;
+            self.recorder.lock_history().file_reads.push(file_read);
+            file.registered_path = Some(path.clone());
+            paths.push(path);
+        }
+        Ok(paths)
+    }
+
+    /// Writes, repeats writes, and searches for the rows that it has just added or hidden.
+    pub async fn run_writer(&self, mut session: Session) -> Result<()> {
+        use WriteKind::{Append, Delete, Register, Upsert};
+        let mut kinds = vec![Append, Append, Upsert, Upsert, Delete, Delete];
+        kinds.extend(self.store.is_some().then_some(Register));
+        let mut old_messages = Vec::new();
+        while self.wait_for_turn(&mut session.rng, 40).await {
+            let rng = &mut session.rng;
+            let (table, kind) = (self.choose_table(rng), kinds[rng.random_range(0..kinds.len())]);
+            let row_count = if rng.random_bool(0.1) { 300 } else { rng.random_range(1..40) };
+            // Whether a key outlives its table is not specified.
+            let has_key = !self.recorder.tables[table].is_recreated && rng.random_bool(0.6);
+            let write = self.prepare_write(table, kind, row_count, has_key, rng).await?;
+            if has_key {
+                if session.rng.random_bool(0.2) {
+                    session.start_call(&write.message).await;
+                }
+                session.send_with_failover(&write.message).await;
+            } else {
+                session.send_once(&write.message).await;
+            }
+            for row in write.affected_rows {
+                let exact = session.rng.random_bool(0.2);
+                let search = Search { exact, ..Search::new(Query::Row(row.serial)) };
+                session.request_once(table, Request::Search(search)).await;
+            }
+            if has_key && session.rng.random_bool(0.1) {
+                old_messages.push(write.message);
+                let old_message = old_messages.choose(&mut session.rng).expect("one was added");
+                session.send_once(old_message).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Searches the newest snapshot, and retained, expired and future ones.
+    pub async fn run_searcher(&self, mut session: Session) -> Result<()> {
+        let mut answered_searches: Vec<(usize, Search)> = Vec::new();
+        while self.wait_for_turn(&mut session.rng, 8).await {
+            let rng = &mut session.rng;
+            let (table, mut search) = self.generate_search(rng);
+            // Ages are log-uniform, so that they fall on both sides of the retention period.
+            let age = (answered_searches.len() as f64).powf(rng.random()) as usize;
+            let (table, search) = match answered_searches.iter().nth_back(age) {
+                Some(&answered) if rng.random_bool(0.15) => answered,
+                Some(&(table, answered)) if rng.random_bool(0.2) => {
+                    let offset = rng.random_range(-2..=2);
+                    let snapshot = answered.snapshot.map(|s| s.saturating_add_signed(offset));
+                    search.snapshot = snapshot.filter(|&snapshot| snapshot > 1);
+                    (table, search)
+                }
+                _ => (table, search),
+            };
+            let response = session.request_once(table, Request::Search(search)).await;
+            if let (Some(Response::Answer(answer)), None) = (response, search.snapshot) {
+                answered_searches
+                    .push((table, Search { snapshot: Some(answer.snapshot), ..search }));
+            }
+        }
+        Ok(())
+    }
+
+    fn generate_search(&self, rng: &mut impl Rng) -> (usize, Search) {
+        let table = self.choose_table(rng);
+        let pool = self.row_pools[table].lock();
+        let serial = rng.random_range(0..=pool.get_row_count() as u64);
+        let query = match rng.random_range(0..4) {
+            0 => Query::Row(pool.choose_row(rng).map_or(serial, |row| row.serial)),
+            1 => Query::CrossModal(serial),
+            _ => Query::Similar(serial),
+        };
+        let search = Search {
+            k: if rng.random_bool(0.9) {
+                10
+            } else {
+                [1, 1, 100, 100, 1000][rng.random_range(0..5)]
+            },
+            exact: rng.random_bool(0.05),
+            rescore: rng.random_bool(0.05),
+            reads_serial_column: rng.random_bool(0.05),
+            ..Search::new(query)
+        };
+        (table, search)
+    }
+
+    /// Reads the status, and requests GC rounds and rebuilds.
+    pub async fn run_operator(&self, mut session: Session) -> Result<()> {
+        while self.wait_for_turn(&mut session.rng, 30).await {
+            let request = match session.rng.random_range(0..50) {
+                0 => Request::Rebuild,
+                1..10 => Request::Gc,
+                _ => Request::Status,
+            };
+            let table = self.choose_table(&mut session.rng);
+            session.request_once(table, request).await;
+        }
+        Ok(())
+    }
+
+    /// Drops and recreates `table` under the other clients. No attempt is left in flight, because
+    /// a late drop would remove the next table of that name.
+    pub async fn run_recreator(&self, mut session: Session, table: usize) -> Result<()> {
+        while self.wait_for_turn(&mut session.rng, 4000).await {
+            let drop =
+                self.prepare_write(table, WriteKind::Drop, 0, false, &mut session.rng).await?;
+            session.send_with_retries(&drop.message).await;
+            for request in [Request::Create, Request::Status] {
+                session.request_with_retries(table, request).await;
+            }
+            let rng = &mut session.rng;
+            let append = self.prepare_write(table, WriteKind::Append, 1000, false, rng).await?;
+            session.send_once(&append.message).await;
+            session.request_once(table, Request::Rebuild).await;
+        }
+        Ok(())
+    }
+}
