@@ -12,9 +12,10 @@ use arrow_schema::{DataType, Field};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_client::{
-    Client, ClientOptions, CreateTableRequest, RowFormat, RowId, SearchRequest, TableStatus,
+    Client, ClientOptions, CreateTableRequest, FileList, ListFilesRequest, MAX_PAGE_SIZE,
+    RowFormat, RowId, SearchRequest, TableStatus,
 };
 use vlake_core::SnapshotId;
 
@@ -22,12 +23,14 @@ use super::{History, K};
 use crate::{Dataset, RowSource, Vectors};
 
 const RETENTION_SECONDS: u64 = 60;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// Of a call's first attempt. It doubles whenever it expires.
+const INITIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a call that fails with a retryable error is repeated, on one node after another.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The number of calls in flight during a bulk load or check.
 const CONCURRENCY: usize = 64;
+const REGISTRATION_FILE_COUNT: usize = 50;
 const MAX_CHECKED_ROW_COUNT: usize = 20_000;
 
 #[derive(Clone, Debug)]
@@ -51,8 +54,7 @@ impl LiveTable {
     /// Continues with a table that `history` describes.
     pub fn open(target: Target, dataset: Arc<Dataset>, history: History) -> Result<Self> {
         ensure!(!target.addresses.is_empty(), "addresses is empty");
-        let (token, request_timeout) = (target.token.clone(), Some(REQUEST_TIMEOUT));
-        let options = ClientOptions { token, request_timeout, ..ClientOptions::default() };
+        let options = ClientOptions { token: target.token.clone(), ..ClientOptions::default() };
         let connect = |address| Client::with_options(&format!("http://{address}"), options.clone());
         let clients = target.addresses.iter().map(connect).collect::<Result<_, _>>()?;
         Ok(Self { target, dataset, history, clients, call_count: AtomicUsize::new(0) })
@@ -82,6 +84,18 @@ impl LiveTable {
         let snapshots = stream::iter(rows.step_by(file_row_count)).map(append_file);
         let snapshots: Vec<_> = snapshots.buffer_unordered(CONCURRENCY).try_collect().await?;
         self.history.record_append(end, snapshots.into_iter().max().unwrap_or(0));
+        Ok(())
+    }
+
+    /// Registers Parquet files of the store that hold the data set's first `row_count` rows.
+    pub async fn register_files(&mut self, paths: &[String], row_count: usize) -> Result<()> {
+        let clients = self.clients.iter().cycle();
+        let calls = (paths.chunks(REGISTRATION_FILE_COUNT).zip(clients))
+            .map(|(paths, client)| client.add_files(self.get_name(), paths.to_vec(), None));
+        let responses: Vec<_> =
+            stream::iter(calls).buffered(self.clients.len()).try_collect().await?;
+        let snapshot = responses.iter().map(|response| response.snapshot).max();
+        self.history.record_append(row_count, snapshot.unwrap_or(0));
         Ok(())
     }
 
@@ -123,6 +137,32 @@ impl LiveTable {
         Ok(has_duplicates || results.iter().any(|result| result.id == RowId::Int64(id)))
     }
 
+    /// Returns the problems that the server finds in the table's objects, and any difference
+    /// between the table's row count and the acknowledged one.
+    pub async fn verify(&self) -> Result<Vec<String>> {
+        let mut problems = self.clients[0].verify_table(self.get_name()).await?.problems;
+        let (actual, expected) = (self.get_status().await?.row_count, self.history.get_row_count());
+        if actual != expected as u64 {
+            problems.push(format!("row_count is {actual}, but {expected} rows were acknowledged"));
+        }
+        Ok(problems)
+    }
+
+    /// The data files of the newest snapshot, relative to the store.
+    pub async fn list_file_paths(&self) -> Result<Vec<String>> {
+        let (mut paths, mut offset) = (Vec::new(), Some(0));
+        while offset.is_some() {
+            let limit = Some(MAX_PAGE_SIZE);
+            let request =
+                ListFilesRequest { snapshot: None, offset, limit, omit_deleted_rows: true };
+            let page = self.call_any_node(|client| client.list_files(self.get_name(), &request));
+            let FileList { files, next_offset, .. } = page.await?;
+            paths.extend(files.into_iter().map(|file| file.path));
+            offset = next_offset;
+        }
+        Ok(paths)
+    }
+
     pub async fn get_status(&self) -> Result<TableStatus> {
         self.call_any_node(|client| client.get_table_status(self.get_name())).await
     }
@@ -155,18 +195,29 @@ impl LiveTable {
     }
 
     /// Successive calls and retries go to successive nodes.
-    pub async fn call_any_node<'a, T, F>(&'a self, call: impl Fn(&'a Client) -> F) -> Result<T>
+    pub(super) async fn call_any_node<'a, T, F>(
+        &'a self,
+        call: impl Fn(&'a Client) -> F,
+    ) -> Result<T>
     where
         F: Future<Output = vlake_client::Result<T>>,
     {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         let mut index = self.call_count.fetch_add(1, Ordering::Relaxed);
+        let mut attempt_timeout = INITIAL_TIMEOUT;
         loop {
             let client = &self.clients[index % self.clients.len()];
-            match call(client).await {
-                Err(error) if error.is_retryable() && Instant::now() < deadline => index += 1,
-                result => return result.with_context(|| format!("call to {}", client.get_url())),
+            match timeout(attempt_timeout, call(client)).await {
+                Ok(Err(error)) if error.is_retryable() && Instant::now() < deadline => {}
+                Ok(result) => {
+                    return result.with_context(|| format!("call to {}", client.get_url()));
+                }
+                Err(_) => {
+                    ensure!(Instant::now() < deadline, "call to {} timed out", client.get_url());
+                    attempt_timeout *= 2;
+                }
             }
+            index += 1;
             sleep(POLL_INTERVAL).await;
         }
     }

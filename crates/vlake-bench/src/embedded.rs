@@ -1,0 +1,89 @@
+//! Nodes inside the benchmark's process.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::runtime::{Builder, Runtime};
+use vlake_client::{CreateTableRequest, RowFormat};
+use vlake_cluster::{LocalNetwork, Role};
+use vlake_core::{Environment, Priority};
+use vlake_node::{Node, NodeOptions};
+use vlake_storage::Store;
+use vlake_workload::{Dataset, RowSource};
+
+use crate::data::{FloatType, write_parquet};
+
+pub const TABLE: &str = "bench";
+const ADDRESS: &str = "embedded:0";
+/// High enough that the whole index of any static data set is cached.
+const MEMORY_LIMIT_BYTES: usize = 32 << 30;
+
+pub fn create_runtime(thread_count: usize) -> Result<Runtime> {
+    Ok(Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?)
+}
+
+pub fn create_node_options(roles: &[Role]) -> NodeOptions {
+    NodeOptions::new(ADDRESS, roles, MEMORY_LIMIT_BYTES)
+}
+
+/// Starts the only node of its cluster.
+pub async fn start_node(
+    environment: &Environment,
+    store: Arc<dyn Store>,
+    options: NodeOptions,
+) -> Result<Node> {
+    let transport = LocalNetwork::new().create_transport(environment, ADDRESS);
+    Ok(Node::start(environment.clone(), store, transport, options).await?)
+}
+
+/// Creates [`TABLE`] and appends the first `row_count` rows, with no index node running.
+pub async fn ingest_rows(
+    environment: &Environment,
+    store: Arc<dyn Store>,
+    dataset: &Arc<Dataset>,
+    row_count: usize,
+    file_row_count: usize,
+) -> Result<()> {
+    let node = &start_node(environment, store, create_node_options(&[Role::Ingest])).await?;
+    node.create_table(CreateTableRequest::new(TABLE, dataset.get_dimension()), None).await?;
+    let append_file = |start: usize| async move {
+        let (dataset, rows) = (dataset.clone(), start..row_count.min(start + file_row_count));
+        let encode_file = move || {
+            let mut content = Vec::new();
+            write_parquet(&*dataset, rows, FloatType::Float32, &mut content).map(|()| content)
+        };
+        let content = environment.compute().run(Priority::Foreground, encode_file).await?;
+        node.append(TABLE, RowFormat::Parquet, content.into(), None).await?;
+        anyhow::Ok(())
+    };
+    let starts = (0..row_count.min(dataset.get_row_count())).step_by(file_row_count);
+    let concurrency = 2 * environment.compute().get_thread_count();
+    stream::iter(starts).map(append_file).buffer_unordered(concurrency).try_collect::<()>().await?;
+    node.stop().await;
+    Ok(())
+}
+
+/// Builds the first generation of [`TABLE`], and returns the time until it is published.
+pub async fn build_index(environment: &Environment, store: Arc<dyn Store>) -> Result<Duration> {
+    let start = Instant::now();
+    // The query role calibrates the generation.
+    let options = create_node_options(&[Role::Query, Role::Index]);
+    let node = start_node(environment, store, options).await?;
+    // The indexer starts by itself, unless the table is so small that an exact scan is cheaper.
+    let request_time = start + Duration::from_secs(2);
+    loop {
+        let status = node.get_table_status(TABLE).await?;
+        if status.generation.is_some() {
+            break;
+        }
+        if status.rebuild.is_none() && Instant::now() > request_time {
+            node.request_rebuild(TABLE, None).await?;
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let duration = start.elapsed();
+    node.stop().await;
+    Ok(duration)
+}

@@ -1,0 +1,83 @@
+//! Faults and operations that happen at a set time during a run.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use clap::ValueEnum;
+use rustix::process::Signal;
+use serde::Serialize;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::cluster::LocalCluster;
+
+/// A slow node runs for `SLOW_RUN_TIME`, then stops for `SLOW_STOP_TIME`, `SLOW_CYCLE_COUNT` times.
+const SLOW_RUN_TIME: Duration = Duration::from_millis(10);
+const SLOW_STOP_TIME: Duration = Duration::from_millis(40);
+const SLOW_CYCLE_COUNT: usize = 300;
+
+#[derive(Clone, Copy, ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Action {
+    Kill,
+    Pause,
+    Resume,
+    Slow,
+    Drain,
+    Start,
+    Rebuild,
+}
+
+#[derive(Clone, Serialize)]
+pub struct Event {
+    seconds: f64,
+    action: Action,
+    node: usize,
+}
+
+impl FromStr for Event {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let [seconds, action, node] = text.split(':').collect::<Vec<_>>()[..] else {
+            bail!("expected SECONDS:ACTION:NODE");
+        };
+        let action = Action::from_str(action, false).map_err(|message| anyhow!(message))?;
+        Ok(Self { seconds: seconds.parse::<u32>()?.into(), action, node: node.parse()? })
+    }
+}
+
+/// Runs `events` in order, each after the previous one has finished, and returns them with their
+/// actual start times.
+pub async fn run_events(
+    events: &[Event],
+    cluster: &mut LocalCluster<'_>,
+    table: &str,
+) -> Result<Vec<Event>> {
+    let (start, mut finished_events) = (Instant::now(), Vec::new());
+    for &Event { seconds, action, node } in events {
+        let node_count = cluster.get_node_count();
+        ensure!(node < node_count, "--event names node {node}, but there are {node_count} nodes");
+        sleep_until(start + Duration::from_secs_f64(seconds)).await;
+        finished_events.push(Event { seconds: start.elapsed().as_secs_f64(), action, node });
+        match action {
+            Action::Kill => cluster.stop_node(node, Signal::KILL).await?,
+            Action::Drain => cluster.stop_node(node, Signal::TERM).await?,
+            Action::Start => cluster.start_node(node).await?,
+            Action::Pause => cluster.send_signal(node, Signal::STOP)?,
+            Action::Resume => cluster.send_signal(node, Signal::CONT)?,
+            Action::Slow => {
+                for _ in 0..SLOW_CYCLE_COUNT {
+                    cluster.send_signal(node, Signal::STOP)?;
+                    sleep(SLOW_STOP_TIME).await;
+                    cluster.send_signal(node, Signal::CONT)?;
+                    sleep(SLOW_RUN_TIME).await;
+                }
+            }
+            Action::Rebuild => {
+                cluster.connect_node(node)?.request_rebuild(table).await?;
+            }
+        }
+    }
+    Ok(finished_events)
+}

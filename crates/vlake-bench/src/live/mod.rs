@@ -1,0 +1,233 @@
+//! `vlake-bench live`.
+
+mod cluster;
+mod events;
+mod setup;
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::Serialize;
+use vlake_client::VectorEncoding;
+use vlake_workload::live::{LiveTable, LoadOptions, Report, Target};
+
+use self::cluster::{ClusterArguments, LocalCluster, Usage};
+use self::events::Event;
+use self::setup::{FileHashes, SetupReport};
+use crate::data::{DataArguments, FloatType};
+
+/// The search for the peak rate ends when its bounds are within this factor.
+const PEAK_PRECISION: f64 = 1.06;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// HOST:PORT of a node of a running cluster. Repeatable.
+    #[arg(long = "address", value_delimiter = ',', required_unless_present = "query_nodes")]
+    addresses: Vec<String>,
+    #[arg(long, env = "VLAKE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    #[arg(long, default_value = "bench")]
+    table: String,
+    /// The number of rows that are loaded before the run.
+    #[arg(long, default_value_t = 1_000_000)]
+    rows: usize,
+    /// The number of rows in each of their files.
+    #[arg(long, default_value = "1000")]
+    file_rows: NonZeroUsize,
+    /// Writes those files into the store and registers them in place, instead of appending.
+    #[arg(long, value_name = "FLOAT_TYPE")]
+    adopt: Option<FloatType>,
+    /// Records the writes in this file. If it exists, the run continues with the existing table.
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Searches a second. With --find-peak, the first rate that is tried.
+    #[arg(long, default_value = "2000")]
+    rate: NonZeroUsize,
+    /// First searches for the highest rate with no refusal, no failure and a p99 below this bound.
+    #[arg(long, value_name = "P99_MS")]
+    find_peak: Option<f64>,
+    /// The length of each trial of that search.
+    #[arg(long, default_value_t = 10)]
+    trial_seconds: u64,
+    /// The run offers this multiple of the peak rate.
+    #[arg(long, default_value_t = 1.0, requires = "find_peak")]
+    peak_factor: f64,
+    /// The length of the run.
+    #[arg(long, default_value_t = 300)]
+    seconds: u64,
+    /// Rows in the append of each second, which a delete of 10 rows follows. 0: no writes.
+    #[arg(long, default_value_t = 1000)]
+    commit_rows: usize,
+    /// Does not request rebuilds back to back.
+    #[arg(long)]
+    no_rebuilds: bool,
+    #[arg(long, default_value_t = 0.2)]
+    cross_modal_fraction: f64,
+    /// Sends vectors as JSON numbers instead of base64.
+    #[arg(long)]
+    json_numbers: bool,
+    /// Answers of each query class that are compared with brute force.
+    #[arg(long, default_value_t = 2000)]
+    recall_samples: usize,
+    /// Skips the checks after the run: a row of each file, the files' bytes, and `verify`.
+    #[arg(long)]
+    no_final_checks: bool,
+    #[arg(long, default_value = "2")]
+    client_threads: NonZeroUsize,
+    /// The most searches in flight. Further ones wait, and the wait counts as latency.
+    #[arg(long, default_value = "4000")]
+    connections: NonZeroUsize,
+    /// SECONDS:ACTION:NODE for a local node, counted from 0. ACTION is kill, pause, resume, slow
+    /// (stopped 80% of the time for 15 s), drain (SIGTERM), start or rebuild. Repeatable.
+    #[arg(long = "event", value_delimiter = ',')]
+    events: Vec<Event>,
+    /// Gets the result with each second's latencies, which stdout omits.
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    #[command(flatten)]
+    data: DataArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+#[derive(Serialize)]
+struct Output {
+    #[serde(flatten)]
+    setup: SetupReport,
+    peak_qps: Option<f64>,
+    /// Each local node's usage during the run.
+    usage: Vec<Usage>,
+    events: Vec<Event>,
+    #[serde(flatten)]
+    report: Report,
+}
+
+#[tokio::main(worker_threads = 2)]
+pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
+    let max_file_count = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: max_file_count, maximum: max_file_count })?;
+    let mut cluster = LocalCluster::start(&arguments.cluster).await?;
+    let addresses = [arguments.addresses.clone(), cluster.get_query_addresses()].concat();
+    let target =
+        Target { addresses, token: arguments.token.clone(), table: arguments.table.clone() };
+    let (mut table, setup) = setup::prepare_table(arguments, target).await?;
+    let file_hashes = match arguments.no_final_checks {
+        true => None,
+        false => Some(FileHashes::compute(arguments, &table).await?),
+    };
+    cluster.apply_store_latency().await?;
+
+    let mut options = create_load_options(arguments);
+    let mut peak_qps = None;
+    if let Some(max_p99_ms) = arguments.find_peak {
+        let peak = find_peak_rate(arguments, &mut table, max_p99_ms).await?;
+        (peak_qps, options.queries_per_second) = (Some(peak), peak * arguments.peak_factor);
+    }
+    let initial_usage = cluster.read_usage();
+    let events = events::run_events(&arguments.events, &mut cluster, &arguments.table);
+    let (recording, events) = tokio::try_join!(table.run_load(&options), events)?;
+    let mut usage = cluster.read_usage();
+    for (usage, initial) in usage.iter_mut().zip(initial_usage) {
+        usage.cpu_seconds = (usage.cpu_seconds - initial.cpu_seconds).max(0.0);
+    }
+    setup::save_history(arguments, &table)?;
+
+    let mut report = table.check_recording(recording);
+    eprint!("{report}");
+    print_usage(&usage, &report, options.duration);
+    if let Some(file_hashes) = file_hashes {
+        report.violations.extend(check_table(arguments, &table, &file_hashes).await?);
+    }
+    let mut output = Output { setup, peak_qps, usage, events, report };
+    if let Some(path) = &arguments.report {
+        std::fs::write(path, serde_json::to_vec(&output)?)?;
+    }
+    output.report.timeline.clear();
+    println!("{}", serde_json::to_string(&output)?);
+    ensure!(output.report.violations.is_empty(), "{}", output.report.violations.join("\n"));
+    Ok(())
+}
+
+fn create_load_options(arguments: &Arguments) -> LoadOptions {
+    LoadOptions {
+        seed: arguments.data.seed,
+        queries_per_second: arguments.rate.get() as f64,
+        duration: Duration::from_secs(arguments.seconds.max(1)),
+        cross_modal_fraction: arguments.cross_modal_fraction,
+        vector_encoding: match arguments.json_numbers {
+            true => VectorEncoding::Numbers,
+            false => VectorEncoding::Base64,
+        },
+        commit_row_count: arguments.commit_rows,
+        rebuilds_continuously: !arguments.no_rebuilds,
+        recall_sample_count: arguments.recall_samples,
+        thread_count: arguments.client_threads.get(),
+        max_connection_count: arguments.connections.get(),
+        ..LoadOptions::default()
+    }
+}
+
+/// Doubles or halves the rate until the peak is bracketed, then bisects.
+async fn find_peak_rate(
+    arguments: &Arguments,
+    table: &mut LiveTable,
+    max_p99_ms: f64,
+) -> Result<f64> {
+    let mut options = create_load_options(arguments);
+    options.duration = Duration::from_secs(arguments.trial_seconds.max(1));
+    options.recall_sample_count = 0;
+    let (mut passed_rate, mut failed_rate) = (0.0, f64::INFINITY);
+    while failed_rate > passed_rate * PEAK_PRECISION {
+        let rate = options.queries_per_second;
+        ensure!(
+            rate >= 10.0,
+            "no rate of 10 searches a second or more has a p99 below {max_p99_ms} ms"
+        );
+        options.seed = options.seed.wrapping_add(1);
+        let recording = table.run_load(&options).await?;
+        setup::save_history(arguments, table)?;
+        let Report { searches, violations, .. } = table.check_recording(recording);
+        ensure!(violations.is_empty(), "{}", violations.join("\n"));
+        let unanswered_count = searches.refused_count + searches.failed_count;
+        eprintln!("trial at {rate:.0}/s: {}, {unanswered_count} unanswered", searches.latency);
+        match unanswered_count == 0 && searches.latency.p99_ms < max_p99_ms {
+            true => passed_rate = rate,
+            false => failed_rate = rate,
+        }
+        options.queries_per_second = f64::min(2.0 * rate, (passed_rate + failed_rate) / 2.0);
+    }
+    Ok(passed_rate)
+}
+
+fn print_usage(usage: &[Usage], report: &Report, duration: Duration) {
+    for (index, node) in usage.iter().enumerate() {
+        let (core_count, size_mib) =
+            (node.cpu_seconds / duration.as_secs_f64(), node.peak_rss_bytes >> 20);
+        eprintln!("node {index:<15}{core_count:.2} cores busy, peak RSS {size_mib} MiB");
+    }
+    let cpu_seconds: f64 =
+        usage.iter().filter(|node| node.is_query_node).map(|node| node.cpu_seconds).sum();
+    if cpu_seconds > 0.0 {
+        let rate = report.searches.answered_count as f64 / cpu_seconds;
+        eprintln!("serving efficiency  {rate:.0} searches a CPU second");
+    }
+}
+
+/// Returns the violations.
+async fn check_table(
+    arguments: &Arguments,
+    table: &LiveTable,
+    file_hashes: &FileHashes,
+) -> Result<Vec<String>> {
+    let mut violations = table.verify().await?;
+    let missing_ids = table.find_missing_rows(arguments.file_rows.get().min(1000)).await?;
+    violations.extend(missing_ids.iter().map(|id| format!("acknowledged id {id} is missing")));
+    let changed_files = file_hashes.find_changed_files();
+    violations.extend(changed_files.iter().map(|path| format!("{} changed", path.display())));
+    let (file_count, problem_count) = (file_hashes.get_file_count(), violations.len());
+    eprintln!("final checks        {file_count} data files compared, {problem_count} problems");
+    Ok(violations)
+}

@@ -1,0 +1,34 @@
+//! vlake's benchmarks. Each prints its progress to stderr and its result as JSON to stdout.
+//! `docs/performance.md` gives the commands behind the published figures.
+#![allow(clippy::disallowed_methods)]
+
+mod data;
+mod embedded;
+mod generate;
+mod live;
+mod static_search;
+
+use anyhow::Result;
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(about = "vlake's benchmarks")]
+enum Command {
+    /// Writes a synthetic data set as .npy files.
+    Generate(generate::Arguments),
+    /// Builds a table and searches it in process, one query a call.
+    Static(static_search::Arguments),
+    /// Searches a cluster over HTTP during appends, deletes and rebuilds, and checks the answers.
+    Live(Box<live::Arguments>),
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Generate(arguments) => generate::write_dataset(&arguments),
+        Command::Static(arguments) => static_search::run_benchmark(&arguments),
+        Command::Live(arguments) => live::run_benchmark(&arguments),
+    }
+}

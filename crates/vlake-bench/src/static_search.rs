@@ -1,0 +1,211 @@
+//! `vlake-bench static`: a real node with default settings on a directory store, without HTTP.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use futures::future::try_join_all;
+use serde::Serialize;
+use vlake_client::{Metric, RowId, SearchRequest, SearchResponse};
+use vlake_cluster::Role;
+use vlake_core::Environment;
+use vlake_node::Node;
+use vlake_storage::{S3Options, Store, open_store};
+use vlake_workload::live::K;
+use vlake_workload::ndarray::Array2;
+use vlake_workload::{Dataset, GroundTruth, QueryClass, RowSource, Vectors, npy};
+
+use crate::embedded::{self, TABLE};
+
+const FILE_SIZE_BYTES: usize = 16 << 20;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A directory with base.npy and queries.npy, and optionally queries_cross_modal.npy.
+    #[arg(long, value_name = "DIRECTORY")]
+    data: PathBuf,
+    /// The number of searches in flight, and of the node's threads.
+    #[arg(long, default_value = "1")]
+    threads: NonZeroUsize,
+    /// Gets the result ids of queries.npy as an int64 .npy file.
+    #[arg(long, value_name = "FILE")]
+    results: Option<PathBuf>,
+    /// The number of threads that build the table [default: --threads].
+    #[arg(long)]
+    build_threads: Option<NonZeroUsize>,
+    /// Keeps the table in this directory, and skips the build if it is already there.
+    #[arg(long, value_name = "DIRECTORY")]
+    store: Option<PathBuf>,
+    /// How long the queries are repeated.
+    #[arg(long, default_value_t = 3)]
+    seconds: u64,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    searches: SearchReport,
+    #[serde(flatten)]
+    build: BuildReport,
+    /// The part of the index that must be in RAM.
+    ram_bytes_per_row: f64,
+    /// The whole index. The node has enough memory to cache it.
+    store_bytes_per_row: f64,
+    cross_modal: Option<SearchReport>,
+}
+
+#[derive(Serialize)]
+struct SearchReport {
+    qps: f64,
+    recall: f64,
+    mean_probed_cluster_count: f64,
+    mean_scanned_row_count: f64,
+}
+
+/// Null if the table existed.
+#[derive(Default, Serialize)]
+struct BuildReport {
+    /// From vectors in memory, through durable Parquet files, to a published index.
+    build_seconds: Option<f64>,
+    /// From the Parquet files to a published index.
+    index_seconds: Option<f64>,
+}
+
+pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
+    let dataset = Arc::new(Dataset::load(&arguments.data)?);
+    let temporary_directory = tempfile::tempdir()?;
+    let directory = arguments.store.as_deref().unwrap_or(temporary_directory.path());
+    let store = open_store(&directory.to_string_lossy(), &S3Options::default())?;
+    let build = match directory.join(TABLE).exists() {
+        true => BuildReport::default(),
+        false => {
+            let thread_count = arguments.build_threads.unwrap_or(arguments.threads).get();
+            embedded::create_runtime(thread_count)?.block_on(build_table(
+                &store,
+                &dataset,
+                thread_count,
+            ))?
+        }
+    };
+    let runtime = embedded::create_runtime(arguments.threads.get())?;
+    let report = runtime.block_on(search_table(arguments, store, &dataset, build))?;
+    println!("{}", serde_json::to_string(&report)?);
+    Ok(())
+}
+
+async fn build_table(
+    store: &Arc<dyn Store>,
+    dataset: &Arc<Dataset>,
+    thread_count: usize,
+) -> Result<BuildReport> {
+    let (environment, start) = (Environment::for_system(thread_count), Instant::now());
+    let (row_count, row_size_bytes) = (dataset.get_row_count(), 4 * dataset.get_dimension());
+    let file_row_count = FILE_SIZE_BYTES / row_size_bytes;
+    embedded::ingest_rows(&environment, store.clone(), dataset, row_count, file_row_count).await?;
+    eprintln!("appended {row_count} rows in {:.1?}", start.elapsed());
+    let index_duration = embedded::build_index(&environment, store.clone()).await?;
+    eprintln!("built the index in {index_duration:.1?}");
+    Ok(BuildReport {
+        build_seconds: Some(start.elapsed().as_secs_f64()),
+        index_seconds: Some(index_duration.as_secs_f64()),
+    })
+}
+
+async fn search_table(
+    arguments: &Arguments,
+    store: Arc<dyn Store>,
+    dataset: &Dataset,
+    build: BuildReport,
+) -> Result<Report> {
+    let environment = Environment::for_system(arguments.threads.get());
+    let options = embedded::create_node_options(&[Role::Query]);
+    let node = embedded::start_node(&environment, store, options).await?;
+    node.wait_until_ready().await;
+
+    let queries = dataset.read_queries(QueryClass::InDistribution, usize::MAX);
+    let (searches, ids) = measure_searches(arguments, &node, dataset, queries).await?;
+    if let Some(path) = &arguments.results {
+        npy::write_array(path, &ids)?;
+    }
+    let queries = dataset.read_queries(QueryClass::CrossModal, usize::MAX);
+    let cross_modal = match queries.is_empty() {
+        true => None,
+        false => Some(measure_searches(arguments, &node, dataset, queries).await?.0),
+    };
+    let status = node.get_table_status(TABLE).await?;
+    let report = Report {
+        searches,
+        build,
+        ram_bytes_per_row: 0.0,
+        store_bytes_per_row: status.index_size_bytes as f64 / status.row_count as f64,
+        cross_modal,
+    };
+    node.stop().await;
+    Ok(report)
+}
+
+/// An untimed pass gives the result ids and the recall. Timed passes follow.
+async fn measure_searches(
+    arguments: &Arguments,
+    node: &Node,
+    dataset: &Dataset,
+    queries: Vectors,
+) -> Result<(SearchReport, Array2<i64>)> {
+    let query_count = queries.nrows();
+    let mut ids = Array2::from_elem((query_count, K), -1);
+    let (mut probed_cluster_count, mut scanned_row_count) = (0, 0);
+    for (index, mut row) in ids.outer_iter_mut().enumerate() {
+        let SearchResponse { results, stats, .. } = search_query(node, &queries, index).await?;
+        probed_cluster_count += stats.probed_cluster_count;
+        scanned_row_count += stats.scanned_row_count;
+        for (id, result) in row.iter_mut().zip(results) {
+            let RowId::Int64(value) = result.id else {
+                bail!("id {:?} is not an int64", result.id)
+            };
+            *id = value;
+        }
+    }
+    let queries = Arc::new(queries);
+    let qps = measure_qps(arguments, node, &queries).await?;
+    let truth = GroundTruth::compute(dataset, &queries, Metric::Cosine, K, |_, _| true);
+    let recalls =
+        (0..query_count).map(|index| truth.compute_recall(index, ids.row(index).to_vec()));
+    let report = SearchReport {
+        qps,
+        recall: recalls.sum::<f64>() / query_count as f64,
+        mean_probed_cluster_count: probed_cluster_count as f64 / query_count as f64,
+        mean_scanned_row_count: scanned_row_count as f64 / query_count as f64,
+    };
+    Ok((report, ids))
+}
+
+/// Runs whole passes over `queries` for at least `--seconds`.
+async fn measure_qps(arguments: &Arguments, node: &Node, queries: &Arc<Vectors>) -> Result<f64> {
+    let (start, mut search_count) = (Instant::now(), 0);
+    while search_count == 0 || start.elapsed() < Duration::from_secs(arguments.seconds) {
+        let next_index = Arc::new(AtomicUsize::new(0));
+        let spawn_client = |_| {
+            let (node, queries, next_index) = (node.clone(), queries.clone(), next_index.clone());
+            tokio::spawn(async move {
+                loop {
+                    let index = next_index.fetch_add(1, Ordering::Relaxed);
+                    if index >= queries.nrows() {
+                        return anyhow::Ok(());
+                    }
+                    search_query(&node, &queries, index).await?;
+                }
+            })
+        };
+        let results = try_join_all((0..arguments.threads.get()).map(spawn_client)).await?;
+        results.into_iter().collect::<Result<()>>()?;
+        search_count += queries.nrows().max(1);
+    }
+    Ok(search_count as f64 / start.elapsed().as_secs_f64())
+}
+
+async fn search_query(node: &Node, queries: &Vectors, index: usize) -> Result<SearchResponse> {
+    Ok(node.search(TABLE, SearchRequest::new(queries.row(index).to_vec(), K)).await?)
+}
