@@ -8,12 +8,15 @@ mod cluster;
 mod heartbeat;
 mod local;
 mod peers;
+mod secret;
 mod service;
+mod tcp;
 mod transport;
 mod view;
 
 pub use cluster::{Cluster, ClusterOptions, Partition};
 pub use local::LocalNetwork;
 pub use service::Service;
+pub use tcp::{PEER_PORT_OFFSET, TcpTransport};
 pub use transport::{Handler, Transport};
 pub use view::{Address, Member, MemberState, Role, View};

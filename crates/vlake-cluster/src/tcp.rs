@@ -1,0 +1,306 @@
+//! Calls multiplexed over mutually authenticated TLS connections.
+//!
+//! ```text
+//! frame: | payload size: u32 | call id: u64 | payload |     (little-endian)
+//! ```
+//!
+//! The side that connects sends requests, and the other answers each under its call id. One task
+//! drives a connection, and sends all queued frames with one system call.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_util::sync::CancellationToken;
+use vlake_core::{Environment, Error, ErrorKind, Result};
+use vlake_storage::Store;
+
+use crate::secret::{SERVER_NAME, Secret};
+use crate::{Address, Handler, Transport};
+
+/// A node with the address `HOST:PORT` takes peer connections on `PORT + PEER_PORT_OFFSET`.
+pub const PEER_PORT_OFFSET: u16 = 1000;
+
+const BUFFER_SIZE_BYTES: usize = 32 << 10;
+/// Larger requests use a second connection, so that they do not delay queries and pings.
+const BULK_THRESHOLD_BYTES: usize = 128 << 10;
+const QUEUE_FRAME_COUNT: usize = 256;
+const BULK_QUEUE_FRAME_COUNT: usize = 1;
+/// Includes the handshake.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A connection without acknowledgements for this long is closed. Otherwise TCP's backoff would
+/// outlast a partition by up to two minutes.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+struct Frame {
+    call_id: u64,
+    payload: Bytes,
+}
+
+/// Dropping the transport closes its listener and connections.
+pub struct TcpTransport {
+    tasks: Tasks,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    listener: Mutex<Option<TcpListener>>,
+    /// For small and for bulk requests.
+    connections: [Mutex<FxHashMap<Address, Arc<Connection>>>; 2],
+}
+
+/// Spawns tasks that end with the transport.
+#[derive(Clone)]
+struct Tasks {
+    environment: Environment,
+    cancellation: CancellationToken,
+}
+
+impl Tasks {
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let task = self.cancellation.clone().run_until_cancelled_owned(task);
+        self.environment.spawn(async move { task.await.unwrap_or_default() });
+    }
+}
+
+struct Connection {
+    queue: mpsc::Sender<Frame>,
+    calls: Mutex<Calls>,
+}
+
+#[derive(Default)]
+struct Calls {
+    next_id: u64,
+    waiters: FxHashMap<u64, oneshot::Sender<Bytes>>,
+    /// Why the connection closed.
+    error: Option<Error>,
+}
+
+/// Forgets a call whose future was dropped.
+struct CallGuard<'a> {
+    connection: &'a Connection,
+    call_id: u64,
+}
+
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        self.connection.calls.lock().waiters.remove(&self.call_id);
+    }
+}
+
+impl TcpTransport {
+    /// `listener` is bound to the node's port plus [`PEER_PORT_OFFSET`]. Creates the cluster's
+    /// secret if `store` has none.
+    pub async fn new(
+        environment: Environment,
+        store: &dyn Store,
+        listener: TcpListener,
+    ) -> Result<Self> {
+        let (connector, acceptor) = Secret::load_or_create(store).await?.create_endpoints()?;
+        Ok(Self {
+            tasks: Tasks { environment, cancellation: CancellationToken::new() },
+            connector,
+            acceptor,
+            listener: Mutex::new(Some(listener)),
+            connections: Default::default(),
+        })
+    }
+
+    fn get_connection(&self, address: &str, is_bulk: bool) -> Arc<Connection> {
+        let mut connections = self.connections[usize::from(is_bulk)].lock();
+        if let Some(connection) = connections.get(address).filter(|known| !known.queue.is_closed())
+        {
+            return connection.clone();
+        }
+        connections.retain(|_, connection| !connection.queue.is_closed());
+        let (queue, frames) =
+            mpsc::channel(if is_bulk { BULK_QUEUE_FRAME_COUNT } else { QUEUE_FRAME_COUNT });
+        let connection = Arc::new(Connection { queue, calls: Mutex::default() });
+        let address = Address::from(address);
+        connections.insert(address.clone(), connection.clone());
+        self.tasks.spawn(connection.clone().run(self.connector.clone(), address, frames));
+        connection
+    }
+}
+
+impl Drop for TcpTransport {
+    fn drop(&mut self) {
+        self.tasks.cancellation.cancel();
+    }
+}
+
+#[async_trait]
+impl Transport for TcpTransport {
+    fn listen(&self, handler: Handler) {
+        let listener = self.listener.lock().take().expect("listen is called once");
+        let (tasks, acceptor) = (self.tasks.clone(), self.acceptor.clone());
+        self.tasks.spawn(async move {
+            loop {
+                let (socket, peer) = match listener.accept().await {
+                    Ok(accepted) => accepted,
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a peer connection");
+                        sleep(ACCEPT_RETRY_DELAY).await;
+                        continue;
+                    }
+                };
+                let connection = serve_connection(
+                    tasks.environment.clone(),
+                    acceptor.clone(),
+                    socket,
+                    handler.clone(),
+                );
+                tasks.spawn(async move {
+                    if let Err(error) = connection.await {
+                        tracing::debug!(%peer, %error, "peer connection closed");
+                    }
+                });
+            }
+        });
+    }
+
+    async fn call(&self, address: &str, request: Bytes) -> Result<Bytes> {
+        if u32::try_from(request.len()).is_err() {
+            let message = format!("request of {} bytes exceeds 4 GiB", request.len());
+            return Err(Error::new(ErrorKind::TooLarge, message));
+        }
+        self.get_connection(address, request.len() > BULK_THRESHOLD_BYTES).call(request).await
+    }
+}
+
+impl Connection {
+    async fn call(&self, payload: Bytes) -> Result<Bytes> {
+        let (sender, receiver) = oneshot::channel();
+        let call_id = {
+            let mut calls = self.calls.lock();
+            if let Some(error) = &calls.error {
+                return Err(error.clone());
+            }
+            let call_id = calls.next_id;
+            calls.next_id += 1;
+            calls.waiters.insert(call_id, sender);
+            call_id
+        };
+        let _guard = CallGuard { connection: self, call_id };
+        // If the connection has closed, it has also dropped `sender`.
+        self.queue.send(Frame { call_id, payload }).await.ok();
+        receiver.await.map_err(|_| {
+            self.calls.lock().error.clone().expect("waiters are dropped after the error is set")
+        })
+    }
+
+    async fn run(
+        self: Arc<Self>,
+        connector: TlsConnector,
+        address: Address,
+        mut frames: mpsc::Receiver<Frame>,
+    ) {
+        let exchange = async {
+            let stream = timeout(CONNECT_TIMEOUT, connect(connector, &address)).await??;
+            exchange_frames(stream, &mut frames, |frame| {
+                let waiter = self.calls.lock().waiters.remove(&frame.call_id);
+                waiter.map(|waiter| waiter.send(frame.payload));
+            })
+            .await
+        };
+        let error = exchange.await.expect_err("the connection owns a sender of its queue");
+        frames.close();
+        let mut calls = self.calls.lock();
+        calls.error =
+            Some(Error::unavailable(format!("cannot reach {address}")).with_source(error));
+        calls.waiters.clear();
+    }
+}
+
+async fn connect(
+    connector: TlsConnector,
+    address: &str,
+) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
+    let peer_address = address.rsplit_once(':').and_then(|(host, port)| {
+        Some(format!("{host}:{}", port.parse::<u16>().ok()?.checked_add(PEER_PORT_OFFSET)?))
+    });
+    let peer_address = peer_address.ok_or_else(|| io::Error::other("address has no valid port"))?;
+    let socket = configure_socket(TcpStream::connect(peer_address).await?)?;
+    connector.connect(SERVER_NAME.try_into().expect("the name is valid"), socket).await
+}
+
+async fn serve_connection(
+    environment: Environment,
+    acceptor: TlsAcceptor,
+    socket: TcpStream,
+    handler: Handler,
+) -> io::Result<()> {
+    let stream = timeout(CONNECT_TIMEOUT, acceptor.accept(configure_socket(socket)?)).await??;
+    let (queue, mut frames) = mpsc::channel(QUEUE_FRAME_COUNT);
+    exchange_frames(stream, &mut frames, |Frame { call_id, payload }| {
+        let (queue, response) = (queue.clone(), handler(payload));
+        environment.spawn(async move {
+            queue.send(Frame { call_id, payload: response.await }).await.ok();
+        });
+    })
+    .await
+}
+
+/// The buffer saves system calls: the TLS library reads 4 KiB at a time.
+fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    let options = SockRef::from(&socket);
+    let keepalive =
+        TcpKeepalive::new().with_time(2 * SILENCE_TIMEOUT).with_interval(SILENCE_TIMEOUT);
+    options.set_tcp_keepalive(&keepalive)?;
+    #[cfg(target_os = "linux")]
+    options.set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
+    Ok(BufReader::with_capacity(BUFFER_SIZE_BYTES, socket))
+}
+
+/// Sends `outgoing` and passes incoming frames to `deliver`, until the stream fails.
+async fn exchange_frames(
+    stream: impl AsyncRead + AsyncWrite,
+    outgoing: &mut mpsc::Receiver<Frame>,
+    deliver: impl FnMut(Frame),
+) -> io::Result<()> {
+    let (reader, writer) = tokio::io::split(stream);
+    try_join(read_frames(reader, deliver), write_frames(writer, outgoing)).await.map(drop)
+}
+
+async fn read_frames(
+    mut reader: impl AsyncRead + Unpin,
+    mut deliver: impl FnMut(Frame),
+) -> io::Result<()> {
+    loop {
+        let (size_bytes, call_id) = (reader.read_u32_le().await?, reader.read_u64_le().await?);
+        let mut payload = vec![0; size_bytes as usize];
+        reader.read_exact(&mut payload).await?;
+        deliver(Frame { call_id, payload: payload.into() });
+    }
+}
+
+async fn write_frames(
+    writer: impl AsyncWrite + Unpin,
+    frames: &mut mpsc::Receiver<Frame>,
+) -> io::Result<()> {
+    let mut writer = BufWriter::with_capacity(BUFFER_SIZE_BYTES, writer);
+    while let Some(Frame { call_id, payload }) = frames.recv().await {
+        writer.write_u32_le(payload.len().try_into().map_err(io::Error::other)?).await?;
+        writer.write_u64_le(call_id).await?;
+        writer.write_all(&payload).await?;
+        if frames.is_empty() {
+            // The tasks that are ready to run may queue more frames.
+            tokio::task::yield_now().await;
+        }
+        if frames.is_empty() {
+            writer.flush().await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! The TCP transport on loopback.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, mpsc};
+use vlake_cluster::{Handler, PEER_PORT_OFFSET, TcpTransport, Transport};
+use vlake_core::{Environment, ErrorKind};
+use vlake_storage::MemoryStore;
+
+struct Endpoint {
+    transport: TcpTransport,
+    address: String,
+    peer_port: u16,
+}
+
+async fn create_endpoint(store: &MemoryStore, peer_port: u16, handler: Handler) -> Endpoint {
+    let listener = TcpListener::bind(("127.0.0.1", peer_port)).await.unwrap();
+    let peer_port = listener.local_addr().unwrap().port();
+    let transport = TcpTransport::new(Environment::for_test(0), store, listener).await.unwrap();
+    transport.listen(handler);
+    Endpoint {
+        transport,
+        address: format!("127.0.0.1:{}", peer_port - PEER_PORT_OFFSET),
+        peer_port,
+    }
+}
+
+async fn create_echo_endpoint(store: &MemoryStore) -> Endpoint {
+    create_endpoint(store, 0, Arc::new(|request| async { request }.boxed())).await
+}
+
+/// Reports each request, and answers it when `gate` has a permit.
+fn create_gated_handler(gate: &Arc<Semaphore>) -> (Handler, mpsc::UnboundedReceiver<Bytes>) {
+    let (gate, (sender, requests)) = (gate.clone(), mpsc::unbounded_channel());
+    let handler: Handler = Arc::new(move |request: Bytes| {
+        sender.send(request.clone()).ok();
+        let gate = gate.clone();
+        async move {
+            if request == "gated" {
+                gate.acquire().await.unwrap().forget();
+            }
+            request
+        }
+        .boxed()
+    });
+    (handler, requests)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_calls_of_every_size_get_their_own_responses() {
+    let store = MemoryStore::new();
+    let (client, server) = tokio::join!(create_echo_endpoint(&store), create_echo_endpoint(&store));
+    let sizes = (0..2000).chain([16_383, 16_384, 32_768, 131_072, 131_073, 5_000_000, 5_000_001]);
+    join_all(sizes.map(async |size: usize| {
+        let request: Bytes = (0..size).map(|index| (index * 31 + size) as u8).collect();
+        assert!(client.transport.call(&server.address, request.clone()).await.unwrap() == request);
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn slow_and_cancelled_calls_do_not_delay_others() {
+    let (store, gate) = (MemoryStore::new(), Arc::new(Semaphore::new(0)));
+    let (handler, mut requests) = create_gated_handler(&gate);
+    let (client, server) =
+        (create_echo_endpoint(&store).await, create_endpoint(&store, 0, handler).await);
+    let call = |request: &'static str| client.transport.call(&server.address, request.into());
+
+    let (mut slow, mut cancelled) = (call("gated"), call("gated"));
+    tokio::select! {
+        biased;
+        _ = &mut slow => panic!("the gate is closed"),
+        _ = &mut cancelled => panic!("the gate is closed"),
+        _ = async { (requests.recv().await, requests.recv().await) } => drop(cancelled),
+    }
+    assert_eq!(call("fast").await.unwrap(), "fast");
+    gate.add_permits(2);
+    assert_eq!(slow.await.unwrap(), "gated");
+    assert_eq!(call("later").await.unwrap(), "later");
+}
+
+#[tokio::test]
+async fn call_fails_when_the_peer_stops_and_succeeds_after_its_restart() {
+    let store = MemoryStore::new();
+    let (handler, mut requests) = create_gated_handler(&Arc::new(Semaphore::new(0)));
+    let client = create_echo_endpoint(&store).await;
+    let Endpoint { transport, address, peer_port } =
+        create_endpoint(&store, 0, handler.clone()).await;
+
+    let stop_server = async {
+        requests.recv().await;
+        drop(transport);
+    };
+    let (response, ()) = tokio::join!(client.transport.call(&address, "gated".into()), stop_server);
+    let error = response.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Unavailable);
+    assert!(error.to_string().contains(&address), "{error}");
+
+    let _restarted = create_endpoint(&store, peer_port, handler).await;
+    assert_eq!(client.transport.call(&address, "again".into()).await.unwrap(), "again");
+}
+
+#[tokio::test]
+async fn clients_without_the_secret_never_reach_the_handler() {
+    let (handler, mut requests) = create_gated_handler(&Arc::new(Semaphore::new(0)));
+    let server = create_endpoint(&MemoryStore::new(), 0, handler).await;
+
+    let other_cluster = create_echo_endpoint(&MemoryStore::new()).await;
+    let error = other_cluster.transport.call(&server.address, "request".into()).await.unwrap_err();
+    assert!(error.to_string().contains("certificate"), "{error}");
+
+    let mut plaintext = TcpStream::connect(("127.0.0.1", server.peer_port)).await.unwrap();
+    plaintext.write_all(&[[1, 0, 0, 0].as_slice(), &[0; 8], b"x"].concat()).await.unwrap();
+    plaintext.read_to_end(&mut Vec::new()).await.ok();
+    assert!(requests.try_recv().is_err());
+}
