@@ -1,0 +1,238 @@
+//! Discovery, failure detection and ownership, in simulated time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use vlake_cluster::{
+    Cluster, ClusterOptions, LocalNetwork, Member, MemberState, Partition, Role, Service, View,
+};
+use vlake_core::{Environment, Error, ErrorKind};
+use vlake_storage::{InstrumentedStore, MemoryStore, RequestKind, Store};
+
+const SECOND: Duration = Duration::from_secs(1);
+const HALVE: Service<u32, u32> = Service::new("halve");
+const ISOLATED: Partition = Partition { blocks_incoming: true, blocks_outgoing: true };
+
+struct Fixture {
+    environment: Environment,
+    network: LocalNetwork,
+    store: MemoryStore,
+}
+
+struct Node {
+    cluster: Cluster,
+    store: InstrumentedStore,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self {
+            environment: Environment::for_test(0),
+            network: LocalNetwork::new(),
+            store: MemoryStore::new(),
+        }
+    }
+
+    async fn start_node(&self, index: usize) -> Node {
+        let (environment, address) = (&self.environment, format!("host:{index:03}"));
+        let store = InstrumentedStore::new(Arc::new(self.store.clone()), environment.clone());
+        let transport = self.network.create_transport(environment, &address);
+        let options = ClusterOptions::default();
+        let cluster = Cluster::new(
+            environment.clone(),
+            Arc::new(store.clone()),
+            transport,
+            &address,
+            &Role::ALL,
+            options,
+        );
+        cluster.register(&HALVE, async |number| match number % 2 {
+            0 => Ok(number / 2),
+            _ => Err(Error::invalid_argument("number is odd")),
+        });
+        cluster.join(MemberState::Ready).await;
+        Node { cluster, store }
+    }
+
+    async fn start_nodes(&self, node_count: usize) -> Vec<Node> {
+        join_all((0..node_count).map(|index| self.start_node(index))).await
+    }
+}
+
+impl Node {
+    /// `None` if `peer` is not in this node's view.
+    fn is_reachable(&self, peer: &Node) -> Option<bool> {
+        Some(self.cluster.get_view().find_member(peer.cluster.get_address())?.is_reachable)
+    }
+
+    async fn call(&self, peer: &Node, number: u32) -> vlake_core::Result<u32> {
+        self.cluster.call(peer.cluster.get_address(), &HALVE, &number, SECOND / 20).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn call_returns_the_response_or_error_of_the_handler() {
+    let nodes = Fixture::new().start_nodes(2).await;
+    for peer in &nodes {
+        assert_eq!(nodes[0].call(peer, 6).await.unwrap(), 3);
+        assert_eq!(nodes[0].call(peer, 7).await.unwrap_err().kind(), ErrorKind::InvalidArgument);
+    }
+    let call = async |service: Service<(), ()>| {
+        nodes[0].cluster.call("host:001", &service, &(), SECOND).await
+    };
+    assert!(call(Service::new("unknown")).await.unwrap_err().to_string().contains("no service"));
+    assert!(call(Service::new("halve")).await.unwrap_err().to_string().contains("malformed"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn join_state_change_and_leave_are_known_when_they_return() {
+    let fixture = Fixture::new();
+    let nodes = fixture.start_nodes(3).await;
+    let joined = fixture.start_node(3).await;
+    assert_eq!(joined.cluster.get_view().members.len(), 4);
+    assert!(nodes.iter().all(|node| node.is_reachable(&joined) == Some(true)));
+
+    joined.cluster.set_state(MemberState::Draining).await;
+    assert!(
+        nodes.iter().all(|node| node.cluster.get_view().members[3].state == MemberState::Draining)
+    );
+    joined.cluster.leave().await;
+    assert!(nodes.iter().all(|node| node.is_reachable(&joined).is_none()));
+    assert_eq!(fixture.store.list_all("").await.unwrap().len(), 3);
+
+    let restarted = fixture.start_node(3).await;
+    assert!(nodes.iter().all(|node| node.is_reachable(&restarted) == Some(true)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cut_off_peer_is_suspected_quickly_removed_later_and_readmitted_at_once() {
+    let one_way = [(true, false), (false, true)]
+        .map(|(blocks_incoming, blocks_outgoing)| Partition { blocks_incoming, blocks_outgoing });
+    for partition in [ISOLATED, one_way[0], one_way[1]] {
+        let nodes = Fixture::new().start_nodes(50).await;
+        let (observer, peer) = (&nodes[0], &nodes[49]);
+        peer.cluster.set_partition(partition);
+        assert_eq!(observer.call(peer, 2).await.unwrap_err().kind(), ErrorKind::Unavailable);
+        sleep(SECOND * 6 / 10).await;
+        assert_eq!(observer.is_reachable(peer), Some(false));
+        sleep(11 * SECOND).await;
+        assert_eq!(observer.is_reachable(peer), None);
+
+        peer.cluster.set_partition(Partition::default());
+        sleep(SECOND * 6 / 10).await;
+        assert_eq!(observer.is_reachable(peer), Some(true));
+        assert_eq!(peer.is_reachable(observer), Some(true));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_without_the_store_is_avoided_and_its_heartbeat_expires() {
+    let fixture = Fixture::new();
+    let nodes = fixture.start_nodes(2).await;
+    nodes[1].store.set_outage(true);
+    sleep(6 * SECOND).await;
+    assert_eq!(nodes[0].is_reachable(&nodes[1]), Some(false));
+    sleep(25 * SECOND).await;
+    let version = nodes[0].cluster.get_view().version;
+    assert_eq!(nodes[0].is_reachable(&nodes[1]), None);
+    sleep(200 * SECOND).await;
+    assert_eq!(nodes[0].cluster.get_view().version, version);
+    assert_eq!(fixture.store.list_all("").await.unwrap().len(), 1);
+
+    nodes[1].store.set_outage(false);
+    sleep(6 * SECOND).await;
+    assert_eq!(nodes[0].is_reachable(&nodes[1]), Some(true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_of_the_whole_store_moves_no_key() {
+    let nodes = Fixture::new().start_nodes(3).await;
+    nodes.iter().for_each(|node| node.store.set_outage(true));
+    sleep(60 * SECOND).await;
+    nodes.iter().for_each(|node| node.store.set_outage(false));
+    for _ in 0..2000 {
+        assert!(nodes.iter().all(|node| node.cluster.get_view().members.len() == 3));
+        sleep(SECOND / 100).await;
+    }
+    assert_eq!(nodes[0].is_reachable(&nodes[1]), Some(true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_traffic_of_a_node_is_bounded_in_a_cluster_of_200() {
+    let fixture = Fixture::new();
+    let nodes = fixture.start_nodes(200).await;
+    assert!(nodes.iter().all(|node| node.cluster.get_view().members.len() == 200));
+    let message_count = Arc::new(AtomicUsize::new(0));
+    let counter = message_count.clone();
+    fixture.network.set_link_hook(move |_, _| {
+        counter.fetch_add(1, Ordering::Relaxed);
+        Some(Duration::ZERO)
+    });
+    sleep(10 * SECOND + SECOND / 20).await;
+    let pings_per_node_second = message_count.load(Ordering::Relaxed) / 2 / 200 / 10;
+    assert_eq!(pings_per_node_second, 20);
+    let get_request_count = |kind| nodes[0].store.get_totals(kind).request_count;
+    assert_eq!(
+        [RequestKind::Put, RequestKind::List, RequestKind::Get].map(get_request_count),
+        [3, 3, 0]
+    );
+}
+
+fn create_view(states: &[MemberState]) -> View {
+    let create_member = |(index, &state)| Member {
+        address: format!("host:{index}").into(),
+        roles: vec![Role::Query],
+        state,
+        is_reachable: true,
+    };
+    View { version: 0, members: states.iter().enumerate().map(create_member).collect() }
+}
+
+fn list_owners(view: &View, key: u64) -> Vec<String> {
+    view.select_owners(Role::Query, key, 2)
+        .iter()
+        .map(|member| member.address.to_string())
+        .collect()
+}
+
+#[test]
+fn keys_spread_evenly_and_only_move_to_a_new_member() {
+    let (before, after) =
+        (create_view(&[MemberState::Ready; 7]), create_view(&[MemberState::Ready; 8]));
+    let mut key_counts = [0; 8];
+    for key in 0..8000 {
+        let (old_owner, new_owner) =
+            (list_owners(&before, key).remove(0), list_owners(&after, key).remove(0));
+        assert!(new_owner == old_owner || new_owner == "host:7");
+        key_counts[new_owner["host:".len()..].parse::<usize>().unwrap()] += 1;
+    }
+    assert!(key_counts.iter().all(|count| (900..1100).contains(count)), "{key_counts:?}");
+    assert_eq!(before.select_leader(Role::Index, 0), None);
+}
+
+#[test]
+fn holders_include_the_owners_before_and_after_each_transition() {
+    use MemberState::{Draining, Ready, Warming};
+    let view = create_view(&[Ready, Ready, Ready, Warming, Draining]);
+    let later_views =
+        [&[Ready, Ready, Ready, Ready, Draining][..], &[Ready; 3], &[Ready; 4]].map(create_view);
+    for key in 0..200 {
+        assert!(!list_owners(&view, key).contains(&"host:3".to_owned()));
+        let holders = view.select_holders(Role::Query, key, 2);
+        for owner in later_views.iter().chain([&view]).flat_map(|view| list_owners(view, key)) {
+            assert!(holders.iter().any(|holder| *holder.address == owner));
+        }
+    }
+}
+
+#[test]
+fn unreachable_owner_keeps_its_key_but_is_tried_last() {
+    let mut view = create_view(&[MemberState::Ready; 4]);
+    let owners = list_owners(&view, 0);
+    view.members.iter_mut().for_each(|member| member.is_reachable = *member.address != owners[0]);
+    assert_eq!(list_owners(&view, 0), [owners[1].clone(), owners[0].clone()]);
+    assert_eq!(*view.select_leader(Role::Query, 0).unwrap().address, owners[1]);
+}

@@ -1,0 +1,187 @@
+//! The [`Store`] contract, checked on every backend.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use vlake_core::{Environment, ErrorKind};
+use vlake_storage::{
+    InstrumentedStore, MemoryStore, PutOutcome, S3Options, Store, check_put_if_absent, open_store,
+};
+
+#[tokio::test]
+async fn memory_store_keeps_the_contract() {
+    check_contract(&MemoryStore::new()).await;
+}
+
+#[tokio::test]
+async fn instrumented_store_keeps_the_contract() {
+    check_contract(&InstrumentedStore::new(Arc::new(MemoryStore::new()), Environment::for_test(0)))
+        .await;
+}
+
+#[tokio::test]
+async fn directory_store_keeps_the_contract() {
+    let directory = tempfile::tempdir().unwrap();
+    let location = directory.path().join("new/store");
+    check_contract(&*open_store(location.to_str().unwrap(), &S3Options::default()).unwrap()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the S3 server that .ci/run starts"]
+async fn minio_keeps_the_contract() {
+    let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").expect("VLAKE_TEST_S3_ENDPOINT is set");
+    let location = format!("s3://lake/contract/{:x}/", Environment::for_system(1).generate_id());
+    let options = S3Options::for_endpoint(&endpoint, "testkey", "testsecret");
+    check_contract(&*open_store(&location, &options).unwrap()).await;
+}
+
+async fn check_contract(store: &dyn Store) {
+    check_put_if_absent(store, &Environment::for_test(1)).await.unwrap();
+    assert_eq!(list_paths(store, "").await, [""; 0]);
+    check_listings(store).await;
+    check_reads_and_deletes(store).await;
+    check_ranges(store).await;
+    check_racing_puts(store).await;
+    check_uploads(store).await;
+    check_paths(store).await;
+}
+
+async fn list_paths(store: &dyn Store, prefix: &str) -> Vec<String> {
+    let objects = store.list_all(prefix).await.unwrap();
+    let mut paths: Vec<String> = objects.into_iter().map(|object| object.path).collect();
+    paths.sort();
+    paths
+}
+
+async fn check_listings(store: &dyn Store) {
+    for path in ["a/b/c", "a/d", "ab/e", "f"] {
+        store.put(path, Bytes::new()).await.unwrap();
+    }
+    assert_eq!(list_paths(store, "").await, ["a/b/c", "a/d", "ab/e", "f"]);
+    assert_eq!(list_paths(store, "a").await, ["a/b/c", "a/d"]);
+    assert_eq!(list_paths(store, "f").await, [""; 0]);
+    assert_eq!(list_paths(store, "absent").await, [""; 0]);
+    for (prefix, expected) in [("", &["a", "ab"][..]), ("a", &["b"]), ("f", &[]), ("absent", &[])] {
+        let mut names = store.list_directories(prefix).await.unwrap();
+        names.sort();
+        assert_eq!(names, expected, "prefix {prefix:?}");
+    }
+
+    let more_than_a_page: Vec<String> = (0..1001).map(|index| format!("many/{index:04}")).collect();
+    let puts = stream::iter(&more_than_a_page);
+    puts.for_each_concurrent(64, async |path| store.put(path, Bytes::new()).await.unwrap()).await;
+    assert_eq!(list_paths(store, "many").await, more_than_a_page);
+}
+
+async fn check_reads_and_deletes(store: &dyn Store) {
+    let path = "reads/nested/object";
+    for _ in 0..2 {
+        // The second miss is answered from the kernel's name cache, on a directory.
+        for _ in 0..2 {
+            assert_eq!(store.get_if_present(path).await.unwrap(), None);
+            assert_eq!(store.head(path).await.unwrap(), None);
+        }
+        assert_eq!(store.get(path).await.unwrap_err().kind(), ErrorKind::ObjectNotFound);
+        store.delete(path).await.unwrap();
+
+        store.put(path, "first".into()).await.unwrap();
+        let first = store.head(path).await.unwrap().unwrap();
+        store.put(path, "replaced".into()).await.unwrap();
+        store.sync(path).await.unwrap();
+        assert_eq!(store.get(path).await.unwrap(), "replaced");
+        let replaced = store.head(path).await.unwrap().unwrap();
+        assert_eq!((replaced.path.as_str(), replaced.size_bytes), (path, 8));
+        assert!(first.modified_at > Duration::from_secs(1_600_000_000));
+        assert!(replaced.modified_at >= first.modified_at);
+        assert_eq!(store.list_all("reads").await.unwrap(), [replaced]);
+
+        for absent_path in ["reads/nested", "reads/nested/object/below"] {
+            assert_eq!(store.get_if_present(absent_path).await.unwrap(), None);
+            assert_eq!(store.head(absent_path).await.unwrap(), None);
+        }
+        store.delete(path).await.unwrap();
+    }
+}
+
+async fn check_ranges(store: &dyn Store) {
+    store.put("ranges", "0123456789".into()).await.unwrap();
+    for (range, expected) in [(0..10, "0123456789"), (3..5, "34"), (4..4, ""), (10..10, "")] {
+        assert_eq!(store.get_range("ranges", range).await.unwrap(), expected);
+    }
+    for (start, end) in [(5, 11), (10, 11), (11, 11), (5, 4), (0, 1 << 60)] {
+        let error = store.get_range("ranges", start..end).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::Corrupt, "{error}");
+    }
+    for range in [0..0, 0..1] {
+        assert_eq!(
+            store.get_range("absent", range).await.unwrap_err().kind(),
+            ErrorKind::ObjectNotFound
+        );
+    }
+}
+
+async fn check_racing_puts(store: &dyn Store) {
+    for round in 0..20 {
+        let path = format!("races/{round}/entry");
+        let puts = (0..16u8).map(|writer| store.put_if_absent(&path, vec![writer; 4096].into()));
+        let outcomes: Vec<PutOutcome> =
+            join_all(puts).await.into_iter().map(Result::unwrap).collect();
+        let winners: Vec<u8> =
+            (0..16).filter(|&writer| outcomes[writer as usize] == PutOutcome::Created).collect();
+        assert_eq!(winners.len(), 1);
+        assert_eq!(store.get(&path).await.unwrap(), vec![winners[0]; 4096]);
+    }
+}
+
+async fn check_uploads(store: &dyn Store) {
+    for size_bytes in [0, 5, 8 << 20, (17 << 20) + 1] {
+        let content: Bytes = (0..size_bytes).map(|index: u32| (index % 251) as u8).collect();
+        let path = format!("uploads/{size_bytes}");
+        let mut upload = store.start_upload(&path).await.unwrap();
+        for piece in content.chunks(3_000_001) {
+            upload.write(content.slice_ref(piece)).await.unwrap();
+        }
+        assert_eq!(store.head(&path).await.unwrap(), None);
+        upload.finish().await.unwrap();
+        assert!(store.get(&path).await.unwrap() == content);
+        store.put(&path, content.clone()).await.unwrap();
+        assert!(store.get(&path).await.unwrap() == content);
+        store.delete(&path).await.unwrap();
+    }
+    let mut abandoned = store.start_upload("uploads/abandoned").await.unwrap();
+    abandoned.write(vec![0; 9 << 20].into()).await.unwrap();
+    drop(abandoned);
+    assert_eq!(list_paths(store, "uploads").await, [""; 0]);
+}
+
+async fn check_paths(store: &dyn Store) {
+    let mut unusual_paths = ["odd/a b+c&d=e?f", "odd/100%25#1", "odd/[::1]:7700", "odd/naïve 表"];
+    unusual_paths.sort();
+    for path in unusual_paths {
+        store.put(path, path.into()).await.unwrap();
+        assert_eq!(store.get(path).await.unwrap(), path);
+    }
+    assert_eq!(list_paths(store, "odd").await, unusual_paths);
+
+    for path in ["/a", "a/", "a//b", "../a", "a/../f", "./f", "a\nb", &"a/".repeat(513)] {
+        let errors = [
+            store.get(path).await.err(),
+            store.get_range(path, 0..1).await.err(),
+            store.head(path).await.err(),
+            store.put(path, Bytes::new()).await.err(),
+            store.put_if_absent(path, Bytes::new()).await.err(),
+            store.start_upload(path).await.err(),
+            store.sync(path).await.err(),
+            store.delete(path).await.err(),
+            store.list_all(path).await.err(),
+            store.list_directories(path).await.err(),
+        ];
+        assert_eq!(
+            errors.map(|error| error.map(|error| error.kind())),
+            [Some(ErrorKind::InvalidArgument); 10]
+        );
+    }
+}

@@ -1,0 +1,141 @@
+//! The disk cache returns the bytes that were put, or nothing.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use rand::RngExt;
+use vlake_core::Environment;
+use vlake_storage::DiskCache;
+
+const CAPACITY_BYTES: u64 = 1 << 20;
+
+fn create_value(seed: u64, size_bytes: usize) -> Bytes {
+    Environment::for_test(seed).create_rng().random_iter::<u8>().take(size_bytes).collect()
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let entries =
+        walkdir::WalkDir::new(directory).sort_by_file_name().into_iter().map(Result::unwrap);
+    entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
+}
+
+#[tokio::test]
+async fn any_range_reads_back_after_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let sizes = [0, 1, 507, 508, 509, 1016, 600_000];
+    let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
+    for size in sizes {
+        assert!(cache.put(&size.to_string(), create_value(size as u64, size)).await);
+    }
+    assert!(DiskCache::open(directory.path(), CAPACITY_BYTES).is_err(), "the directory is locked");
+    let used_bytes = cache.get_used_bytes();
+    drop(cache);
+
+    let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
+    assert_eq!(cache.get_used_bytes(), used_bytes);
+    let mut rng = Environment::for_test(0).create_rng();
+    for size in sizes {
+        let (key, value) = (size.to_string(), create_value(size as u64, size));
+        assert_eq!(cache.get(&key).await.unwrap(), value);
+        let reader = cache.open_reader(&key).unwrap();
+        for _ in 0..200 {
+            let start = rng.random_range(0..=size);
+            let mut output = vec![0; rng.random_range(0..=size - start)];
+            assert!(reader.read_at(start, &mut output));
+            assert!(output == value[start..start + output.len()]);
+        }
+        assert!(!reader.read_at(size, &mut [0]));
+    }
+}
+
+#[tokio::test]
+async fn least_recently_used_values_leave_and_the_size_stays_bounded() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
+    let get_disk_usage = || -> u64 {
+        list_files(directory.path()).iter().map(|path| fs::metadata(path).unwrap().len()).sum()
+    };
+    for index in 0..30 {
+        let key = index.to_string();
+        let value = create_value(index, 100_000);
+        assert_eq!(
+            tokio::join!(cache.put(&key, value.clone()), cache.put(&key, value)),
+            (true, true)
+        );
+        assert!(cache.get("0").await.is_some());
+        assert!(get_disk_usage() <= CAPACITY_BYTES);
+    }
+    assert!(!cache.contains("1"));
+    assert!(!cache.put("too large", create_value(0, CAPACITY_BYTES as usize)).await);
+    assert!(cache.contains("29"));
+    assert_eq!(cache.get_used_bytes(), list_files(directory.path()).len() as u64 * 102_400);
+
+    drop(cache);
+    DiskCache::open(directory.path(), CAPACITY_BYTES / 4).unwrap();
+    assert!(get_disk_usage() <= CAPACITY_BYTES / 4);
+}
+
+#[tokio::test]
+async fn damaged_file_is_a_miss_and_can_be_put_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
+    let value = create_value(1, 1100);
+    cache.put("other key", create_value(2, 1100)).await;
+    let other_file = fs::read(&list_files(directory.path())[0]).unwrap();
+    cache.remove("other key");
+    cache.put("key", value.clone()).await;
+    let path = list_files(directory.path()).remove(0);
+    let file = fs::read(&path).unwrap();
+
+    let swapped_blocks = [&file[512..1024], &file[..512], &file[1024..]].concat();
+    let mut damaged_files = vec![other_file, swapped_blocks, vec![0; file.len()]];
+    for offset in 0..file.len() {
+        let mut flipped = file.clone();
+        flipped[offset] ^= 1 << (offset % 8);
+        damaged_files.extend([flipped, file[..offset].to_vec()]);
+    }
+    for damaged_file in damaged_files {
+        fs::write(&path, damaged_file).unwrap();
+        assert_eq!(cache.get("key").await, None);
+        assert_eq!(cache.get_used_bytes(), 0);
+        assert!(cache.put("key", value.clone()).await);
+    }
+    assert_eq!(cache.get("key").await, Some(value));
+}
+
+#[tokio::test]
+async fn cache_recovers_from_a_failing_or_wiped_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache_directory = directory.path().join("cache");
+    let cache = DiskCache::open(&cache_directory, CAPACITY_BYTES).unwrap();
+    let value = create_value(0, 10);
+    assert!(cache.put("key", value.clone()).await);
+
+    fs::remove_dir_all(&cache_directory).unwrap();
+    fs::write(&cache_directory, "a file in place of the directory").unwrap();
+    assert_eq!(cache.get("key").await, None);
+    assert!(!cache.put("key", value.clone()).await);
+    assert_eq!(cache.get_used_bytes(), 0);
+
+    fs::remove_file(&cache_directory).unwrap();
+    assert!(cache.put("key", value.clone()).await);
+    assert_eq!(cache.get("key").await, Some(value));
+}
+
+#[tokio::test]
+async fn restart_removes_unfinished_files_and_keeps_foreign_ones() {
+    let directory = tempfile::tempdir().unwrap();
+    DiskCache::open(directory.path(), CAPACITY_BYTES)
+        .unwrap()
+        .put("key", create_value(0, 10))
+        .await;
+    let cached_path = list_files(directory.path()).remove(0);
+    fs::write(&cached_path, "torn").unwrap();
+    fs::write(cached_path.with_file_name(".tmpunfinished"), "").unwrap();
+    let foreign_path = directory.path().join("notes.txt");
+    fs::write(&foreign_path, "").unwrap();
+
+    assert!(!DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap().contains("key"));
+    assert_eq!(list_files(directory.path()), [foreign_path]);
+}
