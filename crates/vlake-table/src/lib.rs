@@ -12,10 +12,7 @@ use vlake_core::{
 };
 use vlake_storage::Store;
 
-/// Stand-ins for the catalog's types of the same meaning.
-pub struct TableSettings;
-pub struct DataFile;
-pub struct Table;
+use vlake_catalog::{DataFile, Table, TableSettings};
 
 #[derive(Clone, Debug, Default)]
 pub struct TableOptions {}

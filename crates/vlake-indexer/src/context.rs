@@ -1,0 +1,216 @@
+//! What the work on one node, and on one table, shares.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Mutex, watch};
+use tokio::time::{sleep, timeout};
+use vlake_catalog::{ObjectRef, Operation, Snapshot, Table};
+use vlake_cluster::{Cluster, Role, View};
+use vlake_core::{Environment, Error, ErrorKind, Result};
+use vlake_index::Model;
+use vlake_storage::Store;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::rebuild::request_repair;
+use crate::resources::Lane;
+use crate::run::read_model;
+use crate::{IndexObserver, IndexerOptions};
+
+/// Conditions that depend on time, such as a tombstone's age, are checked this often.
+const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct NodeContext {
+    pub environment: Environment,
+    pub store: Arc<dyn Store>,
+    pub cluster: Cluster,
+    pub observer: Option<Arc<dyn IndexObserver>>,
+    pub options: IndexerOptions,
+    /// For small deltas and merges, which therefore never wait for a rebuild or a fold.
+    pub foreground: Lane,
+    pub background: Lane,
+}
+
+impl NodeContext {
+    /// The lane for work that reads `input_size_bytes`.
+    pub fn select_lane(&self, input_size_bytes: u64) -> &Lane {
+        let is_small = input_size_bytes <= self.foreground.get_buffer_size_bytes() as u64;
+        if is_small { &self.foreground } else { &self.background }
+    }
+}
+
+/// One table, from its creation until it is dropped.
+pub struct Context {
+    pub node: Arc<NodeContext>,
+    pub table: Table,
+    uuid: u128,
+    /// The current generation's model, with its path.
+    model: Mutex<Option<(Arc<str>, Arc<Model>)>>,
+}
+
+impl Context {
+    pub fn new(node: Arc<NodeContext>, table: Table, uuid: u128) -> Self {
+        Self { node, table, uuid, model: Mutex::new(None) }
+    }
+
+    /// The cached head. Fails if the name now belongs to another table.
+    pub fn get_head(&self) -> Result<Snapshot> {
+        let head = self.table.get_cached_head()?;
+        if head.get_uuid() != self.uuid {
+            let message = format!("table {:?} was dropped", self.table.get_name());
+            return Err(Error::new(ErrorKind::TableNotFound, message));
+        }
+        Ok(head)
+    }
+
+    /// Reads lazily loaded catalog state from the head, and starts again if that snapshot expires.
+    pub async fn read_head<T, F: Future<Output = Result<T>>>(
+        &self,
+        read: impl Fn(Snapshot) -> F,
+    ) -> Result<T> {
+        loop {
+            let head = self.get_head()?;
+            let error = match read(head.clone()).await {
+                Ok(value) => return Ok(value),
+                Err(error) => self.table.explain_read_error(&head, error).await,
+            };
+            if error.kind() != ErrorKind::SnapshotExpired {
+                return Err(error);
+            }
+        }
+    }
+
+    pub async fn commit(&self, operation: Operation) -> Result<()> {
+        let name = operation.get_name();
+        self.table.commit(&self.get_head()?, operation).await?;
+        metrics::counter!("vlake_indexer_commits_total", "operation" => name).increment(1);
+        Ok(())
+    }
+
+    /// Whether this node should do the table's work that only one node does.
+    pub fn is_leader(&self) -> bool {
+        self.is_leader_for(0)
+    }
+
+    pub fn is_shard_leader(&self, shard: usize) -> bool {
+        self.is_leader_for(shard as u64 + 1)
+    }
+
+    fn is_leader_for(&self, seed: u64) -> bool {
+        let cluster = &self.node.cluster;
+        let key = xxh3_64_with_seed(&self.uuid.to_le_bytes(), seed);
+        let view = cluster.get_view();
+        view.select_leader(Role::Index, key)
+            .is_none_or(|leader| leader.address == *cluster.get_address())
+    }
+
+    pub fn watch_changes(&self) -> Changes {
+        Changes { head: self.table.watch_head(), view: self.node.cluster.watch_view() }
+    }
+
+    pub async fn wait_until(&self, condition: impl Fn() -> bool) {
+        let mut changes = self.watch_changes();
+        while !condition() {
+            changes.wait_for_change().await;
+        }
+    }
+
+    /// Returns the model of the current generation, which is stored as `object`.
+    pub async fn get_model(&self, object: &ObjectRef) -> Result<Arc<Model>> {
+        let mut cached = self.model.lock().await;
+        if let Some((_, model)) = cached.as_ref().filter(|(path, _)| *path == object.path) {
+            return Ok(model.clone());
+        }
+        let model = self.read_model(object).await;
+        let model = self.check_damage(model, std::slice::from_ref(&object.path)).await?;
+        *cached = Some((object.path.clone(), model.clone()));
+        Ok(model)
+    }
+
+    pub async fn read_model(&self, object: &ObjectRef) -> Result<Arc<Model>> {
+        read_model(&self.node.environment, &*self.node.store, object).await
+    }
+
+    /// Returns `result`, the outcome of reading the index objects `paths`. If they are missing or
+    /// corrupt although the current generation still has them all, requests a rebuild.
+    pub async fn check_damage<T>(&self, result: Result<T>, paths: &[Arc<str>]) -> Result<T> {
+        let error = match result {
+            Err(error) if is_damage(&error) => error,
+            result => return result,
+        };
+        let head = self.table.get_fresh_head().await?;
+        let generation = head.get_generation().filter(|generation| {
+            let bases = generation.bases.iter().map(|base| &base.object.path);
+            let deltas = generation.deltas.iter().map(|delta| &delta.object.path);
+            let current: Vec<_> = bases.chain(deltas).chain([&generation.model.path]).collect();
+            paths.iter().all(|path| current.contains(&path))
+        });
+        let Some(generation) = generation else {
+            return Err(Error::conflict("an input run was replaced").with_source(error));
+        };
+        request_repair(&self.table, &generation.model.path).await?;
+        Err(error)
+    }
+
+    /// Calls the observer, if there is one. Returns `None` after `duration`.
+    pub async fn notify_observer<'a, F: Future>(
+        &'a self,
+        duration: Duration,
+        call: impl FnOnce(&'a dyn IndexObserver) -> F,
+    ) -> Option<F::Output> {
+        timeout(duration, call(self.node.observer.as_deref()?)).await.ok()
+    }
+}
+
+/// Whether `error` says that an object is lost, so that a retry cannot succeed.
+pub fn is_damage(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::Corrupt | ErrorKind::ObjectNotFound)
+}
+
+/// The events that can create work.
+pub struct Changes {
+    head: watch::Receiver<Option<Snapshot>>,
+    view: watch::Receiver<Arc<View>>,
+}
+
+impl Changes {
+    /// Returns at once if the head or the membership has changed since the previous call.
+    pub async fn wait_for_change(&mut self) {
+        tokio::select! {
+            biased;
+            Ok(()) = self.head.changed() => {}
+            Ok(()) = self.view.changed() => {}
+            () = sleep(IDLE_INTERVAL) => {}
+        }
+    }
+}
+
+/// Reports the failures of one kind of work, and delays its retries.
+pub struct Backoff<'a> {
+    context: &'a Context,
+    work: &'static str,
+    delay: Duration,
+}
+
+impl<'a> Backoff<'a> {
+    pub fn new(context: &'a Context, work: &'static str) -> Self {
+        Self { context, work, delay: context.node.options.retry_delay }
+    }
+
+    pub async fn record_outcome(&mut self, outcome: Result<()>) {
+        let options = &self.context.node.options;
+        let Err(error) = outcome else {
+            self.delay = options.retry_delay;
+            return;
+        };
+        let (table, work) = (self.context.table.get_name(), self.work);
+        if matches!(error.kind(), ErrorKind::Conflict | ErrorKind::TableNotFound) {
+            tracing::debug!(table, work, %error, "indexing work was superseded");
+            return sleep(options.retry_delay).await;
+        }
+        tracing::warn!(table, work, %error, "indexing work failed");
+        metrics::counter!("vlake_indexer_failures_total", "work" => work).increment(1);
+        sleep(self.delay).await;
+        self.delay = (2 * self.delay).min(options.max_retry_delay);
+    }
+}

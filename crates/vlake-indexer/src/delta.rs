@@ -1,0 +1,122 @@
+//! Indexes uncovered files as soon as their commit is seen.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tokio::time::{Instant, sleep_until};
+use vlake_catalog::{DeltaRun, Generation, ObjectKind, Operation, Snapshot};
+use vlake_core::{FileId, Result};
+use vlake_index::Model;
+
+use crate::context::{Backoff, Context};
+use crate::resources::Resources;
+use crate::rows::{Boundary, Deletes, RowRange, split_rows};
+use crate::run::{encode_rows, get_max_fan_in, merge_block_runs};
+
+/// Names a new delta object, given the head.
+pub trait CreatePath: Fn(&Snapshot) -> Arc<str> + Copy + Send + Sync + 'static {}
+impl<F: Fn(&Snapshot) -> Arc<str> + Copy + Send + Sync + 'static> CreatePath for F {}
+
+pub async fn run_deltas(context: Arc<Context>) {
+    let mut backoff = Backoff::new(&context, "delta");
+    let has_work = |head: Snapshot| {
+        head.get_generation().is_some() && head.get_covered_end() < head.get_next_file_id()
+    };
+    loop {
+        context.wait_until(|| context.get_head().is_ok_and(has_work) && context.is_leader()).await;
+        let started_at = Instant::now();
+        backoff.record_outcome(cover_files(&context).await).await;
+        sleep_until(started_at + context.node.options.delta_interval).await;
+    }
+}
+
+/// Publishes deltas for the files that are uncovered now.
+async fn cover_files(context: &Arc<Context>) -> Result<()> {
+    let started_at = Instant::now();
+    let head = context.get_head()?;
+    let Some(generation) = head.get_generation() else { return Ok(()) };
+    let model = context.get_model(&generation.model).await?;
+    let file_ids = head.get_covered_end()..head.get_next_file_id();
+    let create_path = |head: &Snapshot| head.create_staged_path(ObjectKind::DeltaRun);
+    let row_count = head.get_uncovered_row_count();
+    let mut deltas = build_deltas(context, &model, file_ids, row_count, create_path).await?;
+    while let Some(delta) = deltas.try_next().await? {
+        let head = context.get_head()?;
+        let current = head.get_generation().filter(|current| current.number == generation.number);
+        let Some(current) = current else { break };
+        announce_delta(context, &head, current, &delta).await;
+        context.commit(Operation::PublishDelta { generation: generation.number, delta }).await?;
+        metrics::histogram!("vlake_indexer_delta_seconds").record(started_at.elapsed());
+    }
+    Ok(())
+}
+
+pub async fn announce_delta(
+    context: &Context,
+    head: &Snapshot,
+    generation: &Generation,
+    delta: &DeltaRun,
+) {
+    let timeout = context.node.options.delta_warm_timeout;
+    context
+        .notify_observer(timeout, |observer| observer.observe_delta(head, generation, delta))
+        .await;
+}
+
+/// Builds deltas for `file_ids`, which hold about `row_count` rows. A backlog becomes several
+/// deltas, which are built in parallel and yielded in file order.
+pub async fn build_deltas(
+    context: &Arc<Context>,
+    model: &Arc<Model>,
+    file_ids: Range<FileId>,
+    row_count: u64,
+    create_path: impl CreatePath,
+) -> Result<BoxStream<'static, Result<DeltaRun>>> {
+    let entry_size_bytes = model.get_entry_size_bytes() as u64;
+    let backlog_size_bytes = row_count * entry_size_bytes;
+    let lane = context.node.select_lane(backlog_size_bytes);
+    let max_row_count = lane.get_spill_row_count(entry_size_bytes);
+    let ranges = split_rows(context, file_ids, max_row_count, Boundary::File).await?;
+    let concurrency = lane.get_task_concurrency();
+    let (context, model) = (context.clone(), model.clone());
+    let tasks = stream::iter(ranges).map(move |range| {
+        let (owner, model) = (context.clone(), model.clone());
+        context.node.environment.spawn_scoped(async move {
+            let lane = owner.node.select_lane(backlog_size_bytes);
+            let resources = lane.reserve(range.row_count * entry_size_bytes).await;
+            build_delta(&owner, &resources, &model, range, create_path).await
+        })
+    });
+    Ok(tasks.buffered(concurrency).boxed())
+}
+
+async fn build_delta(
+    context: &Arc<Context>,
+    resources: &Arc<Resources>,
+    model: &Arc<Model>,
+    range: RowRange,
+    create_path: impl CreatePath,
+) -> Result<DeltaRun> {
+    let (file_ids, row_count) = (range.file_ids.clone(), range.row_count);
+    let head = context.get_head()?;
+    let create_run_path = || create_path(&head);
+    let encoded = encode_rows(context, resources, model, range, Deletes::Ignore, create_run_path);
+    let encoded = encoded.await?;
+
+    // A delta holds whole files, so a file that exceeds the buffer needs an external sort.
+    let block_size_bytes = context.node.options.block_size_bytes;
+    let max_fan_in = get_max_fan_in(resources.buffer_size_bytes, block_size_bytes);
+    let mut runs = encoded.runs;
+    while runs.len() > 1 {
+        let mut merged_runs = Vec::new();
+        for inputs in runs.chunks(max_fan_in) {
+            let path = create_path(&context.get_head()?);
+            merged_runs
+                .push(merge_block_runs(resources, model, inputs, path, block_size_bytes).await?);
+        }
+        runs = merged_runs;
+    }
+    let squared_error_sum = encoded.squared_error_sum;
+    Ok(DeltaRun { object: runs.remove(0), file_ids, row_count, squared_error_sum })
+}

@@ -1,0 +1,158 @@
+//! Moves the deltas' entries into the base runs, and drops deleted entries.
+
+use std::sync::Arc;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use tokio::time::Instant;
+use vlake_catalog::{BaseRun, FoldRound, Generation, ObjectKind, Operation, Snapshot};
+use vlake_core::{Error, Result, SnapshotId};
+use vlake_index::ShardId;
+
+use crate::IndexerOptions;
+use crate::context::{Backoff, Context};
+use crate::run::{Merger, get_max_fan_in, write_base_run};
+
+pub async fn run_folds(context: Arc<Context>) {
+    let mut backoff = Backoff::new(&context, "fold");
+    let mut changes = context.watch_changes();
+    let mut tombstone_clock = TombstoneClock::default();
+    loop {
+        match advance_fold(&context, &mut tombstone_clock).await {
+            Ok(false) => changes.wait_for_change().await,
+            outcome => backoff.record_outcome(outcome.map(drop)).await,
+        }
+    }
+}
+
+/// Begins a round that is due, or folds this node's shards. Returns whether there was work.
+async fn advance_fold(
+    context: &Arc<Context>,
+    tombstone_clock: &mut TombstoneClock,
+) -> Result<bool> {
+    let head = context.get_head()?;
+    let options = &context.node.options;
+    let has_old_tombstone = tombstone_clock.measure_age(&head) >= options.max_tombstone_age;
+    let Some(generation) = head.get_generation() else { return Ok(false) };
+    let Some(round) = generation.fold_round else {
+        // Merges first reduce a backlog of deltas to what one task can read at once.
+        let buffer_size_bytes = context.node.background.get_buffer_size_bytes();
+        let max_fan_in = get_max_fan_in(buffer_size_bytes, options.block_size_bytes);
+        let is_ready = generation.deltas.len() <= max_fan_in.max(options.max_delta_count)
+            && is_fold_due(options, &head, generation, has_old_tombstone)
+            && context.is_leader();
+        if is_ready {
+            context.commit(Operation::BeginFold { generation: generation.number }).await?;
+        }
+        return Ok(is_ready);
+    };
+
+    let shards: Vec<usize> = (0..generation.bases.len())
+        .filter(|&shard| {
+            !round.is_folded(&generation.bases[shard]) && context.is_shard_leader(shard)
+        })
+        .collect();
+    let has_work = !shards.is_empty();
+    let folds = stream::iter(shards).map(|shard| {
+        context.node.environment.spawn_scoped(fold_shard(context.clone(), round, shard))
+    });
+    folds
+        .buffer_unordered(context.node.background.get_task_concurrency())
+        .try_collect::<()>()
+        .await?;
+    Ok(has_work)
+}
+
+fn is_fold_due(
+    options: &IndexerOptions,
+    head: &Snapshot,
+    generation: &Generation,
+    has_old_tombstone: bool,
+) -> bool {
+    let base_row_count: u64 = generation.bases.iter().map(|base| base.row_count).sum();
+    let delta_row_count: u64 = generation.deltas.iter().map(|delta| delta.row_count).sum();
+    let threshold = (options.fold_ratio * base_row_count as f64) as u64;
+    let threshold = threshold.max(options.min_fold_row_count);
+    if head.get_build().is_some() {
+        // No tombstone retires during a build, and deltas that outgrow the bases take about as
+        // long to fold as the build takes to replace them.
+        return (threshold..=base_row_count).contains(&delta_row_count);
+    }
+    // Tombstones on uncovered files retire only after those files' delta has been folded.
+    let can_retire =
+        !generation.deltas.is_empty() || head.get_covered_end() == head.get_next_file_id();
+    let has_many_tombstones =
+        head.get_tombstone_count() as u64 >= threshold.min(options.max_tombstone_count);
+    delta_row_count >= threshold || (can_retire && (has_many_tombstones || has_old_tombstone))
+}
+
+/// Measures ages on this node's monotonic clock, from when it first saw a tombstone.
+#[derive(Default)]
+struct TombstoneClock {
+    /// A snapshot that included the oldest tombstone, and when it was the head.
+    observation: Option<(SnapshotId, Instant)>,
+}
+
+impl TombstoneClock {
+    fn measure_age(&mut self, head: &Snapshot) -> std::time::Duration {
+        let oldest = head.get_oldest_tombstone_snapshot();
+        self.observation = oldest.map(|oldest| {
+            let current = self.observation.filter(|(snapshot, _)| *snapshot >= oldest);
+            current.unwrap_or((head.get_id(), Instant::now()))
+        });
+        self.observation.map(|(_, observed_at)| observed_at.elapsed()).unwrap_or_default()
+    }
+}
+
+async fn fold_shard(context: Arc<Context>, round: FoldRound, shard: usize) -> Result<()> {
+    let get_pending_generation = |head: &Snapshot| {
+        let generation = head.get_generation().filter(|generation| {
+            generation.fold_round == Some(round) && !round.is_folded(&generation.bases[shard])
+        });
+        generation
+            .cloned()
+            .ok_or_else(|| Error::conflict(format!("shard {shard} is folded already")))
+    };
+    let resources = context.node.background.reserve(u64::MAX).await;
+    let head = context.get_head()?;
+    let generation = get_pending_generation(&head)?;
+    let model = context.get_model(&generation.model).await?;
+    let base = &generation.bases[shard].object;
+    let deltas = generation.get_shard_deltas(shard).iter();
+    let deltas = deltas.take_while(|delta| delta.file_ids.end <= round.file_id_end);
+    let deltas: Vec<_> = deltas.map(|delta| delta.object.clone()).collect();
+
+    let write_base = async {
+        let clusters = model.get_shard_clusters(shard as ShardId);
+        let merger = Merger::open(&resources, &model, Some(base), &deltas, clusters).await?;
+        let path = head.create_staged_path(ObjectKind::BaseRun);
+        write_base_run(&resources, &model, merger, Some(head.clone()), path).await
+    };
+    let written = write_base.await;
+    drop(resources);
+    let input_paths: Vec<_> = deltas.iter().chain([base]).map(|run| run.path.clone()).collect();
+    let written = context.check_damage(written, &input_paths).await?;
+
+    let mut deletion_vectors = None;
+    if !written.hidden_rows.is_empty() {
+        let path = head.create_staged_path(ObjectKind::DeletionVectors);
+        deletion_vectors = Some(head.write_deletion_vectors(path, &written.hidden_rows).await?);
+    }
+    let base = BaseRun {
+        object: written.object,
+        row_count: written.row_count,
+        file_id_end: round.file_id_end,
+        applied_snapshot: head.get_id(),
+    };
+    let timeout = context.node.options.base_warm_timeout;
+    context.notify_observer(timeout, |observer| observer.observe_base(&head, shard, &base)).await;
+    let operation = Operation::FoldShard {
+        generation: generation.number,
+        round: round.snapshot,
+        shard,
+        applied_snapshot: base.applied_snapshot,
+        object: base.object,
+        row_count: base.row_count,
+        deletion_vectors,
+    };
+    context.commit(operation).await
+}

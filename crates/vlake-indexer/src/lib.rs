@@ -1,0 +1,31 @@
+//! Builds and maintains the index of every table, in the background.
+//!
+//! | Work | Input | Output | Runs on |
+//! | --- | --- | --- | --- |
+//! | `delta` | uncovered data files | a delta run | the table's leader |
+//! | `merge` | contiguous delta runs | one delta run | the table's leader |
+//! | `fold` | a shard's base run and the deltas | a new base run | the shard's leader |
+//! | `rebuild` | all data files | a new generation | all index nodes |
+//!
+//! All work writes new immutable objects and then commits one operation, which the catalog rejects
+//! if it no longer applies. Leaders and task claims only avoid duplicate work, so any node may be
+//! killed or paused at any point.
+
+mod context;
+mod delta;
+mod fold;
+mod merge;
+mod observer;
+mod options;
+mod rebuild;
+mod resources;
+mod rows;
+mod run;
+mod scheduler;
+mod verify;
+
+pub use observer::IndexObserver;
+pub use options::{BuildOptions, IndexerOptions};
+pub use rebuild::{Phase, Progress, read_progress};
+pub use scheduler::Indexer;
+pub use verify::verify_index;

@@ -1,0 +1,161 @@
+//! Every size and interval of the indexer.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vlake_index::{IndexOptions, ShardMap};
+
+#[derive(Clone, Debug)]
+pub struct IndexerOptions {
+    /// Bounds all buffers of all tables together. The models are held in addition.
+    pub memory_bytes: usize,
+    /// The most rows that one job reads and encodes, in bytes of `f32` values.
+    pub batch_size_bytes: usize,
+    /// The unit of checksums, and the smallest read, in spills and deltas.
+    pub block_size_bytes: usize,
+    /// How often a node looks for new tables.
+    pub discovery_interval: Duration,
+    /// The first delay after a failure. It doubles up to `max_retry_delay`.
+    pub retry_delay: Duration,
+    pub max_retry_delay: Duration,
+
+    /// The shortest interval between the starts of two deltas, unless there is a backlog.
+    pub delta_interval: Duration,
+    /// Deltas are merged while a table has more than this many.
+    pub max_delta_count: usize,
+    /// The timeout of [`crate::IndexObserver::observe_delta`].
+    pub delta_warm_timeout: Duration,
+    /// The timeout of the observer's calls for a base run or a generation.
+    pub base_warm_timeout: Duration,
+
+    /// A fold round begins when the deltas or the tombstones reach this share of the base runs'
+    /// rows. Folds write about `1 + 1 / fold_ratio` bytes for each byte added.
+    pub fold_ratio: f64,
+    /// Fewer delta rows or tombstones than this never reach `fold_ratio`.
+    pub min_fold_row_count: u64,
+    /// This many tombstones begin a fold round in a table of any size.
+    pub max_tombstone_count: u64,
+    /// A tombstone that a node has seen for this long begins a fold round.
+    pub max_tombstone_age: Duration,
+
+    /// A table gets its first generation when its files and rows together cost an exact scan as
+    /// much as this many rows.
+    pub first_generation_row_count: u64,
+    /// A table is rebuilt when it has grown by this factor since its last rebuild.
+    pub rebuild_growth_factor: f64,
+    /// Drift and imbalance start a rebuild only after this much growth, which bounds the cost of
+    /// data that no rebuild can improve.
+    pub min_rebuild_growth_factor: f64,
+    /// Drift: the added rows' mean squared distance to their centroids, over the training rows'.
+    pub max_drift_factor: f64,
+    /// Imbalance: the mean size of a row's cluster, over the target size.
+    pub max_imbalance_factor: f64,
+    /// Limits the rows a second that this node rebuilds, to spare the store's bandwidth.
+    pub max_rebuild_row_rate: Option<f64>,
+    /// Another node takes over a rebuild task whose claim has not been renewed for this long. It
+    /// must exceed three times the resolution of the store's timestamps.
+    pub claim_timeout: Duration,
+    /// A rebuild that completes no task for this long is abandoned.
+    pub stall_timeout: Duration,
+    pub build: BuildOptions,
+}
+
+/// The node that begins a rebuild records its values, and all nodes use those.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BuildOptions {
+    pub index: IndexOptions,
+    pub shard_map: ShardMap,
+    /// The rows that training samples for each centroid.
+    pub centroid_sample_count: usize,
+    /// The most clusters that are trained as a single branch.
+    pub max_flat_cluster_count: usize,
+    /// Shards have this size until there are `preferred_task_count` of them, and then grow up to
+    /// `max_shard_row_count`.
+    pub min_shard_row_count: u64,
+    pub max_shard_row_count: u64,
+    /// A step is divided into this many tasks, unless they would be too small or exceed memory.
+    pub preferred_task_count: u64,
+    /// The least work of a task, in bytes of `f32` values. The leader runs a rebuild that is no
+    /// larger than four tasks by itself, without claims or markers.
+    pub min_task_size_bytes: u64,
+    /// The most spills that one task merges, if memory allows as many.
+    pub max_fan_in: usize,
+}
+
+impl Default for IndexerOptions {
+    fn default() -> Self {
+        Self {
+            memory_bytes: 1 << 30,
+            batch_size_bytes: 4 << 20,
+            block_size_bytes: 32 << 10,
+            discovery_interval: Duration::from_millis(500),
+            retry_delay: Duration::from_millis(100),
+            max_retry_delay: Duration::from_secs(10),
+            delta_interval: Duration::from_millis(200),
+            max_delta_count: 12,
+            delta_warm_timeout: Duration::from_millis(500),
+            base_warm_timeout: Duration::from_secs(120),
+            fold_ratio: 0.08,
+            min_fold_row_count: 4096,
+            max_tombstone_count: 2_000_000,
+            max_tombstone_age: Duration::from_secs(24 * 3600),
+            first_generation_row_count: 4096,
+            rebuild_growth_factor: 2.0,
+            min_rebuild_growth_factor: 1.2,
+            max_drift_factor: 1.3,
+            max_imbalance_factor: 4.0,
+            max_rebuild_row_rate: None,
+            claim_timeout: Duration::from_secs(5),
+            stall_timeout: Duration::from_secs(30 * 60),
+            build: BuildOptions::default(),
+        }
+    }
+}
+
+impl Default for BuildOptions {
+    fn default() -> Self {
+        Self {
+            index: IndexOptions::default(),
+            shard_map: ShardMap::default(),
+            centroid_sample_count: 64,
+            max_flat_cluster_count: 256,
+            min_shard_row_count: 32_768,
+            max_shard_row_count: 4 << 20,
+            preferred_task_count: 64,
+            min_task_size_bytes: 16 << 20,
+            max_fan_in: 1024,
+        }
+    }
+}
+
+impl IndexerOptions {
+    /// Thresholds at which a table of about `row_count` rows has several branches, shards, tasks
+    /// and merge passes, and folds often. For fault tests, which must reach every code path.
+    pub fn with_small_thresholds(self, row_count: u64, dimension: usize) -> Self {
+        let cluster_row_count = (row_count / 32).max(4);
+        let cluster_size_bytes = cluster_row_count as usize * dimension * size_of::<f32>();
+        Self {
+            batch_size_bytes: cluster_size_bytes,
+            block_size_bytes: 2 << 10,
+            max_delta_count: 3,
+            min_fold_row_count: cluster_row_count,
+            max_tombstone_age: Duration::from_secs(10),
+            first_generation_row_count: 2 * cluster_row_count,
+            stall_timeout: Duration::from_secs(60),
+            build: BuildOptions {
+                index: IndexOptions {
+                    cluster_row_count: cluster_row_count as usize,
+                    cell_row_count: (cluster_row_count as usize / 4).clamp(4, 128),
+                },
+                centroid_sample_count: 16,
+                max_flat_cluster_count: 16,
+                min_shard_row_count: 4 * cluster_row_count,
+                preferred_task_count: 6,
+                min_task_size_bytes: 2 * cluster_size_bytes as u64,
+                max_fan_in: 4,
+                ..self.build
+            },
+            ..self
+        }
+    }
+}

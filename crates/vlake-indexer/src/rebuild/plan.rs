@@ -1,0 +1,123 @@
+//! The sizes of a build's steps. All nodes derive the same plan from the registered build.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vlake_catalog::{Build, TableSettings};
+use vlake_core::Result;
+use vlake_core::envelope::Format;
+use vlake_vector::DIMENSION_ALIGNMENT;
+
+use crate::BuildOptions;
+use crate::context::NodeContext;
+use crate::run::get_max_fan_in;
+
+const PARAMETERS_FORMAT: Format = Format { name: "build parameters", magic: *b"VLBP", version: 1 };
+/// The transform is trained on at least this many rows, if the table has them.
+const MIN_SAMPLE_ROW_COUNT: usize = 2048;
+/// An upper bound on what an entry holds besides its code, with its sort key.
+const ENTRY_OVERHEAD_BYTES: usize = 64;
+/// A build of at most this many tasks is faster on one node than with claims and markers.
+const MAX_LOCAL_TASK_COUNT: u64 = 4;
+
+/// What the node that begins a build records in the catalog.
+#[derive(Serialize, Deserialize)]
+pub struct Parameters {
+    pub seed: u64,
+    /// The buffer of one task on that node. A node with less memory writes more spills.
+    pub buffer_size_bytes: usize,
+    pub max_fan_in: usize,
+    pub options: BuildOptions,
+}
+
+impl Parameters {
+    pub fn encode_for_node(node: &NodeContext) -> Bytes {
+        let buffer_size_bytes = node.background.get_buffer_size_bytes();
+        let options = node.options.build.clone();
+        let max_fan_in = get_max_fan_in(buffer_size_bytes, node.options.block_size_bytes);
+        PARAMETERS_FORMAT.encode(&Self {
+            seed: node.environment.generate_u64(),
+            buffer_size_bytes,
+            max_fan_in: max_fan_in.min(options.max_fan_in),
+            options,
+        })
+    }
+}
+
+pub struct Plan {
+    pub parameters: Parameters,
+    /// Whether the nodes share the tasks through the store.
+    pub is_shared: bool,
+    /// The rows of one sample or assign task.
+    pub task_row_count: u64,
+    /// The probability that a live row is sampled.
+    pub sample_rate: f64,
+    /// The probability that a live row is in the part of the sample that trains the root.
+    pub root_sample_rate: f64,
+    /// With one branch, the root's part is the whole sample.
+    pub branch_count: usize,
+    /// The size of a sampled row after the transform.
+    pub point_size_bytes: usize,
+}
+
+impl Plan {
+    pub fn new(build: &Build, settings: &TableSettings) -> Result<Self> {
+        let parameters: Parameters = PARAMETERS_FORMAT.decode(&build.parameters)?;
+        let options = &parameters.options;
+        let row_count = build.row_count.max(1);
+        let point_dimension = settings.dimension.next_multiple_of(DIMENSION_ALIGNMENT);
+        let point_size_bytes = point_dimension * size_of::<f32>();
+
+        let vector_size_bytes = (settings.dimension * size_of::<f32>()) as u64;
+        let min_task_row_count = options.min_task_size_bytes.div_ceil(vector_size_bytes);
+        let entry_size_bytes = point_dimension * size_of::<i16>() + ENTRY_OVERHEAD_BYTES;
+        let task_row_count = row_count
+            .div_ceil(options.preferred_task_count)
+            .max(min_task_row_count)
+            .min((parameters.buffer_size_bytes / entry_size_bytes).max(1) as u64);
+
+        let cluster_count = (row_count as usize).div_ceil(options.index.cluster_row_count);
+        let sample_row_count =
+            (cluster_count * options.centroid_sample_count).max(MIN_SAMPLE_ROW_COUNT);
+        let max_point_count = (parameters.buffer_size_bytes / point_size_bytes).max(1);
+        let is_flat =
+            cluster_count <= options.max_flat_cluster_count && sample_row_count <= max_point_count;
+        let branch_count = if is_flat { 1 } else { cluster_count.isqrt() };
+        let root_row_count = match branch_count {
+            1 => sample_row_count,
+            _ => (4 * branch_count * options.centroid_sample_count).max(MIN_SAMPLE_ROW_COUNT),
+        };
+        let compute_rate = |count: usize| (count as f64 / row_count as f64).min(1.0);
+        let root_sample_rate =
+            compute_rate(root_row_count.min(sample_row_count).min(max_point_count));
+        Ok(Self {
+            is_shared: row_count > MAX_LOCAL_TASK_COUNT * min_task_row_count,
+            task_row_count,
+            sample_rate: if branch_count == 1 {
+                root_sample_rate
+            } else {
+                compute_rate(sample_row_count)
+            },
+            root_sample_rate,
+            branch_count,
+            point_size_bytes,
+            parameters,
+        })
+    }
+
+    /// The number of clusters for the rows that `point_count` sampled points stand for.
+    pub fn compute_cluster_count(&self, point_count: usize) -> usize {
+        let cluster_row_count = self.parameters.options.index.cluster_row_count;
+        let cluster_count = point_count as f64 / self.sample_rate / cluster_row_count as f64;
+        (cluster_count.round() as usize).max(1)
+    }
+
+    pub fn compute_shard_count(&self, cluster_count: usize) -> usize {
+        let options = &self.parameters.options;
+        let row_count = (cluster_count * options.index.cluster_row_count) as u64;
+        let shard_count = row_count
+            .div_ceil(options.min_shard_row_count)
+            .min(options.preferred_task_count)
+            .max(row_count.div_ceil(options.max_shard_row_count));
+        shard_count as usize
+    }
+}

@@ -1,0 +1,126 @@
+//! Draws a uniform sample of the live rows, and keeps it in the store.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use vlake_catalog::Snapshot;
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
+use vlake_core::{Error, Result};
+use vlake_storage::Store;
+use vlake_table::VectorBatch;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::tasks::Step;
+use super::{Phase, Rebuild};
+use crate::resources::Resources;
+use crate::rows::{Deletes, File, RowRange, map_batches};
+
+const SECTION_FORMAT: Format = Format { name: "sample section", magic: *b"VLSM", version: 1 };
+/// The section of a task's sample that trains the root. The other one holds the rest.
+pub(super) const ROOT_SECTION: usize = 0;
+const BRANCH_SECTION: usize = 1;
+
+/// An object of checksummed sections of row-major `f32` vectors.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Sample {
+    path: Arc<str>,
+    sections: Vec<Range<u64>>,
+}
+
+impl Sample {
+    pub async fn write(store: &dyn Store, path: Arc<str>, vectors: Vec<Vec<f32>>) -> Result<Self> {
+        let mut upload = store.start_upload(&path).await?;
+        let mut sections: Vec<Range<u64>> = Vec::new();
+        for values in vectors {
+            let bytes = SECTION_FORMAT.seal(bytemuck::cast_slice(&values).to_vec());
+            let start = sections.last().map_or(0, |section| section.end);
+            sections.push(start..start + bytes.len() as u64);
+            upload.write(bytes).await?;
+        }
+        upload.finish().await?;
+        Ok(Self { path, sections })
+    }
+
+    pub fn get_section_count(&self) -> usize {
+        self.sections.len()
+    }
+
+    /// The number of `f32` values in `section`.
+    pub fn get_value_count(&self, section: usize) -> usize {
+        let Range { start, end } = self.sections[section];
+        ((end - start) as usize - TRAILER_SIZE_BYTES) / size_of::<f32>()
+    }
+
+    pub async fn read_section(&self, store: &dyn Store, section: usize) -> Result<Vec<f32>> {
+        if self.get_value_count(section) == 0 {
+            return Ok(Vec::new());
+        }
+        let bytes = store.get_range(&self.path, self.sections[section].clone()).await?;
+        let payload =
+            SECTION_FORMAT.open(&bytes).map_err(|error: Error| error.with_context(&self.path))?;
+        Ok(bytemuck::pod_collect_to_vec(payload))
+    }
+}
+
+impl Rebuild {
+    pub(super) async fn sample_rows(self: &Arc<Self>, ranges: &[RowRange]) -> Result<Vec<Sample>> {
+        let task_count = ranges.len();
+        let step =
+            Step { name: "sample".into(), phase: Phase::Sample, fractions: 0.0..0.1, task_count };
+        self.run_step(step, |index, resources| {
+            self.clone().sample_range(resources, ranges[index].clone())
+        })
+        .await
+    }
+
+    async fn sample_range(
+        self: Arc<Self>,
+        resources: Arc<Resources>,
+        range: RowRange,
+    ) -> Result<Sample> {
+        let (rebuild, head) = (self.clone(), self.context.get_head()?);
+        let sample =
+            move |file: &File, batch: &VectorBatch| rebuild.sample_batch(&head, file, batch);
+        let row_size_bytes = (self.plan.sample_rate * self.plan.point_size_bytes as f64) as usize;
+        let mut jobs =
+            map_batches(&self.context, &resources, range, Deletes::Apply, row_size_bytes, sample)?;
+        let mut sections = vec![Vec::new(), Vec::new()];
+        let mut first_vector = None;
+        while let Some((batches, _reservation)) = jobs.try_next().await? {
+            for batch in batches {
+                sections.iter_mut().zip(batch.sections).for_each(|(all, new)| all.extend(new));
+                first_vector.get_or_insert(batch.first_vector);
+            }
+        }
+        // Training needs a row even if all are deleted.
+        if sections[ROOT_SECTION].is_empty() {
+            sections[ROOT_SECTION] = first_vector.unwrap_or_default();
+        }
+        Sample::write(&*resources.store, self.create_scratch_path("sample"), sections).await
+    }
+
+    fn sample_batch(&self, head: &Snapshot, file: &File, batch: &VectorBatch) -> SampledBatch {
+        let mut sections = [Vec::new(), Vec::new()];
+        for (row, id, vector) in batch.iter() {
+            let position = u64::from(file.id) << 32 | u64::from(row);
+            let hash = xxh3_64_with_seed(&position.to_le_bytes(), self.plan.parameters.seed);
+            let uniform = (hash >> 11) as f64 / (1u64 << 53) as f64;
+            if uniform < self.plan.sample_rate
+                && !file.deleted_rows.contains(row)
+                && !head.is_hidden(id, file.id)
+            {
+                let is_root = uniform < self.plan.root_sample_rate;
+                sections[if is_root { ROOT_SECTION } else { BRANCH_SECTION }].extend(vector);
+            }
+        }
+        let first_vector = batch.iter().next().map(|(_, _, vector)| vector.to_vec());
+        SampledBatch { sections, first_vector: first_vector.unwrap_or_default() }
+    }
+}
+
+struct SampledBatch {
+    sections: [Vec<f32>; 2],
+    first_vector: Vec<f32>,
+}

@@ -1,0 +1,338 @@
+//! Shares the tasks of one step among the index nodes, through the store.
+//!
+//! ```text
+//! tasks/STEP/INDEX.ATTEMPT   a claim: empty, and written again while its task runs
+//! tasks/STEP/INDEX.done      a marker: the task's output
+//! ```
+//!
+//! A node claims a task by put-if-absent. If it sees a claim unchanged for `claim_timeout` on its
+//! own clock, it claims the next attempt. Every attempt writes objects of its own and the first
+//! marker wins, so a task that runs twice costs only time, and all nodes use the same output.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, FutureExt, OptionFuture, RemoteHandle};
+use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use rand::seq::SliceRandom;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, sleep_until};
+use vlake_core::envelope::Format;
+use vlake_core::{Error, Result};
+use vlake_storage::{ObjectMetadata, PutOutcome, Store};
+
+use super::{Phase, Rebuild};
+use crate::context::is_damage;
+use crate::resources::{REQUEST_CONCURRENCY, Resources};
+
+const MARKER_FORMAT: Format = Format { name: "task marker", magic: *b"VLTM", version: 1 };
+const MARKER_EXTENSION: &str = "done";
+/// A node that waits for others lists the step at intervals that double between these bounds.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Step {
+    pub name: String,
+    pub phase: Phase,
+    /// The step's part of the rebuild's duration.
+    pub fractions: Range<f64>,
+    pub task_count: usize,
+}
+
+pub(super) trait Output: Serialize + DeserializeOwned + Send + 'static {}
+impl<T: Serialize + DeserializeOwned + Send + 'static> Output for T {}
+
+impl Rebuild {
+    /// Returns the outputs of all tasks of `step`, wherever they ran.
+    pub(super) async fn run_step<T: Output, F>(
+        self: &Arc<Self>,
+        step: Step,
+        create_task: impl Fn(usize, Arc<Resources>) -> F + Send + Sync,
+    ) -> Result<Vec<T>>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let started_at = Instant::now();
+        self.progress.record(step.phase, &step.fractions, 0.0);
+        let create_task = |index, resources| create_task(index, resources).boxed();
+        let outputs = StepRunner::new(self, &step).run(&create_task).await?;
+        let elapsed = started_at.elapsed();
+        tracing::debug!(step = step.name, task_count = step.task_count, ?elapsed, "step ended");
+        metrics::histogram!("vlake_indexer_step_seconds", "step" => step.name).record(elapsed);
+        Ok(outputs)
+    }
+}
+
+type CreateTask<'a, T> =
+    dyn Fn(usize, Arc<Resources>) -> BoxFuture<'static, Result<T>> + Send + Sync + 'a;
+
+enum TaskState<T> {
+    Unclaimed,
+    /// Claimed by another node, or by a failed attempt of this one.
+    Claimed {
+        attempt: u32,
+        modified_at: Duration,
+        observed_at: Instant,
+    },
+    Running,
+    Done(T),
+}
+
+struct StepRunner<'a, T> {
+    rebuild: &'a Rebuild,
+    step: &'a Step,
+    directory: String,
+    states: Vec<TaskState<T>>,
+    done_count: usize,
+    /// The tasks to claim, with their attempts.
+    queue: Vec<(usize, u32)>,
+}
+
+impl<'a, T: Output> StepRunner<'a, T> {
+    fn new(rebuild: &'a Rebuild, step: &'a Step) -> Self {
+        let directory = format!("{}/tasks/{}", rebuild.get_scratch_directory(), step.name);
+        let states = (0..step.task_count).map(|_| TaskState::Unclaimed).collect();
+        Self { rebuild, step, directory, states, done_count: 0, queue: Vec::new() }
+    }
+
+    async fn run(mut self, create_task: &CreateTask<'_, T>) -> Result<Vec<T>> {
+        let node = &self.rebuild.context.node;
+        let is_shared = self.rebuild.plan.is_shared;
+        let start_interval = self.compute_start_interval();
+        let mut running: FuturesUnordered<RemoteHandle<_>> = FuturesUnordered::new();
+        let mut reservation = None;
+        let (mut next_poll, mut poll_interval) = (Instant::now(), MIN_POLL_INTERVAL);
+        let mut next_start = Instant::now();
+        self.fill_queue();
+        while self.done_count < self.step.task_count {
+            if self.queue.is_empty() || running.len() >= node.background.get_task_concurrency() {
+                reservation = None;
+            } else if reservation.is_none() {
+                let start = next_start;
+                reservation = Some(Box::pin(async move {
+                    if !start_interval.is_zero() {
+                        sleep_until(start + start_interval).await;
+                    }
+                    node.background.reserve(u64::MAX).await
+                }));
+            }
+            tokio::select! {
+                biased;
+                Some((index, outcome)) = running.next() => {
+                    self.record_outcome(index, outcome)?;
+                    if self.queue.is_empty() {
+                        poll_interval = MIN_POLL_INTERVAL;
+                        next_poll = next_poll.min(Instant::now() + poll_interval);
+                    }
+                }
+                () = wait_until(next_poll), if is_shared => {
+                    let started_at = Instant::now();
+                    self.read_states().await?;
+                    let has_queue = !self.queue.is_empty();
+                    poll_interval = if has_queue { MAX_POLL_INTERVAL } else { 2 * poll_interval };
+                    poll_interval = poll_interval.min(MAX_POLL_INTERVAL);
+                    next_poll = Instant::now() + poll_interval.max(2 * started_at.elapsed());
+                }
+                Some(resources) = OptionFuture::from(reservation.as_mut()) => {
+                    (reservation, next_start) = (None, Instant::now());
+                    let (index, attempt) = self.queue.pop().expect("a reservation needs a queued task");
+                    running.push(self.start_task(index, attempt, create_task(index, resources)));
+                }
+            }
+        }
+        let get_output = |state| match state {
+            TaskState::Done(output) => output,
+            _ => unreachable!("done_count counts the tasks that are done"),
+        };
+        Ok(self.states.into_iter().map(get_output).collect())
+    }
+
+    /// The delay before each task that keeps this node within `max_rebuild_row_rate`.
+    fn compute_start_interval(&self) -> Duration {
+        let Some(row_rate) = self.rebuild.context.node.options.max_rebuild_row_rate else {
+            return Duration::ZERO;
+        };
+        let Step { fractions, task_count, .. } = self.step;
+        let task_fraction = (fractions.end - fractions.start) / (*task_count).max(1) as f64;
+        Duration::from_secs_f64(task_fraction * self.rebuild.build.row_count as f64 / row_rate)
+    }
+
+    fn start_task(
+        &mut self,
+        index: usize,
+        attempt: u32,
+        task: BoxFuture<'static, Result<T>>,
+    ) -> RemoteHandle<(usize, Result<Option<T>>)> {
+        self.states[index] = TaskState::Running;
+        let node = &self.rebuild.context.node;
+        if !self.rebuild.plan.is_shared {
+            return node.environment.spawn_scoped(async move { (index, task.await.map(Some)) });
+        }
+        let claim = Claim {
+            store: node.store.clone(),
+            path: format!("{}/{index}.{attempt}", self.directory),
+            marker_path: self.get_marker_path(index),
+            renewal_interval: node.options.claim_timeout / 3,
+        };
+        node.environment.spawn_scoped(async move { (index, claim.run_task(task).await) })
+    }
+
+    /// `outcome` is `Ok(None)` if another node has the claim or has written the marker.
+    fn record_outcome(&mut self, index: usize, outcome: Result<Option<T>>) -> Result<()> {
+        match outcome {
+            Ok(Some(output)) => self.record_output(index, output),
+            Err(error) if is_damage(&error) || !self.rebuild.plan.is_shared => return Err(error),
+            outcome => {
+                if let Err(error) = outcome {
+                    tracing::warn!(step = self.step.name, index, %error, "rebuild task failed");
+                }
+                if matches!(self.states[index], TaskState::Running) {
+                    self.states[index] = TaskState::Unclaimed;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn record_output(&mut self, index: usize, output: T) {
+        if !matches!(self.states[index], TaskState::Done(_)) {
+            self.states[index] = TaskState::Done(output);
+            self.done_count += 1;
+            let completed_share = self.done_count as f64 / self.step.task_count as f64;
+            self.rebuild.progress.record(self.step.phase, &self.step.fractions, completed_share);
+        }
+    }
+
+    /// Reads the other nodes' claims and markers. A transient failure leaves that to the next poll.
+    async fn read_states(&mut self) -> Result<()> {
+        match self.try_read_states().await {
+            Err(error) if !is_damage(&error) => {
+                tracing::warn!(step = self.step.name, %error, "cannot read the rebuild's tasks");
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn try_read_states(&mut self) -> Result<()> {
+        let store = &*self.rebuild.context.node.store;
+        let mut claims = BTreeMap::new();
+        let mut marker_reads = Vec::new();
+        for ObjectMetadata { path, modified_at, .. } in store.list_all(&self.directory).await? {
+            let Some((index, extension)) = parse_task_path(&path) else { continue };
+            if matches!(self.states.get(index), None | Some(TaskState::Done(_))) {
+                continue;
+            }
+            if let Ok(attempt) = extension.parse::<u32>() {
+                let latest = claims.entry(index).or_insert((attempt, modified_at));
+                *latest = (attempt, modified_at).max(*latest);
+            } else if extension == MARKER_EXTENSION {
+                marker_reads.push(read_marker(store, index, path));
+            }
+        }
+        for (index, (attempt, modified_at)) in claims {
+            match self.states[index] {
+                TaskState::Running => {}
+                TaskState::Claimed { attempt: known_attempt, modified_at: known_time, .. }
+                    if (known_attempt, known_time) == (attempt, modified_at) => {}
+                _ => {
+                    let observed_at = Instant::now();
+                    self.states[index] = TaskState::Claimed { attempt, modified_at, observed_at };
+                }
+            }
+        }
+        let mut markers = stream::iter(marker_reads).buffer_unordered(REQUEST_CONCURRENCY);
+        let outcome = async {
+            while let Some((index, output)) = markers.try_next().await? {
+                self.record_output(index, output);
+            }
+            Ok(())
+        };
+        let outcome = outcome.await;
+        self.fill_queue();
+        outcome
+    }
+
+    /// Queues the tasks without a live claim in random order, so that nodes rarely collide.
+    fn fill_queue(&mut self) {
+        let node = &self.rebuild.context.node;
+        let get_attempt = |(index, state): (usize, &TaskState<T>)| match state {
+            TaskState::Unclaimed => Some((index, 0)),
+            TaskState::Claimed { attempt, observed_at, .. } => (observed_at.elapsed()
+                >= node.options.claim_timeout)
+                .then_some((index, attempt + 1)),
+            TaskState::Running | TaskState::Done(_) => None,
+        };
+        self.queue = self.states.iter().enumerate().filter_map(get_attempt).collect();
+        self.queue.shuffle(&mut node.environment.create_rng());
+    }
+
+    fn get_marker_path(&self, index: usize) -> String {
+        format!("{}/{index}.{MARKER_EXTENSION}", self.directory)
+    }
+}
+
+/// Unlike `sleep_until`, is ready at once for a deadline in the current timer tick.
+async fn wait_until(deadline: Instant) {
+    if deadline > Instant::now() {
+        sleep_until(deadline).await;
+    }
+}
+
+fn parse_task_path(path: &str) -> Option<(usize, &str)> {
+    let (index, extension) = path.rsplit_once('/')?.1.split_once('.')?;
+    Some((index.parse().ok()?, extension))
+}
+
+async fn read_marker<T: Output>(
+    store: &dyn Store,
+    index: usize,
+    path: String,
+) -> Result<(usize, T)> {
+    // If a power failure undid the marker, the task would run again with another output, although
+    // later steps already depend on this one.
+    let ((), bytes) = futures::try_join!(store.sync(&path), store.get(&path))?;
+    let output = MARKER_FORMAT.decode(&bytes).map_err(|error: Error| error.with_context(&path))?;
+    Ok((index, output))
+}
+
+pub(super) async fn count_markers(store: &dyn Store, scratch_directory: &str) -> Result<usize> {
+    let objects = store.list_all(&format!("{scratch_directory}/tasks")).await?;
+    Ok(objects.iter().filter(|object| object.path.ends_with(MARKER_EXTENSION)).count())
+}
+
+struct Claim {
+    store: Arc<dyn Store>,
+    path: String,
+    marker_path: String,
+    renewal_interval: Duration,
+}
+
+impl Claim {
+    /// Returns the output of `task` if this attempt got both the claim and the marker.
+    async fn run_task<T: Output>(self, task: BoxFuture<'_, Result<T>>) -> Result<Option<T>> {
+        if self.store.put_if_absent(&self.path, Bytes::new()).await? == PutOutcome::Rejected {
+            return Ok(None);
+        }
+        let output = tokio::select! {
+            biased;
+            output = task => output?,
+            never = self.renew_forever() => match never {},
+        };
+        let outcome =
+            self.store.put_if_absent(&self.marker_path, MARKER_FORMAT.encode(&output)).await?;
+        Ok((outcome == PutOutcome::Created).then_some(output))
+    }
+
+    async fn renew_forever(&self) -> std::convert::Infallible {
+        loop {
+            sleep(self.renewal_interval).await;
+            // A failed renewal can only cause a duplicate attempt.
+            self.store.put(&self.path, Bytes::new()).await.ok();
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! Trains the model without holding the whole sample.
+//!
+//! 1. `root` trains the transform and the branches' centroids on a small part of the sample.
+//! 2. `partition` sorts the whole sample by branch.
+//! 3. `branch` trains each branch alone, with a cluster count in proportion to its sample.
+//! 4. `model` joins the branches.
+//!
+//! A table with a single branch needs only the last step.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IteratorRandom;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use vlake_catalog::{ObjectKind, ObjectRef};
+use vlake_core::Result;
+use vlake_index::{Branch, Model, Transform};
+use vlake_vector::{assign_points, train_kmeans};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::sample::{ROOT_SECTION, Sample};
+use super::tasks::Step;
+use super::{Phase, Rebuild};
+use crate::resources::{Job, Resources};
+
+const ROOT_ITERATION_COUNT: usize = 8;
+/// The stored rows that the model keeps for calibration.
+const SAMPLE_QUERY_COUNT: usize = 256;
+/// The most rows that train the transform.
+const TRANSFORM_ROW_COUNT: usize = 4096;
+const SECTION_READ_CONCURRENCY: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+struct Root {
+    transform: Transform,
+    sample_queries: Vec<f32>,
+    /// One for each branch.
+    centroids: Vec<f32>,
+}
+
+fn create_step(name: &str, fractions: Range<f64>, task_count: usize) -> Step {
+    Step { name: name.into(), phase: Phase::Train, fractions, task_count }
+}
+
+impl Rebuild {
+    pub(super) async fn train_model(self: &Arc<Self>, samples: Vec<Sample>) -> Result<ObjectRef> {
+        let samples: Arc<[Sample]> = samples.into();
+        if self.plan.branch_count == 1 {
+            let train = |_, resources| self.clone().train_flat_model(resources, samples.clone());
+            return Ok(self.run_step(create_step("model", 0.1..0.2, 1), train).await?.remove(0));
+        }
+
+        let train = |_, resources| self.clone().train_root(resources, samples.clone());
+        let root =
+            Arc::new(self.run_step(create_step("root", 0.1..0.11, 1), train).await?.remove(0));
+
+        // A sample is at most `sample_rate` of a buffer's rows, and points are twice the size of codes.
+        let max_group_size = (0.25 / self.plan.sample_rate) as usize;
+        let groups: Vec<_> = samples
+            .chunks(self.compute_group_size(samples.len()).min(max_group_size).max(1))
+            .collect();
+        let partition = |index: usize, resources| {
+            self.clone().partition_samples(resources, root.clone(), groups[index].to_vec())
+        };
+        let step = create_step("partition", 0.11..0.13, groups.len());
+        let partitions: Arc<[Sample]> = self.run_step(step, partition).await?.into();
+
+        let branch_count = root.centroids.len() / root.transform.get_point_dimension();
+        let group_size = self.compute_group_size(branch_count);
+        let train = |index: usize, resources| {
+            let branches = index * group_size..branch_count.min((index + 1) * group_size);
+            self.clone().train_branches(resources, root.clone(), partitions.clone(), branches)
+        };
+        let step = create_step("branch", 0.13..0.19, branch_count.div_ceil(group_size));
+        let branches: Vec<Vec<Branch>> = self.run_step(step, train).await?;
+
+        let write =
+            |_, resources| self.clone().write_model(resources, root.clone(), branches.concat());
+        Ok(self.run_step(create_step("model", 0.19..0.2, 1), write).await?.remove(0))
+    }
+
+    /// Training is a small part of a rebuild, so its steps have a quarter of the usual tasks.
+    fn compute_group_size(&self, item_count: usize) -> usize {
+        item_count.div_ceil(self.plan.parameters.options.preferred_task_count.div_ceil(4) as usize)
+    }
+
+    async fn train_flat_model(
+        self: Arc<Self>,
+        resources: Arc<Resources>,
+        samples: Arc<[Sample]>,
+    ) -> Result<ObjectRef> {
+        let (root, points) = self.train_transform(&resources, &samples).await?;
+        let (root, rebuild) = (Arc::new(root), self.clone());
+        let shared_root = root.clone();
+        let branch =
+            resources.compute(move || rebuild.train_branch(&shared_root, points, 1, 0)).await;
+        self.write_model(resources, root, vec![branch]).await
+    }
+
+    async fn train_root(
+        self: Arc<Self>,
+        resources: Arc<Resources>,
+        samples: Arc<[Sample]>,
+    ) -> Result<Root> {
+        let (root, mut points) = self.train_transform(&resources, &samples).await?;
+        let train = move || {
+            let dimension = root.transform.get_point_dimension();
+            remove_duplicates(&mut points, dimension);
+            let (branch_count, seed) = (self.plan.branch_count, self.plan.parameters.seed);
+            let clustering =
+                train_kmeans(&points, dimension, branch_count, ROOT_ITERATION_COUNT, seed);
+            Root { centroids: clustering.centroids, ..root }
+        };
+        Ok(resources.compute(train).await)
+    }
+
+    /// Returns a root without centroids, and the points of the root's part of the sample.
+    async fn train_transform(
+        &self,
+        resources: &Arc<Resources>,
+        samples: &[Sample],
+    ) -> Result<(Root, Vec<f32>)> {
+        let settings = self.snapshot.get_settings();
+        let (metric, dimension, seed) =
+            (settings.metric, settings.dimension, self.plan.parameters.seed);
+        let vectors = read_sections(resources, samples, ROOT_SECTION, dimension, 1).await?;
+        let train = move || {
+            let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+            let mut choose_rows =
+                |count| vectors.chunks_exact(dimension).sample(&mut rng, count).concat();
+            let transform =
+                Transform::train(metric, dimension, &choose_rows(TRANSFORM_ROW_COUNT), seed);
+            let sample_queries = choose_rows(SAMPLE_QUERY_COUNT);
+            let points = transform.apply(&vectors);
+            (Root { transform, sample_queries, centroids: Vec::new() }, points)
+        };
+        Ok(resources.compute(train).await)
+    }
+
+    /// Writes the points of `samples` with one section for each branch.
+    async fn partition_samples(
+        self: Arc<Self>,
+        resources: Arc<Resources>,
+        root: Arc<Root>,
+        samples: Vec<Sample>,
+    ) -> Result<Sample> {
+        let dimension = root.transform.get_point_dimension();
+        let vector_dimension = self.snapshot.get_settings().dimension;
+        let mut jobs = Vec::new();
+        for sample in samples {
+            for section in 0..sample.get_section_count() {
+                let row_count = sample.get_value_count(section) / vector_dimension;
+                let (resources, root, sample) = (resources.clone(), root.clone(), sample.clone());
+                let future = async move {
+                    let vectors = sample.read_section(&*resources.store, section).await?;
+                    let assign = move || {
+                        let points = root.transform.apply(&vectors);
+                        (assign_points(&points, &root.centroids, dimension), points)
+                    };
+                    Ok(resources.compute(assign).await)
+                };
+                jobs.push(Ok(Job {
+                    size_bytes: 2 * row_count * self.plan.point_size_bytes,
+                    future,
+                }));
+            }
+        }
+        let mut outputs = pin!(resources.run_jobs(stream::iter(jobs)));
+        let mut sections = vec![Vec::new(); root.centroids.len() / dimension];
+        while let Some(((branches, points), _reservation)) = outputs.try_next().await? {
+            for (branch, point) in branches.into_iter().zip(points.chunks_exact(dimension)) {
+                sections[branch as usize].extend_from_slice(point);
+            }
+        }
+        Sample::write(&*resources.store, self.create_scratch_path("points"), sections).await
+    }
+
+    /// Branches without sampled points are left out.
+    async fn train_branches(
+        self: Arc<Self>,
+        resources: Arc<Resources>,
+        root: Arc<Root>,
+        partitions: Arc<[Sample]>,
+        branches: Range<usize>,
+    ) -> Result<Vec<Branch>> {
+        let dimension = root.transform.get_point_dimension();
+        let mut jobs = Vec::new();
+        for branch in branches {
+            let value_count: usize =
+                partitions.iter().map(|sample| sample.get_value_count(branch)).sum();
+            if value_count == 0 {
+                continue;
+            }
+            let size_bytes = value_count * size_of::<f32>();
+            let stride = size_bytes.div_ceil(resources.get_max_job_size_bytes());
+            let (rebuild, resources) = (self.clone(), resources.clone());
+            let (root, partitions) = (root.clone(), partitions.clone());
+            let future = async move {
+                let points =
+                    read_sections(&resources, &partitions, branch, dimension, stride).await?;
+                Ok(resources
+                    .compute(move || rebuild.train_branch(&root, points, stride, branch))
+                    .await)
+            };
+            jobs.push(Ok(Job { size_bytes: size_bytes / stride, future }));
+        }
+        resources
+            .run_jobs(stream::iter(jobs))
+            .map_ok(|(branch, _reservation)| branch)
+            .try_collect()
+            .await
+    }
+
+    /// `points` are every `stride`-th point of the branch's sample.
+    fn train_branch(
+        &self,
+        root: &Root,
+        mut points: Vec<f32>,
+        stride: usize,
+        index: usize,
+    ) -> Branch {
+        let dimension = root.transform.get_point_dimension();
+        remove_duplicates(&mut points, dimension);
+        let point_count = points.len() / dimension;
+        let cluster_count = self.plan.compute_cluster_count(point_count * stride).min(point_count);
+        let seed = self.plan.parameters.seed.wrapping_add(index as u64);
+        Branch::train(&root.transform, &points, cluster_count, seed)
+    }
+
+    async fn write_model(
+        self: Arc<Self>,
+        resources: Arc<Resources>,
+        root: Arc<Root>,
+        branches: Vec<Branch>,
+    ) -> Result<ObjectRef> {
+        let path = self.create_output_path(ObjectKind::Model);
+        let encode = move || {
+            let options = &self.plan.parameters.options;
+            let cluster_count = branches.iter().map(Branch::get_cluster_count).sum();
+            let model = Model::new(
+                root.transform.clone(),
+                branches,
+                options.index.clone(),
+                self.plan.compute_shard_count(cluster_count),
+                options.shard_map,
+                root.sample_queries.clone(),
+            );
+            model.encode()
+        };
+        let bytes = resources.compute(encode).await;
+        let size_bytes = bytes.len() as u64;
+        resources.store.put(&path, bytes).await?;
+        Ok(ObjectRef { path, size_bytes })
+    }
+}
+
+/// Returns every `stride`-th vector of `section`, over all `samples`.
+async fn read_sections(
+    resources: &Resources,
+    samples: &[Sample],
+    section: usize,
+    dimension: usize,
+    stride: usize,
+) -> Result<Vec<f32>> {
+    let value_count: usize = samples.iter().map(|sample| sample.get_value_count(section)).sum();
+    let mut vectors = Vec::with_capacity(value_count / stride + samples.len() * dimension);
+    let reads: Vec<_> =
+        samples.iter().map(|sample| sample.read_section(&*resources.store, section)).collect();
+    let mut reads = stream::iter(reads).buffered(SECTION_READ_CONCURRENCY);
+    while let Some(values) = reads.try_next().await? {
+        values
+            .chunks_exact(dimension)
+            .step_by(stride)
+            .for_each(|vector| vectors.extend_from_slice(vector));
+    }
+    Ok(vectors)
+}
+
+/// No centroids can separate identical rows, so they must not attract any beyond the first.
+fn remove_duplicates(points: &mut Vec<f32>, dimension: usize) {
+    let mut hashes = FxHashSet::default();
+    let mut end = 0;
+    for start in (0..points.len()).step_by(dimension) {
+        if hashes.insert(xxh3_64(bytemuck::cast_slice(&points[start..start + dimension]))) {
+            points.copy_within(start..start + dimension, end);
+            end += dimension;
+        }
+    }
+    points.truncate(end);
+}

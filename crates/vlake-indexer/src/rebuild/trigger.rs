@@ -1,0 +1,118 @@
+//! Decides when a table needs a new generation.
+
+use std::sync::Arc;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use vlake_catalog::{BaseRun, Generation, Operation, Snapshot, Table};
+use vlake_core::Result;
+
+use super::plan::Parameters;
+use crate::context::Context;
+use crate::resources::REQUEST_CONCURRENCY;
+use crate::rows::FILE_COST_ROW_COUNT;
+use crate::run::read_segment_directory;
+
+/// Requests a rebuild because an object of the generation with the model `model_path` is missing
+/// or corrupt. Does nothing if that generation is replaced already, or about to be.
+pub async fn request_repair(table: &Table, model_path: &str) -> Result<()> {
+    let head = table.get_fresh_head().await?;
+    let is_current =
+        head.get_generation().is_some_and(|current| *current.model.path == *model_path);
+    if is_current && head.get_build().is_none() && !head.is_rebuild_requested() {
+        tracing::error!(table = table.get_name(), model_path, "rebuilding a damaged index");
+        metrics::counter!("vlake_indexer_repairs_total").increment(1);
+        table.commit(&head, Operation::RequestRebuild).await?;
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+pub(super) struct Trigger {
+    /// The base runs that were last found balanced.
+    balanced_bases: Option<Arc<[BaseRun]>>,
+}
+
+impl Trigger {
+    /// Returns whether it began a build. `head` has none.
+    pub async fn begin_build_if_due(&mut self, context: &Context, head: &Snapshot) -> Result<bool> {
+        if !context.is_leader() || head.get_row_count() == 0 {
+            return Ok(false);
+        }
+        let Some(reason) = self.find_reason(context, head).await? else { return Ok(false) };
+        let operation = Operation::BeginBuild {
+            replaced_generation: head.get_generation().map(|generation| generation.number),
+            parameters: Parameters::encode_for_node(&context.node),
+        };
+        context.commit(operation).await?;
+        let (table, row_count) = (context.table.get_name(), head.get_row_count());
+        tracing::info!(table, reason, row_count, "rebuild began");
+        metrics::counter!("vlake_indexer_rebuilds_total", "reason" => reason).increment(1);
+        Ok(true)
+    }
+
+    async fn find_reason(
+        &mut self,
+        context: &Context,
+        head: &Snapshot,
+    ) -> Result<Option<&'static str>> {
+        let options = &context.node.options;
+        if head.is_rebuild_requested() {
+            return Ok(Some("request"));
+        }
+        let Some(generation) = head.get_generation() else {
+            // Tombstones count too, because they retire only through a generation.
+            let scan_cost = head.get_row_count()
+                + FILE_COST_ROW_COUNT * u64::from(head.get_next_file_id())
+                + head.get_tombstone_count() as u64;
+            return Ok((scan_cost >= options.first_generation_row_count).then_some("first"));
+        };
+        let trained_row_count =
+            generation.trained_row_count.max(options.first_generation_row_count);
+        let growth_factor = head.get_row_count() as f64 / trained_row_count as f64;
+        Ok(if growth_factor >= options.rebuild_growth_factor {
+            Some("growth")
+        } else if growth_factor < options.min_rebuild_growth_factor {
+            None
+        } else if has_drifted(context, generation).await? {
+            Some("drift")
+        } else {
+            self.is_imbalanced(context, generation).await?.then_some("imbalance")
+        })
+    }
+
+    /// Reads the base runs' directories once after each fold round.
+    async fn is_imbalanced(&mut self, context: &Context, generation: &Generation) -> Result<bool> {
+        if generation.fold_round.is_some()
+            || self.balanced_bases.as_ref() == Some(&generation.bases)
+        {
+            return Ok(false);
+        }
+        let reads: Vec<_> =
+            generation.bases.iter().map(|base| sum_squared_cluster_sizes(context, base)).collect();
+        let sums: Vec<f64> =
+            stream::iter(reads).buffered(REQUEST_CONCURRENCY).try_collect().await?;
+        let row_count: u64 = generation.bases.iter().map(|base| base.row_count).sum();
+        let mean_size = sums.iter().sum::<f64>() / row_count.max(1) as f64;
+        let options = &context.node.options;
+        let target_size = options.build.index.cluster_row_count as f64;
+        let is_imbalanced = mean_size > options.max_imbalance_factor * target_size;
+        self.balanced_bases = (!is_imbalanced).then(|| generation.bases.clone());
+        Ok(is_imbalanced)
+    }
+}
+
+async fn has_drifted(context: &Context, generation: &Generation) -> Result<bool> {
+    let training_error = context.get_model(&generation.model).await?.get_training_error();
+    let max_error = context.node.options.max_drift_factor * training_error;
+    Ok(generation.added_squared_error_sum > max_error * generation.added_row_count as f64)
+}
+
+async fn sum_squared_cluster_sizes(context: &Context, base: &BaseRun) -> Result<f64> {
+    let directory = read_segment_directory(&*context.node.store, &base.object).await;
+    let directory =
+        context.check_damage(directory, std::slice::from_ref(&base.object.path)).await?;
+    let clusters = directory.get_segments().chunk_by(|left, right| left.cluster == right.cluster);
+    let sizes = clusters
+        .map(|segments| segments.iter().map(|segment| f64::from(segment.row_count)).sum::<f64>());
+    Ok(sizes.map(|size| size * size).sum())
+}

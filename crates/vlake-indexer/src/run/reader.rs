@@ -1,0 +1,130 @@
+//! Reads the entries of a run object in cluster order.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
+use vlake_catalog::{ObjectRef, RunObject};
+use vlake_core::{Environment, Priority, Result};
+use vlake_index::{
+    BlockDirectory, ClusterId, Entries, Model, RefineSection, ScanSection, SegmentDirectory,
+    SegmentInfo,
+};
+use vlake_storage::Store;
+
+use super::Slice;
+use crate::resources::Resources;
+
+/// Yields the entries of one store read at a time. Each slice lies within one cluster.
+pub(super) type Source = BoxStream<'static, Result<Vec<Slice>>>;
+
+/// A source holds one read in flight, one that is being merged, and one that jobs still refer to.
+pub(super) const READS_PER_SOURCE: usize = 3;
+
+pub async fn read_model(
+    environment: &Environment,
+    store: &dyn Store,
+    object: &ObjectRef,
+) -> Result<Arc<Model>> {
+    let bytes = store.get(&object.path).await?;
+    let model =
+        environment.compute().run(Priority::Foreground, move || Model::decode(&bytes)).await;
+    Ok(Arc::new(model.map_err(|error| error.with_context(&object.path))?))
+}
+
+pub async fn read_segment_directory(
+    store: &dyn Store,
+    run: &RunObject,
+) -> Result<SegmentDirectory> {
+    let bytes = read_directory(store, run).await?;
+    SegmentDirectory::decode(&bytes).map_err(|error| error.with_context(&run.path))
+}
+
+async fn read_directory(store: &dyn Store, run: &RunObject) -> Result<Bytes> {
+    let start = run.size_bytes.saturating_sub(run.directory_size_bytes);
+    store.get_range(&run.path, start..run.size_bytes).await
+}
+
+/// Opens the entries of `clusters`, which are those of whole shards, in a delta or spill.
+pub(super) async fn open_block_run(
+    resources: Arc<Resources>,
+    model: Arc<Model>,
+    run: RunObject,
+    clusters: Range<ClusterId>,
+    read_size_bytes: usize,
+) -> Result<Source> {
+    let bytes = read_directory(&*resources.store, &run).await?;
+    let list_blocks = move || -> Result<_> {
+        let directory = BlockDirectory::decode(&bytes)?;
+        Ok(directory.get_blocks(clusters).iter().map(|block| (block.range.clone(), ())).collect())
+    };
+    let blocks =
+        resources.compute(list_blocks).await.map_err(|error| error.with_context(&run.path));
+    let decode = move |(): &(), bytes| Entries::decode_block(&model, bytes);
+    Ok(stream_sections(resources, run, blocks?, read_size_bytes, decode))
+}
+
+pub(super) async fn open_base_run(
+    resources: Arc<Resources>,
+    model: Arc<Model>,
+    run: RunObject,
+    read_size_bytes: usize,
+) -> Result<Source> {
+    let directory = read_segment_directory(&*resources.store, &run).await?;
+    let segments = directory.get_segments().iter();
+    let sections =
+        segments.map(|segment| (segment.scan.start..segment.refine.end, segment.clone()));
+    let decode = move |segment: &SegmentInfo, mut bytes: Bytes| {
+        // The entries are all in the refine section, but damage to either section needs a repair.
+        let scan_size_bytes = (segment.scan.end - segment.scan.start) as usize;
+        ScanSection::open(&model, segment, bytes.split_to(scan_size_bytes))?;
+        let mut entries = Entries::with_capacity(bytes.len());
+        RefineSection::open(&model, segment, bytes)?.iter().for_each(|entry| entries.push(entry));
+        Ok(entries)
+    };
+    Ok(stream_sections(resources, run, sections.collect(), read_size_bytes, decode))
+}
+
+/// Reads `sections`, which are in ascending order, in requests of about `read_size_bytes`.
+fn stream_sections<Info: Send + 'static>(
+    resources: Arc<Resources>,
+    run: RunObject,
+    sections: Vec<(Range<u64>, Info)>,
+    read_size_bytes: usize,
+    decode: impl Fn(&Info, Bytes) -> Result<Entries> + Clone + Send + 'static,
+) -> Source {
+    let mut sections = sections.into_iter().peekable();
+    let reads = std::iter::from_fn(move || {
+        let mut group = vec![sections.next()?];
+        let start = group[0].0.start;
+        let max_end = start + read_size_bytes as u64;
+        group.extend(std::iter::from_fn(|| sections.next_if(|(range, _)| range.end <= max_end)));
+        let end = group[group.len() - 1].0.end;
+        let (owner, path, decode) = (resources.clone(), run.path.clone(), decode.clone());
+        Some(resources.environment.spawn_scoped(async move {
+            let bytes = owner.store.get_range(&path, start..end).await?;
+            let decode_group = move || -> Result<_> {
+                let mut slices = Vec::new();
+                for (range, info) in group {
+                    let range = (range.start - start) as usize..(range.end - start) as usize;
+                    split_by_cluster(decode(&info, bytes.slice(range))?, &mut slices);
+                }
+                Ok(slices)
+            };
+            owner.compute(decode_group).await.map_err(|error| error.with_context(&path))
+        }))
+    });
+    stream::iter(reads).buffered(READS_PER_SOURCE - 1).boxed()
+}
+
+fn split_by_cluster(entries: Entries, slices: &mut Vec<Slice>) {
+    let entries = Arc::new(entries);
+    let mut start = 0;
+    for end in 1..=entries.len() {
+        if end == entries.len() || entries.get(end).cluster != entries.get(start).cluster {
+            slices.push(Slice::new(&entries, start..end));
+            start = end;
+        }
+    }
+}

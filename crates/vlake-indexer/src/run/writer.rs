@@ -1,0 +1,140 @@
+//! Streams entries into run objects.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use vlake_catalog::{DeletionVectors, RunObject, Snapshot};
+use vlake_core::{FileId, Result};
+use vlake_index::{BlockWriter, Entries, Model, Segment, SegmentDirectory};
+use vlake_storage::Upload;
+
+use super::{Merger, Slice};
+use crate::resources::{Job, Resources};
+
+/// Building a segment takes this many times the size of its entries.
+const SEGMENT_MEMORY_FACTOR: usize = 3;
+
+struct RunUpload {
+    upload: Box<dyn Upload>,
+    path: Arc<str>,
+    size_bytes: u64,
+}
+
+impl RunUpload {
+    async fn start(resources: &Resources, path: Arc<str>) -> Result<Self> {
+        Ok(Self { upload: resources.store.start_upload(&path).await?, path, size_bytes: 0 })
+    }
+
+    async fn write(&mut self, content: Bytes) -> Result<()> {
+        self.size_bytes += content.len() as u64;
+        self.upload.write(content).await
+    }
+
+    async fn finish(mut self, content: Bytes, directory_size_bytes: u64) -> Result<RunObject> {
+        self.write(content).await?;
+        self.upload.finish().await?;
+        metrics::counter!("vlake_indexer_written_bytes_total").increment(self.size_bytes);
+        Ok(RunObject { path: self.path, size_bytes: self.size_bytes, directory_size_bytes })
+    }
+}
+
+/// Writes `batches`, whose entries are in (cluster, file, row) order, as a spill or delta.
+pub(super) async fn write_block_run(
+    resources: &Arc<Resources>,
+    model: &Arc<Model>,
+    batches: impl Stream<Item = Result<Vec<Slice>>>,
+    path: Arc<str>,
+    block_size_bytes: usize,
+) -> Result<RunObject> {
+    let mut upload = RunUpload::start(resources, path).await?;
+    let mut writer = BlockWriter::new(block_size_bytes);
+    let mut batches = pin!(batches);
+    while let Some(batch) = batches.try_next().await? {
+        let model = model.clone();
+        let encode_blocks = move || {
+            let entries = batch.iter().flat_map(Slice::iter);
+            let blocks: Vec<Bytes> =
+                entries.filter_map(|entry| writer.push(&model, entry)).collect();
+            (writer, blocks)
+        };
+        let blocks;
+        (writer, blocks) = resources.compute(encode_blocks).await;
+        for block in blocks {
+            upload.write(block).await?;
+        }
+    }
+    let (content, directory_size_bytes) = writer.finish();
+    upload.finish(content, directory_size_bytes).await
+}
+
+pub struct WrittenBase {
+    pub object: RunObject,
+    pub row_count: u64,
+    /// The entries that were dropped because a tombstone hides them.
+    pub hidden_rows: DeletionVectors,
+}
+
+/// Writes the entries of `merger` that `tombstones` does not hide as a base run.
+pub async fn write_base_run(
+    resources: &Arc<Resources>,
+    model: &Arc<Model>,
+    merger: Merger,
+    tombstones: Option<Snapshot>,
+    path: Arc<str>,
+) -> Result<WrittenBase> {
+    let max_segment_size_bytes = resources.get_max_job_size_bytes() / SEGMENT_MEMORY_FACTOR;
+    let batches = merger.into_batches(model.get_max_segment_row_count(), max_segment_size_bytes);
+    let jobs = batches.map_ok(|batch| {
+        let size_bytes = batch.iter().map(Slice::get_size_bytes).sum::<usize>();
+        let (resources, model, tombstones) = (resources.clone(), model.clone(), tombstones.clone());
+        let build = move || build_segments(&model, batch, tombstones.as_ref());
+        let future = async move { Ok(resources.compute(build).await) };
+        Job { size_bytes: SEGMENT_MEMORY_FACTOR * size_bytes, future }
+    });
+    let mut outputs = pin!(resources.run_jobs(jobs));
+
+    let mut upload = RunUpload::start(resources, path).await?;
+    let mut directory = SegmentDirectory::default();
+    let (mut row_count, mut hidden_rows) = (0, DeletionVectors::new());
+    while let Some(((segments, positions), _reservation)) = outputs.try_next().await? {
+        for segment in segments {
+            directory.push(&segment);
+            row_count += u64::from(segment.row_count);
+            upload.write(segment.scan).await?;
+            upload.write(segment.refine).await?;
+        }
+        for (file_id, row) in positions {
+            hidden_rows.entry(file_id).or_default().insert(row);
+        }
+    }
+    let directory = directory.encode();
+    let directory_size_bytes = directory.len() as u64;
+    let object = upload.finish(directory, directory_size_bytes).await?;
+    Ok(WrittenBase { object, row_count, hidden_rows })
+}
+
+/// Returns a segment for each cluster of `batch` that has live entries, and the hidden positions.
+fn build_segments(
+    model: &Model,
+    batch: Vec<Slice>,
+    tombstones: Option<&Snapshot>,
+) -> (Vec<Segment>, Vec<(FileId, u32)>) {
+    let mut hidden_positions = Vec::new();
+    let mut clusters = Vec::new();
+    for slices in batch.chunk_by(|left, right| left.first_cluster == right.first_cluster) {
+        let mut entries = Entries::with_capacity(slices.iter().map(Slice::get_size_bytes).sum());
+        for entry in slices.iter().flat_map(Slice::iter) {
+            if tombstones.is_some_and(|snapshot| snapshot.is_hidden(entry.id, entry.file_id)) {
+                hidden_positions.push((entry.file_id, entry.row));
+            } else {
+                entries.push(entry);
+            }
+        }
+        clusters.extend((!entries.is_empty()).then_some(entries));
+    }
+    drop(batch);
+    let segments = clusters.into_iter().map(|entries| Segment::build(model, &entries)).collect();
+    (segments, hidden_positions)
+}

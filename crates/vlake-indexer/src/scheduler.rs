@@ -1,0 +1,112 @@
+//! Finds the tables and runs each one's loops.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::RemoteHandle;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use vlake_catalog::{Catalog, Snapshot, Table};
+use vlake_cluster::Cluster;
+use vlake_core::{Environment, ErrorKind, Priority, Result};
+use vlake_storage::Store;
+
+use crate::context::{Context, NodeContext};
+use crate::resources::Lane;
+use crate::{IndexObserver, IndexerOptions, delta, fold, merge, rebuild};
+
+/// The foreground lane gets one part in this many of the memory.
+const FOREGROUND_MEMORY_DIVISOR: usize = 6;
+
+/// The indexing work of one node. Dropping it stops the work.
+pub struct Indexer {
+    table_created: Arc<Notify>,
+    _task: RemoteHandle<()>,
+}
+
+impl Indexer {
+    pub fn start(
+        environment: Environment,
+        store: Arc<dyn Store>,
+        catalog: Catalog,
+        cluster: Cluster,
+        observer: Option<Arc<dyn IndexObserver>>,
+        options: IndexerOptions,
+    ) -> Self {
+        let create_lane = |priority, size_bytes| {
+            Lane::new(environment.clone(), store.clone(), priority, size_bytes)
+        };
+        let foreground_size_bytes = options.memory_bytes / FOREGROUND_MEMORY_DIVISOR;
+        let background_size_bytes = options.memory_bytes - foreground_size_bytes;
+        let node = Arc::new(NodeContext {
+            foreground: create_lane(Priority::Foreground, foreground_size_bytes),
+            background: create_lane(Priority::Background, background_size_bytes),
+            environment: environment.clone(),
+            store,
+            cluster,
+            observer,
+            options,
+        });
+        let table_created = Arc::new(Notify::new());
+        let task = environment.spawn_scoped(run_discovery(node, catalog, table_created.clone()));
+        Self { table_created, _task: task }
+    }
+
+    /// Looks for new tables now instead of after `discovery_interval`.
+    pub fn discover_tables(&self) {
+        self.table_created.notify_one();
+    }
+}
+
+async fn run_discovery(node: Arc<NodeContext>, catalog: Catalog, table_created: Arc<Notify>) {
+    let mut tasks = BTreeMap::new();
+    loop {
+        if let Err(error) = update_tables(&node, &catalog, &mut tasks).await {
+            tracing::warn!(%error, "cannot list the tables");
+        }
+        timeout(node.options.discovery_interval, table_created.notified()).await.ok();
+    }
+}
+
+async fn update_tables(
+    node: &Arc<NodeContext>,
+    catalog: &Catalog,
+    tasks: &mut BTreeMap<String, RemoteHandle<()>>,
+) -> Result<()> {
+    let names = catalog.list_tables().await?;
+    tasks.retain(|name, _| names.binary_search(name).is_ok());
+    for name in names {
+        if tasks.contains_key(&name) {
+            continue;
+        }
+        match catalog.open_table(&name).await {
+            Ok(table) => {
+                tasks.insert(name, node.environment.spawn_scoped(run_table(node.clone(), table)));
+            }
+            Err(error) if error.kind() == ErrorKind::TableNotFound => {}
+            Err(error) => tracing::warn!(table = name, %error, "cannot open the table"),
+        }
+    }
+    Ok(())
+}
+
+/// Starts the loops afresh whenever a table of this name is created.
+async fn run_table(node: Arc<NodeContext>, table: Table) {
+    let mut head = table.watch_head();
+    let get_uuid = |head: &Option<Snapshot>| head.as_ref().map(Snapshot::get_uuid);
+    loop {
+        let uuid = get_uuid(&head.borrow_and_update());
+        let _loops = uuid.map(|uuid| {
+            let context = Arc::new(Context::new(node.clone(), table.clone(), uuid));
+            [
+                node.environment.spawn_scoped(delta::run_deltas(context.clone())),
+                node.environment.spawn_scoped(merge::run_merges(context.clone())),
+                node.environment.spawn_scoped(fold::run_folds(context.clone())),
+                node.environment.spawn_scoped(rebuild::run_rebuilds(context)),
+            ]
+        });
+        if head.wait_for(|head| get_uuid(head) != uuid).await.is_err() {
+            return;
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Reads every byte of a generation's objects.
+
+use std::sync::Arc;
+
+use futures::stream::{self, StreamExt};
+use vlake_catalog::{Snapshot, Table};
+use vlake_core::{Environment, Error, Priority, Result};
+use vlake_index::{ClusterId, Model};
+use vlake_storage::Store;
+
+use crate::context::is_damage;
+use crate::rebuild::request_repair;
+use crate::resources::Lane;
+use crate::run::{Merger, read_model};
+
+const MEMORY_SIZE_BYTES: usize = 32 << 20;
+const RUN_CONCURRENCY: usize = 4;
+
+/// Checks the checksums and entry counts of the index of `snapshot`, and returns one message for
+/// each damaged object. Damage to the current generation also requests a rebuild.
+pub async fn verify_index(
+    environment: &Environment,
+    store: &Arc<dyn Store>,
+    table: &Table,
+    snapshot: &Snapshot,
+) -> Result<Vec<String>> {
+    let Some(generation) = snapshot.get_generation() else { return Ok(Vec::new()) };
+    let outcomes = match read_model(environment, &**store, &generation.model).await {
+        Err(error) => vec![Err(error)],
+        Ok(model) => {
+            let lane = Lane::new(
+                environment.clone(),
+                store.clone(),
+                Priority::Background,
+                MEMORY_SIZE_BYTES,
+            );
+            let bases =
+                generation.bases.iter().map(|base| (Run::Base, &base.object, base.row_count));
+            let deltas =
+                generation.deltas.iter().map(|delta| (Run::Delta, &delta.object, delta.row_count));
+            let checks: Vec<_> = bases
+                .chain(deltas)
+                .map(|(kind, object, row_count)| verify_run(&lane, &model, kind, object, row_count))
+                .collect();
+            stream::iter(checks).buffered(RUN_CONCURRENCY).collect().await
+        }
+    };
+    let mut problems = Vec::new();
+    for error in outcomes.into_iter().filter_map(Result::err) {
+        let error = table.explain_read_error(snapshot, error).await;
+        if !is_damage(&error) {
+            return Err(error);
+        }
+        problems.push(error.to_string());
+    }
+    if !problems.is_empty() {
+        request_repair(table, &generation.model.path).await?;
+    }
+    Ok(problems)
+}
+
+enum Run {
+    Base,
+    Delta,
+}
+
+async fn verify_run(
+    lane: &Lane,
+    model: &Arc<Model>,
+    kind: Run,
+    object: &vlake_catalog::RunObject,
+    expected_count: u64,
+) -> Result<()> {
+    let resources = lane.reserve(object.size_bytes).await;
+    let clusters = 0..model.get_cluster_count() as ClusterId;
+    let (base, deltas) = match kind {
+        Run::Base => (Some(object), &[][..]),
+        Run::Delta => (None, std::slice::from_ref(object)),
+    };
+    let entry_count =
+        Merger::open(&resources, model, base, deltas, clusters).await?.count_entries().await?;
+    if entry_count != expected_count {
+        let path = &object.path;
+        return Err(Error::corrupt(format!(
+            "{path} has {entry_count} entries, not {expected_count}"
+        )));
+    }
+    Ok(())
+}
