@@ -1,0 +1,45 @@
+//! Errors that several modules report.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use vlake_core::{Error, ErrorKind, Result};
+
+/// The number of column names that a message lists.
+const MAX_LISTED_COLUMN_COUNT: usize = 20;
+
+pub(crate) fn add_file_context(error: Error, path: &str) -> Error {
+    error.with_context(format_args!("file {path:?}"))
+}
+
+pub(crate) fn create_limit_error(subject: &str, size_bytes: u64, limit_bytes: u64) -> Error {
+    let message = format!("{subject} takes {size_bytes} bytes, and the limit is {limit_bytes}");
+    Error::new(ErrorKind::TooLarge, message)
+}
+
+pub(crate) fn create_missing_column_error<'a>(
+    name: &str,
+    names: impl Iterator<Item = &'a str>,
+) -> Error {
+    let names: Vec<_> = names.take(MAX_LISTED_COLUMN_COUNT).collect();
+    Error::invalid_argument(format!("column {name:?} is missing; the columns are {names:?}"))
+}
+
+/// Damaged or absent input is the client's error, unlike a damaged or absent committed file.
+pub(crate) fn convert_input_error(error: Error) -> Error {
+    match error.kind() {
+        ErrorKind::Corrupt | ErrorKind::ObjectNotFound => {
+            Error::invalid_argument(error.to_string())
+        }
+        _ => error,
+    }
+}
+
+/// Runs a decoder on bytes from a client. The Parquet and Arrow libraries panic on some malformed
+/// input.
+pub(crate) fn catch_decoder_panic<T>(decode: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(decode)).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str);
+        let message = message.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+        Err(Error::corrupt(format!("data is malformed or not supported: {message}")))
+    })
+}

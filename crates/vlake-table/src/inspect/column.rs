@@ -1,0 +1,127 @@
+//! Validates the pages of the id column or the vector column, and records their extents.
+
+use bytes::Bytes;
+use parquet::basic::Encoding;
+use vlake_core::{Error, Result};
+
+use super::footer::ColumnChunk;
+use super::rows::RowChecker;
+use crate::layout::{ColumnLayout, Extent, ExtentContent, PageRange};
+use crate::page::{Codec, ColumnType, PageHeader, PageKind};
+
+pub(super) struct ColumnInspector {
+    /// Among the leaves of the schema.
+    pub column_index: usize,
+    pub layout: ColumnLayout,
+    /// The sum of the sizes of the PLAIN values.
+    pub decoded_size_bytes: u64,
+    checker: RowChecker,
+    /// Smaller pages are joined into one extent, which keeps the layout small.
+    min_extent_memory_bytes: usize,
+    value_count: u64,
+    dictionary: Option<(PageRange, Bytes)>,
+    /// The pages of the last extent, if it is in the current chunk and may grow.
+    open_pages: Option<(PageRange, bool)>,
+}
+
+impl ColumnInspector {
+    pub fn new(
+        (column_index, column_type): (usize, ColumnType),
+        values_per_row: usize,
+        checker: RowChecker,
+        min_extent_memory_bytes: usize,
+    ) -> Self {
+        let values_per_row = values_per_row as u64;
+        Self {
+            column_index,
+            layout: ColumnLayout { column_type, values_per_row, extents: Vec::new() },
+            decoded_size_bytes: 0,
+            checker,
+            min_extent_memory_bytes,
+            value_count: 0,
+            dictionary: None,
+            open_pages: None,
+        }
+    }
+
+    /// `stored` is the page with `header`, at `offset` in the file.
+    pub fn inspect_page(
+        &mut self,
+        header: &PageHeader,
+        stored: &Bytes,
+        offset: u64,
+        codec: Codec,
+        max_size_bytes: usize,
+    ) -> Result<()> {
+        let ColumnType { value_type, .. } = self.layout.column_type;
+        let page = header.open(stored, codec, self.layout.column_type)?;
+        let has_rows = matches!(header.kind, PageKind::DataV1 | PageKind::DataV2);
+        if has_rows {
+            self.checker.check_levels(&page, self.layout.column_type, self.value_count)?;
+        }
+        let dictionary = self.dictionary.as_ref().map(|(_, plain)| &plain[..]);
+        let plain = page.decode_values(value_type, dictionary, max_size_bytes)?;
+
+        let is_compressed = codec != Codec::Uncompressed;
+        let is_plain = page.encoding == Encoding::PLAIN;
+        let memory_bytes = stored.len()
+            + if is_compressed { header.decompressed_size_bytes } else { 0 }
+            + if is_plain { 0 } else { plain.len() };
+        let pages = PageRange { range: offset..offset + stored.len() as u64, codec, memory_bytes };
+        if !has_rows || page.value_count == 0 {
+            // An extent holds only data pages.
+            self.open_pages = None;
+            if header.kind == PageKind::Dictionary {
+                self.dictionary = Some((pages, plain));
+            }
+            return Ok(());
+        }
+        self.checker.check_values(&plain, value_type, self.value_count)?;
+        self.decoded_size_bytes += plain.len() as u64;
+        let is_addressable = is_plain && !is_compressed && value_type.get_size_bytes().is_some();
+        let plain_offset = is_addressable.then(|| pages.range.end - page.values.len() as u64);
+        self.add_page(pages, page.value_count as u64, page.has_dictionary_indexes(), plain_offset);
+        Ok(())
+    }
+
+    fn add_page(
+        &mut self,
+        mut pages: PageRange,
+        value_count: u64,
+        mut uses_dictionary: bool,
+        mut plain_offset: Option<u64>,
+    ) {
+        let mut values = self.value_count..self.value_count + value_count;
+        self.value_count = values.end;
+        if let Some((open_pages, open_pages_use_dictionary)) = self.open_pages.take()
+            && pages.memory_bytes < self.min_extent_memory_bytes
+            && let Some(open_extent) = self.layout.extents.pop()
+        {
+            values.start = open_extent.values.start;
+            pages.range.start = open_pages.range.start;
+            pages.memory_bytes += open_pages.memory_bytes;
+            uses_dictionary |= open_pages_use_dictionary;
+            plain_offset = None;
+        }
+        if pages.memory_bytes < self.min_extent_memory_bytes {
+            self.open_pages = Some((pages.clone(), uses_dictionary));
+        }
+        let dictionary = self.dictionary.as_ref().filter(|_| uses_dictionary);
+        let content = match plain_offset {
+            Some(offset) => ExtentContent::Plain { offset },
+            None => {
+                ExtentContent::Pages { pages, dictionary: dictionary.map(|(page, _)| page.clone()) }
+            }
+        };
+        self.layout.extents.push(Extent { values, content });
+    }
+
+    pub fn finish_chunk(&mut self, chunk: &ColumnChunk) -> Result<()> {
+        (self.dictionary, self.open_pages) = (None, None);
+        self.checker.check_chunk_end(self.value_count)?;
+        if self.value_count != self.layout.get_values(&chunk.rows).end {
+            return Err(Error::corrupt("pages do not hold the rows that the footer declares"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+//! What the catalog records about the inside of a data file: block checksums, and the positions of
+//! the ids and vectors.
+//!
+//! Validation has shown that no value is null and that every vector has the table's dimension. So
+//! readers treat both columns as flat sequences of values, and need neither the footer nor levels.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use vlake_core::envelope::Format;
+
+use crate::page::{Codec, ColumnType};
+
+pub(crate) const LAYOUT_FORMAT: Format =
+    Format { name: "file layout", magic: *b"VLFL", version: 1 };
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct FileLayout {
+    pub block_size_bytes: u64,
+    /// The little-endian CRC-32 of each block of the file. The last block may be shorter.
+    pub checksums: Vec<[u8; 4]>,
+    /// The position of the Parquet footer's `FileMetaData`.
+    pub footer: Range<u64>,
+    pub ids: ColumnLayout,
+    pub vectors: ColumnLayout,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ColumnLayout {
+    pub column_type: ColumnType,
+    pub values_per_row: u64,
+    pub extents: Vec<Extent>,
+}
+
+/// A byte range that holds consecutive values of a column.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub values: Range<u64>,
+    pub content: ExtentContent,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ExtentContent {
+    /// Uncompressed numbers from this file offset on, of which any part can be read.
+    Plain { offset: u64 },
+    /// Pages that are decoded together, with the dictionary page if they refer to it.
+    Pages { pages: PageRange, dictionary: Option<PageRange> },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PageRange {
+    pub range: Range<u64>,
+    pub codec: Codec,
+    /// The memory that the stored and the decoded pages take.
+    pub memory_bytes: usize,
+}
+
+impl FileLayout {
+    /// Widens `range` to whole blocks.
+    pub fn align_range(&self, range: &Range<u64>, file_size_bytes: u64) -> Range<u64> {
+        let start = range.start - range.start % self.block_size_bytes;
+        start..range.end.next_multiple_of(self.block_size_bytes).min(file_size_bytes)
+    }
+}
+
+impl ColumnLayout {
+    pub fn get_values(&self, rows: &Range<u32>) -> Range<u64> {
+        u64::from(rows.start) * self.values_per_row..u64::from(rows.end) * self.values_per_row
+    }
+
+    /// Yields the extents that hold `rows`, each with its values that belong to them.
+    pub fn find_extents(&self, rows: &Range<u32>) -> impl Iterator<Item = (&Extent, Range<u64>)> {
+        let values = self.get_values(rows);
+        let first_index = self.extents.partition_point(|extent| extent.values.end <= values.start);
+        self.extents[first_index..]
+            .iter()
+            .map(move |extent| (extent, intersect(&extent.values, &values)))
+            .take_while(|(_, overlap)| !overlap.is_empty())
+    }
+
+    /// The memory that a read of `rows` takes, before the conversion of its values.
+    pub fn estimate_memory_bytes(&self, rows: &Range<u32>) -> usize {
+        let value_size_bytes = self.column_type.value_type.get_size_bytes().unwrap_or(0);
+        let mut last_dictionary_offset = None;
+        let estimate_extent = |(extent, overlap): (&Extent, Range<u64>)| match &extent.content {
+            ExtentContent::Plain { .. } => {
+                (overlap.end - overlap.start) as usize * value_size_bytes
+            }
+            ExtentContent::Pages { pages, dictionary: None } => pages.memory_bytes,
+            ExtentContent::Pages { pages, dictionary: Some(dictionary) } => {
+                let offset = dictionary.range.start;
+                let is_counted = last_dictionary_offset.replace(offset) == Some(offset);
+                pages.memory_bytes + if is_counted { 0 } else { dictionary.memory_bytes }
+            }
+        };
+        self.find_extents(rows).map(estimate_extent).sum()
+    }
+}
+
+pub(crate) fn intersect(left: &Range<u64>, right: &Range<u64>) -> Range<u64> {
+    left.start.max(right.start)..left.end.min(right.end)
+}

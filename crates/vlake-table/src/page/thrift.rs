@@ -1,0 +1,108 @@
+//! The Thrift compact protocol, as far as page headers need it. The `parquet` crate keeps its own
+//! parser private.
+
+use vlake_core::{Error, Result};
+
+const MAX_NESTING_DEPTH: u32 = 16;
+
+const TYPE_TRUE: u8 = 1;
+const TYPE_FALSE: u8 = 2;
+const TYPE_BYTE: u8 = 3;
+const TYPE_I16: u8 = 4;
+const TYPE_I32: u8 = 5;
+const TYPE_I64: u8 = 6;
+const TYPE_DOUBLE: u8 = 7;
+const TYPE_BINARY: u8 = 8;
+const TYPE_LIST: u8 = 9;
+const TYPE_STRUCT: u8 = 12;
+
+/// Reads from the front of a slice, and fails at its end.
+pub(crate) struct ByteReader<'a>(pub &'a [u8]);
+
+impl<'a> ByteReader<'a> {
+    pub fn read_bytes(&mut self, size_bytes: usize) -> Result<&'a [u8]> {
+        self.0.split_off(..size_bytes).ok_or_else(|| Error::corrupt("data ends unexpectedly"))
+    }
+
+    pub fn read_u8(&mut self) -> Result<u8> {
+        Ok(self.read_bytes(1)?[0])
+    }
+
+    /// Reads a little-endian `u32` length, and then that many bytes.
+    pub fn read_length_prefixed(&mut self) -> Result<&'a [u8]> {
+        let length = bytemuck::pod_read_unaligned::<u32>(self.read_bytes(4)?);
+        self.read_bytes(length as usize)
+    }
+
+    pub fn read_varint(&mut self) -> Result<u64> {
+        let mut value = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = self.read_u8()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(Error::corrupt("varint is longer than 10 bytes"))
+    }
+
+    fn read_zigzag(&mut self) -> Result<i64> {
+        let value = self.read_varint()?;
+        Ok((value >> 1) as i64 ^ -((value & 1) as i64))
+    }
+}
+
+/// Calls `visit` with the path of field ids and the value of each boolean and integer in the struct
+/// at the start of `reader`. A list adds nothing to the path of its elements.
+pub(crate) fn visit_integers(
+    reader: &mut ByteReader<'_>,
+    visit: &mut impl FnMut(&[i16], i64),
+) -> Result<()> {
+    visit_value(reader, TYPE_STRUCT, &mut Vec::new(), 0, visit)
+}
+
+fn visit_value(
+    reader: &mut ByteReader<'_>,
+    value_type: u8,
+    path: &mut Vec<i16>,
+    depth: u32,
+    visit: &mut impl FnMut(&[i16], i64),
+) -> Result<()> {
+    if depth > MAX_NESTING_DEPTH {
+        return Err(Error::corrupt("Thrift value is nested too deeply"));
+    }
+    match value_type {
+        TYPE_TRUE | TYPE_FALSE => visit(path, (value_type == TYPE_TRUE).into()),
+        TYPE_BYTE => visit(path, reader.read_u8()?.into()),
+        TYPE_I16 | TYPE_I32 | TYPE_I64 => visit(path, reader.read_zigzag()?),
+        TYPE_DOUBLE => drop(reader.read_bytes(8)?),
+        TYPE_BINARY => {
+            let size_bytes = reader.read_varint()?;
+            reader.read_bytes(size_bytes as usize)?;
+        }
+        TYPE_LIST => {
+            let header = reader.read_u8()?;
+            let length =
+                if header >> 4 == 15 { reader.read_varint()? } else { (header >> 4).into() };
+            // A boolean takes a byte of its own in a list.
+            let element_type = (header & 15).max(TYPE_BYTE);
+            for _ in 0..length {
+                visit_value(reader, element_type, path, depth + 1, visit)?;
+            }
+        }
+        TYPE_STRUCT => {
+            let mut field_id = 0i16;
+            while let header @ 1.. = reader.read_u8()? {
+                field_id = match header >> 4 {
+                    0 => reader.read_zigzag()? as i16,
+                    delta => field_id.wrapping_add(delta.into()),
+                };
+                path.push(field_id);
+                visit_value(reader, header & 15, path, depth + 1, visit)?;
+                path.pop();
+            }
+        }
+        _ => return Err(Error::corrupt(format!("Thrift type {value_type} is unexpected"))),
+    }
+    Ok(())
+}

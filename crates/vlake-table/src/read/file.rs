@@ -1,0 +1,150 @@
+//! Verified reads of byte ranges of one data file.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use vlake_catalog::DataFile;
+use vlake_core::{Error, Result};
+use vlake_storage::Store;
+
+use crate::errors::add_file_context;
+use crate::layout::{FileLayout, LAYOUT_FORMAT};
+
+/// Ranges that are at most this many blocks apart share a request.
+const MAX_GAP_BLOCK_COUNT: u64 = 2;
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 8;
+
+pub(crate) enum Source {
+    Store(Arc<dyn Store>),
+    /// The whole file.
+    Memory(Bytes),
+}
+
+pub(crate) struct OpenFile {
+    pub path: Arc<str>,
+    pub size_bytes: u64,
+    pub row_count: u32,
+    pub layout: FileLayout,
+    source: Source,
+}
+
+/// Fetched blocks of a file. They are verified on first use, which is CPU work.
+pub(crate) struct Blocks {
+    file: Arc<OpenFile>,
+    offset: u64,
+    content: Bytes,
+    verification: OnceLock<Result<()>>,
+}
+
+/// A byte range inside fetched blocks.
+#[derive(Clone)]
+pub(crate) struct FetchedRange {
+    blocks: Arc<Blocks>,
+    pub range: Range<u64>,
+}
+
+impl Source {
+    /// Does not verify the bytes.
+    pub async fn read_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        match self {
+            _ if range.is_empty() => Ok(Bytes::new()),
+            Self::Store(store) => store.get_range(path, range).await,
+            Self::Memory(content) => Ok(content.slice(range.start as usize..range.end as usize)),
+        }
+    }
+}
+
+impl OpenFile {
+    pub fn new(file: &DataFile, source: Source) -> Result<Arc<Self>> {
+        let add_path = |error| add_file_context(error, &file.path);
+        if matches!(&source, Source::Memory(content) if content.len() as u64 != file.size_bytes) {
+            return Err(add_path(Error::corrupt("content does not have the recorded size")));
+        }
+        let layout = LAYOUT_FORMAT.decode(&file.layout).map_err(add_path)?;
+        let DataFile { size_bytes, row_count, .. } = *file;
+        Ok(Arc::new(Self { path: file.path.clone(), size_bytes, row_count, layout, source }))
+    }
+
+    pub fn check_rows(&self, rows: &Range<u32>) -> Result<()> {
+        if rows.start > rows.end || rows.end > self.row_count {
+            let message = format!("rows {rows:?} are outside its {} rows", self.row_count);
+            return Err(self.add_context(Error::internal(message)));
+        }
+        Ok(())
+    }
+
+    pub fn add_context(&self, error: Error) -> Error {
+        add_file_context(error, &self.path)
+    }
+
+    pub async fn fetch_range(self: &Arc<Self>, range: Range<u64>) -> Result<FetchedRange> {
+        let blocks = self.clone().fetch_blocks(self.layout.align_range(&range, self.size_bytes));
+        Ok(FetchedRange { blocks: blocks.await?, range })
+    }
+
+    /// Fetches `ranges`, which may be in any order, with few requests.
+    pub async fn fetch_ranges(
+        self: &Arc<Self>,
+        ranges: &[Range<u64>],
+    ) -> Result<Vec<FetchedRange>> {
+        let mut requests: Vec<_> =
+            ranges.iter().map(|range| self.layout.align_range(range, self.size_bytes)).collect();
+        requests.sort_by_key(|request| request.start);
+        let max_gap_bytes = MAX_GAP_BLOCK_COUNT * self.layout.block_size_bytes;
+        requests.dedup_by(|next, request| {
+            let is_near = next.start <= request.end + max_gap_bytes;
+            if is_near {
+                request.end = request.end.max(next.end);
+            }
+            is_near
+        });
+        let fetches = stream::iter(requests).map(|request| self.clone().fetch_blocks(request));
+        let fetched: Vec<_> = fetches.buffered(MAX_CONCURRENT_REQUEST_COUNT).try_collect().await?;
+        let locate_range = |range: &Range<u64>| {
+            let index = fetched.partition_point(|blocks| blocks.offset <= range.start) - 1;
+            FetchedRange { blocks: fetched[index].clone(), range: range.clone() }
+        };
+        Ok(ranges.iter().map(locate_range).collect())
+    }
+
+    async fn fetch_blocks(self: Arc<Self>, range: Range<u64>) -> Result<Arc<Blocks>> {
+        if range.start > range.end {
+            return Err(self.add_context(Error::corrupt("an offset is past the end of the file")));
+        }
+        let offset = range.start;
+        let content = self.source.read_range(&self.path, range).await?;
+        Ok(Arc::new(Blocks { file: self, offset, content, verification: OnceLock::new() }))
+    }
+}
+
+impl Blocks {
+    fn verify(&self) -> Result<()> {
+        let FileLayout { block_size_bytes, checksums, .. } = &self.file.layout;
+        let first_index = (self.offset / block_size_bytes) as usize;
+        for (index, block) in (first_index..).zip(self.content.chunks(*block_size_bytes as usize)) {
+            if checksums.get(index) != Some(&crc32fast::hash(block).to_le_bytes()) {
+                let start = index as u64 * block_size_bytes;
+                return Err(Error::corrupt(format!(
+                    "bytes {start}..{} do not match their checksum: the file is damaged or was \
+                     replaced",
+                    start + block.len() as u64
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl FetchedRange {
+    pub fn verify(&self) -> Result<Bytes> {
+        let blocks = &self.blocks;
+        blocks.verification.get_or_init(|| blocks.verify()).clone()?;
+        let range = self.range.start - blocks.offset..self.range.end - blocks.offset;
+        if range.end > blocks.content.len() as u64 {
+            return Err(Error::corrupt("an offset is past the end of the file"));
+        }
+        Ok(blocks.content.slice(range.start as usize..range.end as usize))
+    }
+}

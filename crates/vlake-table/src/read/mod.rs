@@ -1,0 +1,210 @@
+//! Reads of committed data files. Every byte is checked against the file's layout before its use.
+
+mod columns;
+mod file;
+mod points;
+mod stream;
+mod window;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use serde_json::{Map, Value};
+use vlake_catalog::{DataFile, ObjectRef, TableSettings};
+use vlake_core::{Environment, FileId, Metric, Neighbor, Priority, Result, RowIdRef};
+use vlake_storage::Store;
+
+use crate::errors::add_file_context;
+use crate::scan::{CodeBlock, DistanceFunction};
+use crate::{ExactSearch, LoadedFile, Residency};
+pub(crate) use file::{OpenFile, Source};
+pub use stream::{EncodedBatch, RowStream, VectorBatch};
+
+/// The `f32` size of a block of a loaded file.
+const CODE_BLOCK_SIZE_BYTES: usize = 4 << 20;
+/// The `f32` size of a batch of a brute-force search, which fits the L2 cache.
+const SEARCH_BATCH_SIZE_BYTES: usize = 512 << 10;
+/// From this many queries on, quantizing a batch costs less than the distances that it avoids.
+const MIN_QUANTIZED_QUERY_COUNT: usize = 32;
+/// The most batches of one file that are decoded at once.
+const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
+const VERIFY_READ_BLOCK_COUNT: u64 = 32;
+
+/// Tells from its id and its position in the file whether a row is hidden.
+pub type RowFilter = Arc<dyn Fn(RowIdRef<'_>, u32) -> bool + Send + Sync>;
+
+/// Reads the data files of one table. Cheap to create and to clone.
+#[derive(Clone)]
+pub struct Reader {
+    environment: Environment,
+    store: Arc<dyn Store>,
+    metric: Metric,
+    dimension: usize,
+}
+
+impl Reader {
+    pub fn new(environment: Environment, store: Arc<dyn Store>, settings: &TableSettings) -> Self {
+        Self { environment, store, metric: settings.metric, dimension: settings.dimension }
+    }
+
+    /// Streams any range of rows in batches of at most `batch_size_bytes` of `f32` values. Only
+    /// the pages that hold `rows` are read, and a small file takes one request.
+    pub fn stream_rows(
+        &self,
+        file: &DataFile,
+        rows: Range<u32>,
+        batch_size_bytes: usize,
+    ) -> Result<RowStream> {
+        RowStream::new(self.open_file(file)?, rows, batch_size_bytes)
+    }
+
+    /// Loads a file for [`ExactSearch::scan_file`]. `Residency::Codes` reads the file index, and
+    /// the data file if that is missing or damaged.
+    pub async fn load_file(&self, file: &DataFile, residency: Residency) -> Result<LoadedFile> {
+        if let (Residency::Codes, Some(index)) = (residency, &file.index) {
+            match self.load_index(index, file.row_count).await {
+                Ok(loaded) => return Ok(loaded),
+                Err(error) => tracing::warn!(%error, "reading the data file in place of its index"),
+            }
+        }
+        self.encode_file(self.open_file(file)?, residency).await
+    }
+
+    /// Loads a file, with its vectors, from the `content` that its writer sent.
+    pub async fn load_content(&self, file: &DataFile, content: Bytes) -> Result<LoadedFile> {
+        let file = OpenFile::new(file, Source::Memory(content))?;
+        self.encode_file(file, Residency::CodesAndVectors).await
+    }
+
+    /// The value of [`LoadedFile::get_size_bytes`], apart from the text of string ids.
+    pub fn estimate_loaded_size_bytes(&self, row_count: u64, residency: Residency) -> usize {
+        row_count as usize * residency.get_row_size_bytes(self.dimension)
+    }
+
+    /// Brute force in bounded memory: returns the `k` nearest live rows of `file` for each query,
+    /// in one pass.
+    pub async fn search_file(
+        &self,
+        file_id: FileId,
+        file: &DataFile,
+        queries: Arc<Vec<Vec<f32>>>,
+        k: usize,
+        is_hidden: RowFilter,
+    ) -> Result<Vec<Vec<Neighbor>>> {
+        let (metric, results) = (self.metric, vec![Vec::new(); queries.len()]);
+        let search_batch = move |batch: VectorBatch| -> Vec<Vec<Neighbor>> {
+            let (block, batch) = if queries.len() >= MIN_QUANTIZED_QUERY_COUNT {
+                (Some(CodeBlock::encode(metric, batch, Residency::CodesAndVectors)), None)
+            } else {
+                (None, Some(batch))
+            };
+            let search_rows = |query: &Vec<f32>| {
+                let mut search = ExactSearch::new(metric, query, k, f64::INFINITY);
+                block.iter().for_each(|block| search.scan_block(file_id, block, &*is_hidden));
+                batch.iter().for_each(|batch| search.scan_batch(file_id, batch, &*is_hidden));
+                search.finish().neighbors
+            };
+            queries.iter().map(search_rows).collect()
+        };
+        let batch_results =
+            self.map_batches(self.open_file(file)?, SEARCH_BATCH_SIZE_BYTES, search_batch)?;
+        let merge = |mut results: Vec<Vec<Neighbor>>, batch_results: Vec<Vec<Neighbor>>| async move {
+            for (neighbors, batch_neighbors) in results.iter_mut().zip(batch_results) {
+                neighbors.extend(batch_neighbors);
+                neighbors.sort_by(Neighbor::compare_distance);
+                neighbors.truncate(k);
+            }
+            Ok(results)
+        };
+        batch_results.try_fold(results, merge).await
+    }
+
+    /// Returns the exact distance from `query` to each of `rows`, which may be in any order.
+    pub async fn compute_distances(
+        &self,
+        file: &DataFile,
+        rows: &[u32],
+        query: &[f32],
+    ) -> Result<Vec<f64>> {
+        let vectors =
+            points::read_vectors(self.environment.compute(), &self.open_file(file)?, rows).await?;
+        let function = DistanceFunction::new(self.metric, query);
+        Ok(vectors.iter().map(|vector| function.compute_distance(vector)).collect())
+    }
+
+    /// Returns `columns` of each of `rows`. A column that the file lacks is null.
+    pub async fn read_columns(
+        &self,
+        file: &DataFile,
+        rows: &[u32],
+        columns: &[String],
+    ) -> Result<Vec<Map<String, Value>>> {
+        columns::read_columns(self.environment.compute(), &self.open_file(file)?, rows, columns)
+            .await
+    }
+
+    /// Reads the whole file, and its file index, and checks their checksums.
+    pub async fn verify_file(&self, file: &DataFile) -> Result<()> {
+        let open_file = self.open_file(file)?;
+        let read_size_bytes = VERIFY_READ_BLOCK_COUNT * open_file.layout.block_size_bytes;
+        for start in (0..file.size_bytes).step_by(read_size_bytes as usize) {
+            let fetched =
+                open_file.fetch_range(start..file.size_bytes.min(start + read_size_bytes)).await?;
+            let verification =
+                self.environment.compute().run(Priority::Background, move || fetched.verify());
+            verification.await.map_err(|error| open_file.add_context(error))?;
+        }
+        if let Some(index) = &file.index {
+            self.load_index(index, file.row_count).await?;
+        }
+        Ok(())
+    }
+
+    fn open_file(&self, file: &DataFile) -> Result<Arc<OpenFile>> {
+        OpenFile::new(file, Source::Store(self.store.clone()))
+    }
+
+    async fn load_index(&self, index: &ObjectRef, row_count: u32) -> Result<LoadedFile> {
+        let (content, dimension) = (self.store.get(&index.path).await?, self.dimension);
+        let decode = move || LoadedFile::decode_index(&content, dimension, row_count);
+        let loaded = self.environment.compute().run(Priority::Foreground, decode).await;
+        loaded.map_err(|error| add_file_context(error, &index.path))
+    }
+
+    pub(crate) async fn encode_file(
+        &self,
+        file: Arc<OpenFile>,
+        residency: Residency,
+    ) -> Result<LoadedFile> {
+        let metric = self.metric;
+        let encode = move |batch| CodeBlock::encode(metric, batch, residency);
+        let blocks = self.map_batches(file, CODE_BLOCK_SIZE_BYTES, encode)?.try_collect().await?;
+        Ok(LoadedFile { blocks })
+    }
+
+    /// Decodes all rows of `file` and applies `map` to each batch, on several threads and in order.
+    pub(crate) fn map_batches<
+        T: Send + 'static,
+        F: Fn(VectorBatch) -> T + Send + Sync + 'static,
+    >(
+        &self,
+        file: Arc<OpenFile>,
+        batch_size_bytes: usize,
+        map: F,
+    ) -> Result<impl Stream<Item = Result<T>> + Send + use<T, F>> {
+        let stream = RowStream::new(file.clone(), 0..file.row_count, batch_size_bytes)?;
+        let batches = futures::stream::try_unfold(stream, |mut stream| async move {
+            Ok(stream.fetch_next().await?.map(|batch| (batch, stream)))
+        });
+        let (compute, map) = (self.environment.compute().clone(), Arc::new(map));
+        // One more than the threads, so that a fetch overlaps the decoding.
+        let concurrency = (compute.get_thread_count() + 1).min(MAX_CONCURRENT_BATCH_COUNT);
+        let jobs = batches.map_ok(move |batch: EncodedBatch| {
+            let (compute, map) = (compute.clone(), map.clone());
+            async move { compute.run(Priority::Foreground, move || batch.decode().map(&*map)).await }
+        });
+        Ok(jobs.try_buffered(concurrency))
+    }
+}

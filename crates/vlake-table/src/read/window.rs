@@ -1,0 +1,174 @@
+//! The fetched values of one column for a range of rows.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use bytes::{Buf, Bytes};
+use vlake_core::Result;
+
+use super::file::FetchedRange;
+use crate::layout::{ColumnLayout, ExtentContent, PageRange, intersect};
+use crate::page::{ByteReader, Codec, ColumnType, PageHeader};
+
+pub(super) struct ColumnWindow {
+    column_type: ColumnType,
+    parts: Vec<Part>,
+}
+
+struct Part {
+    /// The indexes in the column.
+    values: Range<u64>,
+    content: PartContent,
+}
+
+enum PartContent {
+    Plain(FetchedRange),
+    Pages { pages: Arc<Pages>, dictionary: Option<Arc<Pages>> },
+}
+
+/// Pages that are decoded once, for all windows and batches that overlap them.
+pub(super) struct Pages {
+    stored: FetchedRange,
+    codec: Codec,
+    /// The PLAIN values of each page, with their count.
+    decoded: OnceLock<Result<Vec<(usize, Bytes)>>>,
+}
+
+/// Pages by file offset.
+pub(super) type PageCache = BTreeMap<u64, Arc<Pages>>;
+
+/// The byte ranges that a window needs.
+#[derive(Default)]
+pub(super) struct FetchPlan {
+    pub ranges: Vec<Range<u64>>,
+    /// The pages that an earlier window has fetched.
+    pub reused_pages: PageCache,
+}
+
+impl FetchPlan {
+    pub fn add_column(&mut self, column: &ColumnLayout, rows: &Range<u32>, cache: &PageCache) {
+        for (extent, overlap) in column.find_extents(rows) {
+            match &extent.content {
+                ExtentContent::Plain { offset } => {
+                    let size_bytes = column.column_type.value_type.get_size_bytes().unwrap_or(0);
+                    let locate = |value| offset + (value - extent.values.start) * size_bytes as u64;
+                    self.ranges.push(locate(overlap.start)..locate(overlap.end));
+                }
+                ExtentContent::Pages { pages, dictionary } => {
+                    for PageRange { range, .. } in dictionary.iter().chain([pages]) {
+                        match cache.get(&range.start) {
+                            Some(pages) => {
+                                drop(self.reused_pages.insert(range.start, pages.clone()))
+                            }
+                            None => self.ranges.push(range.clone()),
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl ColumnWindow {
+    /// `fetched` yields the ranges of `plan`, in order. Adds the window's pages to `cache`.
+    pub fn assemble(
+        column: &ColumnLayout,
+        rows: &Range<u32>,
+        plan: &FetchPlan,
+        fetched: &mut impl Iterator<Item = FetchedRange>,
+        cache: &mut PageCache,
+    ) -> Self {
+        let mut take_range = || fetched.next().expect("the plan has every range");
+        let mut parts = Vec::new();
+        for (extent, overlap) in column.find_extents(rows) {
+            let ExtentContent::Pages { pages, dictionary } = &extent.content else {
+                parts.push(Part { values: overlap, content: PartContent::Plain(take_range()) });
+                continue;
+            };
+            let mut take_pages = |&PageRange { ref range, codec, .. }: &PageRange| {
+                let pages = plan.reused_pages.get(&range.start).cloned().unwrap_or_else(|| {
+                    Arc::new(Pages { stored: take_range(), codec, decoded: OnceLock::new() })
+                });
+                cache.entry(range.start).or_insert(pages).clone()
+            };
+            let dictionary = dictionary.as_ref().map(&mut take_pages);
+            let content = PartContent::Pages { pages: take_pages(pages), dictionary };
+            parts.push(Part { values: extent.values.clone(), content });
+        }
+        Self { column_type: column.column_type, parts }
+    }
+
+    /// Appends the floats with the indexes `values` to `output`.
+    pub fn read_floats(&self, values: &Range<u64>, output: &mut Vec<f32>) -> Result<()> {
+        output.reserve_exact((values.end - values.start) as usize);
+        self.visit_plain(values, |plain| {
+            self.column_type.value_type.convert_floats(plain, output);
+            Ok(())
+        })
+    }
+
+    /// Calls `visit` with consecutive pieces of the PLAIN form of `values`.
+    pub fn visit_plain(
+        &self,
+        values: &Range<u64>,
+        mut visit: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let mut visit_overlap = |plain: &[u8], plain_values: Range<u64>| {
+            let overlap = intersect(&plain_values, values);
+            if overlap.is_empty() {
+                return Ok(());
+            }
+            let start = self.skip_values(plain, overlap.start - plain_values.start)?;
+            let end = self.skip_values(start, overlap.end - overlap.start)?;
+            visit(&start[..start.len() - end.len()])
+        };
+        for part in self.parts.iter().filter(|part| !intersect(&part.values, values).is_empty()) {
+            match &part.content {
+                PartContent::Plain(range) => visit_overlap(&range.verify()?, part.values.clone())?,
+                PartContent::Pages { pages, dictionary } => {
+                    let mut start = part.values.start;
+                    for (count, plain) in pages.decode(self.column_type, dictionary.as_deref())? {
+                        visit_overlap(plain, start..start + *count as u64)?;
+                        start += *count as u64;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn skip_values<'a>(&self, plain: &'a [u8], count: u64) -> Result<&'a [u8]> {
+        let mut reader = ByteReader(plain);
+        match self.column_type.value_type.get_size_bytes() {
+            Some(size_bytes) => drop(reader.read_bytes(count as usize * size_bytes)?),
+            None => (0..count).try_for_each(|_| reader.read_length_prefixed().map(drop))?,
+        }
+        Ok(reader.0)
+    }
+}
+
+impl Pages {
+    fn decode(
+        &self,
+        column_type: ColumnType,
+        dictionary: Option<&Pages>,
+    ) -> Result<&[(usize, Bytes)]> {
+        let decode_pages = || {
+            let dictionary = dictionary.map(|pages| pages.decode(column_type, None)).transpose()?;
+            let dictionary = dictionary.and_then(<[_]>::first).map(|(_, plain)| &plain[..]);
+            let mut stored = self.stored.verify()?;
+            let mut decoded = Vec::new();
+            while !stored.is_empty() {
+                let header = PageHeader::parse(&stored)?;
+                let page = header.open(&stored, self.codec, column_type)?;
+                // Validation has checked the size.
+                let plain = page.decode_values(column_type.value_type, dictionary, usize::MAX)?;
+                decoded.push((page.value_count, plain));
+                stored.advance(header.stored_size_bytes);
+            }
+            Ok(decoded)
+        };
+        self.decoded.get_or_init(decode_pages).as_deref().map_err(Clone::clone)
+    }
+}

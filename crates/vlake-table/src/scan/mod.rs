@@ -1,0 +1,9 @@
+//! Exact search over data files that no index covers.
+
+mod codes;
+mod search;
+
+pub(crate) use codes::CodeBlock;
+pub use codes::{LoadedFile, Residency};
+pub(crate) use search::DistanceFunction;
+pub use search::{ExactResult, ExactSearch};

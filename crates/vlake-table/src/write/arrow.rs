@@ -1,0 +1,73 @@
+//! Arrow IPC streams.
+
+use arrow_array::RecordBatch;
+use arrow_buffer::Buffer;
+use arrow_ipc::reader::BufferStreamReader;
+use arrow_schema::{ArrowError, SchemaRef};
+use bytes::Bytes;
+use vlake_core::{Error, Result};
+
+use crate::page::ByteReader;
+
+const CONTINUATION_MARKER: [u8; 4] = [0xff; 4];
+
+pub(super) struct StreamSize {
+    /// Of all batches, decompressed.
+    pub decoded_size_bytes: u64,
+    /// Of the largest batch that has to be decompressed.
+    pub max_decompressed_size_bytes: u64,
+}
+
+/// Reads the declared sizes, so that a stream can be refused before it is decompressed.
+pub(super) fn measure_stream(content: &[u8]) -> Result<StreamSize> {
+    if content.starts_with(b"ARROW1") {
+        return Err(Error::corrupt("the body is an Arrow IPC file, and must be an IPC stream"));
+    }
+    let mut size = StreamSize { decoded_size_bytes: 0, max_decompressed_size_bytes: 0 };
+    let mut reader = ByteReader(content);
+    let add_context = |error: Error| error.with_context("Arrow IPC stream is malformed");
+    while !reader.0.is_empty() {
+        reader.0 = reader.0.strip_prefix(&CONTINUATION_MARKER).unwrap_or(reader.0);
+        let metadata = reader.read_length_prefixed().map_err(add_context)?;
+        if metadata.is_empty() {
+            break;
+        }
+        let message = arrow_ipc::root_as_message(metadata)
+            .map_err(|error| add_context(Error::corrupt(error.to_string())))?;
+        let body = reader.read_bytes(message.bodyLength() as usize).map_err(add_context)?;
+        let dictionary = message.header_as_dictionary_batch().and_then(|batch| batch.data());
+        let Some(batch) = message.header_as_record_batch().or(dictionary) else { continue };
+        let measure_buffer = |buffer: &arrow_ipc::Buffer| {
+            let content = body.get(buffer.offset() as usize..).unwrap_or_default();
+            // A compressed buffer starts with its size, or with -1 if it is stored as it is.
+            let prefix = content
+                .first_chunk()
+                .filter(|_| batch.compression().is_some() && buffer.length() > 0);
+            prefix.map_or(0, |&prefix| i64::from_le_bytes(prefix)).max(buffer.length()) as u64
+        };
+        let buffer_sizes = batch.buffers().into_iter().flatten().map(measure_buffer);
+        let size_bytes = buffer_sizes.fold(0, u64::saturating_add);
+        // An array of nulls has values but no buffer.
+        let value_counts = batch.nodes().into_iter().flatten().map(|node| node.length() as u64);
+        let size_bytes = size_bytes.max(value_counts.fold(0, u64::saturating_add));
+        size.decoded_size_bytes = size.decoded_size_bytes.saturating_add(size_bytes);
+        if batch.compression().is_some() {
+            size.max_decompressed_size_bytes = size.max_decompressed_size_bytes.max(size_bytes);
+        }
+    }
+    if !reader.0.is_empty() {
+        return Err(Error::corrupt("the body goes on after the end of the Arrow IPC stream"));
+    }
+    Ok(size)
+}
+
+pub(super) fn decode_stream(
+    content: Bytes,
+) -> Result<(SchemaRef, impl Iterator<Item = Result<RecordBatch>>)> {
+    let reader = BufferStreamReader::try_new(Buffer::from(content)).map_err(convert_error)?;
+    Ok((reader.schema().clone(), reader.map(|batch| batch.map_err(convert_error))))
+}
+
+fn convert_error(error: ArrowError) -> Error {
+    Error::corrupt("Arrow IPC stream is malformed").with_source(error)
+}

@@ -1,0 +1,201 @@
+//! The write path: validate, stage, commit.
+//!
+//! A write stages its objects under names that carry the snapshot it has seen. If garbage
+//! collection has fenced that snapshot by the time of the commit, the objects may be gone, so the
+//! write stages them again under new names.
+
+mod arrow;
+mod input;
+mod json;
+mod parquet;
+mod prepare;
+mod validate;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use vlake_catalog::{
+    Catalog, DataFile, IdempotencyKey, ObjectKind, ObjectRef, Operation, Receipt, Snapshot, Table,
+};
+use vlake_core::{
+    Environment, Error, ErrorKind, MemoryBudget, Priority, Result, RowId, SnapshotId,
+};
+use vlake_storage::Store;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::TableOptions;
+pub use input::{RowFormat, validate_rows};
+use prepare::{PreparedRows, PreparedWrite};
+
+/// A write that is fenced this often is slower than the staging grace period.
+const MAX_ATTEMPT_COUNT: usize = 5;
+
+#[derive(Clone, Debug)]
+pub enum Write {
+    Append { format: RowFormat, content: Bytes },
+    Upsert { format: RowFormat, content: Bytes },
+    AddFiles { paths: Vec<String> },
+    Delete { ids: Vec<RowId> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteOutcome {
+    pub snapshot: SnapshotId,
+    pub row_count: u64,
+}
+
+/// Receives hints, which may be lost.
+#[async_trait]
+pub trait WriteObserver: Send + Sync + 'static {
+    /// Runs while `file` is being stored, before its commit, and is cancelled after a short
+    /// timeout. The file has no id yet, so caches key it by path.
+    async fn observe_file(&self, table: &Table, file: &DataFile, content: Bytes);
+}
+
+/// The write path of a node, for all tables.
+pub struct Writer {
+    environment: Environment,
+    store: Arc<dyn Store>,
+    catalog: Catalog,
+    memory_budget: MemoryBudget,
+    observer: Option<Arc<dyn WriteObserver>>,
+    options: TableOptions,
+}
+
+impl Writer {
+    /// Decoding draws on `memory_budget`; the caller accounts for the request's own bytes.
+    pub fn new(
+        environment: Environment,
+        store: Arc<dyn Store>,
+        catalog: Catalog,
+        memory_budget: MemoryBudget,
+        observer: Option<Arc<dyn WriteObserver>>,
+        options: TableOptions,
+    ) -> Self {
+        Self { environment, store, catalog, memory_budget, observer, options }
+    }
+
+    /// Validates, stages and commits `write`, and starts again if it is fenced. After
+    /// `Unavailable` the outcome is unknown; after any other error nothing was committed.
+    pub async fn write(
+        &self,
+        table: &Table,
+        write: Write,
+        idempotency_key: Option<String>,
+    ) -> Result<WriteOutcome> {
+        let (write, key) = match idempotency_key {
+            None => (write, None),
+            Some(key) => {
+                let add_hash = move || {
+                    let content_hash = write.compute_hash();
+                    (write, Some(IdempotencyKey { key, content_hash }))
+                };
+                self.environment.compute().run(Priority::Foreground, add_hash).await
+            }
+        };
+        let head = table.get_fresh_head().await?;
+        if let Some(key) = &key
+            && let Some(receipt) = head.find_receipt(key).await?
+        {
+            return Ok(receipt.into());
+        }
+        let prepared = self.prepare_write(head.get_settings(), write).await?;
+        Ok(self.commit_write(table, head, &prepared, key.as_ref()).await?.into())
+    }
+
+    async fn commit_write(
+        &self,
+        table: &Table,
+        mut head: Snapshot,
+        prepared: &PreparedWrite,
+        key: Option<&IdempotencyKey>,
+    ) -> Result<Receipt> {
+        let uuid = head.get_uuid();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let operation = match prepared {
+                PreparedWrite::Operation(operation) => operation.clone(),
+                PreparedWrite::Rows(rows) => {
+                    let files = vec![self.stage_rows(table, &head, rows).await?];
+                    match rows.replaced_ids.clone() {
+                        None => Operation::Append { files },
+                        Some(ids) => Operation::Upsert { ids, files },
+                    }
+                }
+            };
+            match table.commit_with_key(&head, operation, key).await {
+                Err(error) if error.kind() == ErrorKind::Fenced => {
+                    metrics::counter!("vlake_fenced_writes_total").increment(1);
+                    tracing::info!(table = table.get_name(), %error, "staging a write again");
+                }
+                result => return result,
+            }
+            head = table.get_fresh_head().await?;
+            if head.get_uuid() != uuid {
+                let message = format!("table {:?} was dropped during the write", table.get_name());
+                return Err(Error::new(ErrorKind::TableNotFound, message));
+            }
+        }
+        Err(Error::unavailable(format!(
+            "the write took longer than the staging grace period {MAX_ATTEMPT_COUNT} times"
+        )))
+    }
+
+    async fn stage_rows(
+        &self,
+        table: &Table,
+        head: &Snapshot,
+        rows: &PreparedRows,
+    ) -> Result<DataFile> {
+        let index = rows.index.as_ref().map(|content| ObjectRef {
+            path: head.create_staged_path(ObjectKind::FileIndex),
+            size_bytes: content.len() as u64,
+        });
+        let path = head.create_staged_path(ObjectKind::DataFile);
+        let file = DataFile { path, index, ..rows.file.clone() };
+        let put_data = self.store.put(&file.path, rows.content.clone());
+        let put_index = async {
+            let (Some(index), Some(content)) = (&file.index, &rows.index) else { return Ok(()) };
+            self.store.put(&index.path, content.clone()).await
+        };
+        let send_hint = async {
+            if let Some(observer) = &self.observer {
+                let hint = observer.observe_file(table, &file, rows.content.clone());
+                tokio::time::timeout(self.options.hint_timeout, hint).await.ok();
+            }
+            Ok(())
+        };
+        futures::try_join!(put_data, put_index, send_hint)?;
+        Ok(file)
+    }
+}
+
+impl Write {
+    /// Stored with idempotency keys, so it must be the same in every release.
+    fn compute_hash(&self) -> u128 {
+        let mut hasher = Xxh3::new();
+        let mut add_field = |tag: u8, bytes: &[u8]| {
+            hasher.update(&[tag]);
+            hasher.update(&(bytes.len() as u64).to_le_bytes());
+            hasher.update(bytes);
+        };
+        match self {
+            Self::Append { content, .. } => add_field(b'a', content),
+            Self::Upsert { content, .. } => add_field(b'u', content),
+            Self::AddFiles { paths } => {
+                paths.iter().for_each(|path| add_field(b'f', path.as_bytes()))
+            }
+            Self::Delete { ids } => ids.iter().for_each(|id| match id {
+                RowId::Int64(id) => add_field(b'i', &id.to_le_bytes()),
+                RowId::String(id) => add_field(b's', id.as_bytes()),
+            }),
+        }
+        hasher.digest128()
+    }
+}
+
+impl From<Receipt> for WriteOutcome {
+    fn from(receipt: Receipt) -> Self {
+        Self { snapshot: receipt.snapshot, row_count: receipt.row_count }
+    }
+}

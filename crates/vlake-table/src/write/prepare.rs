@@ -1,0 +1,207 @@
+//! The part of a write that does not depend on a snapshot: conversion and validation.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use vlake_catalog::{DataFile, Operation, TableSettings};
+use vlake_core::{Error, ErrorKind, IdType, Priority, Result, RowId, RowIdRef};
+
+use super::validate::{MemoryShare, Validation};
+use super::{RowFormat, Write, Writer};
+use crate::errors::{add_file_context, catch_decoder_panic, convert_input_error};
+use crate::read::{OpenFile, Source};
+use crate::{Reader, Residency, TableOptions, VectorBatch};
+
+const MAX_DELETE_ID_COUNT: usize = 1_000_000;
+const MAX_PATH_COUNT: usize = 100_000;
+/// More than the threads, because a validation also waits for the store.
+const MIN_CONCURRENT_FILE_COUNT: usize = 32;
+const ID_BATCH_SIZE_BYTES: usize = 1 << 20;
+/// The batches that are decoded at once, to build a file index or to collect ids.
+const BATCH_MEMORY_BYTES: usize = 32 << 20;
+
+pub(super) enum PreparedWrite {
+    /// Needs no staged object.
+    Operation(Operation),
+    Rows(PreparedRows),
+}
+
+pub(super) struct PreparedRows {
+    /// Without a path and a file index, which depend on the snapshot.
+    pub file: DataFile,
+    pub content: Bytes,
+    pub index: Option<Bytes>,
+    /// The ids of an upsert.
+    pub replaced_ids: Option<Arc<[RowId]>>,
+    _memory: MemoryShare,
+}
+
+impl Writer {
+    pub(super) async fn prepare_write(
+        &self,
+        settings: &TableSettings,
+        write: Write,
+    ) -> Result<PreparedWrite> {
+        let is_upsert = matches!(write, Write::Upsert { .. });
+        Ok(match write {
+            Write::Append { format, content } | Write::Upsert { format, content } => {
+                let rows = self.prepare_rows(settings, format, content, is_upsert).await;
+                PreparedWrite::Rows(rows.map_err(convert_input_error)?)
+            }
+            Write::AddFiles { paths } => {
+                let files = self.validate_files(settings, &paths).await?;
+                PreparedWrite::Operation(Operation::RegisterFiles { files })
+            }
+            Write::Delete { ids } => {
+                check_deleted_ids(settings.id_type, &ids)?;
+                PreparedWrite::Operation(Operation::Delete { ids: ids.into() })
+            }
+        })
+    }
+
+    async fn prepare_rows(
+        &self,
+        settings: &TableSettings,
+        format: RowFormat,
+        content: Bytes,
+        is_upsert: bool,
+    ) -> Result<PreparedRows> {
+        let compute = self.environment.compute();
+        let mut memory = MemoryShare::new(&self.memory_budget);
+        let content = self.convert_rows(settings, format, content, &mut memory).await?;
+        let base_bytes = memory.get_size_bytes();
+        let validation = Validation {
+            compute,
+            priority: Priority::Foreground,
+            settings,
+            options: &self.options,
+            source: Source::Memory(content.clone()),
+            path: "".into(),
+            size_bytes: content.len() as u64,
+        };
+        let file = validation.run(&mut memory).await?;
+
+        let reader = Reader::new(self.environment.clone(), self.store.clone(), settings);
+        let measure_rows =
+            |residency| reader.estimate_loaded_size_bytes(file.row_count.into(), residency);
+        let index_size_bytes = measure_rows(Residency::Codes);
+        let has_index = (1..=self.options.max_file_index_size_bytes).contains(&index_size_bytes);
+        let needed_bytes = base_bytes
+            + measure_rows(Residency::CodesAndVectors).min(BATCH_MEMORY_BYTES)
+            + if has_index { 2 * index_size_bytes } else { 0 }
+            + if is_upsert { file.row_count as usize * 3 * size_of::<RowId>() } else { 0 };
+        memory.grow_to(needed_bytes).await?;
+
+        let open_file = OpenFile::new(&file, Source::Memory(content.clone()))?;
+        let (mut replaced_ids, mut index) = (None, None);
+        if is_upsert {
+            let list_ids = |batch: VectorBatch| {
+                batch.iter().map(|(_, id, _)| id.into()).collect::<Vec<RowId>>()
+            };
+            let batches = reader.map_batches(open_file.clone(), ID_BATCH_SIZE_BYTES, list_ids)?;
+            let ids = batches.try_concat().await?;
+            replaced_ids =
+                Some(compute.run(Priority::Foreground, || check_distinct_ids(ids)).await?);
+        }
+        if has_index {
+            let loaded = reader.encode_file(open_file, Residency::Codes).await?;
+            index = Some(compute.run(Priority::Foreground, move || loaded.encode_index()).await);
+        }
+        Ok(PreparedRows { file, content, index, replaced_ids, _memory: memory })
+    }
+
+    async fn convert_rows(
+        &self,
+        settings: &TableSettings,
+        format: RowFormat,
+        content: Bytes,
+        memory: &mut MemoryShare,
+    ) -> Result<Bytes> {
+        let compute = self.environment.compute();
+        let (input, options) = (content.clone(), self.options.clone());
+        let estimate = move || format.estimate_memory_bytes(&input, &options);
+        memory.grow_to(compute.run(Priority::Foreground, estimate).await?).await?;
+        let (settings, options) = (settings.clone(), self.options.clone());
+        let convert = move || format.convert_rows(&settings, &options, content, 0);
+        compute.run(Priority::Foreground, || catch_decoder_panic(convert)).await
+    }
+
+    async fn validate_files(
+        &self,
+        settings: &TableSettings,
+        paths: &[String],
+    ) -> Result<Vec<DataFile>> {
+        if paths.is_empty() {
+            return Err(Error::invalid_argument("paths is empty"));
+        }
+        check_length("paths", paths.len(), MAX_PATH_COUNT)?;
+        let paths = self.catalog.resolve_registered_paths(paths).await?;
+        // A registered file is never held in memory, so it may have any size.
+        let options = &TableOptions { max_decoded_size_bytes: u64::MAX, ..self.options.clone() };
+        let validations = stream::iter(paths).map(|path: String| async move {
+            let file = self.validate_file(settings, options, &path).await;
+            file.map_err(|error| add_file_context(convert_input_error(error), &path))
+        });
+        let thread_count = self.environment.compute().get_thread_count();
+        validations.buffered(MIN_CONCURRENT_FILE_COUNT.max(2 * thread_count)).try_collect().await
+    }
+
+    async fn validate_file(
+        &self,
+        settings: &TableSettings,
+        options: &TableOptions,
+        path: &str,
+    ) -> Result<DataFile> {
+        let Some(metadata) = self.store.head(path).await? else {
+            return Err(Error::invalid_argument("does not exist in the store"));
+        };
+        let validation = Validation {
+            compute: self.environment.compute(),
+            priority: Priority::Background,
+            settings,
+            options,
+            source: Source::Store(self.store.clone()),
+            path: path.into(),
+            size_bytes: metadata.size_bytes,
+        };
+        let file = validation.run(&mut MemoryShare::new(&self.memory_budget)).await?;
+        // The program that wrote the file may not have synced it.
+        self.store.sync(path).await?;
+        Ok(file)
+    }
+}
+
+fn check_length(name: &str, length: usize, max_length: usize) -> Result<()> {
+    if length > max_length {
+        let message = format!("{name} has {length} values, and the limit is {max_length}");
+        return Err(Error::new(ErrorKind::TooLarge, message));
+    }
+    Ok(())
+}
+
+fn check_deleted_ids(id_type: IdType, ids: &[RowId]) -> Result<()> {
+    check_length("ids", ids.len(), MAX_DELETE_ID_COUNT)?;
+    let is_string = id_type == IdType::String;
+    match ids.iter().position(|id| matches!(id, RowId::String(_)) != is_string) {
+        None => Ok(()),
+        Some(index) => Err(Error::invalid_argument(format!(
+            "ids[{index}] is {}, but the table's id_type is {}",
+            RowIdRef::from(&ids[index]),
+            if is_string { "string" } else { "int64" }
+        ))),
+    }
+}
+
+fn check_distinct_ids(ids: Vec<RowId>) -> Result<Arc<[RowId]>> {
+    let mut rows: Vec<u32> = (0..ids.len() as u32).collect();
+    rows.sort_by_key(|&row| &ids[row as usize]);
+    match rows.array_windows().find(|&&[first, second]| ids[first as usize] == ids[second as usize])
+    {
+        None => Ok(ids.into()),
+        Some(&[first, second]) => Err(Error::invalid_argument(format!(
+            "row {second}: id {} is in row {first} too, and an upsert takes each id once",
+            RowIdRef::from(&ids[first as usize])
+        ))),
+    }
+}

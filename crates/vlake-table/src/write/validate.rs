@@ -1,0 +1,145 @@
+//! Runs the validation of one Parquet file: its reads, its CPU jobs and its memory.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use vlake_catalog::{DataFile, TableSettings};
+use vlake_core::{Compute, Error, ErrorKind, MemoryBudget, Priority, Reservation, Result};
+
+use crate::TableOptions;
+use crate::errors::catch_decoder_panic;
+use crate::inspect::{Demand, Inspector, locate_footer};
+use crate::read::{OpenFile, Source};
+
+/// The memory of a decoded footer, for each of its bytes.
+const FOOTER_EXPANSION_FACTOR: usize = 8;
+
+/// One task's share of the memory budget.
+pub(super) struct MemoryShare {
+    budget: MemoryBudget,
+    size_bytes: usize,
+    reservation: Option<Reservation>,
+}
+
+impl MemoryShare {
+    pub fn new(budget: &MemoryBudget) -> Self {
+        Self { budget: budget.clone(), size_bytes: 0, reservation: None }
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Waits until the share is at least `size_bytes`. The old reservation is released first,
+    /// because tasks that wait while they hold one can deadlock.
+    pub async fn grow_to(&mut self, size_bytes: usize) -> Result<()> {
+        let capacity_bytes = self.budget.get_capacity_bytes();
+        if size_bytes > capacity_bytes {
+            return Err(Error::new(
+                ErrorKind::TooLarge,
+                format!(
+                    "decoding needs {size_bytes} bytes of memory, and the node's memory limit leaves \
+                 {capacity_bytes} for it"
+                ),
+            ));
+        }
+        if size_bytes > self.size_bytes {
+            self.reservation = None;
+            self.reservation = Some(self.budget.reserve(size_bytes).await);
+            self.size_bytes = size_bytes;
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct Validation<'a> {
+    pub compute: &'a Compute,
+    pub priority: Priority,
+    pub settings: &'a TableSettings,
+    pub options: &'a TableOptions,
+    pub source: Source,
+    pub path: Arc<str>,
+    pub size_bytes: u64,
+}
+
+impl Validation<'_> {
+    /// The memory that validation takes is added to what `memory` holds.
+    pub async fn run(mut self, memory: &mut MemoryShare) -> Result<DataFile> {
+        let read_size_bytes = self.options.read_size_bytes as u64;
+        let mut base_bytes = memory.get_size_bytes();
+        if matches!(self.source, Source::Store(_)) {
+            // One read is inspected while the next is in flight.
+            base_bytes += self.size_bytes.min(2 * read_size_bytes) as usize;
+        }
+        memory.grow_to(base_bytes + self.size_bytes.min(read_size_bytes) as usize).await?;
+        if self.size_bytes <= read_size_bytes {
+            self.source = Source::Memory(self.read_range(0..self.size_bytes).await?);
+        }
+        let tail = self.read_range(self.size_bytes.saturating_sub(8)..self.size_bytes).await?;
+        let footer = locate_footer(&tail, self.size_bytes)?;
+        base_bytes += FOOTER_EXPANSION_FACTOR * (footer.end - footer.start) as usize;
+        memory.grow_to(base_bytes).await?;
+        let footer_content = self.read_range(footer.clone()).await?;
+        let create_inspector = {
+            let (settings, options) = (self.settings.clone(), self.options.clone());
+            let (footer, content) = (footer.clone(), footer_content.clone());
+            move || catch_decoder_panic(|| Inspector::new(&settings, &options, footer, &content, 0))
+        };
+        let inspector = self.compute.run(self.priority, create_inspector).await?;
+        let inspector = self.inspect_content(inspector, memory, base_bytes).await?;
+        let file = inspector.finish(self.path, self.size_bytes);
+        if matches!(self.source, Source::Store(_)) {
+            let checked_footer = OpenFile::new(&file, self.source)?.fetch_range(footer).await?;
+            if checked_footer.verify().ok() != Some(footer_content) {
+                return Err(Error::invalid_argument("the file changed while it was read"));
+            }
+        }
+        Ok(file)
+    }
+
+    async fn inspect_content(
+        &self,
+        mut inspector: Inspector,
+        memory: &mut MemoryShare,
+        base_bytes: usize,
+    ) -> Result<Inspector> {
+        let block_size_bytes = inspector.get_block_size_bytes() as u64;
+        let plan_read = |start: u64, min_size_bytes: usize| {
+            let size_bytes = match self.source {
+                Source::Store(_) => min_size_bytes.max(self.options.read_size_bytes) as u64,
+                Source::Memory(_) => self.size_bytes,
+            };
+            start..self.size_bytes.min(start + size_bytes.next_multiple_of(block_size_bytes))
+        };
+        let mut range = plan_read(0, 0);
+        let mut input = self.read_range(range.clone()).await?;
+        let mut demand = Some(Demand::default());
+        while demand.is_some() || !input.is_empty() {
+            let Demand { input_size_bytes, memory_bytes } = demand.unwrap_or_default();
+            memory.grow_to(base_bytes + memory_bytes).await?;
+            let page_memory_bytes = memory.get_size_bytes() - base_bytes;
+            // A page that waits for memory gets no further input, which would pile up.
+            let is_input_needed = input_size_bytes > 0 || memory_bytes == 0;
+            let job_input = if is_input_needed { std::mem::take(&mut input) } else { Bytes::new() };
+            let missing_size_bytes = input_size_bytes.saturating_sub(job_input.len());
+            let job = self.compute.run(self.priority, move || {
+                let demand =
+                    catch_decoder_panic(|| inspector.inspect(job_input, page_memory_bytes))?;
+                Ok((inspector, demand))
+            });
+            if is_input_needed {
+                range = plan_read(range.end, missing_size_bytes);
+                ((inspector, demand), input) =
+                    futures::try_join!(job, self.read_range(range.clone()))?;
+            } else {
+                (inspector, demand) = job.await?;
+            }
+        }
+        Ok(inspector)
+    }
+
+    async fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
+        self.source.read_range(&self.path, range).await
+    }
+}
