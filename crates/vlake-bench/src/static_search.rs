@@ -42,6 +42,9 @@ pub struct Arguments {
     /// How long the queries are repeated.
     #[arg(long, default_value_t = 3)]
     seconds: u64,
+    /// Only times queries.npy: skips the brute-force scan and the cross-modal queries.
+    #[arg(long)]
+    no_recall: bool,
 }
 
 #[derive(Serialize)]
@@ -60,7 +63,7 @@ struct Report {
 #[derive(Serialize)]
 struct SearchReport {
     qps: f64,
-    recall: f64,
+    recall: Option<f64>,
     mean_probed_cluster_count: f64,
     mean_scanned_row_count: f64,
 }
@@ -131,7 +134,7 @@ async fn search_table(
         npy::write_array(path, &ids)?;
     }
     let queries = dataset.read_queries(QueryClass::CrossModal, usize::MAX);
-    let cross_modal = match queries.is_empty() {
+    let cross_modal = match queries.is_empty() || arguments.no_recall {
         true => None,
         false => Some(measure_searches(arguments, &node, dataset, queries).await?.0),
     };
@@ -170,12 +173,13 @@ async fn measure_searches(
     }
     let queries = Arc::new(queries);
     let qps = measure_qps(arguments, node, &queries).await?;
-    let truth = GroundTruth::compute(dataset, &queries, Metric::Cosine, K, |_, _| true);
-    let recalls =
-        (0..query_count).map(|index| truth.compute_recall(index, ids.row(index).to_vec()));
+    let compute_recall = || {
+        let truth = GroundTruth::compute(dataset, &queries, Metric::Cosine, K, |_, _| true);
+        truth.compute_mean_recall(ids.outer_iter().map(|row| row.to_vec()))
+    };
     let report = SearchReport {
         qps,
-        recall: recalls.sum::<f64>() / query_count as f64,
+        recall: (!arguments.no_recall).then(compute_recall),
         mean_probed_cluster_count: probed_cluster_count as f64 / query_count as f64,
         mean_scanned_row_count: scanned_row_count as f64 / query_count as f64,
     };

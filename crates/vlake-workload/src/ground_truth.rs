@@ -104,6 +104,13 @@ impl GroundTruth {
         let correct_count = rows.iter().filter(|(_, id)| result_ids.contains(id)).count();
         if rows.is_empty() { 1.0 } else { correct_count as f64 / rows.len().min(self.k) as f64 }
     }
+
+    /// `results` holds the result ids of each query, in order.
+    pub fn compute_mean_recall(&self, results: impl IntoIterator<Item = Vec<i64>>) -> f64 {
+        let recalls =
+            results.into_iter().enumerate().map(|(index, ids)| self.compute_recall(index, ids));
+        recalls.sum::<f64>() / self.candidates.len() as f64
+    }
 }
 
 struct Scan<'a, F> {
