@@ -55,14 +55,14 @@ pub(super) async fn write_block_run(
         let model = model.clone();
         let encode_blocks = move || {
             let entries = batch.iter().flat_map(Slice::iter);
-            let blocks: Vec<Bytes> =
-                entries.filter_map(|entry| writer.push(&model, entry)).collect();
-            (writer, blocks)
+            let blocks: Vec<Bytes> = entries.filter_map(|entry| writer.push(&model, entry)).collect();
+            // One write for all, because each write to a directory store changes threads.
+            (writer, blocks.concat())
         };
-        let blocks;
-        (writer, blocks) = resources.compute(encode_blocks).await;
-        for block in blocks {
-            upload.write(block).await?;
+        let content;
+        (writer, content) = resources.compute(encode_blocks).await;
+        if !content.is_empty() {
+            upload.write(content.into()).await?;
         }
     }
     let (content, directory_size_bytes) = writer.finish();

@@ -1,0 +1,74 @@
+//! Reads a generation without the indexer's own readers.
+
+use std::ops::Range;
+
+use vlake_catalog::Snapshot;
+use vlake_index::{BlockDirectory, Entries, Entry, Model, RefineSection, SegmentDirectory, ShardId};
+use vlake_storage::Store;
+
+use crate::harness::Rows;
+
+fn to_usize(range: &Range<u64>) -> Range<usize> {
+    range.start as usize..range.end as usize
+}
+
+pub async fn read_model(store: &dyn Store, snapshot: &Snapshot) -> Model {
+    Model::decode(&store.get(&snapshot.get_generation().unwrap().model.path).await.unwrap()).unwrap()
+}
+
+/// Asserts that the index reaches each live covered row exactly once and no other row, and that a
+/// reader of the data files finds the same rows.
+pub async fn check_snapshot(store: &dyn Store, snapshot: &Snapshot, live_rows: &Rows) {
+    let generation = snapshot.get_generation().unwrap();
+    let model = read_model(store, snapshot).await;
+    let mut indexed_rows = Rows::new();
+    let mut hidden_positions = Vec::new();
+    for (shard, base) in generation.bases.iter().enumerate() {
+        let clusters = model.get_shard_clusters(shard as ShardId);
+        let mut add_entry = |entry: Entry<'_>| {
+            let position = (entry.file_id, entry.row);
+            assert!(clusters.contains(&entry.cluster), "{position:?} is in the wrong shard");
+            if snapshot.is_hidden(entry.id, entry.file_id) {
+                hidden_positions.push(position);
+            } else {
+                let previous = indexed_rows.insert(position, entry.id.into());
+                assert_eq!(previous, None, "{position:?} is indexed twice");
+            }
+        };
+        let bytes = store.get(&base.object.path).await.unwrap();
+        let directory_start = bytes.len() - base.object.directory_size_bytes as usize;
+        let directory = SegmentDirectory::decode(&bytes[directory_start..]).unwrap();
+        let segments = directory.get_segments();
+        assert_eq!(segments.iter().map(|info| u64::from(info.row_count)).sum::<u64>(), base.row_count);
+        for info in segments {
+            let section = RefineSection::open(&model, info, bytes.slice(to_usize(&info.refine)));
+            section.unwrap().iter().for_each(&mut add_entry);
+        }
+        for delta in generation.get_shard_deltas(shard) {
+            let bytes = store.get(&delta.object.path).await.unwrap();
+            let directory_start = bytes.len() - delta.object.directory_size_bytes as usize;
+            let directory = BlockDirectory::decode(&bytes[directory_start..]).unwrap();
+            for block in directory.get_blocks(clusters.clone()) {
+                let entries = Entries::decode_block(&model, bytes.slice(to_usize(&block.range)));
+                entries.unwrap().iter().for_each(&mut add_entry);
+            }
+        }
+    }
+    let covered_end = snapshot.get_covered_end();
+    let expected: Vec<_> = live_rows.range(..(covered_end, 0)).collect();
+    assert_eq!(indexed_rows.len(), expected.len());
+    assert!(indexed_rows.iter().eq(expected));
+
+    let deletion_vectors = snapshot.get_deletion_vectors(0..covered_end).await.unwrap();
+    for (file_id, file) in (0..).zip(snapshot.get_files(0..covered_end).await.unwrap()) {
+        for row in 0..file.row_count {
+            let is_deleted = deletion_vectors.get(&file_id).is_some_and(|rows| rows.contains(row));
+            if live_rows.contains_key(&(file_id, row)) {
+                assert!(!is_deleted, "live row {file_id}:{row} is in a deletion vector");
+            } else {
+                let is_recorded = is_deleted || hidden_positions.contains(&(file_id, row));
+                assert!(is_recorded, "dropped row {file_id}:{row} is in no deletion vector");
+            }
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Nodes that die, pause or see store errors, and objects that are damaged.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use tokio::time::{Instant, sleep, sleep_until};
+use vlake_indexer::{IndexerOptions, verify_index};
+use vlake_storage::{Fault, LatencyProfile, RequestKind};
+
+use crate::harness::{Harness, IndexNode, create_manual_options};
+
+/// Options with which a rebuild of 1,000 rows takes one node 50 s.
+fn create_throttled_options() -> IndexerOptions {
+    IndexerOptions { max_rebuild_row_rate: Some(20.0), ..create_manual_options() }
+}
+
+/// Counts the tasks that `node` completes from now on.
+fn count_markers(node: &IndexNode) -> Arc<AtomicUsize> {
+    let marker_count = Arc::new(AtomicUsize::new(0));
+    let counter = marker_count.clone();
+    node.store.set_fault_hook(move |request| {
+        let is_marker = request.kind == RequestKind::PutIfAbsent && request.path.ends_with(".done");
+        counter.fetch_add(usize::from(is_marker), Ordering::Relaxed);
+        None
+    });
+    marker_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn added_nodes_share_a_running_rebuild_without_repeating_tasks() {
+    let mut results = Vec::new();
+    for node_count in [1, 3] {
+        let mut harness = Harness::new(1).await;
+        harness.append_files(10, 100).await;
+        let mut nodes = vec![harness.start_node(create_throttled_options()).await];
+        let mut counts = vec![count_markers(&nodes[0])];
+        harness.wait_until(|head| head.get_build().is_some()).await;
+        let started_at = Instant::now();
+        while nodes.len() < node_count {
+            nodes.push(harness.start_node(create_throttled_options()).await);
+            counts.extend(nodes.last().map(count_markers));
+        }
+        harness.wait_for_generation(1).await;
+        let counts: Vec<usize> = counts.iter().map(|count| count.load(Ordering::Relaxed)).collect();
+        assert!(!counts.contains(&0), "{counts:?}");
+        results.push((counts.iter().sum::<usize>(), started_at.elapsed()));
+    }
+    let [(single_count, single_duration), (shared_count, shared_duration)] = results[..] else { unreachable!() };
+    assert!(shared_count <= single_count + 1, "{results:?}");
+    assert!(shared_duration < single_duration.mul_f64(0.6), "{results:?}");
+}
+
+/// The node that began the build stops at its `request_index`-th write, and a second one starts.
+async fn stop_first_node_at(request_index: usize, is_killed: bool) -> bool {
+    let mut harness = Harness::new(request_index as u64).await;
+    harness.append_files(10, 100).await;
+    harness.delete(0..50).await;
+    let first = harness.start_node(create_manual_options()).await;
+    let resumed_at = Instant::now() + Duration::from_secs(30);
+    let write_count = Arc::new(AtomicUsize::new(0));
+    let counter = write_count.clone();
+    first.store.set_fault_hook(move |request| {
+        let is_write = matches!(request.kind, RequestKind::Put | RequestKind::PutIfAbsent);
+        let count = counter.fetch_add(usize::from(is_write), Ordering::Relaxed);
+        (count >= request_index && Instant::now() < resumed_at).then(|| Fault::PauseBefore(sleep_until(resumed_at).boxed()))
+    });
+    sleep(Duration::from_secs(2)).await;
+    let head = harness.wait_until(|_| true).await;
+    if head.get_generation().is_some() {
+        return false;
+    }
+    first.set_isolated(true);
+    let first = if is_killed {
+        first.kill();
+        None
+    } else {
+        Some(first)
+    };
+
+    let _second = harness.start_node(create_manual_options()).await;
+    harness.wait_for_generation(1).await;
+    assert!(Instant::now() < resumed_at, "the rebuild waited for the stopped node");
+    if let Some(build) = head.get_build() {
+        let applied_snapshot = harness.get_generation().bases[0].applied_snapshot;
+        assert_eq!(applied_snapshot, build.id, "the build was started again");
+    }
+    if let Some(first) = first {
+        sleep_until(resumed_at).await;
+        first.set_isolated(false);
+        harness.append(10).await;
+        sleep(Duration::from_secs(10)).await;
+        harness.wait_for_generation(1).await;
+        assert_eq!(harness.get_generation().number, 1);
+    }
+    true
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebuild_survives_a_kill_or_pause_at_every_write() {
+    let mut request_index = 0;
+    while stop_first_node_at(request_index, request_index % 2 == 0).await {
+        request_index += 1;
+    }
+    assert!(request_index > 50, "the rebuild made only {request_index} writes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_work_completes_under_store_errors() {
+    for seed in 0..4 {
+        let mut harness = Harness::new(seed).await;
+        harness.append_files(10, 100).await;
+        let mut nodes = Vec::new();
+        for _ in 0..2 {
+            let node = harness.start_node(create_manual_options()).await;
+            let environment = harness.environment.clone();
+            node.store.set_latency(Some(LatencyProfile::S3));
+            node.store.set_fault_hook(move |_| match environment.generate_u64() % 200 {
+                0 => Some(Fault::Fail),
+                1 => Some(Fault::FailAfterApply),
+                2 => Some(Fault::ApplyLater(Duration::from_secs(2))),
+                3 => Some(Fault::Reject),
+                _ => None,
+            });
+            nodes.push(node);
+        }
+        harness.wait_for_generation(1).await;
+        harness.request_rebuild().await;
+        for round in 0..30 {
+            harness.append(10).await;
+            harness.delete(round * 40..round * 40 + 5).await;
+            sleep(Duration::from_secs(1)).await;
+            harness.check_index().await;
+        }
+        harness.wait_for_generation(2).await;
+        harness.wait_until(|head| head.get_tombstone_count() == 0).await;
+        harness.check_index().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_build_is_abandoned_and_replaced() {
+    let mut harness = Harness::new(2).await;
+    harness.append(1000).await;
+    let node = harness.start_node(create_manual_options()).await;
+    node.store.set_fault_hook(|request| request.path.ends_with(".spill").then_some(Fault::Fail));
+    let head = harness.wait_until(|head| head.get_build().is_some()).await;
+    let stalled_id = head.get_build().unwrap().id;
+    harness.wait_until(|head| head.get_build().is_some_and(|build| build.id != stalled_id)).await;
+    node.store.clear_fault_hook();
+    harness.wait_for_generation(1).await;
+}
+
+async fn damage_object(harness: &Harness, path: &str) {
+    let mut content = harness.store.get(path).await.unwrap().to_vec();
+    let index = content.len() / 3;
+    content[index] ^= 1;
+    harness.store.put(path, Bytes::from(content)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn build_with_a_damaged_scratch_object_starts_again() {
+    for extension in [".sample", ".points", ".spill"] {
+        let mut harness = Harness::new(3).await;
+        harness.append(1000).await;
+        let _node = harness.start_node(create_throttled_options()).await;
+        let head = harness.wait_until(|head| head.get_build().is_some()).await;
+        let build_id = head.get_build().unwrap().id;
+        loop {
+            let objects = harness.store.list_all(&head.get_scratch_directory(build_id)).await.unwrap();
+            if let Some(object) = objects.iter().find(|object| object.path.ends_with(extension)) {
+                break damage_object(&harness, &object.path).await;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        harness.wait_for_generation(1).await;
+        assert!(harness.get_generation().bases[0].applied_snapshot > build_id, "{extension}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_artifact_is_found_and_rebuilt() {
+    for (target, is_verified) in (0..3).flat_map(|target| [(target, false), (target, true)]) {
+        let mut harness = Harness::new(4).await;
+        harness.append(1000).await;
+        let node = harness.start_node(create_manual_options()).await;
+        harness.wait_for_generation(1).await;
+        harness.append(20).await;
+        harness.wait_for_generation(1).await;
+        node.kill();
+        let (head, generation) = (harness.get_head(), harness.get_generation());
+        let verify = || verify_index(&harness.environment, &harness.store, &harness.table, &head);
+        assert_eq!(verify().await.unwrap(), [""; 0]);
+
+        let path = [&generation.model.path, &generation.bases[1].object.path, &generation.deltas[0].object.path][target];
+        damage_object(&harness, path).await;
+        if is_verified {
+            let problems = verify().await.unwrap();
+            assert!(problems.len() == 1 && problems[0].contains(&**path), "{problems:?}");
+        } else {
+            // The delta and the fold of these rows read every object.
+            harness.append(100).await;
+        }
+        let _node = harness.start_node(create_manual_options()).await;
+        harness.wait_for_generation(2).await;
+    }
+}

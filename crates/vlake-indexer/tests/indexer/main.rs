@@ -1,0 +1,8 @@
+//! Runs indexers on an in-memory store in simulated time, and checks the stored index itself.
+
+mod contents;
+mod faults;
+mod harness;
+mod long_rebuild;
+mod maintenance;
+mod rebuild;

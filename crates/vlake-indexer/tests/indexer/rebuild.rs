@@ -1,0 +1,170 @@
+//! When rebuilds start, and what they publish.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tokio::time::{Instant, sleep};
+use vlake_catalog::{BaseRun, DeltaRun, Generation, Snapshot, TableSettings};
+use vlake_core::Metric;
+use vlake_indexer::{IndexObserver, IndexerOptions, Phase, read_progress};
+use vlake_storage::LatencyProfile;
+use vlake_workload::Stream;
+
+use crate::contents::read_model;
+use crate::harness::{DIMENSION, Harness, create_manual_options, create_options, get_generation_number};
+
+#[tokio::test(start_paused = true)]
+async fn tiny_tables_are_indexed_on_request() {
+    for (row_count, dimension, metric) in [(1, 1, Metric::Cosine), (1, 3, Metric::L2), (9, 100, Metric::Dot)] {
+        let mut harness = Harness::with_settings(1, TableSettings { metric, ..TableSettings::new(dimension) }).await;
+        let _node = harness.start_node(IndexerOptions::default()).await;
+        harness.request_rebuild().await;
+        sleep(Duration::from_secs(10)).await;
+        let head = harness.wait_until(|_| true).await;
+        assert!(head.get_generation().is_none() && head.is_rebuild_requested());
+        harness.append_vectors((1..=row_count).map(|row| vec![row as f32; dimension]).collect()).await;
+        harness.wait_for_generation(1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_table_is_rebuilt_within_a_second_at_s3_latency() {
+    let mut harness = Harness::new(2).await;
+    harness.append_files(5, 1000).await;
+    let node = harness.start_node(IndexerOptions::default()).await;
+    harness.wait_for_generation(1).await;
+    node.store.set_latency(Some(LatencyProfile::S3));
+    harness.request_rebuild().await;
+    let requested_at = Instant::now();
+    harness.wait_for_generation(2).await;
+    assert!(requested_at.elapsed() < Duration::from_secs(1), "{:?}", requested_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_with_every_row_deleted_is_rebuilt_and_grows_again() {
+    let mut harness = Harness::new(3).await;
+    harness.append_files(4, 250).await;
+    harness.delete(0..1000).await;
+    let _node = harness.start_node(create_manual_options()).await;
+    harness.wait_for_generation(1).await;
+    harness.wait_until(|head| head.get_tombstone_count() == 0).await;
+    harness.request_rebuild().await;
+    harness.wait_for_generation(2).await;
+    harness.append(100).await;
+    harness.wait_for_generation(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebuild_in_little_memory_keeps_every_row_of_a_skewed_table() {
+    let mut harness = Harness::new(4).await;
+    harness.append(3000).await;
+    harness.append_vectors(vec![vec![1.0; DIMENSION]; 1500]).await;
+    harness.append_files(100, 1).await;
+    harness.delete(2900..3100).await;
+    let _node = harness.start_node(IndexerOptions { memory_bytes: 400 << 10, ..create_manual_options() }).await;
+    harness.wait_for_generation(1).await;
+    // The distinct rows fill about 97 clusters of 31. The identical ones must attract no more.
+    let model = read_model(&*harness.store, &harness.get_head()).await;
+    assert!((70..=110).contains(&model.get_cluster_count()), "{}", model.get_cluster_count());
+    assert!(model.get_shard_count() > 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn doubling_starts_a_rebuild() {
+    let mut harness = Harness::new(5).await;
+    harness.append(1000).await;
+    let options = IndexerOptions { max_drift_factor: f64::INFINITY, ..create_options() };
+    let _node = harness.start_node(options).await;
+    harness.wait_for_generation(1).await;
+    harness.append(999).await;
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(get_generation_number(&harness.wait_until(|_| true).await), 1);
+    harness.append(1).await;
+    harness.wait_for_generation(2).await;
+}
+
+/// Returns whether a table of 4,000 rows is rebuilt after `create_vector` has made 1,600 more.
+async fn is_rebuilt_after_growth(options: IndexerOptions, create_vector: impl Fn(Vec<f32>) -> Vec<f32>) -> bool {
+    let settings = TableSettings { metric: Metric::L2, ..TableSettings::new(DIMENSION) };
+    let mut harness = Harness::with_settings(6, settings).await;
+    harness.append(4000).await;
+    let _node = harness.start_node(options).await;
+    harness.wait_for_generation(1).await;
+    let vectors = harness.generator.generate_rows(Stream::Base, 4000..5600);
+    harness.append_vectors(vectors.rows().into_iter().map(|row| create_vector(row.to_vec())).collect()).await;
+    sleep(Duration::from_secs(60)).await;
+    harness.wait_for_generation(1).await;
+    let number = harness.get_generation().number;
+    assert!(number <= 2, "rebuilt {number} times");
+    number == 2
+}
+
+#[tokio::test(start_paused = true)]
+async fn drift_and_imbalance_each_start_one_rebuild() {
+    let mut options = IndexerOptions::default().with_small_thresholds(4000, DIMENSION);
+    options.build.centroid_sample_count = 64;
+    assert!(!is_rebuilt_after_growth(options.clone(), |vector| vector).await);
+
+    let drift_options = IndexerOptions { max_imbalance_factor: f64::INFINITY, ..options.clone() };
+    let scale = |vector: Vec<f32>| vector.iter().map(|value| 3.0 * value).collect();
+    assert!(is_rebuilt_after_growth(drift_options, scale).await);
+
+    let imbalance_options = IndexerOptions { max_drift_factor: f64::INFINITY, ..options };
+    let concentrate = |vector: Vec<f32>| vector.iter().map(|value| 0.2 + 1e-3 * value).collect();
+    assert!(is_rebuilt_after_growth(imbalance_options, concentrate).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_during_a_rebuild_starts_another_and_progress_rises() {
+    let mut harness = Harness::new(7).await;
+    harness.append(1000).await;
+    let _node = harness.start_node(IndexerOptions { max_rebuild_row_rate: Some(10.0), ..create_manual_options() }).await;
+    harness.wait_until(|head| head.get_build().is_some()).await;
+    harness.request_rebuild().await;
+    let mut reports = Vec::new();
+    while let Some(progress) = read_progress(&*harness.store, &harness.wait_until(|_| true).await).await
+        && harness.get_head().get_generation().is_none()
+    {
+        reports.push((Instant::now(), progress));
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert!(reports.is_sorted_by_key(|(_, progress)| (progress.phase, progress.fraction)));
+    let (reported_at, progress) = reports[reports.len() * 3 / 4];
+    assert_eq!(progress.phase, Phase::Finish);
+    let ratio = progress.remaining_time.unwrap().div_duration_f64(reported_at.elapsed());
+    assert!((0.5..2.0).contains(&ratio), "{progress:?} with {:?} left", reported_at.elapsed());
+    harness.wait_for_generation(2).await;
+}
+
+/// Calibrates generations, and never answers the other hints.
+struct SlowObserver;
+
+#[async_trait]
+impl IndexObserver for SlowObserver {
+    async fn observe_delta(&self, _: &Snapshot, _: &Generation, _: &DeltaRun) {
+        std::future::pending().await
+    }
+
+    async fn observe_base(&self, _: &Snapshot, _: usize, _: &BaseRun) {
+        std::future::pending().await
+    }
+
+    async fn observe_generation(&self, _: &Snapshot, _: &Generation) -> Option<f32> {
+        sleep(Duration::from_secs(10)).await;
+        Some(2.5)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn publication_takes_the_calibration_and_the_files_that_arrived_meanwhile() {
+    let mut harness = Harness::new(8).await;
+    harness.append(1000).await;
+    let _node = harness.start_observed_node(create_manual_options(), Some(Arc::new(SlowObserver))).await;
+    sleep(Duration::from_secs(5)).await;
+    harness.append(100).await;
+    let head = harness.wait_until(|head| head.get_generation().is_some()).await;
+    assert_eq!((head.get_covered_end(), harness.get_generation().search_effort), (2, 2.5));
+    harness.wait_until(|head| head.get_generation().unwrap().deltas.is_empty()).await;
+    harness.check_index().await;
+}
