@@ -15,6 +15,8 @@ use crate::resources::{Job, Resources};
 
 /// The file list is read from the catalog in pages of this many files.
 const FILE_PAGE_SIZE: usize = 1024;
+/// Decoded vectors are processed in batches of this size, which stay in the L2 cache.
+const DECODE_SIZE_BYTES: usize = 512 << 10;
 /// Opening a file costs about as much as this many rows.
 pub const FILE_COST_ROW_COUNT: u64 = 16;
 
@@ -138,8 +140,7 @@ pub fn map_batches<T: Send + 'static>(
     let settings = context.get_head()?.get_settings().clone();
     let reader = Reader::new(resources.environment.clone(), resources.store.clone(), &settings);
     let vector_size_bytes = settings.dimension * size_of::<f32>();
-    // A row is held as stored, decoded and processed, and every thread needs a job.
-    let job_row_size_bytes = 2 * vector_size_bytes + output_row_size_bytes;
+    let job_row_size_bytes = vector_size_bytes + output_row_size_bytes;
     let job_row_count = (resources.get_target_job_size_bytes() / job_row_size_bytes)
         .min(context.node.options.batch_size_bytes / vector_size_bytes)
         .max(1);
@@ -159,7 +160,7 @@ pub fn map_batches<T: Send + 'static>(
     let jobs = pieces.try_flatten().map(move |piece: Result<(Arc<File>, Range<u32>)>| {
         let (file, rows) = piece?;
         let row_count = rows.len();
-        let mut batches = reader.stream_rows(&file.record, rows, row_count * vector_size_bytes)?;
+        let mut batches = reader.stream_rows(&file.record, rows, DECODE_SIZE_BYTES)?;
         let size_bytes = batches.estimate_memory_bytes() + row_count * output_row_size_bytes;
         let (process, resources) = (process.clone(), owner.clone());
         let future = async move {

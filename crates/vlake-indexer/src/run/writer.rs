@@ -55,7 +55,8 @@ pub(super) async fn write_block_run(
         let model = model.clone();
         let encode_blocks = move || {
             let entries = batch.iter().flat_map(Slice::iter);
-            let blocks: Vec<Bytes> = entries.filter_map(|entry| writer.push(&model, entry)).collect();
+            let blocks: Vec<Bytes> =
+                entries.filter_map(|entry| writer.push(&model, entry)).collect();
             // One write for all, because each write to a directory store changes threads.
             (writer, blocks.concat())
         };

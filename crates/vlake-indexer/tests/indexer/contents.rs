@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use vlake_catalog::Snapshot;
-use vlake_index::{BlockDirectory, Entries, Entry, Model, RefineSection, SegmentDirectory, ShardId};
+use vlake_index::{
+    BlockDirectory, Entries, Entry, Model, RefineSection, SegmentDirectory, ShardId,
+};
 use vlake_storage::Store;
 
 use crate::harness::Rows;
@@ -13,7 +15,8 @@ fn to_usize(range: &Range<u64>) -> Range<usize> {
 }
 
 pub async fn read_model(store: &dyn Store, snapshot: &Snapshot) -> Model {
-    Model::decode(&store.get(&snapshot.get_generation().unwrap().model.path).await.unwrap()).unwrap()
+    Model::decode(&store.get(&snapshot.get_generation().unwrap().model.path).await.unwrap())
+        .unwrap()
 }
 
 /// Asserts that the index reaches each live covered row exactly once and no other row, and that a
@@ -39,7 +42,10 @@ pub async fn check_snapshot(store: &dyn Store, snapshot: &Snapshot, live_rows: &
         let directory_start = bytes.len() - base.object.directory_size_bytes as usize;
         let directory = SegmentDirectory::decode(&bytes[directory_start..]).unwrap();
         let segments = directory.get_segments();
-        assert_eq!(segments.iter().map(|info| u64::from(info.row_count)).sum::<u64>(), base.row_count);
+        assert_eq!(
+            segments.iter().map(|info| u64::from(info.row_count)).sum::<u64>(),
+            base.row_count
+        );
         for info in segments {
             let section = RefineSection::open(&model, info, bytes.slice(to_usize(&info.refine)));
             section.unwrap().iter().for_each(&mut add_entry);

@@ -48,7 +48,9 @@ async fn added_nodes_share_a_running_rebuild_without_repeating_tasks() {
         assert!(!counts.contains(&0), "{counts:?}");
         results.push((counts.iter().sum::<usize>(), started_at.elapsed()));
     }
-    let [(single_count, single_duration), (shared_count, shared_duration)] = results[..] else { unreachable!() };
+    let [(single_count, single_duration), (shared_count, shared_duration)] = results[..] else {
+        unreachable!()
+    };
     assert!(shared_count <= single_count + 1, "{results:?}");
     assert!(shared_duration < single_duration.mul_f64(0.6), "{results:?}");
 }
@@ -65,7 +67,8 @@ async fn stop_first_node_at(request_index: usize, is_killed: bool) -> bool {
     first.store.set_fault_hook(move |request| {
         let is_write = matches!(request.kind, RequestKind::Put | RequestKind::PutIfAbsent);
         let count = counter.fetch_add(usize::from(is_write), Ordering::Relaxed);
-        (count >= request_index && Instant::now() < resumed_at).then(|| Fault::PauseBefore(sleep_until(resumed_at).boxed()))
+        (count >= request_index && Instant::now() < resumed_at)
+            .then(|| Fault::PauseBefore(sleep_until(resumed_at).boxed()))
     });
     sleep(Duration::from_secs(2)).await;
     let head = harness.wait_until(|_| true).await;
@@ -169,7 +172,8 @@ async fn build_with_a_damaged_scratch_object_starts_again() {
         let head = harness.wait_until(|head| head.get_build().is_some()).await;
         let build_id = head.get_build().unwrap().id;
         loop {
-            let objects = harness.store.list_all(&head.get_scratch_directory(build_id)).await.unwrap();
+            let objects =
+                harness.store.list_all(&head.get_scratch_directory(build_id)).await.unwrap();
             if let Some(object) = objects.iter().find(|object| object.path.ends_with(extension)) {
                 break damage_object(&harness, &object.path).await;
             }
@@ -194,7 +198,11 @@ async fn damaged_artifact_is_found_and_rebuilt() {
         let verify = || verify_index(&harness.environment, &harness.store, &harness.table, &head);
         assert_eq!(verify().await.unwrap(), [""; 0]);
 
-        let path = [&generation.model.path, &generation.bases[1].object.path, &generation.deltas[0].object.path][target];
+        let path = [
+            &generation.model.path,
+            &generation.bases[1].object.path,
+            &generation.deltas[0].object.path,
+        ][target];
         damage_object(&harness, path).await;
         if is_verified {
             let problems = verify().await.unwrap();

@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures::future::RemoteHandle;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
-use vlake_catalog::{Catalog, CatalogOptions, Generation, Operation, Snapshot, Table, TableSettings};
+use vlake_catalog::{
+    Catalog, CatalogOptions, Generation, Operation, Snapshot, Table, TableSettings,
+};
 use vlake_cluster::{Cluster, ClusterOptions, LocalNetwork, MemberState, Partition, Role};
 use vlake_core::{Environment, FileId, IdType, MemoryBudget, RowId};
 use vlake_indexer::{IndexObserver, Indexer, IndexerOptions};
@@ -61,7 +63,10 @@ pub struct IndexNode {
 impl IndexNode {
     /// Makes the node silent to its peers.
     pub fn set_isolated(&self, is_isolated: bool) {
-        self.cluster.set_partition(Partition { blocks_incoming: is_isolated, blocks_outgoing: is_isolated });
+        self.cluster.set_partition(Partition {
+            blocks_incoming: is_isolated,
+            blocks_outgoing: is_isolated,
+        });
     }
 
     pub fn kill(self) {
@@ -80,35 +85,78 @@ impl Harness {
         let environment = Environment::for_test(seed);
         let store: Arc<dyn Store> = Arc::new(MemoryStore::new());
         let network = LocalNetwork::new();
-        let cluster = join_cluster(&environment, store.clone(), &network, "ingest", Role::Ingest).await;
-        let catalog = Catalog::new(environment.clone(), store.clone(), Some(cluster), CatalogOptions::default());
+        let cluster =
+            join_cluster(&environment, store.clone(), &network, "ingest", Role::Ingest).await;
+        let catalog = Catalog::new(
+            environment.clone(),
+            store.clone(),
+            Some(cluster),
+            CatalogOptions::default(),
+        );
         let generator = Generator::new(seed, settings.dimension);
         let table = catalog.create_table("table", settings, None).await.unwrap();
         let budget = MemoryBudget::new(1 << 30);
-        let writer = Writer::new(environment.clone(), store.clone(), budget, None, TableOptions::default());
+        let writer = Writer::new(
+            environment.clone(),
+            store.clone(),
+            catalog.clone(),
+            budget,
+            None,
+            TableOptions::default(),
+        );
         let live_rows = Rows::new();
-        Self { environment, store, catalog, table, live_rows, generator, network, writer, next_id: 0, next_file_id: 0 }
+        Self {
+            environment,
+            store,
+            catalog,
+            table,
+            live_rows,
+            generator,
+            network,
+            writer,
+            next_id: 0,
+            next_file_id: 0,
+        }
     }
 
     pub async fn start_node(&self, options: IndexerOptions) -> IndexNode {
         self.start_observed_node(options, None).await
     }
 
-    pub async fn start_observed_node(&self, options: IndexerOptions, observer: Option<Arc<dyn IndexObserver>>) -> IndexNode {
+    pub async fn start_observed_node(
+        &self,
+        options: IndexerOptions,
+        observer: Option<Arc<dyn IndexObserver>>,
+    ) -> IndexNode {
         let environment = &self.environment;
         let store = InstrumentedStore::new(self.store.clone(), environment.clone());
         let shared: Arc<dyn Store> = Arc::new(store.clone());
         let address = format!("index-{}", environment.generate_u64());
-        let cluster = join_cluster(environment, shared.clone(), &self.network, &address, Role::Index).await;
-        let catalog = Catalog::new(environment.clone(), shared.clone(), Some(cluster.clone()), CatalogOptions::default());
-        let indexer = Indexer::start(environment.clone(), shared, catalog.clone(), cluster.clone(), observer, options);
-        let garbage_collection = environment.spawn_scoped(async move { catalog.run_garbage_collection().await });
+        let cluster =
+            join_cluster(environment, shared.clone(), &self.network, &address, Role::Index).await;
+        let catalog = Catalog::new(
+            environment.clone(),
+            shared.clone(),
+            Some(cluster.clone()),
+            CatalogOptions::default(),
+        );
+        let indexer = Indexer::start(
+            environment.clone(),
+            shared,
+            catalog.clone(),
+            cluster.clone(),
+            observer,
+            options,
+        );
+        let garbage_collection =
+            environment.spawn_scoped(async move { catalog.run_garbage_collection().await });
         IndexNode { store, cluster, _indexer: indexer, _garbage_collection: garbage_collection }
     }
 
     /// Appends one file of generated rows with new ids.
     pub async fn append(&mut self, row_count: usize) {
-        let vectors = self.generator.generate_rows(Stream::Base, self.next_id..self.next_id + row_count);
+        let vectors =
+            self.generator.generate_rows(Stream::Base, self.next_id..self.next_id + row_count);
         self.append_vectors(vectors.rows().into_iter().map(|row| row.to_vec()).collect()).await;
     }
 
@@ -175,7 +223,12 @@ impl Harness {
             if condition(&head) {
                 return head;
             }
-            assert!(Instant::now() < deadline, "timed out at {:?} {:?}", head.get_build(), head.get_generation());
+            assert!(
+                Instant::now() < deadline,
+                "timed out at {:?} {:?}",
+                head.get_build(),
+                head.get_generation()
+            );
             sleep(Duration::from_millis(10)).await;
         }
     }
@@ -201,9 +254,22 @@ pub fn is_covered(head: &Snapshot) -> bool {
     head.get_covered_end() == head.get_next_file_id()
 }
 
-async fn join_cluster(environment: &Environment, store: Arc<dyn Store>, network: &LocalNetwork, address: &str, role: Role) -> Cluster {
+async fn join_cluster(
+    environment: &Environment,
+    store: Arc<dyn Store>,
+    network: &LocalNetwork,
+    address: &str,
+    role: Role,
+) -> Cluster {
     let transport = network.create_transport(environment, address);
-    let cluster = Cluster::new(environment.clone(), store, transport, address, &[role], ClusterOptions::default());
+    let cluster = Cluster::new(
+        environment.clone(),
+        store,
+        transport,
+        address,
+        &[role],
+        ClusterOptions::default(),
+    );
     cluster.join(MemberState::Ready).await;
     cluster
 }

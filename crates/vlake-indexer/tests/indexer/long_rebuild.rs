@@ -46,7 +46,10 @@ async fn rebuild_of_40_minutes_publishes_at_the_first_attempt_under_constant_cha
         sleep_until(started_at + Duration::from_secs(second as u64)).await;
         head = harness.wait_until(|_| true).await;
         let lag_seconds = head.get_next_file_id() - head.get_covered_end();
-        assert!(lag_seconds < MAX_INDEX_LAG_SECONDS, "{lag_seconds} files are uncovered at {second} s");
+        assert!(
+            lag_seconds < MAX_INDEX_LAG_SECONDS,
+            "{lag_seconds} files are uncovered at {second} s"
+        );
         if second % 300 == 0 {
             harness.check_index().await;
         }

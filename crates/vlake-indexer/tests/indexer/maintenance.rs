@@ -30,7 +30,8 @@ async fn commit_is_covered_within_a_second_at_s3_latency() {
 async fn merges_bound_the_delta_count() {
     let mut harness = Harness::new(2).await;
     harness.append(1000).await;
-    let _node = harness.start_node(IndexerOptions { fold_ratio: 10.0, ..create_manual_options() }).await;
+    let _node =
+        harness.start_node(IndexerOptions { fold_ratio: 10.0, ..create_manual_options() }).await;
     harness.wait_for_generation(1).await;
     for _ in 0..40 {
         harness.append(7).await;
@@ -48,7 +49,10 @@ async fn folds_absorb_deltas_and_retire_tombstones() {
         let settings = TableSettings { id_type, ..TableSettings::new(DIMENSION) };
         let mut harness = Harness::with_settings(3, settings).await;
         harness.append_files(4, 250).await;
-        let _nodes = [harness.start_node(create_manual_options()).await, harness.start_node(create_manual_options()).await];
+        let _nodes = [
+            harness.start_node(create_manual_options()).await,
+            harness.start_node(create_manual_options()).await,
+        ];
         harness.wait_for_generation(1).await;
         for round in 0..10 {
             harness.append(30).await;
@@ -69,7 +73,8 @@ async fn single_tombstone_is_folded_only_when_old() {
     let mut harness = Harness::new(4).await;
     harness.append(1000).await;
     let max_tombstone_age = Duration::from_secs(100);
-    let _node = harness.start_node(IndexerOptions { max_tombstone_age, ..create_manual_options() }).await;
+    let _node =
+        harness.start_node(IndexerOptions { max_tombstone_age, ..create_manual_options() }).await;
     harness.wait_for_generation(1).await;
     harness.delete(5..6).await;
     let deleted_at = Instant::now();
@@ -94,7 +99,12 @@ async fn backlog_and_file_larger_than_memory_become_deltas() {
     harness.append(5000).await;
     harness.append_files(30, 1).await;
 
-    let options = IndexerOptions { memory_bytes: 100 << 10, fold_ratio: 100.0, max_delta_count: 100, ..create_manual_options() };
+    let options = IndexerOptions {
+        memory_bytes: 100 << 10,
+        fold_ratio: 100.0,
+        max_delta_count: 100,
+        ..create_manual_options()
+    };
     let _node = harness.start_node(options).await;
     harness.wait_for_generation(1).await;
     let deltas = &harness.get_generation().deltas;

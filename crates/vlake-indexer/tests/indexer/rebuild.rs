@@ -12,18 +12,26 @@ use vlake_storage::LatencyProfile;
 use vlake_workload::Stream;
 
 use crate::contents::read_model;
-use crate::harness::{DIMENSION, Harness, create_manual_options, create_options, get_generation_number};
+use crate::harness::{
+    DIMENSION, Harness, create_manual_options, create_options, get_generation_number,
+};
 
 #[tokio::test(start_paused = true)]
 async fn tiny_tables_are_indexed_on_request() {
-    for (row_count, dimension, metric) in [(1, 1, Metric::Cosine), (1, 3, Metric::L2), (9, 100, Metric::Dot)] {
-        let mut harness = Harness::with_settings(1, TableSettings { metric, ..TableSettings::new(dimension) }).await;
+    for (row_count, dimension, metric) in
+        [(1, 1, Metric::Cosine), (1, 3, Metric::L2), (9, 100, Metric::Dot)]
+    {
+        let mut harness =
+            Harness::with_settings(1, TableSettings { metric, ..TableSettings::new(dimension) })
+                .await;
         let _node = harness.start_node(IndexerOptions::default()).await;
         harness.request_rebuild().await;
         sleep(Duration::from_secs(10)).await;
         let head = harness.wait_until(|_| true).await;
         assert!(head.get_generation().is_none() && head.is_rebuild_requested());
-        harness.append_vectors((1..=row_count).map(|row| vec![row as f32; dimension]).collect()).await;
+        harness
+            .append_vectors((1..=row_count).map(|row| vec![row as f32; dimension]).collect())
+            .await;
         harness.wait_for_generation(1).await;
     }
 }
@@ -62,7 +70,9 @@ async fn rebuild_in_little_memory_keeps_every_row_of_a_skewed_table() {
     harness.append_vectors(vec![vec![1.0; DIMENSION]; 1500]).await;
     harness.append_files(100, 1).await;
     harness.delete(2900..3100).await;
-    let _node = harness.start_node(IndexerOptions { memory_bytes: 400 << 10, ..create_manual_options() }).await;
+    let _node = harness
+        .start_node(IndexerOptions { memory_bytes: 400 << 10, ..create_manual_options() })
+        .await;
     harness.wait_for_generation(1).await;
     // The distinct rows fill about 97 clusters of 31. The identical ones must attract no more.
     let model = read_model(&*harness.store, &harness.get_head()).await;
@@ -85,14 +95,19 @@ async fn doubling_starts_a_rebuild() {
 }
 
 /// Returns whether a table of 4,000 rows is rebuilt after `create_vector` has made 1,600 more.
-async fn is_rebuilt_after_growth(options: IndexerOptions, create_vector: impl Fn(Vec<f32>) -> Vec<f32>) -> bool {
+async fn is_rebuilt_after_growth(
+    options: IndexerOptions,
+    create_vector: impl Fn(Vec<f32>) -> Vec<f32>,
+) -> bool {
     let settings = TableSettings { metric: Metric::L2, ..TableSettings::new(DIMENSION) };
     let mut harness = Harness::with_settings(6, settings).await;
     harness.append(4000).await;
     let _node = harness.start_node(options).await;
     harness.wait_for_generation(1).await;
     let vectors = harness.generator.generate_rows(Stream::Base, 4000..5600);
-    harness.append_vectors(vectors.rows().into_iter().map(|row| create_vector(row.to_vec())).collect()).await;
+    harness
+        .append_vectors(vectors.rows().into_iter().map(|row| create_vector(row.to_vec())).collect())
+        .await;
     sleep(Duration::from_secs(60)).await;
     harness.wait_for_generation(1).await;
     let number = harness.get_generation().number;
@@ -119,11 +134,14 @@ async fn drift_and_imbalance_each_start_one_rebuild() {
 async fn request_during_a_rebuild_starts_another_and_progress_rises() {
     let mut harness = Harness::new(7).await;
     harness.append(1000).await;
-    let _node = harness.start_node(IndexerOptions { max_rebuild_row_rate: Some(10.0), ..create_manual_options() }).await;
+    let _node = harness
+        .start_node(IndexerOptions { max_rebuild_row_rate: Some(10.0), ..create_manual_options() })
+        .await;
     harness.wait_until(|head| head.get_build().is_some()).await;
     harness.request_rebuild().await;
     let mut reports = Vec::new();
-    while let Some(progress) = read_progress(&*harness.store, &harness.wait_until(|_| true).await).await
+    while let Some(progress) =
+        read_progress(&*harness.store, &harness.wait_until(|_| true).await).await
         && harness.get_head().get_generation().is_none()
     {
         reports.push((Instant::now(), progress));
@@ -160,7 +178,8 @@ impl IndexObserver for SlowObserver {
 async fn publication_takes_the_calibration_and_the_files_that_arrived_meanwhile() {
     let mut harness = Harness::new(8).await;
     harness.append(1000).await;
-    let _node = harness.start_observed_node(create_manual_options(), Some(Arc::new(SlowObserver))).await;
+    let _node =
+        harness.start_observed_node(create_manual_options(), Some(Arc::new(SlowObserver))).await;
     sleep(Duration::from_secs(5)).await;
     harness.append(100).await;
     let head = harness.wait_until(|head| head.get_generation().is_some()).await;
