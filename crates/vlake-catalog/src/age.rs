@@ -1,0 +1,107 @@
+//! The age of snapshots, on the store's clock alone.
+//!
+//! The timestamp of entry N can be older than its commit: a writer may pause between creating a file
+//! and linking it. So the evidence that N was committed by some time is an object whose writer had
+//! already read N: entry N+1, or a marker if no entry follows soon.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::sleep;
+use vlake_core::envelope::Format;
+use vlake_core::{Error, Result, SnapshotId};
+use vlake_storage::ObjectMetadata;
+
+use crate::{Table, paths};
+
+/// Markers and the clock object have no content: only their timestamps matter.
+const MARKER_FORMAT: Format = Format { name: "marker", magic: *b"VLMK", version: 1 };
+
+/// S3 truncates timestamps to seconds, so an age can appear longer than it is by up to this much.
+const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
+
+/// Expiry may be late by 3 s or 1% of the retention. The resolution takes up to 2 s of that.
+const MIN_MARKER_DELAY: Duration = Duration::from_millis(500);
+const RETENTION_PER_MARKER_DELAY: u32 = 400;
+
+pub(crate) struct Ages {
+    now: Duration,
+    head: SnapshotId,
+    pub markers: Vec<(SnapshotId, ObjectMetadata)>,
+}
+
+fn create_marker_content() -> Bytes {
+    MARKER_FORMAT.seal(Vec::new())
+}
+
+impl Table {
+    /// Writes a marker for the cached head unless another entry follows it soon.
+    pub(crate) fn schedule_age_marker(&self) {
+        let head = self.inner.head.get();
+        let retention_seconds = head.snapshot.map_or(0, |it| it.get_settings().retention_seconds);
+        let delay = Duration::from_secs(retention_seconds) / RETENTION_PER_MARKER_DELAY;
+        let delay = delay.min(self.get_options().max_gc_interval).max(MIN_MARKER_DELAY);
+        let table = Arc::downgrade(&self.inner);
+        self.get_environment().spawn(async move {
+            sleep(delay).await;
+            if let Some(inner) = table.upgrade().filter(|inner| inner.head.get_id() == head.id) {
+                // The next GC round writes a missing marker.
+                Self { inner }.write_marker(head.id).await.ok();
+            }
+        });
+    }
+
+    async fn write_marker(&self, id: SnapshotId) -> Result<()> {
+        let path = format!("{}/{id}", paths::format_marker_directory(self.get_name()));
+        let store = &self.inner.log.objects.store;
+        store.put_if_absent(&path, create_marker_content()).await.map(drop)
+    }
+
+    /// Reads the store's time and the markers, and marks `head` if it has no marker.
+    pub(crate) async fn read_ages(&self, head: SnapshotId) -> Result<Ages> {
+        let store = &self.inner.log.objects.store;
+        let clock_path = paths::format_clock_path(self.get_name());
+        store.put(&clock_path, create_marker_content()).await?;
+        let clock = store.head(&clock_path).await?;
+        let clock = clock.ok_or_else(|| Error::unavailable(format!("{clock_path} is missing")))?;
+
+        let directory = paths::format_marker_directory(self.get_name());
+        let parse_marker = |object: ObjectMetadata| {
+            Some((object.path.strip_prefix(&directory)?.strip_prefix('/')?.parse().ok()?, object))
+        };
+        let markers = store.list_all(&directory).await?.into_iter().filter_map(parse_marker);
+        let markers: Vec<(SnapshotId, _)> = markers.filter(|(id, _)| *id <= head).collect();
+        if markers.iter().all(|(id, _)| *id < head) {
+            self.write_marker(head).await?;
+        }
+        Ok(Ages { now: clock.modified_at, head, markers })
+    }
+
+    /// The newest snapshot that was certainly committed at least `age` ago, or `floor` if that is
+    /// newer. All snapshots before it have been superseded for that long.
+    pub(crate) async fn find_snapshot_older_than(
+        &self,
+        ages: &Ages,
+        age: Duration,
+        floor: SnapshotId,
+    ) -> Result<SnapshotId> {
+        let Some(cutoff) = ages.now.checked_sub(age.saturating_add(TIMESTAMP_RESOLUTION)) else {
+            return Ok(floor);
+        };
+        let old_markers = ages.markers.iter().filter(|(_, marker)| marker.modified_at <= cutoff);
+        let mut found = old_markers.map(|(id, _)| *id).fold(floor, SnapshotId::max);
+        let mut end = ages.head;
+        // Most searches end with their first request: nothing has become old enough.
+        let mut candidate = found + 1;
+        while candidate < end {
+            if self.inner.log.get_write_time(candidate + 1).await? <= cutoff {
+                found = candidate;
+            } else {
+                end = candidate;
+            }
+            candidate = (found + 1).max(found.midpoint(end));
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,315 @@
+//! Every conflict rule, as one pure function. The committer runs it to decide what enters the log,
+//! and every reader runs it again to replay the log. [`Operation`] states the rules in prose.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use vlake_core::{Error, ErrorKind, FileId, Result, RowId, SnapshotId};
+
+use crate::command::{Change, Command};
+use crate::keys::{Key, KeyRecord};
+use crate::paths::{Scope, find_file_object_kind};
+use crate::state::{State, Watermarks};
+use crate::tombstones::TombstoneBatch;
+use crate::{BaseRun, Build, BuildOutput, DataFile, DeltaRun, FoldRound, Generation};
+use crate::{ObjectKind, Operation, Receipt};
+
+/// Returns `Conflict` with the formatted message unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        let is_satisfied: bool = $condition;
+        if !is_satisfied {
+            return Err(Error::conflict(format!($($message)+)));
+        }
+    };
+}
+
+/// Applies `command` as part of the log entry `state.id`.
+pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)> {
+    check_objects(state, command)?;
+    let mut next = state.clone();
+    match &*command.change {
+        Change::Operation(operation) => apply_operation(&mut next, operation)?,
+        Change::RaiseWatermarks(watermarks) => raise_watermarks(&mut next, watermarks)?,
+        Change::Checkpoint(checkpoint) => checkpoint.install(&mut next)?,
+    }
+    // The files after a build's base may be uncovered again when it publishes.
+    let build_end = next.build.as_ref().map_or(FileId::MAX, |build| build.file_id_end);
+    next.file_index_start = next.file_index_start.max(next.get_covered_end().min(build_end));
+
+    let receipt = Receipt {
+        snapshot: state.id,
+        row_count: next.row_count - state.row_count,
+        first_file_id: state.next_file_id,
+    };
+    let record = KeyRecord::Commit { content_hash: command.key.content_hash, receipt };
+    next.recent_keys.insert(command.key.key, record);
+    Ok((next, receipt))
+}
+
+/// Rejects a command that adds an object which GC may have deleted.
+fn check_objects(state: &State, command: &Command) -> Result<()> {
+    let change = &*command.change;
+    if change.get_registered_files().is_empty() {
+        for file in change.get_files() {
+            check_path(state, &file.path, Some(ObjectKind::DataFile))?;
+        }
+    }
+    for index in change.get_files().iter().flat_map(|file| &file.index) {
+        check_path(state, &index.path, Some(ObjectKind::FileIndex))?;
+    }
+    let kept_path = match (change, &state.generation) {
+        (Change::Operation(Operation::FoldShard { shard, .. }), Some(generation)) => {
+            generation.bases.get(*shard).map(|base| &base.object.path)
+        }
+        _ => None,
+    };
+    let objects = command.list_objects();
+    let mut added = objects.iter().filter(|object| Some(&object.path) != kept_path);
+    added.try_for_each(|object| check_path(state, &object.path, None))
+}
+
+fn check_path(state: &State, path: &str, file_object_kind: Option<ObjectKind>) -> Result<()> {
+    let fence = state.watermarks.fence;
+    let scope = state.get_namespace().parse_scope(path);
+    match scope.filter(|_| find_file_object_kind(path) == file_object_kind) {
+        Some(Scope::Staged(seen)) if seen < fence => {
+            let message = format!("{path} was staged under a snapshot below fence {fence}");
+            Err(Error::new(ErrorKind::Fenced, message))
+        }
+        Some(Scope::Staged(_)) => Ok(()),
+        Some(Scope::Build(id)) if file_object_kind.is_none() => {
+            require!(state.is_build_registered(id), "build {id} is not registered");
+            Ok(())
+        }
+        _ => Err(Error::internal(format!("{path} is not a staged path of the expected kind"))),
+    }
+}
+
+fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
+    match operation {
+        Operation::Append { files } => append_files(state, files)?,
+        Operation::Upsert { ids, files } => {
+            add_tombstones(state, ids);
+            append_files(state, files)?;
+        }
+        Operation::RegisterFiles { files } => {
+            register_paths(state, files)?;
+            append_files(state, files)?;
+        }
+        Operation::Delete { ids } => add_tombstones(state, ids),
+        Operation::PublishDelta { generation, delta } => {
+            let next_file_id = state.next_file_id;
+            let generation = get_generation(state, *generation)?;
+            check_interval(&delta.file_ids, generation.get_covered_end(), next_file_id)?;
+            generation.added_row_count += delta.row_count;
+            generation.added_squared_error_sum += delta.squared_error_sum;
+            generation.deltas.push(delta.clone());
+        }
+        Operation::MergeDeltas { generation, inputs, output } => {
+            merge_deltas(get_generation(state, *generation)?, inputs, output)?;
+        }
+        Operation::BeginFold { generation } => {
+            let snapshot = state.id;
+            let generation = get_generation(state, *generation)?;
+            require!(generation.fold_round.is_none(), "a fold round is in progress");
+            let file_id_end = generation.get_covered_end();
+            generation.fold_round = Some(FoldRound { snapshot, file_id_end });
+        }
+        Operation::FoldShard {
+            generation,
+            round,
+            shard,
+            applied_snapshot,
+            object,
+            row_count,
+            deletion_vectors,
+        } => {
+            require!(
+                (*round..state.id).contains(applied_snapshot),
+                "applied_snapshot {applied_snapshot} is not between round {round} and the head"
+            );
+            let create_base = |file_id_end| BaseRun {
+                object: object.clone(),
+                row_count: *row_count,
+                file_id_end,
+                applied_snapshot: *applied_snapshot,
+            };
+            fold_shard(get_generation(state, *generation)?, *round, *shard, create_base)?;
+            state.deletion_vectors.extend(deletion_vectors.clone());
+            retire_tombstones(state);
+        }
+        Operation::SetSearchEffort { generation, search_effort } => {
+            check_search_effort(*search_effort)?;
+            get_generation(state, *generation)?.search_effort = *search_effort;
+        }
+        Operation::RequestRebuild => state.is_rebuild_requested = true,
+        Operation::BeginBuild { replaced_generation, parameters } => {
+            require!(state.build.is_none(), "a build is registered");
+            let current = state.generation.as_ref().map(|generation| generation.number);
+            require!(
+                *replaced_generation == current,
+                "replaced_generation {replaced_generation:?} is not the current one, {current:?}"
+            );
+            state.build = Some(Build {
+                id: state.id,
+                generation: current.unwrap_or(0) + 1,
+                file_id_end: state.next_file_id,
+                row_count: state.row_count,
+                parameters: parameters.clone(),
+                is_requested: std::mem::take(&mut state.is_rebuild_requested),
+            });
+        }
+        Operation::AbandonBuild { build_id } => {
+            state.is_rebuild_requested |= take_build(state, *build_id)?.is_requested;
+            retire_tombstones(state);
+        }
+        Operation::PublishGeneration { build_id, output } => {
+            publish_generation(state, *build_id, output)?;
+            retire_tombstones(state);
+        }
+    }
+    Ok(())
+}
+
+fn append_files(state: &mut State, files: &[DataFile]) -> Result<()> {
+    let file_count = u64::from(state.next_file_id) + files.len() as u64;
+    state.next_file_id = FileId::try_from(file_count).map_err(|_| {
+        Error::new(ErrorKind::TooLarge, format!("file_count {file_count} exceeds {}", FileId::MAX))
+    })?;
+    state.row_count += files.iter().map(|file| u64::from(file.row_count)).sum::<u64>();
+    state.tail_files.extend(files.iter().cloned());
+    Ok(())
+}
+
+/// Checks only the paths since the checkpoint. The submitter has checked the key index.
+fn register_paths(state: &mut State, files: &[DataFile]) -> Result<()> {
+    for file in files {
+        let record = KeyRecord::Path { snapshot: state.id };
+        if state.recent_keys.insert(Key::for_path(&file.path), record).is_some() {
+            return Err(create_duplicate_path_error(&file.path));
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn create_duplicate_path_error(path: &str) -> Error {
+    Error::invalid_argument(format!("path {path:?} is already registered"))
+}
+
+fn add_tombstones(state: &mut State, ids: &Arc<[RowId]>) {
+    if !ids.is_empty() && state.next_file_id > 0 {
+        let (snapshot, file_id_end) = (state.id, state.next_file_id);
+        state.tombstones.push(TombstoneBatch { snapshot, file_id_end, ids: ids.clone() });
+        state.last_delete_snapshot = snapshot;
+    }
+}
+
+/// Retires the tombstones that every base has applied to all files that they concern. None retires
+/// while a build is registered: its bases have not applied them yet.
+fn retire_tombstones(state: &mut State) {
+    let (Some(generation), None) = (&state.generation, &state.build) else { return };
+    let snapshot = generation.bases.iter().map(|base| base.applied_snapshot).min();
+    let file_id_end = generation.bases.iter().map(|base| base.file_id_end).min();
+    if let Some(end) = state.tombstones.retire(snapshot.unwrap_or(0), file_id_end.unwrap_or(0)) {
+        state.retired_file_id_end = end;
+    }
+}
+
+fn get_generation(state: &mut State, number: u64) -> Result<&mut Generation> {
+    let generation = state.generation.as_mut().filter(|generation| generation.number == number);
+    let create_error = || Error::conflict(format!("generation {number} is not current"));
+    generation.map(Arc::make_mut).ok_or_else(create_error)
+}
+
+fn check_interval(file_ids: &Range<FileId>, covered_end: FileId, limit: FileId) -> Result<()> {
+    require!(
+        file_ids.start == covered_end && !file_ids.is_empty() && file_ids.end <= limit,
+        "file_ids {file_ids:?} is not a prefix of the uncovered files {covered_end}..{limit}"
+    );
+    Ok(())
+}
+
+fn check_search_effort(search_effort: f32) -> Result<()> {
+    if search_effort.is_finite() && search_effort > 0.0 {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(format!("search_effort {search_effort} is not a positive number")))
+}
+
+fn merge_deltas(generation: &mut Generation, inputs: &[Arc<str>], output: &DeltaRun) -> Result<()> {
+    let file_ids = &output.file_ids;
+    let start = generation.deltas.partition_point(|delta| delta.file_ids.start < file_ids.start);
+    let end = generation.deltas.partition_point(|delta| delta.file_ids.start < file_ids.end);
+    let replaced = generation.deltas.get(start..end).unwrap_or_default();
+    let union = replaced.first().zip(replaced.last());
+    require!(
+        union.is_some_and(|(first, last)| (first.file_ids.start..last.file_ids.end) == *file_ids)
+            && replaced.iter().map(|delta| &delta.object.path).eq(inputs),
+        "inputs {inputs:?} are not the deltas of file_ids {file_ids:?}"
+    );
+    let row_count: u64 = replaced.iter().map(|delta| delta.row_count).sum();
+    require!(output.row_count == row_count, "row_count {} is not {row_count}", output.row_count);
+    if let Some(FoldRound { file_id_end: cut, .. }) = generation.fold_round {
+        require!(
+            file_ids.end <= cut || cut <= file_ids.start,
+            "file_ids {file_ids:?} crosses the fold round's cut {cut}"
+        );
+    }
+    generation.deltas.splice(start..end, [output.clone()]);
+    Ok(())
+}
+
+fn fold_shard(
+    generation: &mut Generation,
+    round_snapshot: SnapshotId,
+    shard: usize,
+    create_base: impl FnOnce(FileId) -> BaseRun,
+) -> Result<()> {
+    let Some(round) = generation.fold_round.filter(|round| round.snapshot == round_snapshot) else {
+        return Err(Error::conflict(format!("fold round {round_snapshot} is not in progress")));
+    };
+    require!(
+        generation.bases.get(shard).is_some_and(|base| !round.is_folded(base)),
+        "shard {shard} does not exist or is already folded"
+    );
+    Arc::make_mut(&mut generation.bases)[shard] = create_base(round.file_id_end);
+    if generation.bases.iter().all(|base| round.is_folded(base)) {
+        generation.deltas.retain(|delta| delta.file_ids.start >= round.file_id_end);
+        generation.fold_round = None;
+    }
+    Ok(())
+}
+
+fn take_build(state: &mut State, build_id: SnapshotId) -> Result<Build> {
+    // A build cannot end in the entry that registers it, which keeps build ids unique.
+    let build = state.build.take().filter(|build| build.id == build_id && build_id < state.id);
+    build.ok_or_else(|| Error::conflict(format!("build {build_id} is not registered")))
+}
+
+fn publish_generation(state: &mut State, build_id: SnapshotId, output: &BuildOutput) -> Result<()> {
+    let build = take_build(state, build_id)?;
+    check_search_effort(output.search_effort)?;
+    require!(!output.bases.is_empty(), "build {build_id} has no base run");
+    let mut covered_end = build.file_id_end;
+    for delta in &output.deltas {
+        check_interval(&delta.file_ids, covered_end, state.next_file_id)?;
+        covered_end = delta.file_ids.end;
+    }
+    state.generation = Some(Arc::new(build.create_generation(output)));
+    state.deletion_vectors.extend(output.deletion_vectors.iter().cloned());
+    Ok(())
+}
+
+fn raise_watermarks(state: &mut State, raised: &Watermarks) -> Result<()> {
+    let Watermarks { oldest_snapshot, fence, oldest_key_snapshot } = &mut state.watermarks;
+    for (watermark, value) in [
+        (oldest_snapshot, raised.oldest_snapshot),
+        (fence, raised.fence),
+        (oldest_key_snapshot, raised.oldest_key_snapshot),
+    ] {
+        require!(value < state.id, "watermark {value} is above the head");
+        *watermark = value.max(*watermark);
+    }
+    Ok(())
+}

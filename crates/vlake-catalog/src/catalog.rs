@@ -1,0 +1,177 @@
+//! The tables of one store.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::RemoteHandle;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use tokio::time::sleep;
+use vlake_cluster::Cluster;
+use vlake_core::{Environment, Error, ErrorKind, Result};
+use vlake_storage::Store;
+
+use crate::head::create_table_not_found_error;
+use crate::objects::{Objects, REQUEST_CONCURRENCY};
+use crate::{CatalogOptions, IdempotencyKey, Table, TableSettings, paths, peers};
+
+/// The tables of one store. Cheap to clone.
+#[derive(Clone)]
+pub struct Catalog {
+    inner: Arc<CatalogInner>,
+}
+
+struct CatalogInner {
+    objects: Arc<Objects>,
+    cluster: Option<Cluster>,
+    /// Only names that have a log, so requests for other names take no memory.
+    tables: RwLock<FxHashMap<String, Table>>,
+}
+
+impl Catalog {
+    /// Does no I/O. With a `cluster`, forwards commits and announces log entries to peers.
+    pub fn new(
+        environment: Environment,
+        store: Arc<dyn Store>,
+        cluster: Option<Cluster>,
+        options: CatalogOptions,
+    ) -> Self {
+        let objects = Arc::new(Objects::new(environment, store, options));
+        let inner = CatalogInner { objects, cluster, tables: RwLock::default() };
+        let catalog = Self { inner: Arc::new(inner) };
+        if let Some(cluster) = &catalog.inner.cluster {
+            peers::register_services(cluster, &catalog);
+        }
+        catalog
+    }
+
+    /// For the cluster's handlers, which would otherwise form a reference cycle with the catalog.
+    pub(crate) fn create_weak_accessor(&self) -> impl Fn() -> Result<Self> + use<> {
+        let weak = Arc::downgrade(&self.inner);
+        move || {
+            let inner =
+                weak.upgrade().ok_or_else(|| Error::unavailable("node is shutting down"))?;
+            Ok(Self { inner })
+        }
+    }
+
+    /// Validates `name` and `settings`. Fails with `TableExists`.
+    pub async fn create_table(
+        &self,
+        name: &str,
+        settings: TableSettings,
+        key: Option<&IdempotencyKey>,
+    ) -> Result<Table> {
+        paths::validate_table_name(name)?;
+        settings.validate()?;
+        let table = self.insert_table(name);
+        table.commit_creation(settings, key).await?;
+        Ok(table)
+    }
+
+    pub async fn drop_table(&self, name: &str, key: Option<&IdempotencyKey>) -> Result<()> {
+        self.open_log(name).await?.commit_drop(key).await
+    }
+
+    /// A map lookup if the table is open. Fails with `TableNotFound`.
+    pub async fn open_table(&self, name: &str) -> Result<Table> {
+        let table = self.open_log(name).await?;
+        if table.get_cached_head().is_err() {
+            Box::pin(table.get_fresh_head()).await?;
+        }
+        Ok(table)
+    }
+
+    pub(crate) fn find_open_table(&self, name: &str) -> Option<Table> {
+        self.inner.tables.read().get(name).cloned()
+    }
+
+    /// Also opens a dropped table. The handle may not have read its head yet.
+    pub(crate) async fn open_log(&self, name: &str) -> Result<Table> {
+        if let Some(table) = self.find_open_table(name) {
+            return Ok(table);
+        }
+        if self.has_log(name).await? {
+            return Ok(self.insert_table(name));
+        }
+        Err(create_table_not_found_error(name))
+    }
+
+    async fn has_log(&self, name: &str) -> Result<bool> {
+        if paths::validate_table_name(name).is_err() {
+            return Ok(false);
+        }
+        Ok(self.inner.objects.store.head(&paths::format_entry_path(name, 1)).await?.is_some())
+    }
+
+    fn insert_table(&self, name: &str) -> Table {
+        let create = || Table::new(name, self.inner.objects.clone(), self.inner.cluster.clone());
+        self.inner.tables.write().entry(name.to_owned()).or_insert_with(create).clone()
+    }
+
+    /// The sorted names of the tables that exist.
+    pub async fn list_tables(&self) -> Result<Vec<String>> {
+        let find_name = |table: Table| async move {
+            match table.get_fresh_head().await {
+                Err(error) if error.kind() == ErrorKind::TableNotFound => Ok(None),
+                // A table whose log is damaged must not hide the others.
+                Err(error) if error.kind() == ErrorKind::Unavailable => Err(error),
+                _ => Ok(Some(table.get_name().to_owned())),
+            }
+        };
+        let names = stream::iter(self.list_logs().await?).map(find_name);
+        let names: Vec<_> = names.buffered(REQUEST_CONCURRENCY).boxed().try_collect().await?;
+        Ok(names.into_iter().flatten().collect())
+    }
+
+    /// The tables and the dropped tables, sorted by name.
+    async fn list_logs(&self) -> Result<Vec<Table>> {
+        let mut names = self.inner.objects.store.list_directories("").await?;
+        names.sort();
+        let open = |name: String| async move {
+            match self.open_log(&name).await {
+                Err(error) if error.kind() == ErrorKind::TableNotFound => Ok(None),
+                result => result.map(Some),
+            }
+        };
+        let tables = stream::iter(names).map(open).buffered(REQUEST_CONCURRENCY);
+        Ok(tables.boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// Canonicalizes the paths of files to register in place. Rejects a path that leaves the store
+    /// or lies in a directory that vlake manages.
+    pub async fn resolve_registered_paths(&self, paths: &[String]) -> Result<Vec<String>> {
+        let canonicalize = |path: &String| paths::canonicalize_registered_path(path);
+        let canonical: Vec<String> = paths.iter().map(canonicalize).collect::<Result<_>>()?;
+        let mut checked_names = BTreeSet::new();
+        for path in &canonical {
+            if let Some(name) = paths::find_managing_table(path)
+                && checked_names.insert(name)
+                && self.has_log(name).await?
+            {
+                return Err(paths::create_managed_path_error(path));
+            }
+        }
+        Ok(canonical)
+    }
+
+    /// Runs GC rounds on all tables, dropped ones included, and never returns. For index nodes.
+    pub async fn run_garbage_collection(&self) {
+        let objects = &self.inner.objects;
+        let mut loops: BTreeMap<String, RemoteHandle<()>> = BTreeMap::new();
+        loop {
+            match self.list_logs().await {
+                Ok(tables) => {
+                    for table in tables {
+                        let name = table.get_name().to_owned();
+                        let start = || objects.environment.spawn_scoped(table.run_gc_rounds());
+                        loops.entry(name).or_insert_with(start);
+                    }
+                }
+                Err(error) => tracing::warn!(%error, "listing the tables for GC failed"),
+            }
+            sleep(objects.options.min_gc_interval).await;
+        }
+    }
+}

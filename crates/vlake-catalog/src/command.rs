@@ -1,0 +1,113 @@
+//! What a log entry holds: commands, each a change with the key that makes it apply at most once.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::Checkpoint;
+use crate::keys::CommitKey;
+use crate::state::{ObjectUse, Watermarks};
+use crate::{DataFile, Operation};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Operation(Operation),
+    /// Expires snapshots, moves the fence and forgets keys. A lower value changes nothing.
+    RaiseWatermarks(Watermarks),
+    /// Requires its parent to be the latest checkpoint.
+    Checkpoint(Checkpoint),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Command {
+    pub key: CommitKey,
+    pub change: Arc<Change>,
+    /// The object that holds `change`, if it is too large for a log entry.
+    pub side_object: Option<Arc<str>>,
+}
+
+/// A [`Command`] as it is logged and forwarded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StoredCommand {
+    pub key: CommitKey,
+    pub payload: Payload,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Payload {
+    Inline(Arc<Change>),
+    SideObject(Arc<str>),
+}
+
+impl From<&Command> for StoredCommand {
+    fn from(command: &Command) -> Self {
+        let payload = match &command.side_object {
+            Some(path) => Payload::SideObject(path.clone()),
+            None => Payload::Inline(command.change.clone()),
+        };
+        Self { key: command.key, payload }
+    }
+}
+
+impl Command {
+    /// The objects that the command references, apart from those of [`Change::get_files`].
+    pub fn list_objects(&self) -> Vec<ObjectUse> {
+        let mut objects: Vec<ObjectUse> = self.side_object.iter().map(Into::into).collect();
+        match &*self.change {
+            Change::Checkpoint(checkpoint) => objects.extend(checkpoint.list_objects()),
+            Change::RaiseWatermarks(_) => {}
+            Change::Operation(operation) => match operation {
+                Operation::PublishDelta { delta, .. }
+                | Operation::MergeDeltas { output: delta, .. } => {
+                    objects.push((&delta.object).into());
+                }
+                Operation::FoldShard { object, deletion_vectors, .. } => {
+                    objects.push(object.into());
+                    objects.extend(deletion_vectors.iter().map(|object| (&object.path).into()));
+                }
+                Operation::PublishGeneration { output, .. } => {
+                    objects.push((&output.model).into());
+                    objects.extend(output.bases.iter().map(|(object, _)| object.into()));
+                    objects.extend(output.deltas.iter().map(|delta| (&delta.object).into()));
+                    objects
+                        .extend(output.deletion_vectors.iter().map(|object| (&object.path).into()));
+                }
+                Operation::Append { .. }
+                | Operation::Upsert { .. }
+                | Operation::RegisterFiles { .. }
+                | Operation::Delete { .. }
+                | Operation::BeginFold { .. }
+                | Operation::SetSearchEffort { .. }
+                | Operation::RequestRebuild
+                | Operation::BeginBuild { .. }
+                | Operation::AbandonBuild { .. } => {}
+            },
+        }
+        objects
+    }
+}
+
+impl Change {
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Operation(operation) => operation.get_name(),
+            Self::RaiseWatermarks(_) => "expire",
+            Self::Checkpoint(_) => "checkpoint",
+        }
+    }
+
+    /// The data files that the change adds.
+    pub fn get_files(&self) -> &[DataFile] {
+        match self {
+            Self::Operation(Operation::Append { files } | Operation::Upsert { files, .. }) => files,
+            _ => self.get_registered_files(),
+        }
+    }
+
+    pub fn get_registered_files(&self) -> &[DataFile] {
+        match self {
+            Self::Operation(Operation::RegisterFiles { files }) => files,
+            _ => &[],
+        }
+    }
+}

@@ -1,0 +1,309 @@
+//! Group commit: the submissions that arrive during one put go into the next log entry.
+//!
+//! A put that does not report success has an unknown outcome. The committer then reads the log and
+//! plans the batch again: if its entry was stored, every command finds its own key in the state.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+
+use crate::apply::apply;
+use crate::checkpoint::Checkpoint;
+use crate::command::{Change, Command, StoredCommand};
+use crate::head::{Head, create_table_not_found_error};
+use crate::log::{Body, Entry, is_large_batch};
+use crate::state::State;
+use crate::{Receipt, Snapshot, Table};
+
+const MAX_BATCH_SIZE: usize = 256;
+
+/// A batch fails with `Unavailable` after this many attempts in a row that made no progress.
+const MAX_FAILURE_COUNT: u32 = 6;
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(5);
+
+/// A competitor needs the rest of a lost put, a read and a put, which take about this many puts.
+const PAUSE_PUT_COUNT: u32 = 4;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Submission<C = Command> {
+    pub table_uuid: u128,
+    /// The head when the command was first submitted. Its key cannot be in an older entry, unless
+    /// it is a client's.
+    pub first_snapshot: SnapshotId,
+    /// The submitter has searched this snapshot for the command's key and registered paths.
+    pub checked_snapshot: SnapshotId,
+    pub command: C,
+}
+
+impl<C> Submission<C> {
+    pub fn replace_command<D>(&self, command: D) -> Submission<D> {
+        let Self { table_uuid, first_snapshot, checked_snapshot, .. } = *self;
+        Submission { table_uuid, first_snapshot, checked_snapshot, command }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    /// By this submission or by an earlier one with the same key.
+    Committed(Receipt),
+    Rejected(Error),
+    /// Keys newer than `checked_snapshot` have moved into the key index. Search it and submit again.
+    Stale,
+}
+
+type Reply = oneshot::Sender<Result<Outcome>>;
+
+#[derive(Default)]
+struct Queue {
+    waiting: Vec<(Submission, Reply)>,
+    is_task_running: bool,
+}
+
+/// How long a node has been winning the log without a gap that a competitor could use.
+pub(crate) struct Streak {
+    started_at: Instant,
+    last_put_end: Instant,
+    mean_put_duration: Duration,
+}
+
+pub(crate) struct Committer {
+    queue: Mutex<Queue>,
+    /// Held while the node plans and puts an entry.
+    pub streak: tokio::sync::Mutex<Streak>,
+    is_checkpoint_running: AtomicBool,
+}
+
+impl Committer {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        let streak =
+            Streak { started_at: now, last_put_end: now, mean_put_duration: Duration::ZERO };
+        Self { queue: Mutex::default(), streak: streak.into(), is_checkpoint_running: false.into() }
+    }
+}
+
+impl Streak {
+    /// Without this pause, back-to-back puts would starve a node that cannot forward.
+    async fn pause_if_due(&mut self, max_busy_duration: Duration) {
+        let pause = (self.mean_put_duration * PAUSE_PUT_COUNT).min(max_busy_duration / 2);
+        if self.last_put_end.elapsed() < pause {
+            if self.started_at.elapsed() < max_busy_duration {
+                return;
+            }
+            sleep(pause.saturating_sub(self.last_put_end.elapsed())).await;
+        }
+        self.started_at = Instant::now();
+    }
+
+    fn record_put(&mut self, started_at: Instant, is_won: bool) {
+        self.last_put_end = Instant::now();
+        self.mean_put_duration = (self.mean_put_duration * 7 + started_at.elapsed()) / 8;
+        if !is_won {
+            self.started_at = self.last_put_end;
+        }
+    }
+}
+
+/// The outcomes of a batch on one head. They hold once `entry` is in the log or, without an entry,
+/// if that head was fresh.
+struct Plan {
+    outcomes: Vec<Outcome>,
+    entry: Option<(Entry, State)>,
+}
+
+fn plan_batch(table: &str, head: &Head, submissions: &[Submission]) -> Plan {
+    let id = head.id + 1;
+    let mut state = head.snapshot.as_ref().map(|it| State { id, ..it.get_state().clone() });
+    let mut commands: Vec<StoredCommand> = Vec::new();
+    let mut admit = |submission: &Submission| {
+        let state = state.as_mut().filter(|state| state.identity.uuid == submission.table_uuid);
+        let state = state.ok_or_else(|| create_table_not_found_error(table))?;
+        let command = &submission.command;
+        let record = state.recent_keys.get(&command.key.key);
+        if let Some(receipt) = command.key.get_receipt(record, state)? {
+            return Ok(Outcome::Committed(receipt));
+        }
+        if submission.first_snapshot < state.watermarks.oldest_key_snapshot {
+            return Err(Error::unavailable("commit is older than the retention of its key"));
+        }
+        if submission.checked_snapshot < state.checkpoint.snapshot {
+            return Ok(Outcome::Stale);
+        }
+        let receipt;
+        (*state, receipt) = apply(state, command)?;
+        commands.push(command.into());
+        Ok(Outcome::Committed(receipt))
+    };
+    let outcomes =
+        submissions.iter().map(|it| admit(it).unwrap_or_else(Outcome::Rejected)).collect();
+    let entry = state.filter(|_| !commands.is_empty()).map(|state| {
+        let body = Body::Commands { checkpoint: state.checkpoint.clone(), commands };
+        (Entry { snapshot: id, body }, state)
+    });
+    Plan { outcomes, entry }
+}
+
+/// Counts the attempts of one commit that made no progress.
+#[derive(Default)]
+pub(crate) struct Backoff {
+    failure_count: u32,
+}
+
+impl Backoff {
+    /// Waits before the next attempt, or returns `error` if there must be none.
+    pub async fn record_failure(&mut self, error: Error) -> Result<()> {
+        self.failure_count += 1;
+        if self.failure_count >= MAX_FAILURE_COUNT || error.kind() != ErrorKind::Unavailable {
+            return Err(error);
+        }
+        sleep(FIRST_RETRY_DELAY * 2u32.pow(self.failure_count - 1)).await;
+        Ok(())
+    }
+}
+
+impl Table {
+    /// Commits through this node's queue. After an error the outcome is unknown.
+    pub(crate) async fn commit_locally(&self, submission: Submission) -> Result<Outcome> {
+        let (reply, outcome) = oneshot::channel();
+        let was_running = {
+            let mut queue = self.inner.committer.queue.lock();
+            queue.waiting.push((submission, reply));
+            std::mem::replace(&mut queue.is_task_running, true)
+        };
+        if !was_running {
+            self.get_environment().spawn(self.clone().run_committer());
+        }
+        outcome.await.unwrap_or_else(|_| Err(Error::unavailable("node is shutting down")))
+    }
+
+    async fn run_committer(self) {
+        loop {
+            let mut streak = self.inner.committer.streak.lock().await;
+            {
+                let mut queue = self.inner.committer.queue.lock();
+                queue.waiting.retain(|(_, reply)| !reply.is_closed());
+                queue.is_task_running = !queue.waiting.is_empty();
+                if !queue.is_task_running {
+                    return;
+                }
+            }
+            streak.pause_if_due(self.get_options().max_busy_duration).await;
+            let mut replies = Vec::new();
+            let outcomes: Vec<_> = match self.commit_batch(&mut streak, &mut replies).await {
+                Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),
+                Err(error) => replies.iter().map(|_| Err(error.clone())).collect(),
+            };
+            for (reply, outcome) in replies.into_iter().zip(outcomes) {
+                reply.send(outcome).ok();
+            }
+        }
+    }
+
+    /// Takes submissions from the queue, and returns an outcome for each that it adds to `replies`.
+    async fn commit_batch(
+        &self,
+        streak: &mut Streak,
+        replies: &mut Vec<Reply>,
+    ) -> Result<Vec<Outcome>> {
+        let mut submissions = Arc::new(Vec::new());
+        let mut backoff = Backoff::default();
+        // Whether the cached head was probed after the last submission joined the batch.
+        let mut is_fresh = false;
+        loop {
+            if !is_fresh {
+                let waiting = &mut self.inner.committer.queue.lock().waiting;
+                let count = waiting.len().min(MAX_BATCH_SIZE - replies.len());
+                for (submission, reply) in waiting.drain(..count) {
+                    Arc::make_mut(&mut submissions).push(submission);
+                    replies.push(reply);
+                }
+            }
+            let (table, head, batch) = (self.clone(), self.inner.head.get(), submissions.clone());
+            let commands = batch.iter().map(|submission| &submission.command);
+            let is_large =
+                head.snapshot.as_ref().is_some_and(|it| is_large_batch(it.get_state(), commands));
+            let job = move || plan_batch(table.get_name(), &head, &batch);
+            let Plan { outcomes, entry } = self.inner.log.objects.run_job(is_large, job).await;
+            match entry {
+                Some((entry, state)) => {
+                    if self.put_entry(entry, Some(state), streak, &mut backoff).await? {
+                        metrics::histogram!("vlake_catalog_batch_size")
+                            .record(replies.len() as f64);
+                        return Ok(outcomes);
+                    }
+                    is_fresh = false;
+                }
+                None if is_fresh
+                    || outcomes.iter().all(|it| matches!(it, Outcome::Committed(_))) =>
+                {
+                    return Ok(outcomes);
+                }
+                None => {
+                    self.refresh_head().await?;
+                    is_fresh = true;
+                }
+            }
+        }
+    }
+
+    /// Puts the entry that follows the cached head and leads to `state`. Returns false if the caller
+    /// must plan again on the cached head, which may include this very entry.
+    pub(crate) async fn put_entry(
+        &self,
+        entry: Entry,
+        state: Option<State>,
+        streak: &mut Streak,
+        backoff: &mut Backoff,
+    ) -> Result<bool> {
+        let (id, head, started_at) = (entry.snapshot, &self.inner.head, Instant::now());
+        let put = self.inner.log.put(&entry).await;
+        let is_won = matches!(put, Ok(true));
+        streak.record_put(started_at, is_won);
+        if is_won {
+            metrics::counter!("vlake_catalog_log_entries_total").increment(1);
+            head.install(id, state, Some(entry.clone()));
+            self.announce_entry(entry);
+            self.start_checkpoint_if_due();
+        } else {
+            metrics::counter!("vlake_catalog_commit_retries_total").increment(1);
+            let read = head.read_ahead(head.get_id(), None).await;
+            if head.get_id() < id {
+                let error = put.and(read).err();
+                let error = error.unwrap_or_else(|| Error::unavailable("store rejected a put"));
+                return backoff.record_failure(error).await.map(|()| false);
+            }
+            *backoff = Backoff::default();
+        }
+        self.schedule_age_marker();
+        Ok(is_won)
+    }
+
+    fn start_checkpoint_if_due(&self) {
+        let Ok(head) = self.get_cached_head() else { return };
+        if !Checkpoint::is_due(head.get_state(), self.get_options())
+            || self.inner.committer.is_checkpoint_running.swap(true, Ordering::Relaxed)
+        {
+            return;
+        }
+        let table = self.clone();
+        self.get_environment().spawn(async move {
+            match table.write_checkpoint(&head).await {
+                Ok(_) => metrics::counter!("vlake_catalog_checkpoints_total").increment(1),
+                Err(error) if error.kind() == ErrorKind::Conflict => {}
+                Err(error) => tracing::warn!(table = table.get_name(), %error, "checkpoint failed"),
+            }
+            table.inner.committer.is_checkpoint_running.store(false, Ordering::Relaxed);
+        });
+    }
+
+    async fn write_checkpoint(&self, head: &Snapshot) -> Result<Receipt> {
+        let checkpoint = Checkpoint::write(&self.inner.log.objects, head.get_state()).await?;
+        self.submit(head, Change::Checkpoint(checkpoint), None).await
+    }
+}

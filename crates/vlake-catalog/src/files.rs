@@ -1,0 +1,214 @@
+//! The file list and the deletion vectors: chunks that a checkpoint wrote, and the state's tail.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+use vlake_core::envelope::Format;
+use vlake_core::{Error, FileId, Result, SnapshotId};
+
+use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
+use crate::path_table::PathTable;
+use crate::paths::Scope;
+use crate::state::{ObjectUse, State};
+use crate::{DataFile, ObjectRef};
+
+/// The deleted positions of each file that has any.
+pub type DeletionVectors = BTreeMap<FileId, RoaringBitmap>;
+
+impl StoredObject for DeletionVectors {
+    const FORMAT: Format = Format { name: "deletion vectors", magic: *b"VLDV", version: 1 };
+    const EXTENSION: &'static str = "deletions";
+    const MEMORY_FACTOR: u64 = 4;
+}
+
+impl StoredObject for Vec<DataFile> {
+    const FORMAT: Format = Format { name: "file chunk", magic: *b"VLFC", version: 1 };
+    const EXTENSION: &'static str = "files";
+    const MEMORY_FACTOR: u64 = 2;
+}
+
+/// Consecutive files. Only `deletion_vectors` is ever replaced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FileChunk {
+    pub file_ids: Range<FileId>,
+    pub files: Arc<str>,
+    pub paths: Arc<str>,
+    pub deletion_vectors: Option<Arc<str>>,
+    /// Covers the snapshots under which these files and their indexes were staged. GC reads the
+    /// chunk only to decide about an object in this range.
+    pub staged_snapshots: Range<SnapshotId>,
+}
+
+impl FileChunk {
+    pub fn list_objects(&self) -> impl Iterator<Item = ObjectUse> {
+        [&self.files, &self.paths].into_iter().chain(&self.deletion_vectors).map(Into::into)
+    }
+
+    /// Stages the chunk of `file_ids`, which are in the tail of `state`.
+    pub async fn write(objects: &Objects, state: &State, file_ids: Range<FileId>) -> Result<Self> {
+        let files = get_files(objects, state, file_ids.clone()).await?;
+        let index_paths = files.iter().filter_map(|file| Some(&file.index.as_ref()?.path));
+        let staged = files.iter().map(|file| &file.path).chain(index_paths).filter_map(|path| {
+            let Scope::Staged(seen) = state.get_namespace().parse_scope(path)? else { return None };
+            Some(seen..seen + 1)
+        });
+        let staged_snapshots =
+            staged.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
+        let paths = Arc::new(PathTable::new(files.iter().map(|file| &*file.path)));
+        let writes = (objects.stage(state, Arc::new(files)), objects.stage(state, paths));
+        let (files, paths) = future::try_join(writes.0, writes.1).await?;
+        Ok(Self { file_ids, files, paths, deletion_vectors: None, staged_snapshots })
+    }
+}
+
+/// The chunks that hold any of `file_ids`.
+fn select_chunks<'a>(state: &'a State, file_ids: &Range<FileId>) -> &'a [FileChunk] {
+    let chunks = &state.file_chunks;
+    let start = chunks.partition_point(|chunk| chunk.file_ids.end <= file_ids.start);
+    let end = chunks.partition_point(|chunk| chunk.file_ids.start < file_ids.end);
+    chunks.get(start..end).filter(|_| !file_ids.is_empty()).unwrap_or_default()
+}
+
+fn check_file_ids(state: &State, file_ids: &Range<FileId>) -> Result<()> {
+    let (snapshot, file_count) = (state.id, state.next_file_id);
+    if file_ids.start <= file_ids.end && file_ids.end <= file_count {
+        return Ok(());
+    }
+    let message =
+        format!("file_ids {file_ids:?} exceeds {file_count} files of snapshot {snapshot}");
+    Err(Error::internal(message))
+}
+
+fn iterate_tail<'a>(state: &'a State, ids: &Range<FileId>) -> impl Iterator<Item = &'a DataFile> {
+    let start = state.get_tail_start();
+    (ids.start.max(start)..ids.end).map(move |id| &state.tail_files[(id - start) as usize])
+}
+
+pub(crate) async fn get_files(
+    objects: &Objects,
+    state: &State,
+    file_ids: Range<FileId>,
+) -> Result<Vec<DataFile>> {
+    check_file_ids(state, &file_ids)?;
+    let (start, end) = (file_ids.start, file_ids.end);
+    let read_chunk = move |chunk: FileChunk| async move {
+        let files = objects.load::<Vec<DataFile>>(&chunk.files).await?;
+        let Range { start: chunk_start, end: chunk_end } = chunk.file_ids;
+        let indexes = start.saturating_sub(chunk_start)..end.min(chunk_end) - chunk_start;
+        let selected = files.get(indexes.start as usize..indexes.end as usize);
+        selected.map(<[_]>::to_vec).ok_or_else(|| create_short_chunk_error(&chunk.files))
+    };
+    let chunks = stream::iter(select_chunks(state, &file_ids).to_vec());
+    let mut files =
+        chunks.map(read_chunk).buffered(REQUEST_CONCURRENCY).boxed().try_concat().await?;
+    files.extend(iterate_tail(state, &file_ids).cloned());
+    for (_, file) in (start..state.file_index_start).zip(&mut files) {
+        file.index = None;
+    }
+    Ok(files)
+}
+
+pub(crate) async fn get_file_path(objects: &Objects, state: &State, id: FileId) -> Result<String> {
+    let file_ids = id..id.wrapping_add(1);
+    check_file_ids(state, &file_ids)?;
+    let Some(chunk) = select_chunks(state, &file_ids).first() else {
+        return Ok(state.tail_files[(id - state.get_tail_start()) as usize].path.to_string());
+    };
+    let paths = objects.load::<PathTable>(&chunk.paths).await?;
+    let path = paths.get_path((id - chunk.file_ids.start) as usize);
+    path.ok_or_else(|| create_short_chunk_error(&chunk.paths))
+}
+
+fn create_short_chunk_error(path: &str) -> Error {
+    Error::corrupt(format!("{path} has fewer files than its checkpoint records"))
+}
+
+/// Caches the paths that `next` has moved from the tail into chunks, so that no query reads them.
+pub(crate) fn cache_sealed_paths(objects: &Objects, previous: &State, next: &State) {
+    let sealed = previous.get_tail_start()..next.get_tail_start();
+    if sealed.end <= previous.next_file_id {
+        for chunk in select_chunks(next, &sealed) {
+            let paths = iterate_tail(previous, &chunk.file_ids).map(|file| &*file.path);
+            objects.insert(chunk.paths.clone(), Arc::new(PathTable::new(paths)));
+        }
+    }
+}
+
+pub(crate) async fn get_deletion_vectors(
+    objects: &Objects,
+    state: &State,
+    file_ids: Range<FileId>,
+) -> Result<DeletionVectors> {
+    // The tombstones of later files are all live, so `is_hidden` reports their deleted rows.
+    let file_ids = file_ids.start..file_ids.end.min(state.retired_file_id_end);
+    if file_ids.is_empty() {
+        return Ok(DeletionVectors::new());
+    }
+    let chunks = select_chunks(state, &file_ids).iter();
+    let mut paths: Vec<_> = chunks.filter_map(|chunk| chunk.deletion_vectors.clone()).collect();
+    paths.extend(state.deletion_vectors.iter().map(|object| object.path.clone()));
+    load_union(objects, paths, file_ids).await
+}
+
+async fn load_union(
+    objects: &Objects,
+    paths: Vec<Arc<str>>,
+    file_ids: Range<FileId>,
+) -> Result<DeletionVectors> {
+    let load = move |path| async move { objects.load::<DeletionVectors>(&path).await };
+    let mut parts = stream::iter(paths).map(load).buffered(REQUEST_CONCURRENCY).boxed();
+    let mut union = DeletionVectors::new();
+    while let Some(part) = parts.try_next().await? {
+        for (file_id, rows) in part.range(file_ids.clone()) {
+            *union.entry(*file_id).or_default() |= rows;
+        }
+    }
+    Ok(union)
+}
+
+/// The objects that replace the first `merged_count` of `State::deletion_vectors`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DeletionMerge {
+    pub merged_count: usize,
+    /// The index of each chunk that gained positions, and the union of its old and new positions.
+    pub chunks: Vec<(usize, Arc<str>)>,
+    /// The positions in files that are not in a chunk yet.
+    pub tail: Option<ObjectRef>,
+}
+
+impl DeletionMerge {
+    /// Distributes the deletion vectors of `state` over `chunks`.
+    pub async fn write(objects: &Objects, state: &State, chunks: &[FileChunk]) -> Result<Self> {
+        let paths = state.deletion_vectors.iter().map(|object| object.path.clone()).collect();
+        let mut added = load_union(objects, paths, 0..FileId::MAX).await?;
+        let tail_vectors = added.split_off(&chunks.last().map_or(0, |chunk| chunk.file_ids.end));
+        let mut parts = Vec::new();
+        for (index, chunk) in chunks.iter().enumerate().rev() {
+            let part = added.split_off(&chunk.file_ids.start);
+            if !part.is_empty() {
+                parts.push((index, part));
+            }
+        }
+        let merge_chunk = move |(index, mut part): (usize, DeletionVectors)| async move {
+            if let Some(path) = &chunks[index].deletion_vectors {
+                for (file_id, rows) in objects.read::<DeletionVectors>(path).await? {
+                    *part.entry(file_id).or_default() |= rows;
+                }
+            }
+            Ok::<_, Error>((index, objects.stage(state, Arc::new(part)).await?))
+        };
+        let merges = stream::iter(parts).map(merge_chunk).buffered(REQUEST_CONCURRENCY);
+        let chunks = merges.boxed().try_collect().await?;
+        let mut tail = None;
+        if !tail_vectors.is_empty() {
+            let path = objects.create_path::<DeletionVectors>(state);
+            let size_bytes = objects.write(&path, Arc::new(tail_vectors)).await?;
+            tail = Some(ObjectRef { path, size_bytes });
+        }
+        Ok(Self { merged_count: state.deletion_vectors.len(), chunks, tail })
+    }
+}

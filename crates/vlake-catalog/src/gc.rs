@@ -1,0 +1,265 @@
+//! A GC round: raise the watermarks by a commit, then delete what that has made unreachable.
+//!
+//! The commit orders the round against every writer. A round lists the index objects and only those
+//! data files that the fence has just passed, so its cost does not depend on the number of files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+use tokio::time::{Instant, sleep};
+use vlake_cluster::Role;
+use vlake_core::{ErrorKind, Result, SnapshotId};
+
+use crate::age::Ages;
+use crate::command::Change;
+use crate::lifecycle::DroppedTable;
+use crate::objects::REQUEST_CONCURRENCY;
+use crate::paths::{BUCKET_SNAPSHOT_COUNT, Namespace, Scope, find_file_object_kind};
+use crate::reachability::{Extent, Reachability};
+use crate::state::Watermarks;
+use crate::{ObjectKind, Snapshot, Table};
+
+/// An index node that is not the table's preferred one runs one round in this many, in case the
+/// preferred one cannot.
+const STANDBY_ROUND_PERIOD: u64 = 4;
+
+/// A round that overlaps with another node's can find its checkpoint deleted.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GcReport {
+    pub oldest_snapshot: SnapshotId,
+    pub deleted_object_count: u64,
+}
+
+/// What a node remembers between rounds. It only saves requests.
+#[derive(Default)]
+pub(crate) struct Collector {
+    /// The fence below which this node has left no data bucket unswept.
+    swept_fence: Option<SnapshotId>,
+    /// `dropped_tables` has all tables that were dropped up to this entry.
+    lifecycle_snapshot: SnapshotId,
+    dropped_tables: Vec<DroppedTable>,
+    /// The creation snapshots of those that this node has emptied.
+    emptied_tables: BTreeSet<SnapshotId>,
+}
+
+impl Table {
+    /// Runs one round of expiry, fence and deletion.
+    pub async fn collect_garbage(&self) -> Result<GcReport> {
+        let deleted_object_count = self.run_gc_round().await?;
+        let oldest_snapshot = self.get_cached_head()?.get_oldest_snapshot();
+        Ok(GcReport { oldest_snapshot, deleted_object_count })
+    }
+
+    pub(crate) async fn run_gc_rounds(self) {
+        let options = self.get_options();
+        for round in 0u64.. {
+            let started_at = Instant::now();
+            let peers = self.inner.peers.as_ref();
+            let is_standby = peers.is_some_and(|it| it.find_other_leader(Role::Index).is_some());
+            if (!is_standby || round.is_multiple_of(STANDBY_ROUND_PERIOD))
+                && let Err(error) = self.run_gc_round().await
+            {
+                metrics::counter!("vlake_gc_failures_total").increment(1);
+                tracing::warn!(table = self.get_name(), %error, "GC round failed");
+            }
+            // The table may be dropped and created again with a shorter retention meanwhile.
+            loop {
+                let remaining = self.get_gc_interval().await.saturating_sub(started_at.elapsed());
+                sleep(remaining.min(options.min_gc_interval)).await;
+                if remaining <= options.min_gc_interval {
+                    break;
+                }
+            }
+        }
+    }
+
+    async fn get_gc_interval(&self) -> Duration {
+        let collector = self.inner.collector.lock().await;
+        let dropped = collector.dropped_tables.iter();
+        let waiting = dropped.filter(|it| !collector.emptied_tables.contains(&it.created_snapshot));
+        let current = self.get_cached_head().ok();
+        let current =
+            current.map(|head| Duration::from_secs(head.get_settings().retention_seconds));
+        let retention = waiting.map(|table| table.retention).chain(current).min();
+        let options = self.get_options();
+        (retention.unwrap_or(Duration::MAX) / 10)
+            .min(options.max_gc_interval)
+            .max(options.min_gc_interval)
+    }
+
+    async fn run_gc_round(&self) -> Result<u64> {
+        let mut collector = self.inner.collector.lock().await;
+        self.refresh_head().await?;
+        let head = self.inner.head.get();
+        let ages = self.read_ages(head.id).await?;
+        self.find_dropped_tables(&mut collector, head.get_lifecycle_snapshot()).await?;
+        let mut deleted_count = 0;
+        if let Some(head) = &head.snapshot {
+            let swept_fence = *collector.swept_fence.get_or_insert(head.get_fence());
+            let head = self.raise_watermarks(head, &ages).await?;
+            deleted_count += self.sweep_with_retries(head.clone(), swept_fence).await?;
+            collector.swept_fence = Some(head.get_fence());
+            let expired = ages.markers.iter().filter(|(id, _)| *id <= head.get_oldest_snapshot());
+            self.delete_objects(expired.map(|(_, marker)| marker.path.clone()).collect()).await?;
+        }
+        deleted_count += self.empty_dropped_tables(&mut collector, &ages).await?;
+        metrics::counter!("vlake_gc_rounds_total").increment(1);
+        metrics::counter!("vlake_gc_deleted_objects_total").increment(deleted_count);
+        Ok(deleted_count)
+    }
+
+    /// Returns a head that has the raised watermarks.
+    async fn raise_watermarks(&self, head: &Snapshot, ages: &Ages) -> Result<Snapshot> {
+        let (options, old) = (self.get_options(), head.get_state().watermarks);
+        let retention = Duration::from_secs(head.get_settings().retention_seconds);
+        let (oldest_snapshot, fence, oldest_key_snapshot) = future::try_join3(
+            self.find_snapshot_older_than(ages, retention, old.oldest_snapshot),
+            self.find_snapshot_older_than(ages, options.staging_grace, old.fence),
+            self.find_snapshot_older_than(ages, options.key_retention, old.oldest_key_snapshot),
+        )
+        .await?;
+        // This commit is a snapshot that the fence will pass too. If that alone caused another, an
+        // idle table would get a commit in every round.
+        if oldest_snapshot == old.oldest_snapshot && fence < old.fence + options.checkpoint_interval
+        {
+            return Ok(head.clone());
+        }
+        let watermarks = Watermarks { oldest_snapshot, fence, oldest_key_snapshot };
+        self.submit(head, Change::RaiseWatermarks(watermarks), None).await?;
+        self.get_cached_head()
+    }
+
+    async fn sweep_with_retries(&self, mut head: Snapshot, swept_fence: SnapshotId) -> Result<u64> {
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            let error = match self.sweep(&head, swept_fence).await {
+                Ok(deleted_count) => return Ok(deleted_count),
+                Err(error) => self.explain_missing_object(head.get_oldest_snapshot(), error).await,
+            };
+            if error.kind() != ErrorKind::SnapshotExpired {
+                return Err(error);
+            }
+            head = self.get_cached_head()?;
+        }
+        self.sweep(&head, swept_fence).await
+    }
+
+    async fn sweep(&self, head: &Snapshot, swept_fence: SnapshotId) -> Result<u64> {
+        let reachability = Reachability::compute(&self.inner.log, head, Extent::Fence).await?;
+        let namespace = head.get_state().get_namespace();
+        let directory = namespace.get_object_directory();
+        let mut deleted_count = self.sweep_directory(head, &reachability, &directory).await?;
+
+        let get_bucket =
+            |id: SnapshotId| id.max(namespace.created_snapshot) / BUCKET_SNAPSHOT_COUNT;
+        let (first, last) = (get_bucket(0), get_bucket(head.get_fence()));
+        let mut buckets: BTreeSet<u64> = (get_bucket(swept_fence)..=last).collect();
+        // One more at random, for uploads that ended after their bucket was swept.
+        buckets.insert(first + self.get_environment().generate_u64() % (last - first + 1));
+        for bucket in buckets {
+            let directory = namespace.get_bucket_directory(bucket);
+            deleted_count += self.sweep_directory(head, &reachability, &directory).await?;
+        }
+        Ok(deleted_count)
+    }
+
+    async fn sweep_directory(
+        &self,
+        head: &Snapshot,
+        reachability: &Reachability,
+        directory: &str,
+    ) -> Result<u64> {
+        let (namespace, fence) = (head.get_state().get_namespace(), head.get_fence());
+        let mut garbage = Vec::new();
+        let mut file_objects: BTreeMap<String, SnapshotId> = BTreeMap::new();
+        let mut listing = self.inner.log.objects.store.list(directory);
+        while let Some(object) = listing.try_next().await? {
+            let path = object.path;
+            let Some(scope) = namespace.parse_scope(&path) else { continue };
+            match (find_file_object_kind(&path), scope) {
+                // A file index goes when its watermark expires, which need not wait for the fence.
+                (Some(kind), Scope::Staged(seen)) => {
+                    let is_index = kind == ObjectKind::FileIndex;
+                    if seen < if is_index { head.get_oldest_snapshot() } else { fence } {
+                        file_objects.insert(path, seen);
+                    }
+                }
+                _ if reachability.is_garbage(&path, scope) => garbage.push(path),
+                _ => {}
+            }
+        }
+        let ranges = file_objects.values().map(|seen| *seen..seen + 1);
+        if let Some(range) = ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)) {
+            let mut chunks = reachability.stream_file_objects(Some(range));
+            while let Some(chunk) = chunks.try_next().await? {
+                for (object, is_retained) in chunk {
+                    let listed = file_objects.remove_entry(&*object.path);
+                    garbage.extend(listed.filter(|_| !is_retained).map(|(path, _)| path));
+                }
+            }
+        }
+        // The rest was never committed, and below the fence it never will be.
+        garbage.extend(file_objects.into_iter().filter(|(_, seen)| *seen < fence).map(|it| it.0));
+        self.delete_objects(garbage).await
+    }
+
+    async fn find_dropped_tables(&self, collector: &mut Collector, last: SnapshotId) -> Result<()> {
+        let (mut id, mut found) = (last, Vec::new());
+        while id > collector.lifecycle_snapshot {
+            let (_, previous_id, dropped) = self.read_lifecycle_entry(id).await?;
+            found.extend(dropped);
+            id = previous_id;
+        }
+        collector.dropped_tables.extend(found);
+        collector.lifecycle_snapshot = last;
+        Ok(())
+    }
+
+    /// Deletes the objects of the tables that were dropped longer ago than their retention. No
+    /// snapshot of them can be read and no operation on them can commit, so this needs no commit.
+    async fn empty_dropped_tables(&self, collector: &mut Collector, ages: &Ages) -> Result<u64> {
+        let tables = &collector.dropped_tables;
+        // One is listed again at random, for uploads that ended after it was emptied.
+        let repeated_index = self.get_environment().generate_u64() as usize % tables.len().max(1);
+        let mut deleted_count = 0;
+        for (index, table) in tables.iter().enumerate() {
+            let DroppedTable { created_snapshot, dropped_snapshot, retention } = *table;
+            let is_due = if collector.emptied_tables.contains(&created_snapshot) {
+                index == repeated_index
+            } else {
+                let floor = dropped_snapshot - 1;
+                self.find_snapshot_older_than(ages, retention, floor).await? > floor
+            };
+            if is_due {
+                let namespace = Namespace { table: self.get_name(), created_snapshot };
+                deleted_count += self.empty_namespace(namespace).await?;
+                collector.emptied_tables.insert(created_snapshot);
+            }
+        }
+        Ok(deleted_count)
+    }
+
+    async fn empty_namespace(&self, namespace: Namespace<'_>) -> Result<u64> {
+        let mut deleted_count = 0;
+        for directory in [namespace.get_object_directory(), namespace.get_data_directory()] {
+            let mut pages = self.inner.log.objects.store.list(&directory).try_chunks(1024);
+            while let Some(page) = pages.try_next().await.map_err(|error| error.1)? {
+                let paths = page.into_iter().map(|object| object.path);
+                let paths = paths.filter(|path| namespace.parse_scope(path).is_some());
+                deleted_count += self.delete_objects(paths.collect()).await?;
+            }
+        }
+        Ok(deleted_count)
+    }
+
+    /// Tries every path before it reports a failure.
+    async fn delete_objects(&self, paths: Vec<String>) -> Result<u64> {
+        let store = &self.inner.log.objects.store;
+        let delete = move |path: String| async move { store.delete(&path).await };
+        let deletions = stream::iter(paths).map(delete).buffer_unordered(REQUEST_CONCURRENCY);
+        let results: Vec<Result<()>> = deletions.boxed().collect().await;
+        results.into_iter().map(|result| result.map(|()| 1)).sum()
+    }
+}

@@ -1,0 +1,171 @@
+//! The newest state that a node has read, and how it follows the log. Only durable entries enter it.
+
+use std::collections::VecDeque;
+
+use futures::stream::FuturesOrdered;
+use futures::{StreamExt, future};
+use parking_lot::RwLock;
+use tokio::sync::{Mutex, watch};
+use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+
+use crate::log::{Entry, Log};
+use crate::state::State;
+use crate::{Snapshot, files};
+
+/// The number of entries that a node asks for at once when it has found that it is behind.
+pub(crate) const READ_AHEAD_COUNT: u64 = 3;
+
+#[derive(Clone, Default)]
+pub(crate) struct Head {
+    /// 0 until the first entry is read.
+    pub id: SnapshotId,
+    /// `None` while no table exists.
+    pub snapshot: Option<Snapshot>,
+}
+
+#[derive(Default)]
+struct History {
+    head: Head,
+    /// Consecutive snapshots up to the head, each with the entry that made it.
+    recent: VecDeque<(Snapshot, Entry)>,
+}
+
+pub(crate) struct HeadCache {
+    log: Log,
+    history: RwLock<History>,
+    pub watch: watch::Sender<Option<Snapshot>>,
+    /// These two only avoid duplicate work: every node derives the same state from an entry.
+    apply_lock: Mutex<()>,
+    catch_up_lock: Mutex<()>,
+}
+
+impl HeadCache {
+    pub fn new(log: Log) -> Self {
+        Self {
+            log,
+            history: RwLock::default(),
+            watch: watch::Sender::new(None),
+            apply_lock: Mutex::default(),
+            catch_up_lock: Mutex::default(),
+        }
+    }
+
+    pub fn get(&self) -> Head {
+        self.history.read().head.clone()
+    }
+
+    pub fn get_id(&self) -> SnapshotId {
+        self.history.read().head.id
+    }
+
+    pub fn get_snapshot(&self) -> Result<Snapshot> {
+        let snapshot = self.history.read().head.snapshot.clone();
+        snapshot.ok_or_else(|| create_table_not_found_error(&self.log.table))
+    }
+
+    pub fn find_recent(&self, id: SnapshotId) -> Option<Snapshot> {
+        let history = self.history.read();
+        let index = id.checked_sub(history.recent.front()?.0.get_id())?;
+        Some(history.recent.get(index as usize)?.0.clone())
+    }
+
+    /// The head's id and the entries after `after`, as far as they are in memory.
+    pub fn list_entries(&self, after: SnapshotId) -> (SnapshotId, Vec<Entry>) {
+        let history = self.history.read();
+        let entries = history.recent.iter().map(|(_, entry)| entry);
+        (history.head.id, entries.filter(|entry| entry.snapshot > after).cloned().collect())
+    }
+
+    /// Makes the durable snapshot `id` the head, unless a newer one is.
+    pub fn install(&self, id: SnapshotId, state: Option<State>, entry: Option<Entry>) {
+        let objects = &self.log.objects;
+        if let Some((previous, next)) = self.get().snapshot.zip(state.as_ref())
+            && previous.get_uuid() == next.identity.uuid
+        {
+            files::cache_sealed_paths(objects, previous.get_state(), next);
+        }
+        let snapshot = state.map(|state| Snapshot::new(state, objects.clone()));
+        let mut history = self.history.write();
+        if id <= history.head.id {
+            return;
+        }
+        let is_consecutive = id == history.head.id + 1 && snapshot.is_some() && entry.is_some();
+        let kept_count = if is_consecutive { objects.options.recent_snapshot_count } else { 0 };
+        let evicted_count = history.recent.len().saturating_sub(kept_count);
+        let evicted: Vec<_> = history.recent.drain(..evicted_count).collect();
+        history.recent.extend(snapshot.clone().zip(entry));
+        history.head = Head { id, snapshot: snapshot.clone() };
+        self.watch.send_replace(snapshot);
+        // Freeing a snapshot can take long, so it happens outside the lock.
+        drop((history, evicted));
+    }
+
+    /// Applies a durable `entry` if it follows the head.
+    pub async fn advance(&self, entry: Entry) -> Result<()> {
+        let id = entry.snapshot;
+        if id != self.get_id() + 1 {
+            return Ok(());
+        }
+        let loaded = self.log.load_entry(entry).await?;
+        let _guard = self.apply_lock.lock().await;
+        let head = self.get();
+        if id == head.id + 1 {
+            let state = head.snapshot.map(|snapshot| snapshot.get_state().clone());
+            let state = self.log.apply_entry(state, &loaded).await?;
+            self.install(id, state, Some(loaded.entry));
+        }
+        Ok(())
+    }
+
+    /// The freshness probe: on success, the cached head is at least the log's head at the time of
+    /// the call. With nothing new, that takes one request.
+    pub async fn probe_store(&self) -> Result<()> {
+        let id = self.get_id();
+        match self.log.read_if_present(id + 1).await? {
+            None => Ok(()),
+            Some(entry) => Box::pin(self.read_ahead(id, Some(entry))).await,
+        }
+    }
+
+    /// As [`Self::probe_store`], for a caller that expects entries after `id`, an earlier head.
+    pub async fn read_ahead(&self, id: SnapshotId, first: Option<Entry>) -> Result<()> {
+        if id == 0 {
+            return self.catch_up().await;
+        }
+        let first_id = id + 1 + u64::from(first.is_some());
+        let reads = (first_id..first_id + READ_AHEAD_COUNT).map(|id| self.log.read_if_present(id));
+        let reads: FuturesOrdered<_> = reads.collect();
+        let mut entries = futures::stream::iter(first.map(|entry| Ok(Some(entry)))).chain(reads);
+        while let Some(entry) = entries.next().await {
+            let Some(entry) = entry? else { return Ok(()) };
+            if entry.snapshot > self.get_id() {
+                self.log.sync(entry.snapshot).await?;
+            }
+            match self.advance(entry).await {
+                // GC has deleted the side object of an expired entry.
+                Err(error) if error.kind() == ErrorKind::ObjectNotFound => break,
+                result => result?,
+            }
+        }
+        self.catch_up().await
+    }
+
+    /// Searches for the head, and replays to it from the cached head or from its checkpoint.
+    async fn catch_up(&self) -> Result<()> {
+        let _guard = self.catch_up_lock.lock().await;
+        let head = self.get();
+        if !self.log.contains(head.id + 1).await? {
+            return Ok(());
+        }
+        let id = self.log.find_head(head.id + 1).await?;
+        let start = head.snapshot.map(|snapshot| snapshot.get_state().clone());
+        let (state, ()) =
+            future::try_join(self.log.load_state(id, start), self.log.sync(id)).await?;
+        self.install(id, state, None);
+        Ok(())
+    }
+}
+
+pub(crate) fn create_table_not_found_error(name: &str) -> Error {
+    Error::new(ErrorKind::TableNotFound, format!("table {name:?} does not exist"))
+}

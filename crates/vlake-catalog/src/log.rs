@@ -1,0 +1,266 @@
+//! The log of one table name: entries 1, 2, ... without gaps, each created by put-if-absent.
+//!
+//! No entry is ever deleted. So a paused writer cannot create an old entry again, and the absence of
+//! entry N+1 proves that N is the head.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use vlake_core::envelope::Format;
+use vlake_core::{Error, Result, SnapshotId};
+use vlake_storage::PutOutcome;
+
+use crate::apply::apply;
+use crate::command::{Change, Command, Payload, StoredCommand};
+use crate::keys::CommitKey;
+use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
+use crate::state::{CheckpointRef, Identity, State};
+use crate::{TableSettings, paths};
+
+pub(crate) const ENTRY_FORMAT: Format = Format { name: "log entry", magic: *b"VLOG", version: 1 };
+
+/// The number of parallel requests in each round of the search for the head.
+const SEARCH_FANOUT: u64 = 16;
+
+/// With more tombstones, one more can rebuild a hash table that takes milliseconds.
+const MAX_INLINE_TOMBSTONE_COUNT: usize = 1 << 15;
+
+impl StoredObject for Change {
+    const FORMAT: Format = Format { name: "side object", magic: *b"VLSO", version: 1 };
+    const EXTENSION: &'static str = "change";
+    const MEMORY_FACTOR: u64 = 4;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub snapshot: SnapshotId,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// The first entry, and every entry that follows a `DropTable`.
+    CreateTable {
+        key: CommitKey,
+        uuid: u128,
+        settings: TableSettings,
+    },
+    DropTable {
+        key: CommitKey,
+        created_snapshot: SnapshotId,
+        retention_seconds: u64,
+    },
+    /// `checkpoint` is the latest one after `commands`, so any entry leads to its own state.
+    Commands {
+        checkpoint: CheckpointRef,
+        commands: Vec<StoredCommand>,
+    },
+}
+
+/// An entry with the content of its side objects.
+pub(crate) struct LoadedEntry {
+    pub entry: Entry,
+    pub commands: Vec<Command>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Log {
+    pub table: Arc<str>,
+    pub objects: Arc<Objects>,
+}
+
+impl Log {
+    pub fn get_path(&self, id: SnapshotId) -> String {
+        paths::format_entry_path(&self.table, id)
+    }
+
+    pub async fn read_if_present(&self, id: SnapshotId) -> Result<Option<Entry>> {
+        let path = self.get_path(id);
+        let content = self.run_request(&path, self.objects.store.get_if_present(&path)).await?;
+        content
+            .map(|content| decode_entry(id, &content))
+            .transpose()
+            .map_err(|error| error.with_context(&path))
+    }
+
+    /// Reads an entry that is known to exist.
+    pub async fn read(&self, id: SnapshotId) -> Result<Entry> {
+        self.read_if_present(id).await?.ok_or_else(|| self.create_missing_entry_error(id))
+    }
+
+    pub async fn contains(&self, id: SnapshotId) -> Result<bool> {
+        let path = self.get_path(id);
+        Ok(self.run_request(&path, self.objects.store.head(&path)).await?.is_some())
+    }
+
+    /// The store's timestamp of an existing entry. It may be older than the commit.
+    pub async fn get_write_time(&self, id: SnapshotId) -> Result<Duration> {
+        let path = self.get_path(id);
+        let metadata = self.run_request(&path, self.objects.store.head(&path)).await?;
+        Ok(metadata.ok_or_else(|| self.create_missing_entry_error(id))?.modified_at)
+    }
+
+    fn create_missing_entry_error(&self, id: SnapshotId) -> Error {
+        Error::corrupt(format!("log entry {} is missing", self.get_path(id)))
+    }
+
+    /// Returns whether this call created the entry. After `false` or an error, the entry may exist
+    /// all the same, now or later: only a search of the log for its keys tells.
+    pub async fn put(&self, entry: &Entry) -> Result<bool> {
+        let path = self.get_path(entry.snapshot);
+        let put = self.objects.store.put_if_absent(&path, ENTRY_FORMAT.encode(entry));
+        Ok(self.run_request(&path, put).await? == PutOutcome::Created)
+    }
+
+    /// Makes an entry durable, since its writer may have died before it did. Its predecessors are
+    /// durable already: a writer syncs the head before it links a successor.
+    pub async fn sync(&self, id: SnapshotId) -> Result<()> {
+        self.objects.store.sync(&self.get_path(id)).await
+    }
+
+    async fn run_request<T>(
+        &self,
+        path: &str,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let duration = self.objects.options.request_timeout;
+        timeout(duration, request).await.unwrap_or_else(|_| {
+            Err(Error::unavailable(format!("request for {path} timed out after {duration:?}")))
+        })
+    }
+
+    /// Returns an existing entry's id that is at least the head at the time of the call, in about
+    /// `log16(distance)` rounds of requests. `known` exists or is 0.
+    pub async fn find_head(&self, mut known: SnapshotId) -> Result<SnapshotId> {
+        let mut absent = SnapshotId::MAX;
+        let mut candidates: Vec<SnapshotId> =
+            (0..SEARCH_FANOUT).map(|exponent| known + 8u64.pow(exponent as u32)).collect();
+        while !candidates.is_empty() {
+            let presence = future::try_join_all(candidates.iter().map(|id| self.contains(*id)));
+            for (id, is_present) in candidates.iter().zip(presence.await?) {
+                if !is_present {
+                    absent = *id;
+                    break;
+                }
+                known = *id;
+            }
+            let step = (absent - known).div_ceil(SEARCH_FANOUT);
+            candidates = (known + step..absent).step_by(step as usize).collect();
+        }
+        Ok(known)
+    }
+
+    pub async fn load_command(&self, stored: StoredCommand) -> Result<Command> {
+        let (change, side_object) = match stored.payload {
+            Payload::Inline(change) => (change, None),
+            Payload::SideObject(path) => (self.objects.load(&path).await?, Some(path)),
+        };
+        Ok(Command { key: stored.key, change, side_object })
+    }
+
+    pub async fn load_entry(&self, entry: Entry) -> Result<LoadedEntry> {
+        let mut commands = Vec::new();
+        if let Body::Commands { commands: stored, .. } = &entry.body {
+            let loads = stored.iter().map(|stored| self.load_command(stored.clone()));
+            commands = future::try_join_all(loads).await?;
+        }
+        Ok(LoadedEntry { entry, commands })
+    }
+
+    /// Reads existing entries in parallel and yields them in order.
+    pub fn stream_entries(
+        &self,
+        ids: RangeInclusive<SnapshotId>,
+    ) -> BoxStream<'_, Result<LoadedEntry>> {
+        let load = move |id| async move { self.load_entry(self.read(id).await?).await };
+        stream::iter(ids).map(load).buffered(REQUEST_CONCURRENCY).boxed()
+    }
+
+    /// The state after `loaded`, given the state before it. `None` stands for no table.
+    pub async fn apply_entry(
+        &self,
+        state: Option<State>,
+        loaded: &LoadedEntry,
+    ) -> Result<Option<State>> {
+        let id = loaded.entry.snapshot;
+        match (&loaded.entry.body, state) {
+            (Body::CreateTable { uuid, settings, .. }, _) => Ok(Some(State::new(Identity {
+                name: self.table.to_string(),
+                uuid: *uuid,
+                created_snapshot: id,
+                settings: settings.clone(),
+            }))),
+            (Body::DropTable { .. }, _) => Ok(None),
+            (Body::Commands { .. }, Some(state)) => self.replay(state, loaded).await.map(Some),
+            (Body::Commands { .. }, None) => Err(self.create_order_error(id)),
+        }
+    }
+
+    /// Applies the commands of the entry that follows `state`.
+    pub async fn replay(&self, state: State, loaded: &LoadedEntry) -> Result<State> {
+        let (id, commands) = (loaded.entry.snapshot, loaded.commands.clone());
+        assert_eq!(id, state.id + 1, "log entries are applied in order");
+        let is_large = is_large_batch(&state, commands.iter());
+        let job = move || {
+            let apply_command = |state, command| apply(&state, command).map(|(state, _)| state);
+            commands.iter().try_fold(State { id, ..state }, apply_command)
+        };
+        self.objects.run_job(is_large, job).await.map_err(|error| {
+            Error::corrupt(format!("log entry {} does not apply: {error}", self.get_path(id)))
+        })
+    }
+
+    fn create_order_error(&self, id: SnapshotId) -> Error {
+        Error::corrupt(format!("log entry {} belongs to no table", self.get_path(id)))
+    }
+
+    /// The state at the checkpoint from which snapshot `id` is replayed, or `start` if that is
+    /// between the two. Returns `None` if entry `id` dropped the table.
+    pub async fn load_start(&self, id: SnapshotId, start: Option<State>) -> Result<Option<State>> {
+        let mut entry = self.read(id).await?;
+        if let Body::Commands { checkpoint, .. } = &entry.body {
+            if let Some(start) = start.filter(|it| (checkpoint.snapshot..=id).contains(&it.id)) {
+                return Ok(Some(start));
+            }
+            match &checkpoint.root {
+                Some(root) => return self.objects.read(root).await.map(Some),
+                None => entry = self.read(checkpoint.snapshot).await?,
+            }
+        }
+        self.apply_entry(None, &LoadedEntry { entry, commands: Vec::new() }).await
+    }
+
+    /// The state of the existing snapshot `id`. `start` saves the read of a checkpoint if it is recent.
+    pub async fn load_state(&self, id: SnapshotId, start: Option<State>) -> Result<Option<State>> {
+        let Some(mut state) = self.load_start(id, start).await? else { return Ok(None) };
+        let mut entries = self.stream_entries(state.id + 1..=id);
+        while let Some(loaded) = entries.try_next().await? {
+            state = self.replay(state, &loaded).await?;
+        }
+        Ok(Some(state))
+    }
+}
+
+pub(crate) fn decode_entry(id: SnapshotId, content: &Bytes) -> Result<Entry> {
+    let entry: Entry = ENTRY_FORMAT.decode(content)?;
+    if entry.snapshot != id {
+        return Err(Error::corrupt(format!("log entry holds snapshot {}", entry.snapshot)));
+    }
+    Ok(entry)
+}
+
+/// Whether applying `commands` may take too long for an I/O thread.
+pub(crate) fn is_large_batch<'a>(
+    state: &State,
+    mut commands: impl Iterator<Item = &'a Command>,
+) -> bool {
+    state.tombstones.count_ids() > MAX_INLINE_TOMBSTONE_COUNT
+        || commands
+            .any(|it| it.side_object.is_some() || matches!(*it.change, Change::Checkpoint(_)))
+}

@@ -1,0 +1,136 @@
+//! Typed reads and writes of the catalog's immutable objects, and their cache.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quick_cache::Weighter;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use rustc_hash::FxBuildHasher;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use vlake_core::envelope::Format;
+use vlake_core::{Environment, Priority, Result};
+use vlake_storage::Store;
+
+use crate::CatalogOptions;
+use crate::state::State;
+
+/// The number of store requests that one catalog task has in flight.
+pub(crate) const REQUEST_CONCURRENCY: usize = 32;
+
+pub(crate) trait StoredObject: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const FORMAT: Format;
+    const EXTENSION: &'static str;
+    /// About how many bytes of memory one stored byte takes when decoded.
+    const MEMORY_FACTOR: u64;
+}
+
+#[derive(Clone)]
+struct CachedObject {
+    value: Arc<dyn Any + Send + Sync>,
+    size_bytes: u64,
+}
+
+#[derive(Clone)]
+struct SizeWeighter;
+
+impl Weighter<Arc<str>, CachedObject> for SizeWeighter {
+    fn weight(&self, _: &Arc<str>, object: &CachedObject) -> u64 {
+        object.size_bytes
+    }
+}
+
+/// What all tables of a catalog share.
+pub(crate) struct Objects {
+    pub environment: Environment,
+    pub store: Arc<dyn Store>,
+    pub options: CatalogOptions,
+    cache: Cache<Arc<str>, CachedObject, SizeWeighter, FxBuildHasher>,
+}
+
+impl Objects {
+    pub fn new(environment: Environment, store: Arc<dyn Store>, options: CatalogOptions) -> Self {
+        // One shard, because an object may take a large part of the capacity.
+        let cache_options = quick_cache::OptionsBuilder::new()
+            .shards(1)
+            .estimated_items_capacity(4096)
+            .weight_capacity(options.cache_size_bytes as u64)
+            .build()
+            .expect("the capacities are set");
+        let lifecycle = DefaultLifecycle::default();
+        let cache = Cache::with_options(cache_options, SizeWeighter, FxBuildHasher, lifecycle);
+        Self { environment, store, options, cache }
+    }
+
+    /// Runs `job` on a compute thread if `is_large`, and otherwise saves the handoff.
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        is_large: bool,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if is_large {
+            self.environment.compute().run(Priority::Foreground, job).await
+        } else {
+            job()
+        }
+    }
+
+    /// Reads through the cache. Concurrent misses share one request.
+    pub async fn load<T: StoredObject>(&self, path: &Arc<str>) -> Result<Arc<T>> {
+        let cached = match self.cache.get(path) {
+            Some(cached) => cached,
+            None => Box::pin(self.load_missing::<T>(path)).await?,
+        };
+        Ok(cached.value.downcast().expect("a path's extension determines its type"))
+    }
+
+    async fn load_missing<T: StoredObject>(&self, path: &Arc<str>) -> Result<CachedObject> {
+        let read = async {
+            let content = self.store.get(path).await?;
+            let size_bytes = content.len() as u64 * T::MEMORY_FACTOR;
+            Ok(CachedObject { value: Arc::new(self.decode::<T>(path, content).await?), size_bytes })
+        };
+        self.cache.get_or_insert_async(path, read).await
+    }
+
+    /// Bypasses the cache, for scans that would evict what queries need.
+    pub async fn read<T: StoredObject>(&self, path: &str) -> Result<T> {
+        self.decode(path, self.store.get(path).await?).await
+    }
+
+    async fn decode<T: StoredObject>(&self, path: &str, content: Bytes) -> Result<T> {
+        let value = self.run_job(true, move || T::FORMAT.decode(&content)).await;
+        value.map_err(|error| error.with_context(path))
+    }
+
+    pub fn insert<T: StoredObject>(&self, path: Arc<str>, value: Arc<T>) {
+        let size_bytes = measure_encoded_size(&*value) as u64 * T::MEMORY_FACTOR;
+        self.cache.insert(path, CachedObject { value, size_bytes });
+    }
+
+    pub fn create_path<T: StoredObject>(&self, seen: &State) -> Arc<str> {
+        let random = self.environment.generate_u64();
+        seen.get_namespace().format_staged_path(seen.id, random, T::EXTENSION)
+    }
+
+    /// Writes `value` to a new path under `seen`.
+    pub async fn stage<T: StoredObject>(&self, seen: &State, value: Arc<T>) -> Result<Arc<str>> {
+        let path = self.create_path::<T>(seen);
+        self.write(&path, value).await?;
+        Ok(path)
+    }
+
+    /// Returns the size of the object.
+    pub async fn write<T: StoredObject>(&self, path: &str, value: Arc<T>) -> Result<u64> {
+        let content = self.run_job(true, move || T::FORMAT.encode(&*value)).await;
+        let size_bytes = content.len() as u64;
+        self.store.put(path, content).await?;
+        Ok(size_bytes)
+    }
+}
+
+pub(crate) fn measure_encoded_size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("stored types serialize")
+}

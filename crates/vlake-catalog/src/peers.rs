@@ -1,0 +1,180 @@
+//! Calls between the catalogs of a cluster. Each saves store requests, and each has a fallback that
+//! needs only the store.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use vlake_cluster::{Address, Cluster, MemberState, Role, Service};
+use vlake_core::{Result, SnapshotId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::command::StoredCommand;
+use crate::committer::{Outcome, Submission};
+use crate::log::Entry;
+use crate::{Catalog, Table};
+
+const ANNOUNCE: Service<(String, Update), ()> = Service::new("catalog.announce.v1");
+const COMMIT: Service<(String, Submission<StoredCommand>), (Outcome, Update)> =
+    Service::new("catalog.commit.v1");
+/// Takes the caller's cached head, and answers after a probe that started later.
+const PROBE: Service<(String, SnapshotId), Update> = Service::new("catalog.probe.v1");
+
+const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A store that answers a probe faster than this is probed by every node.
+const MAX_FAST_PROBE_DURATION: Duration = Duration::from_millis(2);
+/// A node sends one of this many probes to the store in any case, to notice that it is fast.
+const DIRECT_PROBE_PERIOD: u64 = 256;
+
+/// A peer's head, and the durable entries that lead to it, as far as it has them in memory.
+#[derive(Serialize, Deserialize)]
+struct Update {
+    head: SnapshotId,
+    entries: Vec<Entry>,
+}
+
+pub(crate) struct Peers {
+    pub cluster: Cluster,
+    /// Selects the preferred committer and the nodes that probe the store.
+    table_hash: u64,
+    is_store_slow: AtomicBool,
+}
+
+impl Peers {
+    pub fn new(cluster: Cluster, table: &str) -> Self {
+        Self { cluster, table_hash: xxh3_64(table.as_bytes()), is_store_slow: false.into() }
+    }
+
+    /// The node with `role` that should do the table's work, unless it is this one.
+    pub fn find_other_leader(&self, role: Role) -> Option<Address> {
+        let leader = self.cluster.get_view().select_leader(role, self.table_hash)?.address.clone();
+        (leader != *self.cluster.get_address()).then_some(leader)
+    }
+}
+
+pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
+    let get_catalog = catalog.create_weak_accessor();
+    cluster.register(&ANNOUNCE, move |(name, update)| {
+        let table = get_catalog().map(|catalog| catalog.find_open_table(&name));
+        async move {
+            match table? {
+                Some(table) => table.apply_update(update).await,
+                None => Ok(()),
+            }
+        }
+    });
+    let get_catalog = catalog.create_weak_accessor();
+    cluster.register(&COMMIT, move |(name, submission)| {
+        let catalog = get_catalog();
+        async move {
+            let table = catalog?.open_log(&name).await?;
+            let command = table.inner.log.load_command(submission.command.clone()).await?;
+            let outcome = table.commit_locally(submission.replace_command(command)).await?;
+            Ok((outcome, table.create_update(submission.checked_snapshot)))
+        }
+    });
+    let get_catalog = catalog.create_weak_accessor();
+    cluster.register(&PROBE, move |(name, known)| {
+        let catalog = get_catalog();
+        async move {
+            let table = catalog?.open_log(&name).await?;
+            table.refresh_head().await?;
+            Ok(table.create_update(known))
+        }
+    });
+}
+
+impl Table {
+    fn create_update(&self, after: SnapshotId) -> Update {
+        let (head, entries) = self.inner.head.list_entries(after);
+        Update { head, entries }
+    }
+
+    /// On success, the cached head is at least the peer's.
+    async fn apply_update(&self, update: Update) -> Result<()> {
+        for entry in update.entries {
+            if self.inner.head.advance(entry).await.is_err() {
+                break;
+            }
+        }
+        match self.inner.head.get_id() {
+            id if id >= update.head => Ok(()),
+            id => self.inner.head.read_ahead(id, None).await,
+        }
+    }
+
+    /// Sends a durable entry to all peers, so that their next probe finds nothing new.
+    pub(crate) fn announce_entry(&self, entry: Entry) {
+        let Some(peers) = &self.inner.peers else { return };
+        let cluster = peers.cluster.clone();
+        let update = Update { head: entry.snapshot, entries: vec![entry] };
+        let request = (self.get_name().to_owned(), update);
+        self.get_environment().spawn(async move {
+            let view = cluster.get_view();
+            let others = view.members.iter().filter(|it| it.address != *cluster.get_address());
+            let send = |address| cluster.call(address, &ANNOUNCE, &request, ANNOUNCE_TIMEOUT);
+            let calls: Vec<_> =
+                others.filter(|it| it.is_reachable).map(|it| send(&it.address)).collect();
+            future::join_all(calls).await;
+        });
+    }
+
+    /// Returns `None` if this node must commit directly. The peer may then still commit it too.
+    pub(crate) async fn forward_commit(&self, submission: &Submission) -> Option<Outcome> {
+        let peers = self.inner.peers.as_ref()?;
+        let address = peers.find_other_leader(Role::Ingest)?;
+        let stored = submission.replace_command(StoredCommand::from(&submission.command));
+        let request = (self.get_name().to_owned(), stored);
+        let call_timeout = self.get_options().forward_timeout;
+        match peers.cluster.call(&address, &COMMIT, &request, call_timeout).await {
+            Ok((outcome, update)) => {
+                // The outcome holds even if this node cannot read the log.
+                self.apply_update(update).await.ok();
+                Some(outcome)
+            }
+            Err(error) => {
+                tracing::debug!(%address, %error, "forwarded commit failed");
+                metrics::counter!("vlake_catalog_forward_failures_total").increment(1);
+                None
+            }
+        }
+    }
+
+    /// One freshness probe. In a large cluster on a slow store, a few nodes probe for all others.
+    pub(crate) async fn probe_head(&self, probe_number: u64) -> Result<()> {
+        let Some(peers) = &self.inner.peers else { return self.inner.head.probe_store().await };
+        if peers.is_store_slow.load(Ordering::Relaxed)
+            && !probe_number.is_multiple_of(DIRECT_PROBE_PERIOD)
+            && let Some(address) = self.select_probing_peer(peers)
+            && Box::pin(self.probe_peer(peers, &address)).await.is_ok()
+        {
+            return Ok(());
+        }
+        let started_at = Instant::now();
+        self.inner.head.probe_store().await?;
+        let is_slow = started_at.elapsed() > MAX_FAST_PROBE_DURATION;
+        peers.is_store_slow.store(is_slow, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn probe_peer(&self, peers: &Peers, address: &str) -> Result<()> {
+        let request = (self.get_name().to_owned(), self.inner.head.get_id());
+        let call_timeout = self.get_options().peer_probe_timeout;
+        self.apply_update(peers.cluster.call(address, &PROBE, &request, call_timeout).await?).await
+    }
+
+    fn select_probing_peer(&self, peers: &Peers) -> Option<Address> {
+        let (view, options) = (peers.cluster.get_view(), self.get_options());
+        let mut probing = view.rank_members(Role::Query, peers.table_hash);
+        probing.retain(|member| member.is_reachable && member.state == MemberState::Ready);
+        let count = probing.len().div_ceil(options.nodes_per_prober).max(options.min_prober_count);
+        let own_address = peers.cluster.get_address();
+        if probing.len() <= count || probing[..count].iter().any(|it| it.address == *own_address) {
+            return None;
+        }
+        Some(probing[xxh3_64(own_address.as_bytes()) as usize % count].address.clone())
+    }
+}

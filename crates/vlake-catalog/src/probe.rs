@@ -1,0 +1,163 @@
+//! Shared freshness probes.
+//!
+//! A caller may use only a probe that started after it arrived. Probes are numbered in start order,
+//! and a caller waits until one with a higher number than it saw on arrival has succeeded. Probes
+//! overlap, so each hedges the earlier ones, and their rate is bounded whatever the query rate.
+
+use std::task::Poll;
+
+use futures::future::{self, BoxFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use metrics::Counter;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep_until, timeout};
+use vlake_core::{Error, Result};
+
+use crate::Table;
+
+const MAX_CONCURRENT_PROBES: usize = 16;
+
+/// Callers get an error after this many probes in a row have failed.
+const MAX_FAILURE_COUNT: usize = 4;
+
+type Probe = BoxFuture<'static, (u64, Result<()>)>;
+
+#[derive(Default)]
+struct Progress {
+    /// The number of the last probe that started.
+    started: u64,
+    /// The highest probe number that a caller waits for.
+    requested: u64,
+    is_driver_running: bool,
+}
+
+/// What the callers that wait for the probes up to `number` get.
+struct Completion {
+    number: u64,
+    result: Result<()>,
+}
+
+pub(crate) struct Prober {
+    progress: Mutex<Progress>,
+    request: Notify,
+    completion: watch::Sender<Completion>,
+    probe_count: Counter,
+}
+
+impl Prober {
+    pub fn new() -> Self {
+        Self {
+            progress: Mutex::default(),
+            request: Notify::new(),
+            completion: watch::Sender::new(Completion { number: 0, result: Ok(()) }),
+            probe_count: metrics::counter!("vlake_catalog_probes_total"),
+        }
+    }
+}
+
+impl Table {
+    /// On success, the cached head includes every commit that returned before the first poll.
+    pub(crate) async fn refresh_head(&self) -> Result<()> {
+        let prober = &self.inner.prober;
+        // A directory answers a miss without blocking, which makes sharing cost more than it saves.
+        let mut first_probe = None;
+        if let Some(number) = self.start_if_idle() {
+            let mut probe = self.create_probe(number);
+            first_probe = match futures::poll!(&mut probe) {
+                Poll::Ready((_, Ok(()))) => return Ok(()),
+                Poll::Ready(failure) => Some((number, future::ready(failure).boxed())),
+                Poll::Pending => Some((number, probe)),
+            };
+        }
+        let number = self.request_probe(first_probe);
+        let mut completions = prober.completion.subscribe();
+        let completion = completions.wait_for(|completion| completion.number >= number).await;
+        completion.expect("the table holds the sender").result.clone()
+    }
+
+    fn start_if_idle(&self) -> Option<u64> {
+        let mut progress = self.inner.prober.progress.lock();
+        progress.started += u64::from(!progress.is_driver_running);
+        (!progress.is_driver_running).then_some(progress.started)
+    }
+
+    /// Returns the number to wait for. Starts the driver, with `first_probe`, unless it is running.
+    fn request_probe(&self, first_probe: Option<(u64, Probe)>) -> u64 {
+        let prober = &self.inner.prober;
+        let mut progress = prober.progress.lock();
+        // A driver that has come and gone since `first_probe` started may have used higher numbers.
+        let first_probe = first_probe
+            .filter(|(number, _)| !progress.is_driver_running && *number == progress.started);
+        let number = progress.started + u64::from(first_probe.is_none());
+        let is_new_request = number > progress.requested;
+        progress.requested = number.max(progress.requested);
+        let was_running = std::mem::replace(&mut progress.is_driver_running, true);
+        drop(progress);
+        if !was_running {
+            let probes = first_probe.into_iter().map(|(_, probe)| probe).collect();
+            self.get_environment().spawn(self.clone().drive_probes(probes));
+        } else if is_new_request {
+            prober.request.notify_one();
+        }
+        number
+    }
+
+    fn create_probe(&self, number: u64) -> Probe {
+        let table = self.clone();
+        table.inner.prober.probe_count.increment(1);
+        async move {
+            let duration = table.get_options().operation_timeout;
+            let result = timeout(duration, table.probe_head(number)).await.unwrap_or_else(|_| {
+                Err(Error::unavailable(format!("reading the log timed out after {duration:?}")))
+            });
+            (number, result)
+        }
+        .boxed()
+    }
+
+    /// Starts probes while callers wait, and ends when the last probe has.
+    async fn drive_probes(self, mut probes: FuturesUnordered<Probe>) {
+        let (prober, options) = (&self.inner.prober, self.get_options());
+        let mut last_start = Instant::now();
+        let mut failure_count = 0;
+        loop {
+            let completed = prober.completion.borrow().number;
+            let next_start = {
+                let mut progress = prober.progress.lock();
+                let is_requested = progress.requested > completed;
+                if !is_requested && probes.is_empty() {
+                    progress.is_driver_running = false;
+                    return;
+                }
+                let start = if probes.is_empty() && failure_count == 0 {
+                    last_start
+                } else if progress.requested > progress.started && failure_count == 0 {
+                    last_start + options.probe_interval
+                } else {
+                    last_start + options.probe_hedge_delay
+                };
+                let can_start = is_requested && probes.len() < MAX_CONCURRENT_PROBES;
+                if can_start && start <= Instant::now() {
+                    progress.started += 1;
+                    probes.push(self.create_probe(progress.started));
+                    last_start = Instant::now();
+                    continue;
+                }
+                can_start.then_some(start)
+            };
+            tokio::select! {
+                biased;
+                Some((number, result)) = probes.next() => {
+                    failure_count = if result.is_ok() { 0 } else { failure_count + 1 };
+                    if number > completed && (result.is_ok() || failure_count >= MAX_FAILURE_COUNT) {
+                        prober.completion.send_replace(Completion { number, result });
+                    }
+                }
+                () = prober.request.notified() => {}
+                () = sleep_until(next_start.unwrap_or(last_start)), if next_start.is_some() => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Which objects a table needs. GC deletes by this, and `verify` checks by it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use vlake_core::{Error, FileId, Result, SnapshotId};
+
+use crate::command::Command;
+use crate::files::FileChunk;
+use crate::log::Log;
+use crate::paths::Scope;
+use crate::state::{ObjectUse, State};
+use crate::{DataFile, Snapshot};
+
+/// File chunks are large, so few are read at a time.
+const CHUNK_CONCURRENCY: usize = 8;
+
+/// How far after `oldest_snapshot` the log is replayed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Extent {
+    /// Until the fence has reached `oldest_snapshot`. No later entry can add an object that was
+    /// staged under an expired snapshot, so the cost does not depend on the retention.
+    Fence,
+    Head,
+}
+
+pub(crate) struct Reachability {
+    log: Log,
+    head: Snapshot,
+    /// The last state that was replayed.
+    horizon: State,
+    /// What the snapshots from `oldest_snapshot` to the horizon reference, and what their replay
+    /// reads, with the recorded sizes. Data files and file indexes are not in it.
+    pub objects: BTreeMap<Arc<str>, Option<u64>>,
+    /// Objects that an expired snapshot referenced. No operation can add them a second time.
+    expired_objects: BTreeSet<Arc<str>>,
+    /// The file index watermark of `oldest_snapshot`.
+    file_index_start: FileId,
+}
+
+/// An object of a data file, and whether a retained snapshot references it.
+pub(crate) type FileObject = (ObjectUse, bool);
+
+impl Reachability {
+    pub async fn compute(log: &Log, head: &Snapshot, extent: Extent) -> Result<Self> {
+        let oldest = head.get_oldest_snapshot();
+        let start = log.load_start(oldest, None).await?;
+        let mut state =
+            start.ok_or_else(|| Error::corrupt(format!("{oldest} is not a snapshot")))?;
+        let mut needed: Vec<ObjectUse> = state.checkpoint.root.iter().map(Into::into).collect();
+
+        let mut expired = state.list_objects();
+        let mut entries = log.stream_entries(state.id + 1..=oldest);
+        while let Some(loaded) = entries.try_next().await? {
+            state = log.replay(state, &loaded).await?;
+            expired.extend(loaded.commands.iter().flat_map(Command::list_objects));
+            needed.extend(loaded.commands.iter().flat_map(|it| &it.side_object).map(Into::into));
+        }
+        needed.extend(state.list_objects());
+        let file_index_start = state.file_index_start;
+
+        let mut entries = log.stream_entries(oldest + 1..=head.get_id());
+        while (extent == Extent::Head || state.watermarks.fence < oldest)
+            && let Some(loaded) = entries.try_next().await?
+        {
+            state = log.replay(state, &loaded).await?;
+            needed.extend(loaded.commands.iter().flat_map(Command::list_objects));
+        }
+        Ok(Self {
+            log: log.clone(),
+            head: head.clone(),
+            horizon: state,
+            objects: needed.into_iter().map(|object| (object.path, object.size_bytes)).collect(),
+            expired_objects: expired.into_iter().map(|object| object.path).collect(),
+            file_index_start,
+        })
+    }
+
+    /// Whether no retained snapshot references the object, and no operation ever can. Once true, it
+    /// stays true, so a collector may pause for any time before it deletes. Not for the objects of
+    /// [`Self::stream_file_objects`].
+    pub fn is_garbage(&self, path: &str, scope: Scope) -> bool {
+        let is_ended = |state: &State, id| id <= state.id && !state.is_build_registered(id);
+        let is_closed = match scope {
+            Scope::Staged(seen) => seen < self.horizon.watermarks.fence,
+            Scope::Build(id) => is_ended(&self.horizon, id),
+            Scope::Scratch(id) => is_ended(self.head.get_state(), id),
+        };
+        (is_closed || self.expired_objects.contains(path)) && !self.objects.contains_key(path)
+    }
+
+    /// The data files and file indexes of the head, which has those of all earlier snapshots. With
+    /// `staged_snapshots`, only chunks that may hold an object staged in that range are read.
+    pub fn stream_file_objects(
+        &self,
+        staged_snapshots: Option<Range<SnapshotId>>,
+    ) -> BoxStream<'_, Result<Vec<FileObject>>> {
+        let state = self.head.get_state();
+        let is_selected = |chunk: &&FileChunk| {
+            let Range { start, end } = chunk.staged_snapshots;
+            staged_snapshots.as_ref().is_none_or(|range| range.start < end && start < range.end)
+        };
+        let chunks: Vec<FileChunk> =
+            state.file_chunks.iter().filter(is_selected).cloned().collect();
+        let read_chunk = move |chunk: FileChunk| async move {
+            let files: Vec<DataFile> = self.log.objects.read(&chunk.files).await?;
+            Ok(self.list_file_objects(chunk.file_ids.start, files.iter()))
+        };
+        let tail = self.list_file_objects(state.get_tail_start(), state.tail_files.iter());
+        let chunks = stream::iter(chunks).map(read_chunk).buffered(CHUNK_CONCURRENCY);
+        chunks.chain(stream::iter([Ok(tail)])).boxed()
+    }
+
+    fn list_file_objects<'a>(
+        &self,
+        first_file_id: FileId,
+        files: impl Iterator<Item = &'a DataFile>,
+    ) -> Vec<FileObject> {
+        let mut objects = Vec::new();
+        for (file, file_id) in files.zip(first_file_id..) {
+            objects.push((file.into(), true));
+            objects
+                .extend(file.index.iter().map(|it| (it.into(), file_id >= self.file_index_start)));
+        }
+        objects
+    }
+}

@@ -1,0 +1,176 @@
+//! The public view of a table's state.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use vlake_core::{FileId, Result, RowIdRef, SnapshotId};
+
+use crate::keys::{self, CommitKey};
+use crate::objects::Objects;
+use crate::state::State;
+use crate::{Build, DataFile, DeletionVectors, Generation, IdempotencyKey, ObjectKind, ObjectRef};
+use crate::{Receipt, TableSettings, files};
+
+/// The immutable state of a table after one log entry. Cheap to clone.
+///
+/// The async methods may read checkpoint chunks, which GC deletes after the snapshot has expired.
+#[derive(Clone)]
+pub struct Snapshot(Arc<(State, Arc<Objects>)>);
+
+impl fmt::Debug for Snapshot {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "snapshot {} of table {}", self.get_id(), self.get_table_name())
+    }
+}
+
+impl Snapshot {
+    pub(crate) fn new(state: State, objects: Arc<Objects>) -> Self {
+        Self(Arc::new((state, objects)))
+    }
+
+    pub(crate) fn get_state(&self) -> &State {
+        &self.0.0
+    }
+
+    fn get_objects(&self) -> &Objects {
+        &self.0.1
+    }
+
+    pub fn get_id(&self) -> SnapshotId {
+        self.get_state().id
+    }
+
+    pub fn get_table_name(&self) -> &str {
+        &self.get_state().identity.name
+    }
+
+    pub fn get_uuid(&self) -> u128 {
+        self.get_state().identity.uuid
+    }
+
+    pub fn get_settings(&self) -> &TableSettings {
+        &self.get_state().identity.settings
+    }
+
+    pub fn get_oldest_snapshot(&self) -> SnapshotId {
+        self.get_state().watermarks.oldest_snapshot
+    }
+
+    /// An operation that adds an object staged under an older snapshot fails with `Fenced`.
+    pub fn get_fence(&self) -> SnapshotId {
+        self.get_state().watermarks.fence
+    }
+
+    /// Also the number of files.
+    pub fn get_next_file_id(&self) -> FileId {
+        self.get_state().next_file_id
+    }
+
+    pub fn get_covered_end(&self) -> FileId {
+        self.get_state().get_covered_end()
+    }
+
+    /// The rows of all files, deleted or not.
+    pub fn get_row_count(&self) -> u64 {
+        self.get_state().row_count
+    }
+
+    pub fn get_uncovered_row_count(&self) -> u64 {
+        let covered = self.get_generation().map(|it| it.trained_row_count + it.added_row_count);
+        self.get_row_count().saturating_sub(covered.unwrap_or(0))
+    }
+
+    pub fn get_generation(&self) -> Option<&Arc<Generation>> {
+        self.get_state().generation.as_ref()
+    }
+
+    pub fn get_build(&self) -> Option<&Build> {
+        self.get_state().build.as_ref()
+    }
+
+    /// Whether a request waits for the next `BeginBuild`.
+    pub fn is_rebuild_requested(&self) -> bool {
+        self.get_state().is_rebuild_requested
+    }
+
+    /// Whether a tombstone hides the rows with `id` in file `file_id`. This is the only check that
+    /// index entries and uncovered files need.
+    pub fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId) -> bool {
+        self.get_state().tombstones.is_hidden(id, file_id)
+    }
+
+    pub fn get_tombstone_count(&self) -> usize {
+        self.get_state().tombstones.count_ids()
+    }
+
+    /// The snapshot that added the oldest tombstone that is not retired.
+    pub fn get_oldest_tombstone_snapshot(&self) -> Option<SnapshotId> {
+        self.get_state().tombstones.iterate_batches().next().map(|batch| batch.snapshot)
+    }
+
+    /// Two snapshots of a table for which this is equal have the same deleted rows.
+    pub fn get_last_delete_snapshot(&self) -> SnapshotId {
+        self.get_state().last_delete_snapshot
+    }
+
+    pub async fn get_file(&self, file_id: FileId) -> Result<DataFile> {
+        Ok(self.get_files(file_id..file_id.wrapping_add(1)).await?.remove(0))
+    }
+
+    /// Holds the whole result in memory, so read a large range in pieces.
+    pub async fn get_files(&self, file_ids: Range<FileId>) -> Result<Vec<DataFile>> {
+        files::get_files(self.get_objects(), self.get_state(), file_ids).await
+    }
+
+    /// Ready on its first poll if the path is cached.
+    pub async fn get_file_path(&self, file_id: FileId) -> Result<String> {
+        files::get_file_path(self.get_objects(), self.get_state(), file_id).await
+    }
+
+    /// The rows of `file_ids` that are deleted although [`Self::is_hidden`] may no longer say so.
+    /// Every reader of covered data files applies both. Reads nothing for uncovered files.
+    pub async fn get_deletion_vectors(&self, file_ids: Range<FileId>) -> Result<DeletionVectors> {
+        files::get_deletion_vectors(self.get_objects(), self.get_state(), file_ids).await
+    }
+
+    /// The receipt of the commit that carried `key`. Fails with `IdempotencyKeyReused`.
+    pub async fn find_receipt(&self, key: &IdempotencyKey) -> Result<Option<Receipt>> {
+        let (key, state) = (CommitKey::from(key), self.get_state());
+        let records = keys::find_records(self.get_objects(), state, &[key.key], 0).await?;
+        key.get_receipt(records.get(&key.key), state)
+    }
+
+    /// A new path for an object that an operation will add. It carries this snapshot's id, and the
+    /// operation is `Fenced` once the fence has passed that, so stage on a fresh head.
+    pub fn create_staged_path(&self, kind: ObjectKind) -> Arc<str> {
+        let namespace = self.get_state().get_namespace();
+        let random = self.get_objects().environment.generate_u64();
+        match kind {
+            ObjectKind::DataFile => namespace.format_data_path(self.get_id(), random),
+            _ => namespace.format_staged_path(self.get_id(), random, kind.get_extension()),
+        }
+    }
+
+    /// A new path for an object that `PublishGeneration` will add. The fence does not apply.
+    pub fn create_build_path(&self, build_id: SnapshotId, kind: ObjectKind) -> Arc<str> {
+        let random = self.get_objects().environment.generate_u64();
+        self.get_state().get_namespace().format_build_path(build_id, random, kind.get_extension())
+    }
+
+    /// The directory of a build's spills and markers, which no operation may add. GC empties it
+    /// when the build is no longer registered.
+    pub fn get_scratch_directory(&self, build_id: SnapshotId) -> String {
+        self.get_state().get_namespace().get_scratch_directory(build_id)
+    }
+
+    /// Writes `vectors` to `path`, a staged or build path of kind `DeletionVectors`.
+    pub async fn write_deletion_vectors(
+        &self,
+        path: Arc<str>,
+        vectors: &DeletionVectors,
+    ) -> Result<ObjectRef> {
+        let size_bytes = self.get_objects().write(&path, Arc::new(vectors.clone())).await?;
+        Ok(ObjectRef { path, size_bytes })
+    }
+}

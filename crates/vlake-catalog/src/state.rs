@@ -1,0 +1,164 @@
+//! The state of a table after a log entry. A checkpoint root is this struct, serialized.
+//!
+//! Cloning it copies no bulk data, and its size does not depend on the number of files, apart from
+//! one reference for each chunk.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vlake_core::{FileId, SnapshotId};
+
+use crate::files::FileChunk;
+use crate::keys::{Key, KeyRecord, KeyRun};
+use crate::paths::Namespace;
+use crate::tombstones::Tombstones;
+use crate::{Build, DataFile, Generation, ObjectRef, TableSettings};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub name: String,
+    pub uuid: u128,
+    pub created_snapshot: SnapshotId,
+    pub settings: TableSettings,
+}
+
+/// The bounds that GC raises. None of them ever falls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Watermarks {
+    /// Older snapshots are expired.
+    pub oldest_snapshot: SnapshotId,
+    /// No operation can add an object that was staged under an older snapshot.
+    pub fence: SnapshotId,
+    /// The keys of older commits are forgotten.
+    pub oldest_key_snapshot: SnapshotId,
+}
+
+/// Where the replay of the log starts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CheckpointRef {
+    pub snapshot: SnapshotId,
+    /// `None` before the first checkpoint: `snapshot` is then the entry that created the table.
+    pub root: Option<Arc<str>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub id: SnapshotId,
+    pub identity: Arc<Identity>,
+    pub watermarks: Watermarks,
+    pub checkpoint: CheckpointRef,
+
+    /// The files from id 0, in chunks that are loaded on demand.
+    pub file_chunks: Arc<Vec<FileChunk>>,
+    /// The files after the chunks, up to `next_file_id`.
+    pub tail_files: imbl::Vector<DataFile>,
+    pub next_file_id: FileId,
+    pub row_count: u64,
+    /// The file indexes of lower file ids have left the state. It only rises.
+    pub file_index_start: FileId,
+
+    pub tombstones: Tombstones,
+    pub last_delete_snapshot: SnapshotId,
+    /// No retired tombstone hides a row of a file at or above this id.
+    pub retired_file_id_end: FileId,
+    /// The deletion vector objects that no checkpoint has merged into `file_chunks`.
+    pub deletion_vectors: imbl::Vector<ObjectRef>,
+
+    pub generation: Option<Arc<Generation>>,
+    pub build: Option<Build>,
+    pub is_rebuild_requested: bool,
+
+    /// The keys up to `checkpoint.snapshot`, oldest run first.
+    pub key_runs: Arc<Vec<KeyRun>>,
+    /// The keys after `checkpoint.snapshot`.
+    pub recent_keys: imbl::OrdMap<Key, KeyRecord>,
+}
+
+impl State {
+    pub fn new(identity: Identity) -> Self {
+        let id = identity.created_snapshot;
+        Self {
+            id,
+            identity: Arc::new(identity),
+            watermarks: Watermarks { oldest_snapshot: id, fence: id, oldest_key_snapshot: id },
+            checkpoint: CheckpointRef { snapshot: id, root: None },
+            file_chunks: Arc::default(),
+            tail_files: imbl::Vector::new(),
+            next_file_id: 0,
+            row_count: 0,
+            file_index_start: 0,
+            tombstones: Tombstones::default(),
+            last_delete_snapshot: id,
+            retired_file_id_end: 0,
+            deletion_vectors: imbl::Vector::new(),
+            generation: None,
+            build: None,
+            is_rebuild_requested: false,
+            key_runs: Arc::default(),
+            recent_keys: imbl::OrdMap::new(),
+        }
+    }
+
+    pub fn get_namespace(&self) -> Namespace<'_> {
+        Namespace { table: &self.identity.name, created_snapshot: self.identity.created_snapshot }
+    }
+
+    /// The id of the first of `tail_files`.
+    pub fn get_tail_start(&self) -> FileId {
+        self.file_chunks.last().map_or(0, |chunk| chunk.file_ids.end)
+    }
+
+    pub fn get_covered_end(&self) -> FileId {
+        self.generation.as_ref().map_or(0, |generation| generation.get_covered_end())
+    }
+
+    pub fn is_build_registered(&self, build_id: SnapshotId) -> bool {
+        self.build.as_ref().is_some_and(|build| build.id == build_id)
+    }
+
+    /// The paths of all objects that the state references, apart from data files and file indexes.
+    pub fn list_objects(&self) -> Vec<ObjectUse> {
+        let mut objects: Vec<ObjectUse> = self.checkpoint.root.iter().map(Into::into).collect();
+        objects.extend(self.file_chunks.iter().flat_map(FileChunk::list_objects));
+        objects.extend(self.key_runs.iter().flat_map(KeyRun::list_objects));
+        objects.extend(self.deletion_vectors.iter().map(|object| (&object.path).into()));
+        if let Some(generation) = &self.generation {
+            objects.push((&generation.model).into());
+            objects.extend(generation.bases.iter().map(|base| (&base.object).into()));
+            objects.extend(generation.deltas.iter().map(|delta| (&delta.object).into()));
+        }
+        objects
+    }
+}
+
+/// A reference to an object of any kind.
+#[derive(Clone, Debug)]
+pub(crate) struct ObjectUse {
+    pub path: Arc<str>,
+    /// `None` for the catalog's own objects, which are always read whole and checksummed.
+    pub size_bytes: Option<u64>,
+}
+
+impl From<&Arc<str>> for ObjectUse {
+    fn from(path: &Arc<str>) -> Self {
+        Self { path: path.clone(), size_bytes: None }
+    }
+}
+
+impl From<&ObjectRef> for ObjectUse {
+    fn from(object: &ObjectRef) -> Self {
+        Self { path: object.path.clone(), size_bytes: Some(object.size_bytes) }
+    }
+}
+
+impl From<&crate::RunObject> for ObjectUse {
+    fn from(object: &crate::RunObject) -> Self {
+        Self { path: object.path.clone(), size_bytes: Some(object.size_bytes) }
+    }
+}
+
+impl From<&DataFile> for ObjectUse {
+    fn from(file: &DataFile) -> Self {
+        Self { path: file.path.clone(), size_bytes: Some(file.size_bytes) }
+    }
+}

@@ -1,0 +1,191 @@
+//! The handle of one table name, and its reads.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+use quick_cache::UnitWeighter;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use rustc_hash::FxBuildHasher;
+use serde::Serialize;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use vlake_cluster::Cluster;
+use vlake_core::{Environment, Error, ErrorKind, Result, SnapshotId};
+
+use crate::committer::Committer;
+use crate::gc::Collector;
+use crate::head::{HeadCache, create_table_not_found_error};
+use crate::log::{Body, Log};
+use crate::objects::{Objects, REQUEST_CONCURRENCY};
+use crate::peers::Peers;
+use crate::probe::Prober;
+use crate::{CatalogOptions, Snapshot};
+
+/// The number of replayed snapshots that stay in memory for pinned queries.
+const OLD_SNAPSHOT_COUNT: usize = 16;
+
+/// The log of one table name, across drops. Cheap to clone. Calls fail with `TableNotFound` while
+/// the table is dropped; a table created again has another uuid.
+#[derive(Clone)]
+pub struct Table {
+    pub(crate) inner: Arc<TableInner>,
+}
+
+pub(crate) struct TableInner {
+    pub log: Log,
+    pub peers: Option<Peers>,
+    pub head: HeadCache,
+    pub prober: Prober,
+    pub committer: Committer,
+    pub collector: tokio::sync::Mutex<Collector>,
+    old_snapshots: Cache<SnapshotId, Snapshot, UnitWeighter, FxBuildHasher>,
+    is_polling: AtomicBool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct SnapshotSummary {
+    pub snapshot: SnapshotId,
+    /// Since the Unix epoch, on the store's clock.
+    pub written_at: Duration,
+    pub operations: Vec<&'static str>,
+}
+
+impl Table {
+    pub(crate) fn new(name: &str, objects: Arc<Objects>, cluster: Option<Cluster>) -> Self {
+        let log = Log { table: name.into(), objects };
+        let (count, lifecycle) = (OLD_SNAPSHOT_COUNT, DefaultLifecycle::default());
+        let inner = TableInner {
+            peers: cluster.map(|cluster| Peers::new(cluster, name)),
+            head: HeadCache::new(log.clone()),
+            log,
+            prober: Prober::new(),
+            committer: Committer::new(),
+            collector: Collector::default().into(),
+            old_snapshots: Cache::with(count, count as u64, UnitWeighter, FxBuildHasher, lifecycle),
+            is_polling: false.into(),
+        };
+        Self { inner: Arc::new(inner) }
+    }
+
+    pub(crate) fn get_environment(&self) -> &Environment {
+        &self.inner.log.objects.environment
+    }
+
+    pub(crate) fn get_options(&self) -> &CatalogOptions {
+        &self.inner.log.objects.options
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.inner.log.table
+    }
+
+    /// The newest snapshot that this node has read. It may be stale.
+    pub fn get_cached_head(&self) -> Result<Snapshot> {
+        self.inner.head.get_snapshot()
+    }
+
+    /// A snapshot that includes every commit that returned before the future's first poll, which
+    /// requests the probe.
+    pub async fn get_fresh_head(&self) -> Result<Snapshot> {
+        self.refresh_head().await?;
+        self.get_cached_head()
+    }
+
+    /// Follows the cached head, which is `None` while the table is dropped. Announcements move it
+    /// at once, and a slow poll covers lost ones while a receiver exists.
+    pub fn watch_head(&self) -> watch::Receiver<Option<Snapshot>> {
+        if !self.inner.is_polling.swap(true, Ordering::Relaxed) {
+            let (table, interval) = (Arc::downgrade(&self.inner), self.get_options().poll_interval);
+            self.get_environment().spawn(async move {
+                loop {
+                    sleep(interval).await;
+                    let Some(inner) = table.upgrade() else { return };
+                    if inner.head.watch.receiver_count() > 0 {
+                        Self { inner }.refresh_head().await.ok();
+                    }
+                }
+            });
+        }
+        self.inner.head.watch.subscribe()
+    }
+
+    /// Fails with `SnapshotNotFound` or `SnapshotExpired`. Probes only if `id` is above the cached
+    /// head, so a caller that must see a recent expiry calls [`Self::get_fresh_head`] first.
+    pub async fn get_snapshot(&self, id: SnapshotId) -> Result<Snapshot> {
+        if id > self.inner.head.get_id() {
+            self.refresh_head().await?;
+        }
+        let head = self.get_cached_head()?;
+        check_retained(&head, id)?;
+        if id == head.get_id() {
+            return Ok(head);
+        }
+        if let Some(snapshot) = self.inner.head.find_recent(id) {
+            return Ok(snapshot);
+        }
+        Box::pin(self.inner.old_snapshots.get_or_insert_async(&id, self.replay_snapshot(id))).await
+    }
+
+    async fn replay_snapshot(&self, id: SnapshotId) -> Result<Snapshot> {
+        match self.inner.log.load_state(id, None).await {
+            Ok(Some(state)) => Ok(Snapshot::new(state, self.inner.log.objects.clone())),
+            Ok(None) => Err(create_table_not_found_error(self.get_name())),
+            Err(error) => Err(self.explain_missing_object(id, error).await),
+        }
+    }
+
+    /// Turns an `ObjectNotFound` from a read on `snapshot` into `SnapshotExpired` or
+    /// `TableNotFound` if a fresh head explains it. Returns any other error unchanged.
+    pub async fn explain_read_error(&self, snapshot: &Snapshot, error: Error) -> Error {
+        self.explain_missing_object(snapshot.get_id(), error).await
+    }
+
+    pub(crate) async fn explain_missing_object(&self, id: SnapshotId, error: Error) -> Error {
+        if error.kind() != ErrorKind::ObjectNotFound {
+            return error;
+        }
+        let head = self.get_fresh_head().await;
+        head.and_then(|head| check_retained(&head, id)).err().unwrap_or(error)
+    }
+
+    /// Summaries of up to `limit` readable snapshots below `end`, newest first.
+    pub async fn list_snapshots(
+        &self,
+        end: Option<SnapshotId>,
+        limit: usize,
+    ) -> Result<Vec<SnapshotSummary>> {
+        let head = self.get_fresh_head().await?;
+        let ids = head.get_oldest_snapshot()..end.unwrap_or(SnapshotId::MAX).min(head.get_id() + 1);
+        let summaries = stream::iter(ids.rev().take(limit)).map(|id| self.summarize_snapshot(id));
+        summaries.buffered(REQUEST_CONCURRENCY).boxed().try_collect().await
+    }
+
+    async fn summarize_snapshot(&self, id: SnapshotId) -> Result<SnapshotSummary> {
+        let log = &self.inner.log;
+        let (entry, written_at) = future::try_join(log.read(id), log.get_write_time(id)).await?;
+        let operations = match &entry.body {
+            Body::CreateTable { .. } => vec!["create_table"],
+            Body::DropTable { .. } => vec!["drop_table"],
+            Body::Commands { .. } => match log.load_entry(entry).await {
+                Ok(loaded) => loaded.commands.iter().map(|it| it.change.get_name()).collect(),
+                Err(error) => return Err(self.explain_missing_object(id, error).await),
+            },
+        };
+        Ok(SnapshotSummary { snapshot: id, written_at, operations })
+    }
+}
+
+fn check_retained(head: &Snapshot, id: SnapshotId) -> Result<()> {
+    let (oldest, newest) = (head.get_oldest_snapshot(), head.get_id());
+    if id > newest {
+        let message = format!("snapshot {id} is newer than the newest snapshot, {newest}");
+        return Err(Error::new(ErrorKind::SnapshotNotFound, message));
+    }
+    if id < oldest {
+        let message = format!("snapshot {id} has expired: oldest_snapshot is {oldest}");
+        return Err(Error::new(ErrorKind::SnapshotExpired, message));
+    }
+    Ok(())
+}

@@ -1,0 +1,128 @@
+//! The live tombstones of a snapshot.
+//!
+//! They are kept in immutable hash tables of geometrically decreasing size, which snapshots share.
+//! A commit rebuilds only the small ones, and a lookup of a live id touches one cache line of each.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+use vlake_core::{FileId, RowId, RowIdRef, SnapshotId};
+
+/// Each layer has more than this many times the ids of the next.
+const LAYER_SIZE_RATIO: usize = 16;
+
+/// The ids of one delete or upsert. They hide rows in the files below `file_id_end`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TombstoneBatch {
+    pub snapshot: SnapshotId,
+    pub file_id_end: FileId,
+    pub ids: Arc<[RowId]>,
+}
+
+/// In commit order, so neither `snapshot` nor `file_id_end` ever decreases.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<TombstoneBatch>", into = "Vec<TombstoneBatch>")]
+pub(crate) struct Tombstones {
+    layers: Vec<Arc<Layer>>,
+}
+
+#[derive(Debug)]
+struct Layer {
+    batches: Vec<TombstoneBatch>,
+    id_count: usize,
+    /// For each distinct id, the index of its last batch and its index in that batch.
+    positions: HashTable<(u32, u32)>,
+}
+
+impl Layer {
+    fn new(batches: Vec<TombstoneBatch>) -> Self {
+        let id_count = batches.iter().map(|batch| batch.ids.len()).sum();
+        let mut positions = HashTable::with_capacity(id_count);
+        let get_id = |position: &(u32, u32)| get_id_at(&batches, position);
+        for (batch, batch_index) in batches.iter().zip(0..) {
+            for (id, id_index) in batch.ids.iter().map(RowIdRef::from).zip(0..) {
+                positions
+                    .entry(hash_id(id), |other| get_id(other) == id, |other| hash_id(get_id(other)))
+                    .insert((batch_index, id_index));
+            }
+        }
+        Self { batches, id_count, positions }
+    }
+
+    fn find_file_id_end(&self, hash: u64, id: RowIdRef<'_>) -> Option<FileId> {
+        let position = self.positions.find(hash, |other| get_id_at(&self.batches, other) == id)?;
+        Some(self.batches[position.0 as usize].file_id_end)
+    }
+}
+
+fn get_id_at<'a>(batches: &'a [TombstoneBatch], position: &(u32, u32)) -> RowIdRef<'a> {
+    (&batches[position.0 as usize].ids[position.1 as usize]).into()
+}
+
+fn hash_id(id: RowIdRef<'_>) -> u64 {
+    FxBuildHasher.hash_one(id)
+}
+
+impl Tombstones {
+    pub fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId) -> bool {
+        let hash = hash_id(id);
+        let mut layers = self.layers.iter();
+        layers.any(|layer| layer.find_file_id_end(hash, id).is_some_and(|end| file_id < end))
+    }
+
+    pub fn count_ids(&self) -> usize {
+        self.layers.iter().map(|layer| layer.id_count).sum()
+    }
+
+    pub fn iterate_batches(&self) -> impl Iterator<Item = &TombstoneBatch> {
+        self.layers.iter().flat_map(|layer| &layer.batches)
+    }
+
+    pub fn push(&mut self, batch: TombstoneBatch) {
+        let mut id_count = batch.ids.len();
+        let mut kept_count = self.layers.len();
+        while kept_count > 0 && self.layers[kept_count - 1].id_count <= id_count * LAYER_SIZE_RATIO
+        {
+            kept_count -= 1;
+            id_count += self.layers[kept_count].id_count;
+        }
+        let merged = self.layers.split_off(kept_count);
+        let batches = merged.iter().flat_map(|layer| &layer.batches).cloned().chain([batch]);
+        self.layers.push(Arc::new(Layer::new(batches.collect())));
+    }
+
+    /// Removes the batches up to `snapshot` that end at or before `file_id_end`. Returns the
+    /// largest `file_id_end` among them.
+    pub fn retire(&mut self, snapshot: SnapshotId, file_id_end: FileId) -> Option<FileId> {
+        let is_applied =
+            |batch: &TombstoneBatch| batch.snapshot <= snapshot && batch.file_id_end <= file_id_end;
+        let mut retired_end = None;
+        while let Some(layer) = self.layers.first().cloned() {
+            let (retired, kept) = layer.batches.split_at(layer.batches.partition_point(is_applied));
+            let Some(last) = retired.last() else { break };
+            retired_end = Some(last.file_id_end);
+            if kept.is_empty() {
+                self.layers.remove(0);
+            } else {
+                self.layers[0] = Arc::new(Layer::new(kept.to_vec()));
+            }
+        }
+        retired_end
+    }
+}
+
+impl From<Vec<TombstoneBatch>> for Tombstones {
+    fn from(batches: Vec<TombstoneBatch>) -> Self {
+        let layer = (!batches.is_empty()).then(|| Arc::new(Layer::new(batches)));
+        Self { layers: layer.into_iter().collect() }
+    }
+}
+
+impl From<Tombstones> for Vec<TombstoneBatch> {
+    fn from(tombstones: Tombstones) -> Self {
+        tombstones.iterate_batches().cloned().collect()
+    }
+}

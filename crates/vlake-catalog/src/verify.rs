@@ -1,0 +1,126 @@
+//! Checks that the store holds what the retained snapshots need.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+
+use crate::command::Change;
+use crate::keys::KeyChunk;
+use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
+use crate::path_table::PathTable;
+use crate::reachability::{Extent, Reachability};
+use crate::state::{ObjectUse, State};
+use crate::{DataFile, DeletionVectors, Snapshot, Table};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifyReport {
+    pub snapshot: SnapshotId,
+    pub object_count: u64,
+    /// One message for each missing or damaged object.
+    pub problems: Vec<String>,
+}
+
+/// The objects that failed their check.
+type Failures = Vec<(ObjectUse, Error)>;
+
+impl Table {
+    /// Checks that every object of every retained snapshot exists with its recorded size, and that
+    /// the catalog's own objects decode.
+    pub async fn verify(&self) -> Result<VerifyReport> {
+        let mut head = self.get_fresh_head().await?;
+        let mut report =
+            VerifyReport { snapshot: head.get_id(), object_count: 0, problems: vec![] };
+        let mut suspects: Option<Failures> = None;
+        loop {
+            let checked = self.check_snapshots(&head, suspects.as_ref(), &mut report).await;
+            let oldest_snapshot = head.get_oldest_snapshot();
+            head = self.get_fresh_head().await?;
+            // GC may have deleted what only a snapshot that has expired meanwhile referenced.
+            let has_expired = head.get_oldest_snapshot() > oldest_snapshot;
+            match checked {
+                Ok(failures) if has_expired && !failures.is_empty() && suspects.is_none() => {
+                    suspects = Some(failures);
+                    continue;
+                }
+                Ok(failures) => {
+                    report.problems = failures.iter().map(|it| it.1.to_string()).collect()
+                }
+                Err(error) if has_expired && error.kind() == ErrorKind::ObjectNotFound => continue,
+                Err(error) if is_damage(&error) => report.problems.push(error.to_string()),
+                Err(error) => return Err(error),
+            }
+            return Ok(report);
+        }
+    }
+
+    /// Checks the reachable objects or, given the `suspects` of an earlier head, returns those of
+    /// them that are still reachable.
+    async fn check_snapshots(
+        &self,
+        head: &Snapshot,
+        suspects: Option<&Failures>,
+        report: &mut VerifyReport,
+    ) -> Result<Failures> {
+        let log = &self.inner.log;
+        let reachability = Reachability::compute(log, head, Extent::Head).await?;
+        let objects = reachability.objects.iter();
+        let objects =
+            objects.map(|(path, size)| (ObjectUse { path: path.clone(), size_bytes: *size }, true));
+        let first_batch = stream::iter([Ok(objects.collect::<Vec<_>>())]);
+        let mut batches = first_batch.chain(reachability.stream_file_objects(None));
+        let (mut failures, mut object_count) = (Failures::new(), 0);
+        while let Some(batch) = batches.try_next().await? {
+            let retained =
+                batch.into_iter().filter_map(|(it, is_retained)| is_retained.then_some(it));
+            let retained: Vec<ObjectUse> = retained.collect();
+            object_count += retained.len() as u64;
+            match suspects {
+                None => failures.extend(check_objects(&log.objects, retained).await?),
+                Some(suspects) => {
+                    let paths: BTreeSet<&str> = retained.iter().map(|it| &*it.path).collect();
+                    failures
+                        .extend(suspects.iter().filter(|it| paths.contains(&*it.0.path)).cloned());
+                }
+            }
+        }
+        if suspects.is_none() {
+            report.object_count = object_count;
+        }
+        Ok(failures)
+    }
+}
+
+fn is_damage(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::ObjectNotFound | ErrorKind::Corrupt)
+}
+
+async fn check_objects(objects: &Objects, uses: Vec<ObjectUse>) -> Result<Failures> {
+    let check = move |object: ObjectUse| async move {
+        match check_object(objects, &object).await {
+            Err(error) if is_damage(&error) => Ok(vec![(object, error)]),
+            result => result.map(|()| Vec::new()),
+        }
+    };
+    stream::iter(uses).map(check).buffered(REQUEST_CONCURRENCY).boxed().try_concat().await
+}
+
+async fn check_object(objects: &Objects, object: &ObjectUse) -> Result<()> {
+    let path = &*object.path;
+    let extension = path.rsplit('.').next().unwrap_or_default();
+    let Some(expected) = object.size_bytes else {
+        return match extension {
+            State::EXTENSION => objects.read::<State>(path).await.map(drop),
+            Change::EXTENSION => objects.read::<Change>(path).await.map(drop),
+            KeyChunk::EXTENSION => objects.read::<KeyChunk>(path).await.map(drop),
+            PathTable::EXTENSION => objects.read::<PathTable>(path).await.map(drop),
+            <Vec<DataFile>>::EXTENSION => objects.read::<Vec<DataFile>>(path).await.map(drop),
+            _ => objects.read::<DeletionVectors>(path).await.map(drop),
+        };
+    };
+    match objects.store.head(path).await?.map(|metadata| metadata.size_bytes) {
+        Some(actual) if actual == expected => Ok(()),
+        Some(actual) => Err(Error::corrupt(format!("{path} has {actual} bytes, not {expected}"))),
+        None => Err(Error::new(ErrorKind::ObjectNotFound, format!("{path} does not exist"))),
+    }
+}
