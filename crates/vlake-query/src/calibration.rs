@@ -1,0 +1,137 @@
+//! Finds the smallest `search_effort` at which each class of queries keeps the recall promise.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use vlake_catalog::{Generation, Snapshot};
+use vlake_cluster::{Role, Service};
+use vlake_core::{Error, Neighbor, Priority, Result};
+use vlake_index::{Calibration, REFERENCE_EFFORT, compute_recall};
+
+use crate::engine::{Context, Engine};
+use crate::fan_out::CALL_TIMEOUT;
+use crate::hints::{Origin, call_while_reachable};
+use crate::index_search::search_index;
+use crate::index_view::IndexView;
+use crate::table::TableState;
+
+const CALIBRATE: Service<(Origin, Generation), f32> = Service::new("query.calibrate.v1");
+
+/// The `k` of the recall promise.
+const PROMISED_K: usize = 10;
+
+/// Fewer live queries than this say too little about the recall of their class.
+pub(crate) const MIN_CLASS_SIZE: usize = 16;
+
+/// Measures recall on one index, at background priority.
+pub(crate) struct Evaluator<'a> {
+    context: Context<'a>,
+    table: &'a Arc<TableState>,
+    index: &'a Arc<IndexView>,
+}
+
+/// A query with its true neighbors.
+pub(crate) struct Trial {
+    vector: Arc<[f32]>,
+    /// A stored row finds itself, which a real query would not.
+    is_stored_row: bool,
+    expected: Vec<Neighbor>,
+}
+
+impl Trial {
+    /// The distance of the farthest true neighbor.
+    pub fn get_radius(&self) -> f64 {
+        self.expected.last().map_or(0.0, |neighbor| neighbor.distance)
+    }
+}
+
+/// Splits live queries into the quarter that lies farthest from the rows, and the rest. The former
+/// holds cross-modal queries and new topics, whose low recall a mean over all would hide.
+pub(crate) fn split_classes<T>(queries: &mut [T], get_radius: impl Fn(&T) -> f64) -> Vec<&[T]> {
+    queries.sort_by(|left, right| get_radius(right).total_cmp(&get_radius(left)));
+    let far_count = queries.len() / 4;
+    let (far, near) = queries.split_at(if far_count < MIN_CLASS_SIZE { 0 } else { far_count });
+    [far, near].into_iter().filter(|class| class.len() >= MIN_CLASS_SIZE).collect()
+}
+
+impl<'a> Evaluator<'a> {
+    pub fn new(
+        engine: &'a Arc<Engine>,
+        table: &'a Arc<TableState>,
+        index: &'a Arc<IndexView>,
+    ) -> Self {
+        Self { context: Context::new(engine, Priority::Background), table, index }
+    }
+
+    pub async fn create_trial(&self, vector: Arc<[f32]>, is_stored_row: bool) -> Result<Trial> {
+        let mut trial = Trial { vector, is_stored_row, expected: Vec::new() };
+        trial.expected = self.search(&trial, REFERENCE_EFFORT).await?;
+        Ok(trial)
+    }
+
+    pub async fn measure_recall(&self, trial: &Trial, effort: f32) -> Result<f64> {
+        Ok(compute_recall(&self.search(trial, effort).await?, &trial.expected))
+    }
+
+    /// The classes are the model's sample of stored rows, and those of `live_queries`.
+    pub async fn find_effort(&self, live_queries: Vec<Arc<[f32]>>) -> Result<f32> {
+        let model = self.index.load_model(&self.context).await?;
+        let stored_rows = model.get_sample_queries().map(|row| self.create_trial(row.into(), true));
+        let stored_trials = self.run_all(stored_rows.collect()).await?;
+        let live_trials = live_queries.into_iter().map(|query| self.create_trial(query, false));
+        let mut live_trials = self.run_all(live_trials.collect()).await?;
+        let mut classes = split_classes(&mut live_trials, Trial::get_radius);
+        classes.extend(Some(&stored_trials[..]).filter(|trials| !trials.is_empty()));
+
+        let mut calibration = Calibration::new(self.index.generation.search_effort);
+        while let Some(effort) = calibration.get_trial_effort() {
+            let mut min_recall = 1.0f64;
+            for class in &classes {
+                let recalls = class.iter().map(|trial| self.measure_recall(trial, effort));
+                let recalls = self.run_all(recalls.collect()).await?;
+                min_recall = min_recall.min(recalls.iter().sum::<f64>() / class.len() as f64);
+            }
+            calibration.record(min_recall);
+        }
+        Ok(calibration.finish())
+    }
+
+    async fn run_all<T>(&self, searches: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+        let thread_count = self.context.engine.environment.compute().get_thread_count();
+        stream::iter(searches).buffered(2 * thread_count).try_collect().await
+    }
+
+    async fn search(&self, trial: &Trial, effort: f32) -> Result<Vec<Neighbor>> {
+        let skipped_count = usize::from(trial.is_stored_row);
+        let k = PROMISED_K + skipped_count;
+        let answer = search_index(&self.context, self.table, self.index, &trial.vector, k, effort);
+        Ok(answer.await?.neighbors.into_iter().skip(skipped_count).collect())
+    }
+}
+
+pub(crate) async fn request_calibration(
+    engine: &Engine,
+    seen: &Snapshot,
+    generation: &Generation,
+) -> Result<f32> {
+    let members = engine.cluster.get_view();
+    let request = (Origin::new(seen), generation.clone());
+    let mut result = Err(Error::unavailable("no query node is alive to calibrate the generation"));
+    for member in members.select_owners(Role::Query, seen.get_uuid() as u64, 2) {
+        result =
+            call_while_reachable(engine, &member.address, &CALIBRATE, &request, CALL_TIMEOUT).await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
+pub(crate) fn register_service(engine: &Arc<Engine>) {
+    engine.register_handler(&CALIBRATE, |engine, (origin, generation)| async move {
+        let (table, head) = origin.load_head(&engine).await?;
+        let index = Arc::new(IndexView::new(&engine, &head.snapshot, Arc::new(generation), true));
+        let live_queries = table.samples.lock().list_queries(&head.snapshot);
+        Evaluator::new(&engine, &table, &index).find_effort(live_queries).await
+    });
+}

@@ -1,0 +1,306 @@
+//! One query from its request to its response, on exactly one snapshot.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use vlake_api::{
+    BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse, SearchResult,
+    SearchStats,
+};
+use vlake_catalog::Snapshot;
+use vlake_core::{Error, ErrorKind, Neighbor, Priority, Result, SnapshotId};
+use vlake_table::validate_vector;
+
+use crate::data_files::{read_columns, rescore_neighbors, search_files};
+use crate::engine::{Context, Engine};
+use crate::index_search::{Answer, search_index};
+use crate::table::{TableState, View};
+use crate::uncovered::scan_uncovered_files;
+
+const MAX_K: usize = 1000;
+const MAX_BATCH_SIZE: usize = 1000;
+
+/// The searches of a batch that run at once, for each thread. Some of them wait for peers.
+const TASKS_PER_THREAD: usize = 4;
+
+/// How often a query starts on the newest snapshot because the one it read has expired under it.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
+/// What the searches of one request have in common.
+struct Parameters {
+    k: usize,
+    snapshot: Option<SnapshotId>,
+    exact: bool,
+    rescore: bool,
+    columns: Vec<String>,
+}
+
+type Outcome = (Vec<SearchResult>, SearchStats);
+
+pub(crate) async fn search(
+    engine: &Arc<Engine>,
+    table_name: &str,
+    request: SearchRequest,
+) -> Result<SearchResponse> {
+    let SearchRequest { vector, k, snapshot, exact, rescore, columns } = request;
+    let parameters = Parameters { k, snapshot, exact, rescore, columns };
+    let _permit = engine.admission.admit()?;
+    validate_k(k)?;
+    let table = engine.open_table(table_name).await?;
+    let vector = vector.values;
+    if snapshot.is_none() && !exact {
+        let context = Context::new(engine, Priority::Foreground);
+        let (view, answer) = search_fresh_head(&context, &table, &vector, k).await?;
+        let outcome = match answer {
+            Ok(answer) => complete_answer(&context, &view, &vector, &parameters, answer).await,
+            Err(error) => Err(error),
+        };
+        match outcome {
+            Ok((results, stats)) => {
+                engine.sampler.offer(&table, &vector);
+                let (snapshot, generation) = describe_snapshot(&view.snapshot);
+                return Ok(SearchResponse { snapshot, generation, results, stats });
+            }
+            Err(error) => {
+                let error = Box::pin(table.handle.explain_read_error(&view.snapshot, error)).await;
+                if error.kind() != ErrorKind::SnapshotExpired {
+                    return Err(error);
+                }
+            }
+        }
+    }
+    let BatchSearchResponse { snapshot, generation, mut results, stats } =
+        Box::pin(search_one_snapshot(engine, &table, vec![vector], parameters)).await?;
+    Ok(SearchResponse { snapshot, generation, results: results.remove(0), stats })
+}
+
+pub(crate) async fn search_batch(
+    engine: &Arc<Engine>,
+    table_name: &str,
+    request: BatchSearchRequest,
+) -> Result<BatchSearchResponse> {
+    let BatchSearchRequest { vectors, k, snapshot, exact, rescore, columns } = request;
+    let parameters = Parameters { k, snapshot, exact, rescore, columns };
+    let _permit = engine.admission.admit()?;
+    validate_k(k)?;
+    if vectors.len() > MAX_BATCH_SIZE {
+        return Err(Error::invalid_argument(format!(
+            "vectors has {} elements, but the limit is {MAX_BATCH_SIZE}",
+            vectors.len()
+        )));
+    }
+    let table = engine.open_table(table_name).await?;
+    let vectors = vectors.into_iter().map(|vector| vector.values).collect();
+    search_one_snapshot(engine, &table, vectors, parameters).await
+}
+
+fn validate_k(k: usize) -> Result<()> {
+    if (1..=MAX_K).contains(&k) {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(format!("k {k} is not between 1 and {MAX_K}")))
+}
+
+fn describe_snapshot(snapshot: &Snapshot) -> (SnapshotId, Option<u64>) {
+    (snapshot.get_id(), snapshot.get_generation().map(|generation| generation.number))
+}
+
+/// Searches the cached head while the probe for a fresh one is in flight. The outer error is the
+/// probe's, and the inner one belongs to the view.
+async fn search_fresh_head(
+    context: &Context<'_>,
+    table: &Arc<TableState>,
+    vector: &[f32],
+    k: usize,
+) -> Result<(Arc<View>, Result<Answer>)> {
+    let cached_view = table.get_head_view(context.engine);
+    // The speculative search is dropped with this block: it may hold locks that another needs.
+    let (view, reusable) = {
+        let mut probe = pin!(table.handle.get_fresh_head());
+        let mut speculation = pin!(future::maybe_done(async {
+            let view = cached_view.as_ref()?;
+            let answer = search_view(context, table, view, vector, k).await;
+            Some((view.snapshot.get_next_file_id(), answer))
+        }));
+        let head = future::poll_fn(|task| {
+            let head = probe.poll_unpin(task);
+            if head.is_pending() {
+                let _ = speculation.poll_unpin(task);
+            }
+            head
+        });
+        let head = head.await?;
+        let view = match &cached_view {
+            Some(view) if view.snapshot.get_id() == head.get_id() => view.clone(),
+            _ => table.get_view(context.engine, &head),
+        };
+        if cached_view.as_ref().is_some_and(|cached| differs_by_appends(&cached.snapshot, &head)) {
+            speculation.as_mut().await;
+            (view, speculation.take_output().flatten())
+        } else {
+            (view, None)
+        }
+    };
+    let answer = match reusable {
+        Some((scanned_end, Ok(mut answer))) => {
+            let new_files = scanned_end..view.snapshot.get_next_file_id();
+            let scan =
+                scan_uncovered_files(context, &view, new_files, vector, k, &mut answer.neighbors);
+            scan.await.map(|()| answer)
+        }
+        Some((_, Err(error))) => Err(error),
+        None => Box::pin(search_view(context, table, &view, vector, k)).await,
+    };
+    Ok((view, answer))
+}
+
+/// Whether the answer on `newer` is the answer on `older`, merged with a scan of the new files.
+fn differs_by_appends(older: &Snapshot, newer: &Snapshot) -> bool {
+    older.get_id() == newer.get_id()
+        || older.get_id() < newer.get_id()
+            && older.get_uuid() == newer.get_uuid()
+            && older.get_last_delete_snapshot() == newer.get_last_delete_snapshot()
+            && older.get_generation() == newer.get_generation()
+}
+
+async fn search_view(
+    context: &Context<'_>,
+    table: &Arc<TableState>,
+    view: &Arc<View>,
+    vector: &[f32],
+    k: usize,
+) -> Result<Answer> {
+    let snapshot = &view.snapshot;
+    validate_vector(snapshot.get_settings(), vector)?;
+    let mut answer = match &view.index {
+        Some(index) => {
+            search_index(context, table, index, vector, k, index.generation.search_effort).await?
+        }
+        None => Answer::default(),
+    };
+    let file_ids = snapshot.get_covered_end()..snapshot.get_next_file_id();
+    scan_uncovered_files(context, view, file_ids, vector, k, &mut answer.neighbors).await?;
+    Ok(answer)
+}
+
+/// Waits for the probe first: a batch, a brute-force search or a pinned one gains little from
+/// overlapping it.
+async fn search_one_snapshot(
+    engine: &Arc<Engine>,
+    table: &Arc<TableState>,
+    vectors: Vec<Vec<f32>>,
+    parameters: Parameters,
+) -> Result<BatchSearchResponse> {
+    let (vectors, parameters) = (Arc::new(vectors), Arc::new(parameters));
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let mut snapshot = table.handle.get_fresh_head().await?;
+        if let Some(id) = parameters.snapshot {
+            snapshot = table.handle.get_snapshot(id).await?;
+        }
+        let view = table.get_view(engine, &snapshot);
+        let error = match search_vectors(engine, table, &view, &vectors, &parameters).await {
+            Ok(response) => return Ok(response),
+            Err(error) => table.handle.explain_read_error(&snapshot, error).await,
+        };
+        if error.kind() != ErrorKind::SnapshotExpired || parameters.snapshot.is_some() {
+            return Err(error);
+        }
+    }
+    Err(Error::unavailable(format!(
+        "the newest snapshot expired during each of {MAX_ATTEMPT_COUNT} attempts; \
+         retention_seconds is shorter than this search"
+    )))
+}
+
+async fn search_vectors(
+    engine: &Arc<Engine>,
+    table: &Arc<TableState>,
+    view: &Arc<View>,
+    vectors: &Arc<Vec<Vec<f32>>>,
+    parameters: &Arc<Parameters>,
+) -> Result<BatchSearchResponse> {
+    let snapshot = &view.snapshot;
+    for (index, vector) in vectors.iter().enumerate() {
+        validate_vector(snapshot.get_settings(), vector).map_err(|error| match vectors.len() {
+            1 => error,
+            _ => error.with_context(format!("vectors[{index}]")),
+        })?;
+    }
+    let context = Context::new(engine, Priority::Foreground);
+    let mut exact_results = Vec::new().into_iter();
+    if parameters.exact && !vectors.is_empty() {
+        let file_ids = 0..snapshot.get_next_file_id();
+        let results = search_files(&context, view, file_ids, vectors, parameters.k).await?;
+        exact_results = results.into_iter();
+    }
+
+    // A task for each vector spreads a batch over the threads, and lets other queries in between.
+    let tasks = stream::iter(0..vectors.len()).map(|index| {
+        let exact_neighbors = exact_results.next();
+        let (task_engine, table, view) = (engine.clone(), table.clone(), view.clone());
+        let (vectors, parameters) = (vectors.clone(), parameters.clone());
+        engine.environment.spawn_scoped(async move {
+            let (context, vector) =
+                (Context::new(&task_engine, Priority::Foreground), &vectors[index]);
+            let answer = match exact_neighbors {
+                Some(neighbors) => Answer { neighbors, ..Answer::default() },
+                None => search_view(&context, &table, &view, vector, parameters.k).await?,
+            };
+            complete_answer(&context, &view, vector, &parameters, answer).await
+        })
+    });
+    let task_count = TASKS_PER_THREAD * engine.environment.compute().get_thread_count();
+    let outcomes: Vec<Outcome> = tasks.buffered(task_count).try_collect().await?;
+
+    let mut stats = create_stats(&context, snapshot);
+    for (_, query_stats) in &outcomes {
+        stats.probed_cluster_count += query_stats.probed_cluster_count;
+        stats.storage_read_count += query_stats.storage_read_count;
+        stats.scanned_row_count +=
+            if parameters.exact { snapshot.get_row_count() } else { query_stats.scanned_row_count };
+    }
+    if let Some(vector) = vectors.first().filter(|_| !parameters.exact) {
+        engine.sampler.offer(table, vector);
+    }
+    let results = outcomes.into_iter().map(|(results, _)| results).collect();
+    let (snapshot, generation) = describe_snapshot(snapshot);
+    Ok(BatchSearchResponse { snapshot, generation, results, stats })
+}
+
+/// Adds what comes from the catalog and the data files: paths, exact distances and columns.
+async fn complete_answer(
+    context: &Context<'_>,
+    view: &View,
+    vector: &[f32],
+    parameters: &Parameters,
+    answer: Answer,
+) -> Result<Outcome> {
+    let Answer { mut neighbors, probed_cluster_count, scanned_row_count } = answer;
+    let snapshot = &view.snapshot;
+    if parameters.rescore && !parameters.exact {
+        Box::pin(rescore_neighbors(context, view, vector, &mut neighbors)).await?;
+    }
+    let mut columns = Vec::new().into_iter();
+    if !parameters.columns.is_empty() {
+        let read = Box::pin(read_columns(context, view, &neighbors, &parameters.columns));
+        columns = read.await?.into_iter();
+    }
+    let mut results = Vec::with_capacity(neighbors.len());
+    for Neighbor { id, file_id, row, distance } in neighbors {
+        let file = snapshot.get_file_path(file_id).await?.into();
+        results.push(SearchResult { id, distance, file, row, columns: columns.next() });
+    }
+    let scanned_row_count = scanned_row_count + snapshot.get_uncovered_row_count();
+    let stats =
+        SearchStats { probed_cluster_count, scanned_row_count, ..create_stats(context, snapshot) };
+    Ok((results, stats))
+}
+
+fn create_stats(context: &Context<'_>, snapshot: &Snapshot) -> SearchStats {
+    SearchStats {
+        uncovered_file_count: (snapshot.get_next_file_id() - snapshot.get_covered_end()).into(),
+        storage_read_count: context.get_read_count(),
+        ..SearchStats::default()
+    }
+}

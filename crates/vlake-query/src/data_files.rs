@@ -1,0 +1,133 @@
+//! Reads of data files that are not cached: brute force, exact distances and columns.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::{Map, Value};
+use vlake_catalog::DataFile;
+use vlake_core::{FileId, Neighbor, Result, RowIdRef};
+
+use crate::engine::Context;
+use crate::table::View;
+
+/// The number of file records that a brute-force scan holds at once.
+const LISTED_FILE_COUNT: FileId = 1024;
+
+/// Small files are bound by the latency of the store, so many are read at once.
+const CONCURRENT_FILE_COUNT: usize = 64;
+
+/// A file is streamed, so no more than this is reserved for it.
+const MAX_STREAM_SIZE_BYTES: u64 = 16 << 20;
+
+/// Keeps the `k` nearest of both lists, nearest first.
+pub(crate) fn merge_neighbors(neighbors: &mut Vec<Neighbor>, others: Vec<Neighbor>, k: usize) {
+    if !others.is_empty() {
+        neighbors.extend(others);
+        neighbors.sort_by(Neighbor::compare_distance);
+        neighbors.truncate(k);
+    }
+}
+
+/// The memory to reserve while `file` is read: its encoded and its decoded form.
+pub(crate) fn estimate_read_size_bytes(file: &DataFile) -> usize {
+    (2 * file.size_bytes).min(MAX_STREAM_SIZE_BYTES) as usize
+}
+
+/// Returns the `k` nearest live rows of the files `file_ids` for each vector, in one pass.
+pub(crate) async fn search_files(
+    context: &Context<'_>,
+    view: &View,
+    file_ids: Range<FileId>,
+    vectors: &Arc<Vec<Vec<f32>>>,
+    k: usize,
+) -> Result<Vec<Vec<Neighbor>>> {
+    let mut results = vec![Vec::new(); vectors.len()];
+    for start in file_ids.clone().step_by(LISTED_FILE_COUNT as usize) {
+        let listed_ids = start..file_ids.end.min(start.saturating_add(LISTED_FILE_COUNT));
+        let files = view.snapshot.get_files(listed_ids.clone()).await?;
+        let mut deletion_vectors = view.snapshot.get_deletion_vectors(listed_ids.clone()).await?;
+        let mut searches = stream::iter(listed_ids.zip(files))
+            .map(|(file_id, file)| {
+                let deleted_rows = deletion_vectors.remove(&file_id).unwrap_or_default();
+                let snapshot = view.snapshot.clone();
+                let is_hidden = Arc::new(move |id: RowIdRef<'_>, row: u32| {
+                    deleted_rows.contains(row) || snapshot.is_hidden(id, file_id)
+                });
+                async move {
+                    let budget = &context.engine.read_budget;
+                    let _reservation = budget.reserve(estimate_read_size_bytes(&file)).await;
+                    context.count_reads(1);
+                    view.reader.search_file(file_id, &file, vectors.clone(), k, is_hidden).await
+                }
+            })
+            .buffer_unordered(CONCURRENT_FILE_COUNT);
+        while let Some(file_results) = searches.try_next().await? {
+            for (neighbors, others) in results.iter_mut().zip(file_results) {
+                merge_neighbors(neighbors, others, k);
+            }
+        }
+    }
+    Ok(results)
+}
+
+/// Replaces the distances of `neighbors` by exact ones, and sorts them again.
+pub(crate) async fn rescore_neighbors(
+    context: &Context<'_>,
+    view: &View,
+    vector: &[f32],
+    neighbors: &mut [Neighbor],
+) -> Result<()> {
+    let distances = read_rows(context, view, neighbors, |file, rows| async move {
+        view.reader.compute_distances(&file, &rows, vector).await
+    });
+    let distances = distances.await?;
+    for (neighbor, distance) in neighbors.iter_mut().zip(distances) {
+        neighbor.distance = distance;
+    }
+    neighbors.sort_by(Neighbor::compare_distance);
+    Ok(())
+}
+
+pub(crate) async fn read_columns(
+    context: &Context<'_>,
+    view: &View,
+    neighbors: &[Neighbor],
+    columns: &[String],
+) -> Result<Vec<Map<String, Value>>> {
+    let read =
+        |file, rows: Vec<u32>| async move { view.reader.read_columns(&file, &rows, columns).await };
+    read_rows(context, view, neighbors, read).await
+}
+
+/// Calls `read` once for each file, and returns its values in the order of `neighbors`.
+async fn read_rows<T, Read: Future<Output = Result<Vec<T>>>>(
+    context: &Context<'_>,
+    view: &View,
+    neighbors: &[Neighbor],
+    read: impl Fn(DataFile, Vec<u32>) -> Read,
+) -> Result<Vec<T>> {
+    let mut indexes_by_file: BTreeMap<FileId, Vec<usize>> = BTreeMap::new();
+    for (index, neighbor) in neighbors.iter().enumerate() {
+        indexes_by_file.entry(neighbor.file_id).or_default().push(index);
+    }
+    let read = &read;
+    let mut reads = stream::iter(indexes_by_file)
+        .map(|(file_id, indexes)| async move {
+            let file = view.snapshot.get_file(file_id).await?;
+            let budget = &context.engine.read_budget;
+            let _reservation = budget.reserve(estimate_read_size_bytes(&file)).await;
+            context.count_reads(1);
+            let values = read(file, indexes.iter().map(|&index| neighbors[index].row).collect());
+            let values = values.await?;
+            Result::<_>::Ok(indexes.into_iter().zip(values))
+        })
+        .buffer_unordered(CONCURRENT_FILE_COUNT);
+    let mut values = Vec::with_capacity(neighbors.len());
+    while let Some(file_values) = reads.try_next().await? {
+        values.extend(file_values);
+    }
+    values.sort_by_key(|(index, _)| *index);
+    Ok(values.into_iter().map(|(_, value)| value).collect())
+}

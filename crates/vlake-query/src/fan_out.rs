@@ -1,0 +1,250 @@
+//! Sends the items of one step of a query to their owners, and routes around slow or dead ones.
+//!
+//! Each chosen peer gets one request. If it fails or is late, its items go to their next owners,
+//! and the first complete answer wins. An item with no owner left is done on this node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use futures::FutureExt;
+use futures::future::{self, BoxFuture, Either};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::{Instant, timeout};
+use vlake_cluster::{Address, Role, View};
+use vlake_core::{ErrorKind, Result};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::engine::Engine;
+
+/// Ends calls that hang. A slow call has been hedged long before.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// A request is hedged when it has taken this many times the mean.
+const HEDGE_LATENCY_FACTOR: u32 = 4;
+
+/// The mean latency is a moving average over about this many calls.
+const LATENCY_WINDOW_SIZE: u32 = 128;
+
+/// The same in every generation, so that a swap moves no shard to another node.
+pub(crate) fn compute_shard_key(table_uuid: u128, shard: usize) -> u64 {
+    xxh3_64_with_seed(&table_uuid.to_le_bytes(), shard as u64)
+}
+
+/// Whether this node should have the shard or file with `key` loaded.
+pub(crate) fn is_holder(engine: &Engine, members: &View, key: u64) -> bool {
+    let holders = members.select_holders(Role::Query, key, engine.options.replica_count);
+    holders.iter().any(|member| member.address == *engine.cluster.get_address())
+}
+
+/// The reachable owners of `key`, or none if this node is an owner itself.
+pub(crate) fn select_remote_owners(engine: &Engine, members: &View, key: u64) -> Vec<Address> {
+    let owners = members.select_owners(Role::Query, key, engine.options.replica_count);
+    if owners.iter().any(|member| member.address == *engine.cluster.get_address()) {
+        return Vec::new();
+    }
+    owners.iter().filter(|member| member.is_reachable).map(|peer| peer.address.clone()).collect()
+}
+
+/// Caches [`select_remote_owners`] for the shards of one table.
+#[derive(Default)]
+pub(crate) struct ShardOwners(ArcSwapOption<OwnerTable>);
+
+pub(crate) struct OwnerTable {
+    view_version: u64,
+    table_uuid: u128,
+    pub owners: Vec<Vec<Address>>,
+}
+
+impl ShardOwners {
+    pub fn get(&self, engine: &Engine, table_uuid: u128, shard_count: usize) -> Arc<OwnerTable> {
+        let members = engine.cluster.get_view();
+        if let Some(table) = self.0.load_full()
+            && (table.view_version, table.table_uuid) == (members.version, table_uuid)
+            && table.owners.len() >= shard_count
+        {
+            return table;
+        }
+        let owners = (0..shard_count)
+            .map(|shard| {
+                select_remote_owners(engine, &members, compute_shard_key(table_uuid, shard))
+            })
+            .collect();
+        let table = Arc::new(OwnerTable { view_version: members.version, table_uuid, owners });
+        self.0.store(Some(table.clone()));
+        table
+    }
+}
+
+/// What this node has seen of its calls to each peer.
+#[derive(Default)]
+pub(crate) struct PeerLoads(Mutex<LoadState>);
+
+#[derive(Default)]
+struct LoadState {
+    peers: FxHashMap<Address, PeerLoad>,
+    mean_latency: Duration,
+}
+
+#[derive(Default)]
+struct PeerLoad {
+    call_count: usize,
+    penalized_until: Option<Instant>,
+}
+
+/// Counts as a call in flight until it is dropped.
+struct Call<'a> {
+    loads: &'a PeerLoads,
+    peer: &'a Address,
+    started_at: Instant,
+    hedge_delay: Duration,
+}
+
+impl PeerLoads {
+    fn start_call<'a>(&'a self, peer: &'a Address) -> Call<'a> {
+        let mut state = self.0.lock();
+        state.peers.entry(peer.clone()).or_default().call_count += 1;
+        let hedge_delay = state.mean_latency * HEDGE_LATENCY_FACTOR;
+        Call { loads: self, peer, started_at: Instant::now(), hedge_delay }
+    }
+}
+
+impl Call<'_> {
+    fn record_success(&self) {
+        let mean_latency = &mut self.loads.0.lock().mean_latency;
+        let total = *mean_latency * (LATENCY_WINDOW_SIZE - 1) + self.started_at.elapsed();
+        *mean_latency = total / LATENCY_WINDOW_SIZE;
+    }
+
+    fn penalize_peer(&self, penalty: Duration) {
+        if let Some(peer) = self.loads.0.lock().peers.get_mut(self.peer) {
+            peer.penalized_until = Some(Instant::now() + penalty);
+        }
+    }
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        if let Some(peer) = self.loads.0.lock().peers.get_mut(self.peer) {
+            peer.call_count -= 1;
+        }
+    }
+}
+
+/// Work that any node can do for any subset of its items.
+pub(crate) trait Work: Sync {
+    type Item: Copy + Send + Sync;
+    type Output: Send;
+
+    fn run_locally(
+        &self,
+        items: Vec<Self::Item>,
+    ) -> impl Future<Output = Result<Self::Output>> + Send;
+
+    fn run_on_peer(
+        &self,
+        peer: &Address,
+        items: Vec<Self::Item>,
+    ) -> impl Future<Output = Result<Self::Output>> + Send;
+}
+
+/// An item with the peers that own it.
+type OwnedItem<'a, W> = (<W as Work>::Item, &'a [Address]);
+
+/// Returns outputs that together cover each of `items` exactly once.
+pub(crate) fn distribute_work<'a, W: Work>(
+    engine: &'a Engine,
+    work: &'a W,
+    items: Vec<OwnedItem<'a, W>>,
+    tried_peers: Vec<&'a Address>,
+) -> BoxFuture<'a, Result<Vec<W::Output>>> {
+    let mut local_items = Vec::new();
+    let mut groups: Vec<(&Address, Vec<OwnedItem<'a, W>>)> = Vec::new();
+    let (state, now) = (engine.peer_loads.0.lock(), Instant::now());
+    for (item, owners) in items {
+        // A peer that gets a request anyway is preferred, which keeps the fan-out small.
+        let compute_cost = |peer: &&Address| {
+            let load = state.peers.get(*peer);
+            let is_penalized = load.is_some_and(|load| load.penalized_until > Some(now));
+            let is_new = groups.iter().all(|(chosen, _)| chosen != peer);
+            (is_penalized, is_new, load.map_or(0, |load| load.call_count))
+        };
+        let untried_owners = owners.iter().filter(|peer| !tried_peers.contains(peer));
+        let Some(peer) = untried_owners.min_by_key(compute_cost) else {
+            local_items.push(item);
+            continue;
+        };
+        match groups.iter_mut().find(|(chosen, _)| *chosen == peer) {
+            Some((_, group)) => group.push((item, owners)),
+            None => groups.push((peer, vec![(item, owners)])),
+        }
+    }
+    drop(state);
+
+    let calls: Vec<_> = groups
+        .into_iter()
+        .map(|(peer, group)| call_with_hedging(engine, work, peer, group, tried_peers.clone()))
+        .collect();
+    let run_local_items = async move {
+        if local_items.is_empty() {
+            Ok(None)
+        } else {
+            work.run_locally(local_items).await.map(Some)
+        }
+    };
+    // The requests are sent first, so that the peers work while this node does.
+    future::try_join(future::try_join_all(calls), run_local_items)
+        .map(|outputs| {
+            let (remote, local) = outputs?;
+            Ok(remote.into_iter().flatten().chain(local).collect())
+        })
+        .boxed()
+}
+
+async fn call_with_hedging<'a, W: Work>(
+    engine: &'a Engine,
+    work: &'a W,
+    peer: &'a Address,
+    group: Vec<OwnedItem<'a, W>>,
+    mut tried_peers: Vec<&'a Address>,
+) -> Result<Vec<W::Output>> {
+    let options = &engine.options;
+    tried_peers.push(peer);
+    let has_replica =
+        group.iter().all(|(_, owners)| owners.iter().any(|owner| !tried_peers.contains(&owner)));
+    let call = engine.peer_loads.start_call(peer);
+    let min_delay = if has_replica { options.min_hedge_delay } else { options.fallback_delay };
+    let hedge_delay = call.hedge_delay.max(min_delay).min(options.fallback_delay);
+    let items = group.iter().map(|(item, _)| *item).collect();
+    let mut primary = std::pin::pin!(work.run_on_peer(peer, items));
+
+    match timeout(hedge_delay, &mut primary).await {
+        Ok(Ok(output)) => {
+            call.record_success();
+            Ok(vec![output])
+        }
+        // Reading the store instead would add load to a cluster that has too much.
+        Ok(Err(error)) if error.kind() == ErrorKind::Overloaded && !has_replica => Err(error),
+        Ok(Err(error)) => {
+            tracing::debug!(%peer, %error, "owner failed");
+            metrics::counter!("vlake_query_failovers_total").increment(1);
+            call.penalize_peer(options.peer_penalty);
+            distribute_work(engine, work, group, tried_peers).await
+        }
+        Err(_late) => {
+            metrics::counter!("vlake_query_hedges_total").increment(1);
+            match future::select(primary, distribute_work(engine, work, group, tried_peers)).await {
+                Either::Left((Ok(output), _)) => {
+                    call.record_success();
+                    Ok(vec![output])
+                }
+                Either::Left((Err(_), hedge)) => hedge.await,
+                Either::Right((outputs, _)) => {
+                    call.penalize_peer(options.peer_penalty);
+                    outputs
+                }
+            }
+        }
+    }
+}

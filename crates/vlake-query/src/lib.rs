@@ -1,0 +1,34 @@
+//! Answers searches. Any node coordinates a query, and any node can serve any shard.
+//!
+//! A query runs on the cached head while a probe checks that the head is fresh (`coordinator`).
+//! The index is searched in rounds (`index_search`), and the files that it does not cover are
+//! scanned exactly (`uncovered`). What this node holds in memory it scans itself; the rest goes to
+//! the owners (`fan_out`), and in the last resort is read from the store (`loader`). All of these
+//! paths return the same result, so ownership and cache state affect only speed.
+//!
+//! Background tasks keep store reads off the query's path: one for each table follows its head
+//! (`table`), one decides which index sections stay in memory (`residency`), and writers and
+//! indexers send hints before they commit (`hints`).
+
+mod admission;
+mod calibration;
+mod coordinator;
+mod data_files;
+mod engine;
+mod fan_out;
+mod hints;
+mod index_search;
+mod index_view;
+mod loader;
+mod options;
+mod recall_monitor;
+mod residency;
+mod round_scan;
+mod shard;
+mod table;
+mod uncovered;
+mod weak_map;
+
+pub use engine::QueryEngine;
+pub use options::QueryOptions;
+pub use residency::MemoryUsage;

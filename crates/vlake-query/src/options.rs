@@ -1,0 +1,115 @@
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct QueryOptions {
+    /// Bounds the caches and read buffers of all tables together.
+    pub memory_bytes: usize,
+    /// The number of owners of a shard or an uncovered file.
+    pub replica_count: usize,
+    /// In a cluster of at most this many query nodes, each of them holds all uncovered files.
+    pub max_broadcast_node_count: usize,
+    /// Uncovered files beyond this count are not cached; each query reads them from the store.
+    pub max_cached_file_count: u32,
+    /// A scan of at most this many vector components runs in the query's task, because a handoff
+    /// to the compute pool would cost a large part of it.
+    pub max_inline_value_count: u64,
+    /// The size of one read while a run is loaded.
+    pub read_size_bytes: u64,
+    /// How long a superseded snapshot keeps its cached objects after its last query.
+    pub release_delay: Duration,
+    /// The shortest wait for an owner before its replica gets the same request.
+    pub min_hedge_delay: Duration,
+    /// The wait for the last owner before this node reads from the store instead.
+    pub fallback_delay: Duration,
+    /// How long a peer that failed or lost to a hedged request is the last choice.
+    pub peer_penalty: Duration,
+    /// The interval between attempts after a background load has failed.
+    pub retry_interval: Duration,
+    /// The interval at which a query node looks for tables that it does not follow yet.
+    pub table_discovery_interval: Duration,
+    /// New queries are refused while work waits longer than this for a thread.
+    pub max_queue_delay: Duration,
+    pub max_concurrent_query_count: usize,
+    /// The share of one core that the recall monitor may use. Zero disables the monitor.
+    pub monitor_cpu_share: f64,
+    /// The shortest interval between two samples of the recall monitor.
+    pub monitor_interval: Duration,
+    /// The number of sampled queries on which the monitor decides whether to recalibrate.
+    pub monitor_window_size: usize,
+}
+
+impl Default for QueryOptions {
+    fn default() -> Self {
+        Self {
+            memory_bytes: 2 << 30,
+            replica_count: 2,
+            max_broadcast_node_count: 8,
+            max_cached_file_count: 1 << 16,
+            max_inline_value_count: 1 << 28,
+            read_size_bytes: 8 << 20,
+            release_delay: Duration::from_secs(3),
+            min_hedge_delay: Duration::from_millis(10),
+            fallback_delay: Duration::from_secs(1),
+            peer_penalty: Duration::from_millis(500),
+            retry_interval: Duration::from_secs(1),
+            table_discovery_interval: Duration::from_secs(10),
+            max_queue_delay: Duration::from_millis(30),
+            max_concurrent_query_count: 16_384,
+            monitor_cpu_share: 0.02,
+            monitor_interval: Duration::from_millis(20),
+            monitor_window_size: 256,
+        }
+    }
+}
+
+impl QueryOptions {
+    /// Makes small tables take the paths that only large ones take by default.
+    pub fn with_small_thresholds(self) -> Self {
+        Self {
+            max_broadcast_node_count: 2,
+            max_cached_file_count: 16,
+            max_inline_value_count: 1 << 18,
+            read_size_bytes: 64 << 10,
+            release_delay: Duration::from_secs(1),
+            monitor_window_size: 64,
+            ..self
+        }
+    }
+
+    /// A delta up to this size is read whole, once for all shards.
+    pub(crate) fn get_max_cached_delta_bytes(&self) -> u64 {
+        self.read_size_bytes.min(self.split_memory().delta_cache_bytes as u64 / 4)
+    }
+
+    pub(crate) fn split_memory(&self) -> MemoryShares {
+        let share = self.memory_bytes / 32;
+        MemoryShares {
+            index_bytes: 25 * share,
+            min_section_cache_bytes: 2 * share,
+            max_overlay_bytes: 12 * share,
+            delta_cache_bytes: (share / 2).min(64 << 20),
+            file_vector_bytes: 3 * share / 2,
+            file_code_bytes: 2 * share,
+            read_buffer_bytes: 2 * share,
+            warm_up_buffer_bytes: share.min(256 << 20),
+        }
+    }
+}
+
+/// The parts of [`QueryOptions::memory_bytes`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MemoryShares {
+    /// Models, overlays and resident sections. The section cache gets what they leave.
+    pub index_bytes: usize,
+    /// The part of `index_bytes` that the section cache always gets.
+    pub min_section_cache_bytes: usize,
+    /// The most that delta entries may take of `index_bytes`.
+    pub max_overlay_bytes: usize,
+    pub delta_cache_bytes: usize,
+    /// Uncovered files with their vectors.
+    pub file_vector_bytes: usize,
+    /// Further uncovered files, with their codes only.
+    pub file_code_bytes: usize,
+    pub read_buffer_bytes: usize,
+    pub warm_up_buffer_bytes: usize,
+}

@@ -1,0 +1,312 @@
+//! What a node has loaded of one shard: its base run, and the deltas after it as overlays.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use futures::future;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use vlake_catalog::DeltaRun;
+use vlake_core::{FileId, Reservation, Result};
+use vlake_index::{
+    BlockDirectory, BlockInfo, ClusterId, Entries, Model, Overlay, RefineSection, ScanSection,
+    SegmentDirectory, ShardId,
+};
+
+use crate::engine::Context;
+use crate::index_view::IndexView;
+use crate::loader::{Item, get_directory_range, get_range_size, split_by_size};
+use crate::weak_map::ObjectKey;
+
+/// Immutable. A change makes a copy that shares nearly all memory.
+#[derive(Clone)]
+pub(crate) struct Shard {
+    pub key: ObjectKey,
+    pub directory: Arc<SegmentDirectory>,
+    /// The sizes of all sections of each kind.
+    pub scan_bytes: u64,
+    pub refine_bytes: u64,
+    /// If resident, one for each segment of `directory`.
+    pub scans: Option<Arc<[ScanSection]>>,
+    pub refines: Option<Arc<[RefineSection]>>,
+    pub overlays: Arc<Overlays>,
+}
+
+/// The shard's entries of the files `file_ids`, which start where its base run ends.
+///
+/// Deltas never apply deletes, so the content does not depend on which runs it was read from. A
+/// merge therefore leaves it valid, and so does a delta that is never published.
+#[derive(Clone)]
+pub(crate) struct Overlays {
+    pub file_ids: Range<FileId>,
+    first_cluster: ClusterId,
+    clusters: Vec<Option<Overlay>>,
+    pub size_bytes: u64,
+}
+
+impl Overlays {
+    fn new(clusters: Range<ClusterId>, file_id_start: FileId) -> Self {
+        Self {
+            file_ids: file_id_start..file_id_start,
+            first_cluster: clusters.start,
+            clusters: vec![None; clusters.len()],
+            size_bytes: 0,
+        }
+    }
+
+    pub fn get(&self, cluster: ClusterId) -> Option<&Overlay> {
+        self.clusters[(cluster - self.first_cluster) as usize].as_ref()
+    }
+
+    fn get_clusters(&self) -> Range<ClusterId> {
+        self.first_cluster..self.first_cluster + self.clusters.len() as ClusterId
+    }
+
+    /// A block may hold other clusters too, and a merged delta holds files that are here already.
+    fn append_blocks(&mut self, model: &Model, blocks: &[Entries]) {
+        let clusters = self.get_clusters();
+        for entry in blocks.iter().flat_map(Entries::iter) {
+            if entry.file_id >= self.file_ids.end && clusters.contains(&entry.cluster) {
+                let overlay = &mut self.clusters[(entry.cluster - clusters.start) as usize];
+                overlay.get_or_insert_default().push(model, entry);
+            }
+        }
+    }
+}
+
+/// Shared by all views that have the same base run for a shard.
+#[derive(Default)]
+pub(crate) struct ShardSlot {
+    shard: Mutex<Option<Arc<Shard>>>,
+    /// Held while the directory or a delta is loaded. Guards the overlays' reservations.
+    load_lock: tokio::sync::Mutex<Vec<Reservation>>,
+    is_held: AtomicBool,
+    /// When the planner last failed to load the shard.
+    pub failed_at: Mutex<Option<Instant>>,
+}
+
+impl ShardSlot {
+    pub fn get(&self) -> Option<Arc<Shard>> {
+        self.shard.lock().clone()
+    }
+
+    /// Whether both kinds of section are in memory.
+    pub fn is_resident(&self) -> bool {
+        self.shard.lock().as_ref().is_some_and(|shard| shard.refines.is_some())
+    }
+
+    /// Does nothing before the shard's first load.
+    pub fn update(&self, update: impl FnOnce(&mut Shard)) {
+        if let Some(shard) = &mut *self.shard.lock() {
+            update(Arc::make_mut(shard));
+        }
+    }
+
+    /// Whether this node keeps the overlays up to date without waiting for a query.
+    pub fn is_held(&self) -> bool {
+        self.is_held.load(Ordering::Relaxed)
+    }
+
+    pub fn set_held(&self, is_held: bool) {
+        self.is_held.store(is_held, Ordering::Relaxed);
+    }
+}
+
+struct DeltaObject {
+    directory: BlockDirectory,
+    /// The verified content of an object that one read returns.
+    content: Option<Bytes>,
+}
+
+impl IndexView {
+    /// Returns the shard with its directory. Its overlays reach the view's `covered_end`, unless
+    /// their memory budget is used up; [`Self::load_cluster_overlay`] then supplies the rest.
+    pub async fn load_shard(&self, context: &Context<'_>, index: usize) -> Result<Arc<Shard>> {
+        self.load_shard_with(context, index, self.generation.get_shard_deltas(index)).await
+    }
+
+    /// Appends those of `deltas` that continue the shard's overlays.
+    pub async fn load_shard_with(
+        &self,
+        context: &Context<'_>,
+        index: usize,
+        deltas: &[DeltaRun],
+    ) -> Result<Arc<Shard>> {
+        let slot = &self.slots[index];
+        let file_id_end = deltas.last().map_or(0, |delta| delta.file_ids.end);
+        if let Some(shard) = slot.get().filter(|shard| shard.overlays.file_ids.end >= file_id_end) {
+            return Ok(shard);
+        }
+        let model = self.load_model(context).await?;
+        let mut reservations = match slot.load_lock.try_lock() {
+            Ok(reservations) => reservations,
+            Err(_) => {
+                context.count_reads(1);
+                slot.load_lock.lock().await
+            }
+        };
+        let mut overlays = match slot.get() {
+            Some(shard) => shard.overlays.clone(),
+            None => {
+                let shard = Arc::new(self.read_directory(context, model, index).await?);
+                slot.shard.lock().insert(shard).overlays.clone()
+            }
+        };
+        let first = deltas.partition_point(|delta| delta.file_ids.end <= overlays.file_ids.end);
+        let objects = deltas[first..].iter().map(|delta| self.load_delta(context, delta));
+        let objects = future::try_join_all(objects.collect::<Vec<_>>()).await?;
+        for (delta, object) in deltas[first..].iter().zip(objects) {
+            if !delta.file_ids.contains(&overlays.file_ids.end) {
+                break;
+            }
+            let blocks = object.directory.get_blocks(overlays.get_clusters());
+            let block_bytes: u64 = blocks.iter().map(|block| get_range_size(&block.range)).sum();
+            let budget = &context.engine.overlay_budget;
+            let Some(reservation) = budget.try_reserve(block_bytes as usize) else { break };
+            let previous = Overlays::clone(&overlays);
+            overlays = Arc::new(self.append_delta(context, previous, delta, &object).await?);
+            slot.update(|shard| shard.overlays = overlays.clone());
+            reservations.push(reservation);
+        }
+        Ok(slot.get().expect("the directory is loaded"))
+    }
+
+    /// Completes one cluster's overlay of a shard whose overlays end before `covered_end`.
+    pub async fn load_cluster_overlay(
+        &self,
+        context: &Context<'_>,
+        shard: &Shard,
+        cluster: ClusterId,
+    ) -> Result<Arc<Overlays>> {
+        let loaded = &shard.overlays;
+        let item = Item::Overlay(cluster, loaded.file_ids.start..self.covered_end);
+        let sections = &context.engine.loader.sections;
+        sections
+            .get_or_load(context, (shard.key.clone(), item), |context| async move {
+                let mut overlays = Overlays::new(cluster..cluster + 1, loaded.file_ids.start);
+                overlays.clusters[0] = loaded.get(cluster).cloned();
+                overlays.file_ids.end = loaded.file_ids.end;
+                for delta in &self.generation.deltas {
+                    if delta.file_ids.end > overlays.file_ids.end {
+                        let object = self.load_delta(&context, delta).await?;
+                        overlays = self.append_delta(&context, overlays, delta, &object).await?;
+                    }
+                }
+                let size_bytes = overlays.size_bytes;
+                Ok((overlays, size_bytes))
+            })
+            .await
+    }
+
+    async fn read_directory(
+        &self,
+        context: &Context<'_>,
+        model: &Model,
+        index: usize,
+    ) -> Result<Shard> {
+        let base = &self.generation.bases[index];
+        context.count_reads(1);
+        let decode = |bytes: Bytes| future::ready(SegmentDirectory::decode(&bytes));
+        let range = get_directory_range(&base.object);
+        let directory = context.engine.loader.read(&base.object.path, range, decode).await?;
+        let clusters = model.get_shard_clusters(index as ShardId);
+        let segments = directory.get_segments();
+        Ok(Shard {
+            scan_bytes: segments.iter().map(|info| get_range_size(&info.scan)).sum(),
+            refine_bytes: segments.iter().map(|info| get_range_size(&info.refine)).sum(),
+            key: self.create_key(&base.object.path),
+            directory: Arc::new(directory),
+            scans: None,
+            refines: None,
+            overlays: Arc::new(Overlays::new(clusters, base.file_id_end)),
+        })
+    }
+
+    async fn load_delta(
+        &self,
+        context: &Context<'_>,
+        delta: &DeltaRun,
+    ) -> Result<Arc<DeltaObject>> {
+        let (loader, object) = (&context.engine.loader, &delta.object);
+        let model = self.load_model(context).await?;
+        let directory_range = get_directory_range(object);
+        let directory_start = directory_range.start;
+        let is_small = object.size_bytes <= context.engine.options.get_max_cached_delta_bytes();
+        let range = if is_small { 0..object.size_bytes } else { directory_range };
+        let decode = |bytes: Bytes| async move {
+            if !is_small {
+                return Ok(DeltaObject {
+                    directory: BlockDirectory::decode(&bytes)?,
+                    content: None,
+                });
+            }
+            let directory = BlockDirectory::decode(&bytes[directory_start as usize..])?;
+            let blocks = directory.get_blocks(0..model.get_cluster_count() as ClusterId);
+            decode_blocks(model, blocks, &bytes, 0)?;
+            Ok(DeltaObject { directory, content: Some(bytes) })
+        };
+        let key = (self.create_key(&object.path), Item::Offset(directory_start));
+        loader
+            .deltas
+            .get_or_load(context, key, |context| async move {
+                context.count_reads(1);
+                let size_bytes = get_range_size(&range);
+                Ok((loader.read(&object.path, range, decode).await?, size_bytes))
+            })
+            .await
+    }
+
+    async fn append_delta(
+        &self,
+        context: &Context<'_>,
+        mut overlays: Overlays,
+        delta: &DeltaRun,
+        object: &DeltaObject,
+    ) -> Result<Overlays> {
+        let engine = context.engine;
+        let model = self.load_model(context).await?;
+        let blocks = object.directory.get_blocks(overlays.get_clusters());
+        let get_size = |block: &BlockInfo| get_range_size(&block.range);
+        for group in split_by_size(blocks, engine.options.read_size_bytes, get_size) {
+            let entries = if let Some(content) = &object.content {
+                decode_blocks(model, group, content, 0)?
+            } else {
+                context.count_reads(1);
+                let span = group[0].range.start..group[group.len() - 1].range.end;
+                let offset = span.start;
+                let decode = |bytes| future::ready(decode_blocks(model, group, &bytes, offset));
+                engine.loader.read(&delta.object.path, span, decode).await?
+            };
+            let model = model.clone();
+            let append = move || {
+                overlays.append_blocks(&model, &entries);
+                overlays
+            };
+            overlays = context.compute(append).await;
+        }
+        overlays.file_ids.end = delta.file_ids.end;
+        let sizes = overlays.clusters.iter().flatten().map(Overlay::get_size_bytes);
+        overlays.size_bytes = sizes.sum::<usize>() as u64;
+        Ok(overlays)
+    }
+}
+
+/// `bytes` holds the object from `offset` on.
+fn decode_blocks(
+    model: &Model,
+    blocks: &[BlockInfo],
+    bytes: &Bytes,
+    offset: u64,
+) -> Result<Vec<Entries>> {
+    let decode_block = |BlockInfo { range, .. }: &BlockInfo| {
+        let range = (range.start - offset) as usize..(range.end - offset) as usize;
+        if range.end > bytes.len() {
+            let message = format!("block {range:?} is outside of {} bytes", bytes.len());
+            return Err(vlake_core::Error::corrupt(message));
+        }
+        Entries::decode_block(model, bytes.slice(range))
+    };
+    blocks.iter().map(decode_block).collect()
+}

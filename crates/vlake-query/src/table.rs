@@ -1,0 +1,230 @@
+//! The views of one table's snapshots, and the task that follows its head.
+//!
+//! Cached objects belong to views. The head's view, recently used views and the views of pending
+//! changes are retained here; whatever none of them refers to is freed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use arc_swap::ArcSwapOption;
+use futures::future;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, timeout};
+use vlake_catalog::{Operation, Snapshot, Table};
+use vlake_core::{Error, ErrorKind, Priority, Result, SnapshotId};
+use vlake_table::Reader;
+
+use crate::engine::{Context, Engine};
+use crate::fan_out::ShardOwners;
+use crate::index_view::IndexView;
+use crate::recall_monitor::SampleWindow;
+use crate::uncovered::{self, FileSlot, UncoveredFile};
+
+/// A snapshot with the cached objects that its queries need.
+pub(crate) struct View {
+    pub snapshot: Snapshot,
+    pub reader: Reader,
+    pub index: Option<Arc<IndexView>>,
+    /// The first `max_cached_file_count` uncovered files.
+    pub uncovered_files: OnceCell<Vec<UncoveredFile>>,
+}
+
+pub(crate) struct TableState {
+    pub handle: Table,
+    head: ArcSwapOption<View>,
+    retained: Mutex<Retained>,
+    pub shard_owners: ShardOwners,
+    pub samples: Mutex<SampleWindow>,
+    is_repair_in_progress: AtomicBool,
+}
+
+#[derive(Default)]
+struct Retained {
+    /// With the time of their last use.
+    views: BTreeMap<SnapshotId, (Arc<View>, Instant)>,
+    /// Unpublished folds by shard, and under `None` the generation of the registered build.
+    pending: BTreeMap<Option<usize>, Arc<IndexView>>,
+    /// Files that a writer sent before their commit, with the time of their arrival.
+    pushed_files: Vec<(Arc<FileSlot>, Instant)>,
+}
+
+impl TableState {
+    pub fn new(handle: Table) -> Self {
+        Self {
+            handle,
+            head: ArcSwapOption::empty(),
+            retained: Mutex::default(),
+            shard_owners: ShardOwners::default(),
+            samples: Mutex::default(),
+            is_repair_in_progress: AtomicBool::new(false),
+        }
+    }
+
+    pub fn get_view(&self, engine: &Engine, snapshot: &Snapshot) -> Arc<View> {
+        let id = snapshot.get_id();
+        if let Some(head) = &*self.head.load()
+            && head.snapshot.get_id() == id
+        {
+            return head.clone();
+        }
+        let now = Instant::now();
+        let mut retained = self.retained.lock();
+        let (view, used_at) = retained.views.entry(id).or_insert_with(|| {
+            let store = engine.loader.get_store().clone();
+            let view = View {
+                snapshot: snapshot.clone(),
+                reader: Reader::new(engine.environment.clone(), store, snapshot.get_settings()),
+                index: snapshot.get_generation().map(|generation| {
+                    Arc::new(IndexView::new(engine, snapshot, generation.clone(), false))
+                }),
+                uncovered_files: OnceCell::new(),
+            };
+            (Arc::new(view), now)
+        });
+        *used_at = now;
+        let view = view.clone();
+        if self.head.load().as_ref().is_none_or(|head| head.snapshot.get_id() < id)
+            && let Some(previous) = self.head.swap(Some(view.clone()))
+        {
+            retained.views.insert(previous.snapshot.get_id(), (previous, now));
+        }
+        view
+    }
+
+    /// For a peer's request. Waits for the store only if this node has not seen the snapshot yet.
+    pub async fn load_view(&self, engine: &Engine, id: SnapshotId) -> Result<Arc<View>> {
+        if let Some(head) = self.head.load_full().filter(|head| head.snapshot.get_id() == id) {
+            return Ok(head);
+        }
+        Ok(self.get_view(engine, &Box::pin(self.handle.get_snapshot(id)).await?))
+    }
+
+    /// Returns `None` while the table is dropped.
+    pub fn get_head_view(&self, engine: &Engine) -> Option<Arc<View>> {
+        Some(self.get_view(engine, &self.handle.get_cached_head().ok()?))
+    }
+
+    /// `shard` names the folded shard, and is `None` for a new generation.
+    pub fn retain_pending_index(&self, shard: Option<usize>, index: Arc<IndexView>) {
+        self.retained.lock().pending.insert(shard, index);
+    }
+
+    pub fn retain_pushed_file(&self, slot: Arc<FileSlot>) {
+        self.retained.lock().pushed_files.push((slot, Instant::now()));
+    }
+
+    pub fn list_pending_indexes(&self) -> Vec<Arc<IndexView>> {
+        self.retained.lock().pending.values().cloned().collect()
+    }
+
+    pub fn list_indexes(&self) -> Vec<Arc<IndexView>> {
+        let retained = self.retained.lock();
+        let published = retained.views.values().filter_map(|(view, _)| view.index.as_ref());
+        published.chain(retained.pending.values()).cloned().collect()
+    }
+
+    /// Drops the views that have gone unused, and the pending changes that were published or can
+    /// no longer be.
+    fn release_unused(&self, engine: &Engine) {
+        let delay = engine.options.release_delay;
+        // Read under the lock: an older head could predate the build of a pending generation.
+        let mut retained = self.retained.lock();
+        let Some(head) = self.head.load_full() else { return };
+        let head = &head.snapshot;
+        retained.views.retain(|id, (_, used_at)| *id == head.get_id() || used_at.elapsed() < delay);
+        retained.pushed_files.retain(|(_, pushed_at)| pushed_at.elapsed() < delay);
+        retained.pending.retain(|shard, index| match *shard {
+            None => head.get_build().map(|build| build.id) == index.get_build_id(),
+            Some(shard) => head.get_generation().is_some_and(|current| {
+                current.model == index.generation.model
+                    && current.fold_round == index.generation.fold_round
+                    && current.bases[shard] != index.generation.bases[shard]
+            }),
+        });
+    }
+
+    /// Loads what a commit has added: uncovered files, and the deltas of the held shards.
+    pub async fn load_head(self: &Arc<Self>, engine: &Arc<Engine>) {
+        let Some(view) = self.get_head_view(engine).filter(|_| engine.is_query_node) else {
+            return;
+        };
+        let context = Context::new(engine, Priority::Foreground);
+        let load_overlays = async {
+            if let Some(index) = &view.index
+                && let Err(error) = index.load_held_shards(&context, None).await
+            {
+                self.report_index_error(engine, index, &error);
+            }
+        };
+        let (files, ()) =
+            future::join(uncovered::load_held_files(&context, &view), load_overlays).await;
+        if let Err(error) = files {
+            tracing::warn!(table = self.handle.get_name(), %error, "could not load uncovered files");
+        }
+    }
+
+    /// Requests a rebuild from the data files if `error` means that the current index is damaged.
+    pub fn report_index_error(
+        self: &Arc<Self>,
+        engine: &Engine,
+        index: &Arc<IndexView>,
+        error: &Error,
+    ) {
+        tracing::warn!(table = self.handle.get_name(), %error, "could not read the index");
+        if !is_damage(error) || self.is_repair_in_progress.swap(true, Ordering::AcqRel) {
+            return;
+        }
+        let (table, index, error) = (self.clone(), index.clone(), error.clone());
+        engine.spawn_background(async move {
+            if let Err(error) = table.request_repair(&index, error).await {
+                tracing::warn!(table = table.handle.get_name(), %error, "could not request a repair");
+            }
+            table.is_repair_in_progress.store(false, Ordering::Release);
+        });
+    }
+
+    async fn request_repair(&self, index: &IndexView, error: Error) -> Result<()> {
+        let error = self.handle.explain_read_error(&index.snapshot, error).await;
+        let head = self.handle.get_fresh_head().await?;
+        let is_current =
+            head.get_generation().is_some_and(|current| current.model == index.generation.model);
+        let is_rebuilding = head.is_rebuild_requested() || head.get_build().is_some();
+        if is_damage(&error) && is_current && !is_rebuilding {
+            tracing::error!(table = head.get_table_name(), %error, "rebuilding a damaged index");
+            metrics::counter!("vlake_query_index_repairs_total").increment(1);
+            self.handle.commit(&head, Operation::RequestRebuild).await?;
+        }
+        Ok(())
+    }
+}
+
+fn is_damage(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::Corrupt | ErrorKind::ObjectNotFound)
+}
+
+/// Runs until the table is dropped.
+pub(crate) async fn follow_head(engine: Arc<Engine>, table: Arc<TableState>) {
+    let mut heads = table.handle.watch_head();
+    let mut planned_generation = None;
+    loop {
+        let Some(head) = heads.borrow_and_update().clone() else { break };
+        table.get_view(&engine, &head);
+        let generation = head.get_generation().cloned();
+        if generation != planned_generation {
+            planned_generation = generation;
+            engine.planner.request_plan();
+        }
+        table.load_head(&engine).await;
+        table.release_unused(&engine);
+        match timeout(engine.options.release_delay, heads.changed()).await {
+            Ok(Ok(())) => {}
+            Ok(Err(_closed)) => break,
+            // Released views and abandoned builds leave memory that can be planned again.
+            Err(_idle) => engine.planner.request_plan(),
+        }
+    }
+    engine.close_table(table.handle.get_name());
+    engine.planner.request_plan();
+}

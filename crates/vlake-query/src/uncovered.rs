@@ -1,0 +1,354 @@
+//! The exact scan of the files that the index does not cover yet.
+//!
+//! While there are few, every query node of a small cluster holds all of them. Otherwise each has
+//! owners, like a shard. A node keeps a file with its vectors while that budget lasts, then with
+//! its codes only, and streams the rest from the store for each query.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+use vlake_catalog::{DataFile, Snapshot};
+use vlake_cluster::{Address, Role, Service};
+use vlake_core::{Error, FileId, Neighbor, Priority, Reservation, Result};
+use vlake_table::{ExactResult, ExactSearch, LoadedFile, Reader, Residency};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::data_files::{
+    estimate_read_size_bytes, merge_neighbors, rescore_neighbors, search_files,
+};
+use crate::engine::{Context, Engine};
+use crate::fan_out::{CALL_TIMEOUT, Work, distribute_work, is_holder, select_remote_owners};
+use crate::index_search::{QueryHeader, Reply};
+use crate::loader::{CONCURRENT_READ_COUNT, split_by_size};
+use crate::table::View;
+use crate::weak_map::ObjectKey;
+
+const SCAN_FILES: Service<FilesRequest, Reply<Vec<Neighbor>>> = Service::new("query.scan_files.v1");
+
+/// An 8-bit code costs this many times as much to scan as the index's 1-bit code, and the index
+/// skips most cells of a cluster.
+const SCAN_COST_FACTOR: u64 = 32;
+
+/// The amount of work, in vector components, that one job of the compute pool takes.
+const JOB_VALUE_COUNT: u64 = 64 << 20;
+
+#[derive(Default)]
+pub(crate) struct FileSlot(OnceCell<(LoadedFile, Reservation)>);
+
+impl FileSlot {
+    fn get(&self) -> Option<&LoadedFile> {
+        self.0.get().map(|(file, _)| file)
+    }
+
+    /// Loads the file from `content` or else from the store, unless both budgets are used up.
+    pub async fn load(
+        &self,
+        context: &Context<'_>,
+        reader: &Reader,
+        file: &DataFile,
+        content: Option<Bytes>,
+    ) -> Result<()> {
+        if self.0.initialized() {
+            return Ok(());
+        }
+        let engine = context.engine;
+        let budgets = [
+            (Residency::CodesAndVectors, &engine.file_vector_budget),
+            (Residency::Codes, &engine.file_code_budget),
+        ];
+        let load = || async {
+            let (residency, reservation) = budgets
+                .into_iter()
+                .find_map(|(residency, budget)| {
+                    let size = reader.estimate_loaded_size_bytes(file.row_count.into(), residency);
+                    Some((residency, budget.try_reserve(size)?))
+                })
+                .ok_or(None)?;
+            let _buffers = engine.read_budget.reserve(estimate_read_size_bytes(file)).await;
+            let loaded = match (content, residency) {
+                (Some(content), Residency::CodesAndVectors) => {
+                    reader.load_content(file, content).await?
+                }
+                (Some(_), Residency::Codes) => return Err(None),
+                (None, _) => reader.load_file(file, residency).await?,
+            };
+            Ok((loaded, reservation))
+        };
+        match self.0.get_or_try_init(load).await {
+            Ok(_) => context.count_reads(1),
+            Err(Some(error)) => return Err(error),
+            Err(None) => {}
+        }
+        Ok(())
+    }
+}
+
+pub(crate) struct UncoveredFile {
+    id: FileId,
+    record: DataFile,
+    slot: Arc<FileSlot>,
+}
+
+pub(crate) fn get_file_slot(engine: &Engine, table_uuid: u128, file: &DataFile) -> Arc<FileSlot> {
+    engine.files.get_or_default(ObjectKey { table_uuid, path: file.path.clone() })
+}
+
+/// By path, because a writer sends a file to its owners before it has an id.
+pub(crate) fn compute_file_key(file: &DataFile) -> u64 {
+    xxh3_64(file.path.as_bytes())
+}
+
+/// Whether every query node should hold all uncovered files of `snapshot`.
+pub(crate) fn is_broadcast(
+    engine: &Engine,
+    members: &vlake_cluster::View,
+    snapshot: &Snapshot,
+) -> bool {
+    let node_count = members.members.iter().filter(|m| m.roles.contains(&Role::Query)).count();
+    let value_count = snapshot.get_uncovered_row_count() * snapshot.get_settings().dimension as u64;
+    // An `f32` and a code for each value, and room for the files that were covered last.
+    let size_bytes = 2 * 5 * value_count;
+    node_count <= engine.options.max_broadcast_node_count
+        && size_bytes <= engine.file_vector_budget.get_capacity_bytes() as u64
+}
+
+async fn list_files<'a>(engine: &Engine, view: &'a View) -> Result<&'a [UncoveredFile]> {
+    if let Some(files) = view.uncovered_files.get() {
+        return Ok(files);
+    }
+    let list = || async {
+        let (snapshot, start) = (&view.snapshot, view.snapshot.get_covered_end());
+        let max_end = start.saturating_add(engine.options.max_cached_file_count);
+        let records = snapshot.get_files(start..snapshot.get_next_file_id().min(max_end)).await?;
+        let create_file = |(id, record)| UncoveredFile {
+            id,
+            slot: get_file_slot(engine, snapshot.get_uuid(), &record),
+            record,
+        };
+        Result::<_>::Ok((start..).zip(records).map(create_file).collect())
+    };
+    Ok(Box::pin(view.uncovered_files.get_or_try_init(list)).await?)
+}
+
+async fn load_files(context: &Context<'_>, view: &View, files: Vec<&UncoveredFile>) -> Result<()> {
+    let absent_files = files.into_iter().filter(|file| file.slot.get().is_none());
+    let loads: Vec<_> = absent_files
+        .map(|file| file.slot.load(context, &view.reader, &file.record, None))
+        .collect();
+    stream::iter(loads).buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await
+}
+
+/// Loads the uncovered files of `view` that queries will ask this node to scan.
+pub(crate) async fn load_held_files(context: &Context<'_>, view: &View) -> Result<()> {
+    let (engine, members) = (context.engine, context.engine.cluster.get_view());
+    let holds_all = is_broadcast(engine, &members, &view.snapshot);
+    let mut files: Vec<_> = list_files(engine, view).await?.iter().collect();
+    files.retain(|file| {
+        file.slot.get().is_none()
+            && (holds_all || is_holder(engine, &members, compute_file_key(&file.record)))
+    });
+    load_files(context, view, files).await
+}
+
+/// Merges the rows of the uncovered files `file_ids` into `neighbors`, the `k` nearest so far.
+pub(crate) async fn scan_uncovered_files(
+    context: &Context<'_>,
+    view: &Arc<View>,
+    file_ids: Range<FileId>,
+    vector: &[f32],
+    k: usize,
+    neighbors: &mut Vec<Neighbor>,
+) -> Result<()> {
+    if file_ids.is_empty() {
+        return Ok(());
+    }
+    let files = list_files(context.engine, view).await?;
+    let listed_end = view.snapshot.get_covered_end() + files.len() as FileId;
+    let files = &files[files.partition_point(|file| file.id < file_ids.start)..];
+    let max_distance = neighbors.get(k - 1).map_or(f64::INFINITY, |last| last.distance);
+    let work = FileWork { context, view, vector, k, max_distance };
+    match work.try_scan_inline(files.iter()) {
+        Some(others) => merge_neighbors(neighbors, others, k),
+        None => merge_neighbors(neighbors, Box::pin(work.distribute(files)).await?, k),
+    }
+    if listed_end < file_ids.end {
+        let unlisted_ids = file_ids.start.max(listed_end)..file_ids.end;
+        merge_neighbors(neighbors, Box::pin(work.stream_files(unlisted_ids)).await?, k);
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy)]
+struct FileWork<'a> {
+    context: &'a Context<'a>,
+    view: &'a Arc<View>,
+    vector: &'a [f32],
+    k: usize,
+    /// Farther rows cannot enter the result.
+    max_distance: f64,
+}
+
+impl FileWork<'_> {
+    fn count_values(&self, file: &UncoveredFile) -> u64 {
+        u64::from(file.record.row_count) * self.vector.len() as u64
+    }
+
+    /// The warm path. Returns `None` unless the scan is short and needs nothing but memory.
+    fn try_scan_inline<'a>(
+        &self,
+        files: impl Iterator<Item = &'a UncoveredFile> + Clone,
+    ) -> Option<Vec<Neighbor>> {
+        let mut value_count = 0;
+        for file in files.clone() {
+            value_count += file.slot.get().map(|_| self.count_values(file))?;
+            if !self.context.is_inline(value_count * SCAN_COST_FACTOR) {
+                return None;
+            }
+        }
+        let result = scan_loaded(self.view, files, self.vector, self.k, self.max_distance);
+        result.unscored.is_empty().then_some(result.neighbors)
+    }
+
+    async fn distribute(&self, files: &[UncoveredFile]) -> Result<Vec<Neighbor>> {
+        let (engine, members) = (self.context.engine, self.context.engine.cluster.get_view());
+        let holds_all = engine.is_query_node && is_broadcast(engine, &members, &self.view.snapshot);
+        let select_owners = |file: &UncoveredFile| match holds_all || file.slot.get().is_some() {
+            true => Vec::new(),
+            false => select_remote_owners(engine, &members, compute_file_key(&file.record)),
+        };
+        let owners: Vec<_> = files.iter().map(select_owners).collect();
+        let items =
+            files.iter().zip(&owners).map(|(file, owners)| (file.id, &owners[..])).collect();
+        let mut neighbors = Vec::new();
+        for others in distribute_work(engine, self, items, Vec::new()).await? {
+            merge_neighbors(&mut neighbors, others, self.k);
+        }
+        Ok(neighbors)
+    }
+
+    async fn scan_on_pool(&self, files: &[&UncoveredFile]) -> Result<Vec<Neighbor>> {
+        let Self { context, view, k, max_distance, .. } = *self;
+        let (vector, covered_end) =
+            (Arc::<[f32]>::from(self.vector), view.snapshot.get_covered_end());
+        let mut jobs = Vec::new();
+        for group in split_by_size(files, JOB_VALUE_COUNT, |file| self.count_values(file)) {
+            let indexes: Vec<_> =
+                group.iter().map(|file| (file.id - covered_end) as usize).collect();
+            let (view, vector) = (view.clone(), vector.clone());
+            jobs.push(context.compute(move || {
+                let files = view.uncovered_files.get().expect("the files are listed");
+                scan_loaded(
+                    &view,
+                    indexes.iter().map(|&index| &files[index]),
+                    &vector,
+                    k,
+                    max_distance,
+                )
+            }));
+        }
+        let (mut neighbors, mut unscored) = (Vec::new(), Vec::new());
+        for result in future::join_all(jobs).await {
+            merge_neighbors(&mut neighbors, result.neighbors, k);
+            unscored.extend(result.unscored);
+        }
+        // Each exact distance costs a read, so the rows with the lowest bounds go first, and raise
+        // the bar for the others.
+        unscored.sort_by(Neighbor::compare_distance);
+        for candidates in unscored.chunks_mut(2 * k) {
+            if neighbors.get(k - 1).is_some_and(|last| last.distance < candidates[0].distance) {
+                break;
+            }
+            rescore_neighbors(context, view, self.vector, candidates).await?;
+            merge_neighbors(&mut neighbors, candidates.to_vec(), k);
+        }
+        Ok(neighbors)
+    }
+
+    async fn stream_files(&self, file_ids: Range<FileId>) -> Result<Vec<Neighbor>> {
+        let vectors = Arc::new(vec![self.vector.to_vec()]);
+        Ok(search_files(self.context, self.view, file_ids, &vectors, self.k).await?.remove(0))
+    }
+}
+
+impl Work for FileWork<'_> {
+    type Item = FileId;
+    type Output = Vec<Neighbor>;
+
+    async fn run_locally(&self, file_ids: Vec<FileId>) -> Result<Vec<Neighbor>> {
+        let Self { context, view, k, .. } = *self;
+        let listed_files = list_files(context.engine, view).await?;
+        let find_file = |id: FileId| {
+            let index = id.checked_sub(view.snapshot.get_covered_end());
+            let file = index.and_then(|index| listed_files.get(index as usize));
+            file.ok_or_else(|| Error::unavailable(format!("node does not list file_id {id}")))
+        };
+        let files = file_ids.into_iter().map(find_file).collect::<Result<Vec<_>>>()?;
+        load_files(context, view, files.clone()).await?;
+        if let Some(neighbors) = self.try_scan_inline(files.iter().copied()) {
+            return Ok(neighbors);
+        }
+        let (loaded, absent): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(|file| file.slot.get().is_some());
+        let streams: Vec<_> =
+            absent.iter().map(|file| self.stream_files(file.id..file.id + 1)).collect();
+        let mut streams = stream::iter(streams).buffer_unordered(CONCURRENT_READ_COUNT);
+        let mut neighbors = self.scan_on_pool(&loaded).await?;
+        while let Some(others) = streams.try_next().await? {
+            merge_neighbors(&mut neighbors, others, k);
+        }
+        Ok(neighbors)
+    }
+
+    async fn run_on_peer(&self, peer: &Address, file_ids: Vec<FileId>) -> Result<Vec<Neighbor>> {
+        let Self { context, view, vector, k, max_distance } = *self;
+        let header =
+            QueryHeader::new(view.snapshot.get_table_name(), view.snapshot.get_id(), vector);
+        let request = FilesRequest { header, k, max_distance, file_ids };
+        let reply = context.engine.cluster.call(peer, &SCAN_FILES, &request, CALL_TIMEOUT).await?;
+        context.count_reads(reply.read_count);
+        Ok(reply.output)
+    }
+}
+
+fn scan_loaded<'a>(
+    view: &View,
+    files: impl Iterator<Item = &'a UncoveredFile>,
+    vector: &[f32],
+    k: usize,
+    max_distance: f64,
+) -> ExactResult {
+    let snapshot = &view.snapshot;
+    let mut search = ExactSearch::new(snapshot.get_settings().metric, vector, k, max_distance);
+    for file in files {
+        let loaded = file.slot.get().expect("the file is loaded");
+        search.scan_file(file.id, loaded, |id, _| snapshot.is_hidden(id, file.id));
+    }
+    search.finish()
+}
+
+#[derive(Serialize, Deserialize)]
+struct FilesRequest {
+    header: QueryHeader,
+    k: usize,
+    max_distance: f64,
+    file_ids: Vec<FileId>,
+}
+
+pub(crate) fn register_service(engine: &Arc<Engine>) {
+    engine.register_handler(&SCAN_FILES, serve_files);
+}
+
+async fn serve_files(engine: Arc<Engine>, request: FilesRequest) -> Result<Reply<Vec<Neighbor>>> {
+    let FilesRequest { header, k, max_distance, file_ids } = request;
+    let table = engine.open_table(&header.table).await?;
+    let view = table.load_view(&engine, header.snapshot).await?;
+    let (context, vector) = (Context::new(&engine, Priority::Foreground), header.decode_vector());
+    let work = FileWork { context: &context, view: &view, vector: &vector, k, max_distance };
+    let output = work.run_locally(file_ids).await?;
+    metrics::counter!("vlake_query_peer_scans_total").increment(1);
+    Ok(Reply { output, read_count: context.get_read_count() })
+}
