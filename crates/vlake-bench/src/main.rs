@@ -2,6 +2,7 @@
 //! `docs/performance.md` gives the commands behind the published figures.
 #![allow(clippy::disallowed_methods)]
 
+mod build;
 mod data;
 mod embedded;
 mod generate;
@@ -23,6 +24,10 @@ enum Command {
     Static(static_search::Arguments),
     /// Searches a cluster over HTTP during appends, deletes and rebuilds, and checks the answers.
     Live(Box<live::Arguments>),
+    /// Measures the time, CPU and peak memory of index builds on a local cluster.
+    Build(build::Arguments),
+    /// Measures the index bytes that a long ingest writes, in simulated time.
+    Amplification(build::amplification::Arguments),
 }
 
 fn main() -> Result<()> {
@@ -30,5 +35,7 @@ fn main() -> Result<()> {
         Command::Generate(arguments) => generate::write_dataset(&arguments),
         Command::Static(arguments) => static_search::run_benchmark(&arguments),
         Command::Live(arguments) => live::run_benchmark(&arguments),
+        Command::Build(arguments) => build::run_benchmark(&arguments),
+        Command::Amplification(arguments) => build::amplification::run_benchmark(&arguments),
     }
 }

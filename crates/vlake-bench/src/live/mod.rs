@@ -1,6 +1,6 @@
 //! `vlake-bench live`.
 
-mod cluster;
+pub mod cluster;
 mod events;
 mod setup;
 

@@ -13,7 +13,7 @@ use crate::run::get_max_fan_in;
 
 const PARAMETERS_FORMAT: Format = Format { name: "build parameters", magic: *b"VLBP", version: 1 };
 /// The transform is trained on at least this many rows, if the table has them.
-const MIN_SAMPLE_ROW_COUNT: usize = 2048;
+const MIN_SAMPLE_ROW_COUNT: usize = 8192;
 /// An upper bound on what an entry holds besides its code, with its sort key.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 /// A build of at most this many tasks is faster on one node than with claims and markers.

@@ -32,7 +32,7 @@ const ROOT_ITERATION_COUNT: usize = 8;
 /// The stored rows that the model keeps for calibration.
 const SAMPLE_QUERY_COUNT: usize = 256;
 /// The most rows that train the transform.
-const TRANSFORM_ROW_COUNT: usize = 4096;
+const TRANSFORM_ROW_COUNT: usize = 8192;
 const SECTION_READ_CONCURRENCY: usize = 8;
 
 #[derive(Serialize, Deserialize)]

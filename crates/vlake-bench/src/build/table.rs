@@ -1,0 +1,117 @@
+//! A table that the benchmark writes and observes directly, outside any node.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use vlake_catalog::{Catalog, CatalogOptions, Snapshot, Table, TableSettings};
+use vlake_core::{Environment, ErrorKind, MemoryBudget};
+use vlake_storage::Store;
+use vlake_table::{RowFormat, TableOptions, Write, Writer};
+use vlake_workload::RowSource;
+
+use crate::data::{FloatType, write_parquet};
+use crate::embedded::TABLE;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const WRITER_MEMORY_BYTES: usize = 8 << 30;
+const REGISTRATION_FILE_COUNT: usize = 1000;
+
+pub struct DirectTable {
+    pub catalog: Catalog,
+    table: Table,
+    writer: Writer,
+}
+
+impl DirectTable {
+    /// Creates the table with `settings` unless it exists.
+    pub async fn open(
+        environment: &Environment,
+        store: Arc<dyn Store>,
+        settings: TableSettings,
+    ) -> Result<Self> {
+        let catalog =
+            Catalog::new(environment.clone(), store.clone(), None, CatalogOptions::default());
+        let table = match catalog.open_table(TABLE).await {
+            Err(error) if error.kind() == ErrorKind::TableNotFound => {
+                catalog.create_table(TABLE, settings, None).await?
+            }
+            table => table?,
+        };
+        let budget = MemoryBudget::new(WRITER_MEMORY_BYTES);
+        let writer = Writer::new(
+            environment.clone(),
+            store,
+            catalog.clone(),
+            budget,
+            None,
+            TableOptions::default(),
+        );
+        Ok(Self { catalog, table, writer })
+    }
+
+    pub async fn get_head(&self) -> Result<Snapshot> {
+        Ok(self.table.get_fresh_head().await?)
+    }
+
+    pub async fn wait_until(&self, condition: impl Fn(&Snapshot) -> bool) -> Result<Snapshot> {
+        loop {
+            let head = self.get_head().await?;
+            if condition(&head) {
+                return Ok(head);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub async fn append_rows(&self, source: &impl RowSource, rows: Range<usize>) -> Result<()> {
+        let mut content = Vec::new();
+        write_parquet(source, rows, FloatType::Float32, &mut content)?;
+        let write = Write::Append { format: RowFormat::Parquet, content: content.into() };
+        self.writer.write(&self.table, write, None).await?;
+        Ok(())
+    }
+
+    /// Writes `rows` as Parquet files into the store's `directory`, and registers them.
+    pub async fn import_rows(
+        &self,
+        directory: &Path,
+        source: &impl RowSource,
+        rows: Range<usize>,
+        file_row_count: usize,
+        float_type: FloatType,
+    ) -> Result<()> {
+        fs::create_dir_all(directory.join("import"))?;
+        let write_file = |start: usize| {
+            let path = format!("import/{start:012}.parquet");
+            let file = File::create(directory.join(&path))?;
+            write_parquet(source, start..rows.end.min(start + file_row_count), float_type, file)?;
+            Ok(path)
+        };
+        let starts = rows.clone().into_par_iter().step_by(file_row_count);
+        let paths: Vec<String> = starts.map(write_file).collect::<Result<_>>()?;
+        for paths in paths.chunks(REGISTRATION_FILE_COUNT) {
+            self.writer.write(&self.table, Write::AddFiles { paths: paths.to_vec() }, None).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether all files are covered, and no fold round or rebuild is in progress.
+pub fn is_idle(head: &Snapshot) -> bool {
+    head.get_uncovered_row_count() == 0
+        && head.get_build().is_none()
+        && head.get_generation().is_some_and(|generation| generation.fold_round.is_none())
+}
+
+/// The size of the head's base and delta runs.
+pub fn get_index_size_bytes(head: &Snapshot) -> u64 {
+    head.get_generation().map_or(0, |generation| {
+        let bases = generation.bases.iter().map(|base| base.object.size_bytes);
+        bases.chain(generation.deltas.iter().map(|delta| delta.object.size_bytes)).sum()
+    })
+}
