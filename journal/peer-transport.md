@@ -1,0 +1,44 @@
+# Peer transport and membership
+
+## Authentication
+
+The first plan was a challenge and response with an HMAC of a shared secret. That authenticates the handshake only, and
+leaves vectors in the clear behind TCP's 16-bit checksum. Adding a MAC to each frame would have been a home-made record
+layer. `rustls` is in the build already for S3, so the secret is a self-signed certificate with its key, and peers use
+mutual TLS. The handshake is the library's, and the module is 70 lines. Plain TCP was not measured.
+
+## Coalescing
+
+Tokio runs a task that was just woken next, so the connection's task would send each frame with its own system call. It
+therefore yields once before it flushes.
+
+`cargo run --release -p vlake-cluster --example call_rate`: 1 KiB echo calls a second, closed loop, one thread at each end,
+on two cores of a busy Zen 5 virtual machine, three alternating runs.
+
+| Callers | Flush at once | Yield, then flush |
+| --- | --- | --- |
+| 1 | 6,500 to 8,400 | 5,400 to 9,200 |
+| 8 | 83,000 to 90,000 | 33,000 to 60,000 |
+| 64 | 86,000 to 96,000 | 154,000 to 209,000 |
+
+I expected the yield to win everywhere. With 8 callers it loses. My reading is that all 8 then travel as one batch, so the
+two threads take turns and each batch pays two wake-ups, which are most of the 110 to 190 µs of a lone call on this
+machine. Flushing at once stops at about 90,000 calls however many callers wait. A loaded node is short of CPU and not of
+100 µs, so the yield stays.
+
+Calls of 4 MiB move about 0.6 GB/s each way. That is 7 ms during which a query behind one would wait, so requests above
+128 KiB use a second connection.
+
+## Membership
+
+Gossip would add a second protocol and a seed list. The store is already the one thing that all nodes share.
+
+- A heartbeat's name is the address, and its body is empty. A round is one put and one listing at any cluster size.
+  Roles and state in the body would cost 200 reads a round at 200 nodes, so they travel in pings.
+- Heartbeats are too slow to detect a failure. Pinging every peer every 250 ms would be 160,000 pings a second at 200
+  nodes. Instead a call that stays unanswered for 100 ms triggers a ping, and healthy peers are pinged in rotation: 20
+  pings a second for each node (`idle_traffic_of_a_node_is_bounded_in_a_cluster_of_200`). A peer in use is suspected
+  within 0.6 s, and at once if its connection closes.
+- Suspicion only reorders the two owners of a key. Keys move after 10 s, so that a pause does not cause a reload.
+- After an outage of the store all heartbeats are old. The first node back would see itself alone and load every shard.
+  So the first listing after a failed one removes nobody.
