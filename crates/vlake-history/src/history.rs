@@ -17,6 +17,7 @@ pub struct History {
     pub faults_ended_at: Duration,
     pub file_reads: Vec<FileRead>,
     pub processes: Vec<ProcessReport>,
+    pub damage: Option<Damage>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -292,4 +293,13 @@ pub struct ProcessReport {
     pub unexpected_exit: Option<String>,
     pub peak_resident_bytes: u64,
     pub memory_limit_bytes: u64,
+}
+
+/// Stored objects that were damaged while no node was running.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Damage {
+    pub description: String,
+    pub paths: Vec<String>,
+    /// Whether the objects derive from the data files, so that searches have to recover.
+    pub is_recomputable: bool,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Parser;
 use vlake_history::check::check_history;
-use vlake_history::run::{RunOptions, record_history};
+use vlake_history::run::{RunOptions, record_corruption_histories, record_history};
 
 /// Checks vlake's guarantees from outside. Exits with status 1 if one is violated.
 #[derive(Parser)]
@@ -23,6 +23,8 @@ struct Arguments {
 enum Command {
     /// Record a history under faults, and check it.
     Run(Box<RunOptions>),
+    /// Damage each kind of object in a directory store, and check the answers and the recovery.
+    Corrupt(Box<RunOptions>),
     /// Check the history.json of an earlier run.
     Check { path: PathBuf },
 }
@@ -30,11 +32,21 @@ enum Command {
 #[tokio::main]
 async fn main() -> Result<ExitCode> {
     let arguments = Arguments::parse();
-    let history = match arguments.command {
-        Command::Run(options) => record_history(&options).await?,
-        Command::Check { path } => serde_json::from_reader(BufReader::new(File::open(path)?))?,
+    let histories = match arguments.command {
+        Command::Run(options) => vec![record_history(&options).await?],
+        Command::Corrupt(options) => record_corruption_histories(&options).await?,
+        Command::Check { path } => {
+            vec![serde_json::from_reader(BufReader::new(File::open(path)?))?]
+        }
     };
-    let report = check_history(&history, arguments.latency_limit_seconds.map(Duration::from_secs));
-    print!("{report}");
-    Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let mut exit_code = ExitCode::SUCCESS;
+    for history in histories {
+        let report =
+            check_history(&history, arguments.latency_limit_seconds.map(Duration::from_secs));
+        println!("{report}");
+        if !report.violations.is_empty() {
+            exit_code = ExitCode::FAILURE;
+        }
+    }
+    Ok(exit_code)
 }

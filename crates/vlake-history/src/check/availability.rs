@@ -20,6 +20,7 @@ pub fn check_errors(table: &TableHistory, report: &mut Report) {
                     (404, "snapshot_not_found") | (410, "snapshot_expired") => is_pinned,
                     (404, "table_not_found") => may_be_missing(table, call),
                     (409, "table_exists") => call.request == Request::Create,
+                    (500, "data_loss") => table.history.damage.is_some(),
                     _ => false,
                 }
             }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod availability;
+mod damage;
 mod files;
 mod model;
 mod retention;
@@ -35,6 +36,8 @@ pub enum Guarantee {
     Generation,
     /// Results are in order, with correct distances, files and columns.
     ResultValues,
+    /// A search returns the same results whenever it reads the same snapshot.
+    RepeatableSearch,
     /// Mean recall@10 is at least 0.95 for each class of queries.
     Recall,
     /// A snapshot is readable for the retention period, and is refused after it has expired.
@@ -47,12 +50,16 @@ pub enum Guarantee {
     Progress,
     /// Responses have the documented shapes, statuses and codes.
     Protocol,
+    /// Damage to a stored object gives an error that names it, and a damaged index is rebuilt.
+    DamageHandling,
     /// No process exits by itself or exceeds its memory limit.
     ProcessHealth,
 }
 
 #[derive(Debug, Default)]
 pub struct Report {
+    /// The description of the history's [`Damage`](crate::history::Damage).
+    pub damage: Option<String>,
     pub violations: BTreeMap<Guarantee, Vec<String>>,
     /// How often each situation occurred. A check says nothing about a situation that did not.
     pub counts: BTreeMap<String, usize>,
@@ -64,7 +71,8 @@ pub struct Report {
 
 /// Checks `history`. With a `latency_limit`, a slower call to an available node is a violation.
 pub fn check_history(history: &History, latency_limit: Option<Duration>) -> Report {
-    let mut report = Report::default();
+    let damage = history.damage.as_ref().map(|damage| damage.description.clone());
+    let mut report = Report { damage, ..Report::default() };
     for table_index in 0..history.tables.len() {
         let table = TableHistory::new(history, table_index);
         let mut model = Model::new(&table);
@@ -74,8 +82,12 @@ pub fn check_history(history: &History, latency_limit: Option<Duration>) -> Repo
         answers::check_answers(&table, &mut model, &mut report);
         files::check_files(&table, &model, &mut report);
         retention::check_retention(&table, &mut report);
+        snapshots::check_repeated_searches(&table, &mut report);
         availability::check_errors(&table, &mut report);
-        availability::check_progress(&table, &mut report);
+        match &history.damage {
+            Some(damage) => damage::check_damage_handling(&table, damage, &mut report),
+            None => availability::check_progress(&table, &mut report),
+        }
     }
     availability::check_never_blocked(history, latency_limit, &mut report);
     availability::check_processes(history, &mut report);
@@ -118,6 +130,9 @@ fn describe_call(call: &Call) -> String {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         const EXAMPLE_COUNT: usize = 5;
+        if let Some(damage) = &self.damage {
+            writeln!(formatter, "{damage}:")?;
+        }
         for (situation, count) in &self.counts {
             writeln!(formatter, "{count:>9}  {situation}")?;
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::timeline::{TableHistory, WriteHistory};
-use crate::history::{Neighbor, Row, WriteKind};
+use crate::history::{Neighbor, Response, Row, WriteKind};
 
 pub struct ModelWrite {
     /// The newest snapshot that certainly lacks the write.
@@ -60,8 +60,7 @@ impl ModelWrite {
 }
 
 fn is_rejected(write: &WriteHistory) -> bool {
-    use crate::history::Response::Error;
-    write.calls.iter().all(|call| matches!(call.response, Error { status: 400..429, .. }))
+    write.calls.iter().all(|call| matches!(call.response, Response::Error { status: 400..429, .. }))
 }
 
 pub struct ModelRow {

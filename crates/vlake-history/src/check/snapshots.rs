@@ -1,5 +1,7 @@
 //! Checks of the snapshot and generation numbers in responses.
 
+use rustc_hash::FxHashMap;
+
 use super::timeline::TableHistory;
 use super::{Guarantee, Report, describe_call};
 use crate::history::{Request, Response, Search, WriteKind};
@@ -77,6 +79,24 @@ pub fn check_commits(table: &TableHistory, report: &mut Report) {
         for (call, _) in commits.iter().filter(|(_, commit)| *commit != first_commit) {
             let problem = format!("the first answer was {first_commit:?}");
             report.add_call_violation(Guarantee::Idempotency, call, problem);
+        }
+    }
+}
+
+pub fn check_repeated_searches(table: &TableHistory, report: &mut Report) {
+    let mut first_answers = FxHashMap::default();
+    for &call in &table.calls {
+        let (Request::Search(search), Response::Answer(answer)) = (call.request, &call.response)
+        else {
+            continue;
+        };
+        let key = Search { snapshot: Some(answer.snapshot), ..search };
+        let (first_call, first_answer) = *first_answers.entry(key).or_insert((call, answer));
+        report.add_count("answers, repeated", usize::from(!std::ptr::eq(call, first_call)));
+        let mut pairs = first_answer.results.iter().zip(&answer.results);
+        if let Some((first, result)) = pairs.find(|(first, result)| first != result) {
+            let problem = format!("{result:?} was {first:?} in ({})", describe_call(first_call));
+            report.add_call_violation(Guarantee::RepeatableSearch, call, problem);
         }
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use super::{Guarantee, check_history};
 use crate::history::{
-    CacheState, Direction, Episode, Fault, FileRead, GcRound, Neighbor, ProcessReport, Request,
-    Response, Search, WriteKind,
+    CacheState, Damage, Direction, Episode, Fault, FileRead, GcRound, Neighbor, ProcessReport,
+    Request, Response, Search, WriteKind,
 };
 use crate::vectors::Query;
 use script::{Script, create_error};
@@ -28,7 +28,7 @@ fn create_exact_search(query: Query) -> Search {
 #[test]
 fn exact_search_that_omits_a_row_is_detected() {
     let mut script = Script::new();
-    script.add_search(create_exact_search(Query::Similar(0)));
+    script.add_search(Search::new(Query::Similar(0)));
     assert_detects(Guarantee::NoLostRow, &script, |script| {
         let nearest = script.get_last_answer().results[0].id;
         script.forget_row(nearest);
@@ -173,7 +173,7 @@ fn repeated_write_with_another_answer_or_file_is_detected() {
     });
     assert_detects(Guarantee::Idempotency, &script, |script| script.file_count += 1);
     script.add_search(Search::new(Query::Row(100)));
-    script.add_search(Search::new(Query::Row(100)));
+    script.add_search(create_exact_search(Query::Row(100)));
     assert_detects(Guarantee::Idempotency, &script, |script| {
         script.get_last_answer().results[0].file = "table/data/copy".into();
     });
@@ -391,5 +391,34 @@ fn crash_or_excess_memory_is_detected() {
     });
     assert_detects(Guarantee::ProcessHealth, &script, |script| {
         script.history.processes[0].unexpected_exit = Some("SIGSEGV".into());
+    });
+}
+
+#[test]
+fn repeated_search_with_other_results_is_detected() {
+    let mut script = Script::new();
+    script.add_search(Search::new(Query::Similar(0)));
+    script.add_search(Search { snapshot: Some(script.snapshot), ..Search::new(Query::Similar(0)) });
+    assert_detects(Guarantee::RepeatableSearch, &script, |script| {
+        script.get_last_answer().results[9].distance += 1e-4;
+    });
+}
+
+#[test]
+fn unclear_or_permanent_error_after_damage_is_detected() {
+    let mut script = Script::new();
+    let (description, path) = (String::new(), "table/objects/1.base".to_owned());
+    let message = format!("{path} has a wrong checksum");
+    script.history.damage = Some(Damage { description, paths: vec![path], is_recomputable: true });
+    let search = Search::new(Query::Row(0));
+    let code = "data_loss".to_owned();
+    let error = Response::Error { status: 500, code, message, has_retry_after: false };
+    script.add_call(Request::Search(search), error);
+    script.add_search(search);
+    assert_detects(Guarantee::DamageHandling, &script, |script| {
+        script.history.calls.pop();
+    });
+    assert_detects(Guarantee::DamageHandling, &script, |script| {
+        script.history.calls[1].response = create_error(500, "data_loss");
     });
 }

@@ -2,8 +2,10 @@
 //! read everything back.
 
 mod audit;
+mod corruption;
 mod encoding;
 mod faults;
+mod files;
 mod node;
 mod options;
 mod recorder;
@@ -22,6 +24,7 @@ use tokio::task::JoinSet;
 
 use crate::history::{Episode, Fault, History, Request, Response, Table, WriteKind};
 use crate::vectors::Metric;
+pub use corruption::record_corruption_histories;
 use node::Node;
 pub use options::RunOptions;
 use recorder::Recorder;
@@ -32,15 +35,23 @@ use workload::Workload;
 const PERMANENT_TABLES: [usize; 2] = [0, 1];
 const RECREATED_TABLE: usize = 2;
 
-/// Runs the check's workload and returns its history, which it also saves as `history.json`.
+/// Runs the workload under faults. Returns the history, and saves it as `history.json`.
 pub async fn record_history(options: &RunOptions) -> Result<History> {
+    let (workload, mut nodes) = set_up_run(options).await?;
+    let result = run_phases(&workload, &mut nodes, options).await;
+    let history = finish_history(&workload, &mut nodes).await?;
+    let file = std::fs::File::create(options.output_directory.join("history.json"))?;
+    serde_json::to_writer(std::io::BufWriter::new(file), &history)?;
+    result.map(|()| history)
+}
+
+/// Opens the store and starts the nodes, as far as `options` ask for it.
+async fn set_up_run(options: &RunOptions) -> Result<(Arc<Workload>, Vec<Node>)> {
     std::fs::create_dir_all(&options.output_directory)?;
-    let default_store = options.output_directory.join("store").display().to_string();
-    let location =
-        options.store.clone().or(options.local.binary.is_some().then_some(default_store));
+    let location = options.get_store_location();
     let store = location.as_ref().map(|location| Store::open(location, options.s3.as_ref()));
     let store = store.transpose()?;
-    let (mut nodes, urls) = if let (Some(binary), Some(store)) = (&options.local.binary, location) {
+    let (nodes, urls) = if let (Some(binary), Some(store)) = (&options.local.binary, location) {
         let nodes = node::start_nodes(binary, &store, options).await?;
         let serving_nodes = nodes.iter().take(options.local.serving_node_count);
         let urls = serving_nodes.map(|node| node.url.clone()).collect();
@@ -49,15 +60,15 @@ pub async fn record_history(options: &RunOptions) -> Result<History> {
         (Vec::new(), [&options.remote.urls[..], &options.remote.faulty_urls[..]].concat())
     };
     let recorder = Recorder::new(define_tables(options), urls, options.remote.token.clone())?;
-    let workload = Arc::new(Workload::new(recorder, store, options.seed));
+    Ok((Arc::new(Workload::new(recorder, store, options.seed)), nodes))
+}
 
-    let result = run_phases(&workload, &mut nodes, options).await;
+/// Kills the nodes, and returns the history with the reports of their processes.
+async fn finish_history(workload: &Workload, nodes: &mut [Node]) -> Result<History> {
     try_join_all(nodes.iter_mut().map(|node| node.stop_process(Signal::KILL))).await?;
     let mut history = workload.recorder.lock_history().clone();
-    history.processes = nodes.into_iter().flat_map(|node| node.reports).collect();
-    let file = std::fs::File::create(options.output_directory.join("history.json"))?;
-    serde_json::to_writer(std::io::BufWriter::new(file), &history)?;
-    result.map(|()| history)
+    history.processes = nodes.iter_mut().flat_map(|node| node.reports.drain(..)).collect();
+    Ok(history)
 }
 
 fn define_tables(options: &RunOptions) -> Vec<Table> {

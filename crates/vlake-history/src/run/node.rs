@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::files::{Corruption, copy_directory, corrupt_file, list_files};
 use super::options::RunOptions;
 use super::recorder::{CALL_TIMEOUT, create_http_client};
 use super::store::S3_REGION;
@@ -204,17 +205,7 @@ impl Node {
         if self.old_cache_directory.exists() {
             return Ok(());
         }
-        fs::create_dir_all(&self.old_cache_directory)?;
-        for path in list_files(&self.cache_directory) {
-            let copy = self.old_cache_directory.join(path.strip_prefix(&self.cache_directory)?);
-            fs::create_dir_all(copy.parent().context("a file has a parent directory")?)?;
-            match fs::copy(&path, copy) {
-                // The running node has evicted the file.
-                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
-                result => drop(result?),
-            }
-        }
-        Ok(())
+        copy_directory(&self.cache_directory, &self.old_cache_directory)
     }
 
     fn change_cache(&self, state: CacheState, rng: &mut impl Rng) -> Result<()> {
@@ -226,30 +217,18 @@ impl Node {
             CacheState::Old => fs::rename(&self.old_cache_directory, &self.cache_directory)?,
             CacheState::Corrupt => {
                 for path in list_files(&self.cache_directory) {
-                    corrupt_file(&path, rng)?;
+                    let is_truncated = rng.random_bool(0.25);
+                    let corruption = if is_truncated {
+                        Corruption::Truncation
+                    } else {
+                        Corruption::BitFlipPerKib
+                    };
+                    corrupt_file(&path, corruption, rng)?;
                 }
             }
         }
         Ok(())
     }
-}
-
-pub fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let entries = walkdir::WalkDir::new(directory).sort_by_file_name().into_iter().flatten();
-    entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
-}
-
-/// Truncates the file, or flips about one bit in each KiB.
-fn corrupt_file(path: &Path, rng: &mut impl Rng) -> Result<()> {
-    let mut bytes = fs::read(path)?;
-    if rng.random_bool(0.25) {
-        bytes.truncate(rng.random_range(0..bytes.len().max(1)));
-    } else {
-        for block in bytes.chunks_mut(1024) {
-            block[rng.random_range(0..block.len())] ^= 1 << rng.random_range(0..8);
-        }
-    }
-    Ok(fs::write(path, bytes)?)
 }
 
 /// Returns `None` on a system without procfs.

@@ -34,6 +34,13 @@ pub struct RunOptions {
     pub remote: RemoteOptions,
 }
 
+impl RunOptions {
+    pub(super) fn get_store_location(&self) -> Option<String> {
+        let default_location = self.output_directory.join("store").display().to_string();
+        self.store.clone().or(self.local.binary.is_some().then_some(default_location))
+    }
+}
+
 #[derive(Clone, Debug, clap::Args)]
 #[group(requires_all = ["s3_endpoint", "s3_access_key", "s3_secret_key"])]
 pub struct S3Options {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
@@ -56,9 +57,12 @@ impl Session {
         timeout(FAILOVER_TIMEOUT, call).await.ok()?.ok()
     }
 
+    pub async fn send_and_wait(&mut self, message: &Message) -> Response {
+        self.start_call(message).await.await.expect("a call does not panic")
+    }
+
     /// Repeats `message` until it gets a final response, also while earlier attempts are pending.
     pub async fn send_with_failover(&mut self, message: &Message) -> Option<Response> {
-        use futures::StreamExt;
         let deadline = Instant::now() + 2 * CALL_TIMEOUT;
         let mut attempts = futures::stream::FuturesUnordered::new();
         while Instant::now() < deadline {
@@ -77,8 +81,8 @@ impl Session {
     pub async fn send_with_retries(&mut self, message: &Message) -> Option<Response> {
         let deadline = Instant::now() + 2 * CALL_TIMEOUT;
         while Instant::now() < deadline {
-            match self.start_call(message).await.await {
-                Ok(response) if !response.is_transient_failure() => return Some(response),
+            match self.send_and_wait(message).await {
+                response if !response.is_transient_failure() => return Some(response),
                 _ => sleep(RETRY_INTERVAL).await,
             }
         }
@@ -87,6 +91,10 @@ impl Session {
 
     pub async fn request_once(&mut self, table: usize, request: Request) -> Option<Response> {
         self.send_once(&self.recorder.prepare_request(table, request)).await
+    }
+
+    pub async fn request_and_wait(&mut self, table: usize, request: Request) -> Response {
+        self.send_and_wait(&self.recorder.prepare_request(table, request)).await
     }
 
     pub async fn request_with_retries(

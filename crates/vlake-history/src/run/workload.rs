@@ -66,6 +66,10 @@ impl Workload {
         self.stop.run_until_cancelled(tokio::time::sleep(delay)).await.is_some()
     }
 
+    pub fn get_row_count(&self, table: usize) -> usize {
+        self.row_pools[table].lock().get_row_count()
+    }
+
     /// The first table gets half of the traffic.
     fn choose_table(&self, rng: &mut impl Rng) -> usize {
         if rng.random() { 0 } else { rng.random_range(1..self.recorder.tables.len()) }
