@@ -1,37 +1,60 @@
-//! One node without HTTP.
-#![allow(unused)]
+//! One node without HTTP: it connects the catalog, the writer, the indexer and the query engine.
+//!
+//! [`Node`] has one method for each call of the API. The server, the simulator and the benchmark
+//! all run it, each with its own environment, store and transport.
+
+mod files;
+mod hints;
+mod maintenance;
+mod options;
+mod tables;
+mod writes;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::Bytes;
-use vlake_api::*;
-use vlake_cluster::{Cluster, ClusterOptions, Role, Transport};
-use vlake_core::{Environment, Result};
+use futures::future::RemoteHandle;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use vlake_api::{
+    BatchSearchRequest, BatchSearchResponse, ClusterStatus, NodeStatus, SearchRequest,
+    SearchResponse,
+};
+use vlake_catalog::{Catalog, Snapshot, Table};
+use vlake_cluster::{Cluster, Member, MemberState, Role, Transport};
+use vlake_core::{Environment, Error, MemoryBudget, Result, SnapshotId};
+use vlake_indexer::Indexer;
+use vlake_query::QueryEngine;
 use vlake_storage::Store;
+use vlake_table::{Reader, Writer};
 
-/// Gets the fields `catalog`, `table`, `indexer`, `query` and `disk_cache` as those crates land.
-#[derive(Clone)]
-pub struct NodeOptions {
-    pub address: String,
-    pub roles: Vec<Role>,
-    pub cluster: ClusterOptions,
-}
-
-impl NodeOptions {
-    /// Production settings, with `memory_limit_bytes` split among the components.
-    pub fn new(address: &str, roles: &[Role], memory_limit_bytes: usize) -> Self {
-        todo!()
-    }
-
-    /// Lowers sizes and intervals, so that a few thousand rows reach every code path in seconds.
-    pub fn with_small_thresholds(self) -> Self {
-        todo!()
-    }
-}
+use crate::hints::CacheWarmer;
+pub use crate::options::{MemoryPlan, NodeOptions};
+pub use crate::writes::validate_rows;
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub struct Node {}
+pub struct Node {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    environment: Environment,
+    store: Arc<dyn Store>,
+    cluster: Cluster,
+    catalog: Catalog,
+    writer: Writer,
+    query_engine: QueryEngine,
+    is_ready: watch::Sender<bool>,
+    tasks: Mutex<Option<Tasks>>,
+}
+
+/// Dropping these ends them.
+struct Tasks {
+    _warm_up: RemoteHandle<()>,
+    _garbage_collection: Option<RemoteHandle<()>>,
+    indexer: Option<Indexer>,
+}
 
 impl Node {
     /// Joins the cluster and starts the background tasks. The node answers at once.
@@ -41,105 +64,100 @@ impl Node {
         transport: Arc<dyn Transport>,
         options: NodeOptions,
     ) -> Result<Self> {
-        todo!()
+        let NodeOptions { address, roles, .. } = options;
+        if roles.is_empty() {
+            return Err(Error::invalid_argument("roles is empty"));
+        }
+        let cluster = Cluster::new(
+            environment.clone(),
+            store.clone(),
+            transport,
+            &address,
+            &roles,
+            options.cluster,
+        );
+        let catalog = Catalog::new(
+            environment.clone(),
+            store.clone(),
+            Some(cluster.clone()),
+            options.catalog,
+        );
+        let query_engine = QueryEngine::start(
+            environment.clone(),
+            store.clone(),
+            catalog.clone(),
+            cluster.clone(),
+            options.disk_cache,
+            options.query,
+        );
+        let warmer = Arc::new(CacheWarmer(query_engine.clone()));
+        let writer = Writer::new(
+            environment.clone(),
+            store.clone(),
+            catalog.clone(),
+            MemoryBudget::new(options.write_memory_bytes),
+            Some(warmer.clone()),
+            options.table,
+        );
+        cluster.join(MemberState::Warming).await;
+
+        let is_index_node = roles.contains(&Role::Index);
+        let is_ready = watch::Sender::new(false);
+        let warm_up = warm_up(query_engine.clone(), cluster.clone(), is_ready.clone());
+        let tasks = Tasks {
+            _warm_up: environment.spawn_scoped(warm_up),
+            _garbage_collection: is_index_node.then(|| {
+                let catalog = catalog.clone();
+                environment.spawn_scoped(async move { catalog.run_garbage_collection().await })
+            }),
+            indexer: is_index_node.then(|| {
+                let (catalog, cluster) = (catalog.clone(), cluster.clone());
+                Indexer::start(
+                    environment.clone(),
+                    store.clone(),
+                    catalog,
+                    cluster,
+                    Some(warmer),
+                    options.indexer,
+                )
+            }),
+        };
+        let tasks = Mutex::new(Some(tasks));
+        let shared =
+            Shared { environment, store, cluster, catalog, writer, query_engine, is_ready, tasks };
+        Ok(Self { shared: Arc::new(shared) })
     }
 
     /// True once the node has loaded its shards, until it drains.
     pub fn is_ready(&self) -> bool {
-        todo!()
+        *self.shared.is_ready.borrow()
     }
 
     pub async fn wait_until_ready(&self) {
-        todo!()
+        self.shared.is_ready.subscribe().wait_for(|is_ready| *is_ready).await.ok();
     }
 
-    /// Returns when other nodes have loaded this node's shards. The node keeps answering.
-    pub async fn drain(&self) {
-        todo!()
+    /// Ends the background work, and returns when other nodes have loaded this node's shards or
+    /// after `timeout`. The node keeps answering.
+    pub async fn drain(&self, timeout: Duration) {
+        self.end_tasks();
+        self.shared.cluster.set_state(MemberState::Draining).await;
+        self.shared.query_engine.hand_over_shards(timeout).await;
     }
 
-    /// Leaves the cluster and ends the background tasks.
+    /// Ends the background work and leaves the cluster.
     pub async fn stop(&self) {
-        todo!()
+        self.end_tasks();
+        self.shared.cluster.leave().await;
     }
 
     /// Fails with `Overloaded` if a search would be refused. Cheaper than parsing one.
     pub fn check_search_admission(&self) -> Result<()> {
-        todo!()
-    }
-
-    pub fn get_cluster(&self) -> &Cluster {
-        todo!()
-    }
-
-    pub fn get_cluster_status(&self) -> ClusterStatus {
-        todo!()
-    }
-
-    pub async fn create_table(
-        &self,
-        request: CreateTableRequest,
-        idempotency_key: Option<String>,
-    ) -> Result<TableStatus> {
-        todo!()
-    }
-
-    pub async fn list_tables(&self) -> Result<Vec<String>> {
-        todo!()
-    }
-
-    pub async fn drop_table(
-        &self,
-        table: &str,
-        idempotency_key: Option<String>,
-    ) -> Result<DeleteResponse> {
-        todo!()
-    }
-
-    pub async fn get_table_status(&self, table: &str) -> Result<TableStatus> {
-        todo!()
-    }
-
-    pub async fn append(
-        &self,
-        table: &str,
-        format: RowFormat,
-        content: Bytes,
-        idempotency_key: Option<String>,
-    ) -> Result<WriteResponse> {
-        todo!()
-    }
-
-    pub async fn upsert(
-        &self,
-        table: &str,
-        format: RowFormat,
-        content: Bytes,
-        idempotency_key: Option<String>,
-    ) -> Result<WriteResponse> {
-        todo!()
-    }
-
-    pub async fn add_files(
-        &self,
-        table: &str,
-        paths: Vec<String>,
-        idempotency_key: Option<String>,
-    ) -> Result<WriteResponse> {
-        todo!()
-    }
-
-    pub async fn delete(
-        &self,
-        table: &str,
-        ids: Vec<RowId>,
-        idempotency_key: Option<String>,
-    ) -> Result<DeleteResponse> {
-        todo!()
+        self.shared.query_engine.check_admission()
     }
 
     pub async fn search(&self, table: &str, request: SearchRequest) -> Result<SearchResponse> {
-        todo!()
+        self.shared.query_engine.search(table, request).await
     }
 
     pub async fn search_batch(
@@ -147,38 +165,82 @@ impl Node {
         table: &str,
         request: BatchSearchRequest,
     ) -> Result<BatchSearchResponse> {
-        todo!()
+        self.shared.query_engine.search_batch(table, request).await
     }
 
-    pub async fn request_rebuild(
+    pub fn get_cluster_status(&self) -> ClusterStatus {
+        let view = self.shared.cluster.get_view();
+        ClusterStatus { nodes: view.members.iter().map(describe_member).collect() }
+    }
+
+    pub fn get_cluster(&self) -> &Cluster {
+        &self.shared.cluster
+    }
+
+    pub fn get_catalog(&self) -> &Catalog {
+        &self.shared.catalog
+    }
+
+    pub fn get_query_engine(&self) -> &QueryEngine {
+        &self.shared.query_engine
+    }
+
+    fn end_tasks(&self) {
+        self.shared.tasks.lock().take();
+        self.shared.is_ready.send_replace(false);
+    }
+
+    /// Without `id`, a snapshot that has every commit that returned before this call.
+    async fn open_snapshot(
         &self,
         table: &str,
-        idempotency_key: Option<String>,
-    ) -> Result<RebuildResponse> {
-        todo!()
+        id: Option<SnapshotId>,
+    ) -> Result<(Table, Snapshot)> {
+        let table = self.shared.catalog.open_table(table).await?;
+        let head = table.get_fresh_head().await?;
+        let snapshot = match id {
+            Some(id) => table.get_snapshot(id).await?,
+            None => head,
+        };
+        Ok((table, snapshot))
     }
 
-    pub async fn collect_garbage(&self, table: &str) -> Result<GcResponse> {
-        todo!()
+    fn create_reader(&self, snapshot: &Snapshot) -> Reader {
+        let Shared { environment, store, .. } = &*self.shared;
+        Reader::new(environment.clone(), store.clone(), snapshot.get_settings())
     }
+}
 
-    pub async fn verify_table(&self, table: &str) -> Result<VerifyResponse> {
-        todo!()
+async fn warm_up(query_engine: QueryEngine, cluster: Cluster, is_ready: watch::Sender<bool>) {
+    query_engine.wait_until_warm().await;
+    cluster.set_state(MemberState::Ready).await;
+    is_ready.send_replace(true);
+}
+
+fn describe_member(member: &Member) -> NodeStatus {
+    let get_role_name = |role: &Role| match role {
+        Role::Query => "query",
+        Role::Ingest => "ingest",
+        Role::Index => "index",
+    };
+    let state = match member.state {
+        _ if !member.is_reachable => "unreachable",
+        MemberState::Warming => "warming",
+        MemberState::Ready => "ready",
+        MemberState::Draining => "draining",
+    };
+    NodeStatus {
+        address: member.address.to_string(),
+        roles: member.roles.iter().map(get_role_name).map(String::from).collect(),
+        state: state.to_owned(),
     }
+}
 
-    pub async fn list_snapshots(
-        &self,
-        table: &str,
-        request: ListSnapshotsRequest,
-    ) -> Result<SnapshotList> {
-        todo!()
-    }
-
-    pub async fn list_files(&self, table: &str, request: ListFilesRequest) -> Result<FileList> {
-        todo!()
-    }
-
-    pub async fn sample_rows(&self, table: &str, request: SampleRequest) -> Result<Sample> {
-        todo!()
+fn resolve_limit(limit: Option<usize>, default: usize, max_limit: usize) -> Result<usize> {
+    match limit.unwrap_or(default) {
+        limit if (1..=max_limit).contains(&limit) => Ok(limit),
+        limit => {
+            Err(Error::invalid_argument(format!("limit {limit} is not between 1 and {max_limit}")))
+        }
     }
 }

@@ -174,7 +174,7 @@ impl Writer {
 
 fn check_length(name: &str, length: usize, max_length: usize) -> Result<()> {
     if length > max_length {
-        let message = format!("{name} has {length} values, and the limit is {max_length}");
+        let message = format!("{name} has more than {max_length} values");
         return Err(Error::new(ErrorKind::TooLarge, message));
     }
     Ok(())

@@ -1,0 +1,157 @@
+//! Lists a snapshot's data files and the store's Parquet files, and samples rows.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use vlake_api::{
+    FileInfo, FileList, ListFilesRequest, ListStoreFilesRequest, MAX_BATCH_VECTOR_COUNT,
+    MAX_PAGE_SIZE, MAX_PATH_COUNT, Sample, SampleRequest, SampledRow, StoreFile, StoreFileList,
+};
+use vlake_catalog::{DataFile, Snapshot};
+use vlake_core::{Error, FileId, Priority, Result};
+
+use crate::{Node, resolve_limit};
+
+pub(crate) const READ_CONCURRENCY: usize = 4;
+const READ_BATCH_SIZE_BYTES: usize = 1 << 20;
+/// A page of files ends early once it lists this many deleted rows.
+const MAX_PAGE_DELETED_ROW_COUNT: usize = 500_000;
+/// Rows are sampled from this many random files, which are weighted by their row counts.
+const SAMPLED_FILE_COUNT: usize = 1_000;
+
+impl Node {
+    pub async fn list_files(&self, table: &str, request: ListFilesRequest) -> Result<FileList> {
+        let (table, snapshot) = self.open_snapshot(table, request.snapshot).await?;
+        match self.list_snapshot_files(&snapshot, request).await {
+            Err(error) => Err(table.explain_read_error(&snapshot, error).await),
+            list => list,
+        }
+    }
+
+    pub async fn sample_rows(&self, table: &str, request: SampleRequest) -> Result<Sample> {
+        let limit = resolve_limit(request.limit, 100, MAX_BATCH_VECTOR_COUNT)?;
+        let (table, snapshot) = self.open_snapshot(table, request.snapshot).await?;
+        match self.sample_snapshot_rows(&snapshot, limit).await {
+            Ok(rows) => Ok(Sample { snapshot: snapshot.get_id(), rows }),
+            Err(error) => Err(table.explain_read_error(&snapshot, error).await),
+        }
+    }
+
+    /// Lists `prefix` if it is a file, and otherwise the `*.parquet` files below it.
+    pub async fn list_store_files(&self, request: ListStoreFilesRequest) -> Result<StoreFileList> {
+        let prefix = request.prefix.trim_end_matches('/').to_owned();
+        let prefix = &self.shared.catalog.resolve_registered_paths(&[prefix]).await?[0];
+        if let Some(object) = self.shared.store.head(prefix).await? {
+            let file = StoreFile { path: object.path, size_bytes: object.size_bytes };
+            return Ok(StoreFileList { files: vec![file], next_after: None });
+        }
+        // A listing has no order, so each page is the smallest paths of a whole listing.
+        let (mut page, mut is_truncated) = (BTreeMap::new(), false);
+        let mut objects = self.shared.store.list(prefix);
+        while let Some(object) = objects.try_next().await? {
+            let is_after = request.after.as_ref().is_none_or(|after| object.path > *after);
+            if is_after && is_parquet_file(&object.path[prefix.len()..]) {
+                page.insert(object.path, object.size_bytes);
+                is_truncated |= page.len() > MAX_PATH_COUNT && page.pop_last().is_some();
+            }
+        }
+        let next_after = page.keys().next_back().filter(|_| is_truncated).cloned();
+        let files = page.into_iter().map(|(path, size_bytes)| StoreFile { path, size_bytes });
+        Ok(StoreFileList { files: files.collect(), next_after })
+    }
+
+    async fn list_snapshot_files(
+        &self,
+        snapshot: &Snapshot,
+        request: ListFilesRequest,
+    ) -> Result<FileList> {
+        let limit = resolve_limit(request.limit, 1_000, MAX_PAGE_SIZE)?;
+        let file_count = snapshot.get_next_file_id();
+        let start = request.offset.unwrap_or(0).min(file_count.into()) as FileId;
+        let file_ids = start..file_count.min(start.saturating_add(limit as FileId));
+        let files = file_ids.clone().zip(snapshot.get_files(file_ids).await?);
+        let descriptions = stream::iter(files).map(|(file_id, file)| async move {
+            let deleted_rows = match request.omit_deleted_rows {
+                true => Vec::new(),
+                false => self.find_deleted_rows(snapshot, file_id, &file).await?,
+            };
+            let (path, row_count) = (file.path.to_string(), file.row_count.into());
+            Ok::<_, Error>(FileInfo { path, size_bytes: file.size_bytes, row_count, deleted_rows })
+        });
+        let mut descriptions = descriptions.buffered(READ_CONCURRENCY);
+        let (mut files, mut deleted_row_count) = (Vec::new(), 0);
+        while deleted_row_count < MAX_PAGE_DELETED_ROW_COUNT
+            && let Some(file) = descriptions.try_next().await?
+        {
+            deleted_row_count += file.deleted_rows.len();
+            files.push(file);
+        }
+        let end = u64::from(start) + files.len() as u64;
+        let next_offset = (end < file_count.into()).then_some(end);
+        Ok(FileList { snapshot: snapshot.get_id(), files, next_offset })
+    }
+
+    /// A tombstone names an id, so only the file tells which positions it hides.
+    async fn find_deleted_rows(
+        &self,
+        snapshot: &Snapshot,
+        file_id: FileId,
+        file: &DataFile,
+    ) -> Result<Vec<u32>> {
+        let mut deletion_vectors = snapshot.get_deletion_vectors(file_id..file_id + 1).await?;
+        let mut deleted_rows = deletion_vectors.remove(&file_id).unwrap_or_default();
+        if snapshot.get_tombstone_count() > 0 {
+            let reader = self.create_reader(snapshot);
+            let mut rows = reader.stream_rows(file, 0..file.row_count, READ_BATCH_SIZE_BYTES)?;
+            while let Some(batch) = rows.fetch_next().await? {
+                let snapshot = snapshot.clone();
+                let find_hidden_rows = move || {
+                    let batch = batch.decode()?;
+                    let rows = batch.iter().filter(|(_, id, _)| snapshot.is_hidden(*id, file_id));
+                    Ok::<Vec<u32>, Error>(rows.map(|(row, _, _)| row).collect())
+                };
+                let compute = self.shared.environment.compute();
+                deleted_rows.extend(compute.run(Priority::Foreground, find_hidden_rows).await?);
+            }
+        }
+        Ok(deleted_rows.iter().collect())
+    }
+
+    async fn sample_snapshot_rows(
+        &self,
+        snapshot: &Snapshot,
+        count: usize,
+    ) -> Result<Vec<SampledRow>> {
+        let mut rng = self.shared.environment.create_rng();
+        let file_count = snapshot.get_next_file_id() as usize;
+        let file_ids =
+            rand::seq::index::sample(&mut rng, file_count, file_count.min(SAMPLED_FILE_COUNT));
+        let files = stream::iter(file_ids).map(|file_id| snapshot.get_file(file_id as FileId));
+        let files: Vec<DataFile> = files.buffered(READ_CONCURRENCY).try_collect().await?;
+        let positions = std::iter::from_fn(|| {
+            let file = files.choose_weighted(&mut rng, |file| u64::from(file.row_count)).ok()?;
+            Some((file.clone(), rng.random_range(0..file.row_count)))
+        });
+        let positions: Vec<(DataFile, u32)> = positions.take(count).collect();
+        let rows = stream::iter(positions).map(|(file, row)| self.read_row(snapshot, file, row));
+        rows.buffered(READ_CONCURRENCY).try_collect().await
+    }
+
+    async fn read_row(&self, snapshot: &Snapshot, file: DataFile, row: u32) -> Result<SampledRow> {
+        let mut rows =
+            self.create_reader(snapshot).stream_rows(&file, row..row + 1, READ_BATCH_SIZE_BYTES)?;
+        let batch = rows.fetch_next().await?.expect("the range has a row");
+        let compute = self.shared.environment.compute();
+        let batch = compute.run(Priority::Foreground, move || batch.decode()).await?;
+        Ok(SampledRow { file: file.path.to_string(), row, vector: batch.get_vectors().into() })
+    }
+}
+
+/// Spark and Hadoop hide temporary files and directories behind a leading `_` or `.`.
+fn is_parquet_file(relative_path: &str) -> bool {
+    let is_hidden = relative_path.split('/').any(|segment| segment.starts_with(['_', '.']));
+    let extension = relative_path.rsplit_once('.').map(|(_, extension)| extension);
+    !is_hidden && extension.is_some_and(|extension| extension.eq_ignore_ascii_case("parquet"))
+}

@@ -1,0 +1,125 @@
+//! A node's settings, and the division of its memory limit.
+
+use vlake_catalog::CatalogOptions;
+use vlake_cluster::{ClusterOptions, Role};
+use vlake_indexer::IndexerOptions;
+use vlake_query::QueryOptions;
+use vlake_storage::DiskCache;
+use vlake_table::TableOptions;
+
+const MIB: usize = 1 << 20;
+
+/// The size of table for which [`NodeOptions::with_small_thresholds`] is made.
+const SMALL_TABLE_ROW_COUNT: u64 = 16_000;
+const SMALL_TABLE_DIMENSION: usize = 32;
+
+#[derive(Clone)]
+pub struct NodeOptions {
+    /// The advertised `HOST:PORT`.
+    pub address: String,
+    /// The work that other nodes send to this one. Any node answers every call of a client.
+    pub roles: Vec<Role>,
+    pub disk_cache: Option<DiskCache>,
+    /// Bounds the decoding and encoding of all writes in flight.
+    pub write_memory_bytes: usize,
+    pub cluster: ClusterOptions,
+    pub catalog: CatalogOptions,
+    pub table: TableOptions,
+    pub indexer: IndexerOptions,
+    pub query: QueryOptions,
+}
+
+impl NodeOptions {
+    /// Production settings, with `memory_limit_bytes` divided by [`MemoryPlan`].
+    pub fn new(address: &str, roles: &[Role], memory_limit_bytes: usize) -> Self {
+        let plan = MemoryPlan::new(roles, memory_limit_bytes);
+        Self {
+            address: address.to_owned(),
+            roles: Role::ALL.into_iter().filter(|role| roles.contains(role)).collect(),
+            disk_cache: None,
+            write_memory_bytes: plan.write_bytes,
+            cluster: ClusterOptions::default(),
+            catalog: CatalogOptions { cache_size_bytes: plan.catalog_bytes, ..Default::default() },
+            table: TableOptions::default(),
+            indexer: IndexerOptions { memory_bytes: plan.indexer_bytes, ..Default::default() },
+            query: QueryOptions { memory_bytes: plan.query_bytes, ..Default::default() },
+        }
+    }
+
+    /// Lowers sizes and intervals, so that some 10,000 rows reach every code path in seconds.
+    pub fn with_small_thresholds(self) -> Self {
+        Self {
+            catalog: self.catalog.with_small_thresholds(),
+            table: self.table.with_small_thresholds(),
+            indexer: self
+                .indexer
+                .with_small_thresholds(SMALL_TABLE_ROW_COUNT, SMALL_TABLE_DIMENSION),
+            query: self.query.with_small_thresholds(),
+            ..self
+        }
+    }
+}
+
+/// The budgets of a node's components. They are separate, so that no kind of work waits for memory
+/// that another kind holds. What they leave of the limit is for code, stacks, connections,
+/// snapshots and the allocator's free pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemoryPlan {
+    pub request_body_bytes: usize,
+    pub write_bytes: usize,
+    pub catalog_bytes: usize,
+    pub indexer_bytes: usize,
+    pub query_bytes: usize,
+}
+
+impl MemoryPlan {
+    pub fn new(roles: &[Role], limit_bytes: usize) -> Self {
+        let usable_bytes = (limit_bytes - limit_bytes / 6).saturating_sub(32 * MIB);
+        let is_index_only = roles.iter().all(|role| *role == Role::Index);
+        let write_share_bytes = usable_bytes / if is_index_only { 32 } else { 6 };
+        let request_body_bytes = write_share_bytes.min(256 * MIB + usable_bytes / 64);
+        let write_bytes = write_share_bytes.min(512 * MIB + usable_bytes / 32);
+        let catalog_bytes = (usable_bytes / 32).min(1024 * MIB);
+        let remaining_bytes = usable_bytes - request_body_bytes - write_bytes - catalog_bytes;
+        // Without the query role, the query engine only coordinates.
+        let indexer_bytes = match (roles.contains(&Role::Index), roles.contains(&Role::Query)) {
+            (false, _) => 0,
+            (true, false) => remaining_bytes - remaining_bytes / 8,
+            (true, true) => (remaining_bytes / 2).min(256 * MIB + remaining_bytes / 8),
+        };
+        let query_bytes = remaining_bytes - indexer_bytes;
+        Self { request_body_bytes, write_bytes, catalog_bytes, indexer_bytes, query_bytes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn budgets_leave_headroom_and_serve_every_role() {
+        for role_mask in 1..8 {
+            let is_selected = |role: &Role| role_mask >> *role as u8 & 1 == 1;
+            let roles: Vec<Role> = Role::ALL.into_iter().filter(is_selected).collect();
+            for limit_bytes in (7..20).map(|exponent| MIB << exponent) {
+                let plan = MemoryPlan::new(&roles, limit_bytes);
+                let budgets = [
+                    plan.request_body_bytes,
+                    plan.write_bytes,
+                    plan.catalog_bytes,
+                    plan.query_bytes,
+                ];
+                assert!(budgets.iter().all(|bytes| *bytes >= 2 * MIB), "{plan:?}");
+                assert_eq!(plan.indexer_bytes > 0, roles.contains(&Role::Index));
+                let total_bytes = budgets.iter().sum::<usize>() + plan.indexer_bytes;
+                assert!(total_bytes <= limit_bytes / 6 * 5, "{plan:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn two_gibibytes_admit_the_largest_body() {
+        let plan = MemoryPlan::new(&Role::ALL, 2048 * MIB);
+        assert!(plan.request_body_bytes >= vlake_api::MAX_BODY_SIZE_BYTES);
+    }
+}

@@ -1,0 +1,117 @@
+//! Creates, drops and describes tables.
+
+use vlake_api::{
+    CreateTableRequest, ListSnapshotsRequest, MAX_PAGE_SIZE, RebuildProgress, SnapshotInfo,
+    SnapshotList, TableStatus,
+};
+use vlake_catalog::{Generation, IdempotencyKey, Snapshot, SnapshotSummary, TableSettings};
+use vlake_core::Result;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{Node, resolve_limit};
+
+impl Node {
+    pub async fn create_table(
+        &self,
+        request: CreateTableRequest,
+        idempotency_key: Option<String>,
+    ) -> Result<TableStatus> {
+        let content = serde_json::to_string(&request).expect("a request serializes");
+        let key = create_key(idempotency_key, &content);
+        let settings = TableSettings {
+            dimension: request.dimension,
+            metric: request.metric,
+            id_type: request.id_type,
+            id_column: request.id_column,
+            vector_column: request.vector_column,
+            retention_seconds: request.retention_seconds,
+        };
+        let table = self.shared.catalog.create_table(&request.name, settings, key.as_ref()).await?;
+        if let Some(indexer) =
+            self.shared.tasks.lock().as_ref().and_then(|tasks| tasks.indexer.as_ref())
+        {
+            indexer.discover_tables();
+        }
+        Ok(self.describe_table(&table.get_cached_head()?).await)
+    }
+
+    pub async fn list_tables(&self) -> Result<Vec<String>> {
+        self.shared.catalog.list_tables().await
+    }
+
+    pub async fn drop_table(&self, table: &str, idempotency_key: Option<String>) -> Result<()> {
+        self.shared.catalog.drop_table(table, create_key(idempotency_key, "drop").as_ref()).await
+    }
+
+    pub async fn get_table_status(&self, table: &str) -> Result<TableStatus> {
+        let (_, head) = self.open_snapshot(table, None).await?;
+        Ok(self.describe_table(&head).await)
+    }
+
+    pub async fn list_snapshots(
+        &self,
+        table: &str,
+        request: ListSnapshotsRequest,
+    ) -> Result<SnapshotList> {
+        let limit = resolve_limit(request.limit, 20, MAX_PAGE_SIZE)?;
+        let (table, head) = self.open_snapshot(table, None).await?;
+        let end = request.snapshot.map(|snapshot| snapshot.saturating_add(1));
+        let describe = |summary: SnapshotSummary| SnapshotInfo {
+            snapshot: summary.snapshot,
+            written_at: summary.written_at.as_secs_f64(),
+            operations: summary.operations.into_iter().map(String::from).collect(),
+        };
+        let snapshots = table.list_snapshots(end, limit).await?.into_iter().map(describe).collect();
+        Ok(SnapshotList { oldest_snapshot: head.get_oldest_snapshot(), snapshots })
+    }
+
+    async fn describe_table(&self, head: &Snapshot) -> TableStatus {
+        let settings = head.get_settings().clone();
+        let generation = head.get_generation();
+        TableStatus {
+            name: head.get_table_name().to_owned(),
+            dimension: settings.dimension,
+            metric: settings.metric,
+            id_type: settings.id_type,
+            id_column: settings.id_column,
+            vector_column: settings.vector_column,
+            retention_seconds: settings.retention_seconds,
+            snapshot: head.get_id(),
+            oldest_snapshot: head.get_oldest_snapshot(),
+            file_count: head.get_next_file_id().into(),
+            row_count: head.get_row_count(),
+            uncovered_file_count: (head.get_next_file_id() - head.get_covered_end()).into(),
+            uncovered_row_count: head.get_uncovered_row_count(),
+            tombstone_count: head.get_tombstone_count() as u64,
+            generation: generation.map(|generation| generation.number),
+            index_size_bytes: generation.map_or(0, |generation| sum_object_sizes(generation)),
+            rebuild: self.describe_rebuild(head).await,
+        }
+    }
+
+    async fn describe_rebuild(&self, head: &Snapshot) -> Option<RebuildProgress> {
+        let Some(progress) = vlake_indexer::read_progress(&*self.shared.store, head).await else {
+            return head.is_rebuild_requested().then(|| RebuildProgress {
+                phase: "requested".to_owned(),
+                progress: 0.0,
+                remaining_seconds: None,
+            });
+        };
+        Some(RebuildProgress {
+            phase: progress.phase.get_name().to_owned(),
+            progress: progress.fraction,
+            remaining_seconds: progress.remaining_time.map(|time| time.as_secs_f64()),
+        })
+    }
+}
+
+/// `content` tells a repeat of a request from another request with the same key.
+pub(crate) fn create_key(key: Option<String>, content: &str) -> Option<IdempotencyKey> {
+    key.map(|key| IdempotencyKey { key, content_hash: xxh3_128(content.as_bytes()) })
+}
+
+fn sum_object_sizes(generation: &Generation) -> u64 {
+    let bases = generation.bases.iter().map(|base| base.object.size_bytes);
+    let deltas = generation.deltas.iter().map(|delta| delta.object.size_bytes);
+    generation.model.size_bytes + bases.chain(deltas).sum::<u64>()
+}

@@ -1,0 +1,89 @@
+//! Appends, upserts, registrations and deletes.
+
+use bytes::Bytes;
+use vlake_api::{DeleteResponse, RowFormat, WriteResponse};
+use vlake_catalog::TableSettings;
+use vlake_core::{Result, RowId};
+use vlake_table::Write;
+
+use crate::Node;
+
+impl Node {
+    pub async fn append(
+        &self,
+        table: &str,
+        format: RowFormat,
+        content: Bytes,
+        idempotency_key: Option<String>,
+    ) -> Result<WriteResponse> {
+        self.write(
+            table,
+            Write::Append { format: convert_format(format), content },
+            idempotency_key,
+        )
+        .await
+    }
+
+    pub async fn upsert(
+        &self,
+        table: &str,
+        format: RowFormat,
+        content: Bytes,
+        idempotency_key: Option<String>,
+    ) -> Result<WriteResponse> {
+        self.write(
+            table,
+            Write::Upsert { format: convert_format(format), content },
+            idempotency_key,
+        )
+        .await
+    }
+
+    pub async fn add_files(
+        &self,
+        table: &str,
+        paths: Vec<String>,
+        idempotency_key: Option<String>,
+    ) -> Result<WriteResponse> {
+        self.write(table, Write::AddFiles { paths }, idempotency_key).await
+    }
+
+    pub async fn delete(
+        &self,
+        table: &str,
+        ids: Vec<RowId>,
+        idempotency_key: Option<String>,
+    ) -> Result<DeleteResponse> {
+        let response = self.write(table, Write::Delete { ids }, idempotency_key).await?;
+        Ok(DeleteResponse { snapshot: response.snapshot })
+    }
+
+    async fn write(
+        &self,
+        table: &str,
+        write: Write,
+        idempotency_key: Option<String>,
+    ) -> Result<WriteResponse> {
+        let table = self.shared.catalog.open_table(table).await?;
+        let outcome = self.shared.writer.write(&table, write, idempotency_key).await?;
+        Ok(WriteResponse { snapshot: outcome.snapshot, row_count: outcome.row_count })
+    }
+}
+
+/// Makes the checks of an append, and returns the row count. Messages count rows from `first_row`.
+pub fn validate_rows(
+    settings: &TableSettings,
+    format: RowFormat,
+    content: Bytes,
+    first_row: u64,
+) -> Result<u64> {
+    vlake_table::validate_rows(settings, convert_format(format), content, first_row)
+}
+
+fn convert_format(format: RowFormat) -> vlake_table::RowFormat {
+    match format {
+        RowFormat::Parquet => vlake_table::RowFormat::Parquet,
+        RowFormat::ArrowStream => vlake_table::RowFormat::Arrow,
+        RowFormat::Json => vlake_table::RowFormat::Json,
+    }
+}

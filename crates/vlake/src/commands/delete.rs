@@ -1,0 +1,36 @@
+//! `delete`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use vlake_client::Client;
+
+use super::Command;
+use super::output::Output;
+use crate::input::{InputFile, parse_id};
+
+#[derive(Args)]
+pub struct Delete {
+    table: String,
+    /// The ids to delete, in one commit
+    #[arg(required_unless_present = "ids_file", allow_negative_numbers = true)]
+    ids: Vec<String>,
+    /// A file with one id on each line, or - for standard input
+    #[arg(long, value_name = "FILE", conflicts_with = "ids")]
+    ids_file: Option<PathBuf>,
+}
+
+impl Command for Delete {
+    async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let id_type = client.get_table_status(&self.table).await?.id_type;
+        let ids = match &self.ids_file {
+            Some(path) => InputFile::open(path)?.read_ids(id_type)?,
+            None => self.ids.iter().map(|id| parse_id(id, id_type)).collect::<Result<_>>()?,
+        };
+        let id_count = ids.len();
+        output.print(&client.delete(&self.table, ids, None).await?, |response| {
+            format!("deleted {id_count} ids in snapshot {}", response.snapshot)
+        })
+    }
+}

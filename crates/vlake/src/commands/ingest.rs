@@ -1,0 +1,175 @@
+//! `ingest`. A large input takes several commits, so all of it is validated before the first.
+
+use std::num::NonZero;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use futures::channel::mpsc;
+use futures::{SinkExt, StreamExt, TryStreamExt};
+use tokio::task::spawn_blocking;
+use vlake_catalog::TableSettings;
+use vlake_client::{Client, TableStatus};
+
+use super::Command;
+use super::bulk::BulkArguments;
+use super::output::{Output, create_progress_bar};
+use crate::input::{Batch, FileFormat, IdSource, InputFile};
+
+const VALIDATION_CONCURRENCY: usize = 8;
+
+#[derive(Args)]
+pub struct Ingest {
+    table: String,
+    /// Parquet, .npy or JSON Lines files, or - for standard input
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// Also hide every older row that has one of the ids
+    #[arg(long)]
+    upsert: bool,
+    /// Number the rows of .npy files from this id. The default on an empty table is 0
+    #[arg(long, allow_negative_numbers = true)]
+    first_id: Option<i64>,
+    /// The ids of the rows of .npy files, one on each line
+    #[arg(long, value_name = "FILE", conflicts_with = "first_id")]
+    ids_file: Option<PathBuf>,
+    /// Running the same command with the same key within 24 hours commits only what is missing
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+    #[command(flatten)]
+    bulk: BulkArguments,
+}
+
+/// All rows to ingest.
+#[derive(Clone)]
+struct Input {
+    files: Arc<[InputFile]>,
+    settings: TableSettings,
+    ids: IdSource,
+    batch_size_bytes: usize,
+}
+
+impl Command for Ingest {
+    async fn run(mut self, client: &Client, output: Output) -> Result<()> {
+        let table = client.get_table_status(&self.table).await?;
+        let files =
+            self.files.iter().map(|path| InputFile::open(path)).collect::<Result<Arc<[_]>>>()?;
+        let input = Input {
+            ids: self.select_ids(&table, &files)?,
+            files,
+            settings: get_settings(&table),
+            batch_size_bytes: self.bulk.get_batch_size_bytes(),
+        };
+        let row_count = input.validate().await.context("nothing was committed")?;
+
+        if self.upsert {
+            // Of two batches with one id, the later one must commit later.
+            self.bulk.concurrency = NonZero::<usize>::MIN;
+        }
+        let key = self
+            .idempotency_key
+            .take()
+            .unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let bar = create_progress_bar("commit", row_count);
+        let commit_batch = async |(index, batch): (usize, Result<(usize, Batch)>)| {
+            let (_, Batch { format, content, .. }) = batch?;
+            let key = format!("{key}/{index}");
+            let response = match self.upsert {
+                true => client.upsert(&self.table, format, content, Some(&key)).await?,
+                false => client.append(&self.table, format, content, Some(&key)).await?,
+            };
+            bar.inc(response.row_count);
+            Ok(response)
+        };
+        let commits = input.stream_batches().enumerate().map(&commit_batch);
+        let summary = self.bulk.run_commits(client, &table, commits).await.with_context(|| {
+            format!(
+                "stopped after {} of {row_count} rows; to resume, add --idempotency-key {key}",
+                bar.position()
+            )
+        })?;
+        drop(bar);
+        output.print(&summary, |summary| {
+            format!("committed {} rows in snapshot {}", summary.row_count, summary.snapshot)
+        })
+    }
+}
+
+impl Ingest {
+    fn select_ids(&self, table: &TableStatus, files: &[InputFile]) -> Result<IdSource> {
+        let npy_file = files.iter().find(|file| file.format == FileFormat::Npy);
+        let has_id_flag = self.first_id.is_some() || self.ids_file.is_some();
+        ensure!(npy_file.is_some() || !has_id_flag, "--first-id and --ids-file need a .npy file");
+        if let Some(path) = &self.ids_file {
+            let ids = InputFile::open(path)?.read_ids(table.id_type)?.into();
+            return Ok(IdSource::Listed { ids, next_index: 0 });
+        }
+        if let Some(file) = npy_file.filter(|_| !has_id_flag && table.row_count > 0) {
+            bail!(
+                "{} holds no ids, and table {} has {} rows already: pass --first-id or --ids-file",
+                file.name,
+                table.name,
+                table.row_count
+            );
+        }
+        Ok(IdSource::Consecutive { next_id: self.first_id.unwrap_or(0) })
+    }
+}
+
+impl Input {
+    /// Returns the row count, or the first error in file order.
+    async fn validate(&self) -> Result<u64> {
+        let bar = create_progress_bar("validate", self.files.len() as u64);
+        let row_counts = self.stream_batches().map_ok(async |(file_index, batch)| {
+            bar.set_position(file_index as u64);
+            let settings = self.settings.clone();
+            let result = spawn_blocking(move || batch.validate(&settings)).await?;
+            result.with_context(|| self.files[file_index].name.clone())
+        });
+        let row_counts = row_counts.map(async |row_count| row_count?.await);
+        let row_counts = row_counts.buffered(VALIDATION_CONCURRENCY);
+        row_counts.try_fold(0, async |sum, row_count| Ok(sum + row_count)).await
+    }
+
+    /// Reads the batches on another thread, each with the index of its file. An error ends them.
+    fn stream_batches(&self) -> mpsc::Receiver<Result<(usize, Batch)>> {
+        let (mut sender, receiver) = mpsc::channel(0);
+        let mut input = self.clone();
+        std::thread::spawn(move || {
+            let mut send = |item| futures::executor::block_on(sender.send(item));
+            if let Err(error) = input.read_batches(|index, batch| Ok(send(Ok((index, batch)))?)) {
+                send(Err(error)).ok();
+            }
+        });
+        receiver
+    }
+
+    fn read_batches(&mut self, mut send: impl FnMut(usize, Batch) -> Result<()>) -> Result<()> {
+        for (file_index, file) in self.files.iter().enumerate() {
+            let mut read_file = || {
+                let mut batches =
+                    file.read_batches(&self.settings, &mut self.ids, self.batch_size_bytes)?;
+                batches.try_for_each(|batch| send(file_index, batch?))
+            };
+            // The Parquet reader panics on some corrupt files, which must not pass for their end.
+            let result = catch_unwind(AssertUnwindSafe(&mut read_file));
+            result
+                .unwrap_or_else(|_| bail!("the file is corrupt"))
+                .with_context(|| file.name.clone())?;
+        }
+        self.ids.check_exhausted()
+    }
+}
+
+fn get_settings(table: &TableStatus) -> TableSettings {
+    TableSettings {
+        dimension: table.dimension,
+        metric: table.metric,
+        id_type: table.id_type,
+        id_column: table.id_column.clone(),
+        vector_column: table.vector_column.clone(),
+        retention_seconds: table.retention_seconds,
+    }
+}

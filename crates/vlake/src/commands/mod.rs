@@ -1,0 +1,122 @@
+//! The commands that are clients of the HTTP API.
+
+mod add_files;
+mod bulk;
+mod delete;
+mod ingest;
+mod maintenance;
+mod output;
+mod recall;
+mod search;
+mod status;
+mod tables;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use vlake_client::{Client, ClientOptions};
+
+use self::output::Output;
+
+#[derive(Subcommand)]
+pub enum ClientCommand {
+    /// Create a table
+    CreateTable(Invocation<tables::CreateTable>),
+    /// Drop a table. Its files are deleted after its retention window
+    DropTable(Invocation<tables::DropTable>),
+    /// Append or upsert the rows of Parquet, .npy or JSON Lines files
+    Ingest(Invocation<ingest::Ingest>),
+    /// Register Parquet files that are already in the store, without copying them
+    AddFiles(Invocation<add_files::AddFiles>),
+    /// Delete rows by id
+    Delete(Invocation<delete::Delete>),
+    /// Find the nearest rows to one or more vectors
+    Search(Invocation<search::Search>),
+    /// Show the nodes, and each table's index coverage and rebuild progress
+    Status(Invocation<status::Status>),
+    /// List a table's readable snapshots, newest first
+    Snapshots(Invocation<tables::Snapshots>),
+    /// List a snapshot's data files and deleted row positions
+    Files(Invocation<tables::Files>),
+    /// Request a new index generation
+    Rebuild(Invocation<maintenance::Rebuild>),
+    /// Run one round of snapshot expiry and cleanup
+    Gc(Invocation<maintenance::Gc>),
+    /// Check that a table's stored objects exist and match their checksums
+    Verify(Invocation<maintenance::Verify>),
+    /// Measure a table's recall against brute force on one snapshot
+    Recall(Invocation<recall::Recall>),
+    /// Add S3-like latency to one node's store calls, or remove it
+    SetLatency(Invocation<maintenance::SetLatency>),
+}
+
+impl ClientCommand {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::CreateTable(invocation) => invocation.run().await,
+            Self::DropTable(invocation) => invocation.run().await,
+            Self::Ingest(invocation) => invocation.run().await,
+            Self::AddFiles(invocation) => invocation.run().await,
+            Self::Delete(invocation) => invocation.run().await,
+            Self::Search(invocation) => invocation.run().await,
+            Self::Status(invocation) => invocation.run().await,
+            Self::Snapshots(invocation) => invocation.run().await,
+            Self::Files(invocation) => invocation.run().await,
+            Self::Rebuild(invocation) => invocation.run().await,
+            Self::Gc(invocation) => invocation.run().await,
+            Self::Verify(invocation) => invocation.run().await,
+            Self::Recall(invocation) => invocation.run().await,
+            Self::SetLatency(invocation) => invocation.run().await,
+        }
+    }
+}
+
+/// The arguments of one command, and what it does with them.
+pub trait Command: Args {
+    async fn run(self, client: &Client, output: Output) -> Result<()>;
+}
+
+/// A command with the flags that all of them have.
+#[derive(Args)]
+pub struct Invocation<T: Command> {
+    #[command(flatten)]
+    command: T,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    /// Any node of the cluster
+    #[arg(
+        long,
+        env = "VLAKE_URL",
+        default_value = "http://127.0.0.1:7700",
+        help_heading = "Connection"
+    )]
+    url: String,
+    /// The bearer token
+    #[arg(long, env = "VLAKE_TOKEN", hide_env_values = true, help_heading = "Connection")]
+    token: Option<String>,
+    /// PEM certificates to trust in place of the system's
+    #[arg(long, env = "VLAKE_CA_CERTIFICATE", value_name = "FILE", help_heading = "Connection")]
+    ca_certificate: Option<PathBuf>,
+    /// How long to retry a request while the node is unreachable or overloaded
+    #[arg(long, env = "VLAKE_RETRY_SECONDS", default_value_t = 5, help_heading = "Connection")]
+    retry_seconds: u32,
+}
+
+impl<T: Command> Invocation<T> {
+    async fn run(self) -> Result<()> {
+        let read_certificates = |path| {
+            std::fs::read(&path).with_context(|| format!("cannot read --ca-certificate {path:?}"))
+        };
+        let options = ClientOptions {
+            token: self.token,
+            request_timeout: None,
+            retry_timeout: Duration::from_secs(self.retry_seconds.into()),
+            ca_certificates: self.ca_certificate.map(read_certificates).transpose()?,
+        };
+        let client = Client::with_options(&self.url, options)?;
+        self.command.run(&client, Output { is_json: self.json }).await
+    }
+}

@@ -1,0 +1,148 @@
+//! `recall`: the share of results whose true distance is at most the true k-th distance.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde::Serialize;
+use vlake_client::{
+    BatchSearchRequest, Client, Metric, SampleRequest, SampledRow, SearchResult, TableStatus,
+};
+use vlake_workload::compute_distance;
+
+use super::Command;
+use super::output::Output;
+use super::search::search_all;
+use crate::exit::CheckFailure;
+use crate::input::InputFile;
+
+/// Distances this close, relative to the vectors' squared norms, are ties.
+const TIE_TOLERANCE: f64 = 1e-6;
+
+#[derive(Args)]
+pub struct Recall {
+    table: String,
+    /// A .npy or JSON Lines file of queries. By default, the queries are random stored rows, and
+    /// each is left out of its own results
+    #[arg(long, value_name = "FILE")]
+    queries: Option<PathBuf>,
+    /// The number of stored rows to use as queries
+    #[arg(long, default_value_t = 100, conflicts_with = "queries")]
+    sample_size: usize,
+    /// The number of results
+    #[arg(short, long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    k: u16,
+    /// By default, the newest
+    #[arg(long)]
+    snapshot: Option<u64>,
+    /// Exit with code 4 if the recall is lower
+    #[arg(long, default_value_t = 0.95)]
+    min_recall: f64,
+}
+
+#[derive(Serialize)]
+struct RecallReport {
+    snapshot: u64,
+    generation: Option<u64>,
+    k: usize,
+    query_count: usize,
+    recall: f64,
+    mean_scanned_row_count: f64,
+}
+
+impl Command for Recall {
+    async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let table = client.get_table_status(&self.table).await?;
+        let (k, snapshot) = (usize::from(self.k), Some(self.snapshot.unwrap_or(table.snapshot)));
+        let limit = self.queries.is_none().then_some(self.sample_size);
+        let sample =
+            client.sample_rows(&self.table, &SampleRequest { snapshot, limit }).await?.rows;
+        ensure!(!sample.is_empty(), "table {} has no rows", self.table);
+        let (queries, own_rows) = match &self.queries {
+            Some(path) => (InputFile::open(path)?.read_vectors(&table.vector_column)?, &[][..]),
+            None => (sample.iter().map(|row| row.vector.values.clone()).collect(), &sample[..]),
+        };
+
+        let request = BatchSearchRequest {
+            vectors: Vec::new(),
+            k: k + usize::from(!own_rows.is_empty()),
+            snapshot,
+            exact: true,
+            rescore: false,
+            columns: Vec::new(),
+        };
+        let expected = search_all(client, &self.table, &queries, &request).await?;
+        // A result that brute force did not return can still tie, so its vector is needed.
+        let columns = vec![table.vector_column.clone()];
+        let request = BatchSearchRequest { exact: false, columns, ..request };
+        let actual = search_all(client, &self.table, &queries, &request).await?;
+
+        let squared_norms = sample.iter().map(|row| compute_squared_norm(&row.vector.values));
+        let mean_squared_norm = squared_norms.sum::<f64>() / sample.len() as f64;
+        let mut recall_sum = 0.0;
+        for (index, query) in queries.iter().enumerate() {
+            let [expected, actual] = [&expected, &actual].map(|response| {
+                select_other_rows(&response.results[index], own_rows.get(index), k)
+            });
+            let tolerance = match table.metric {
+                Metric::Cosine => TIE_TOLERANCE,
+                _ => TIE_TOLERANCE * (compute_squared_norm(query) + mean_squared_norm),
+            };
+            recall_sum += compute_recall(&table, query, &expected, &actual, tolerance)?;
+        }
+        let report = RecallReport {
+            snapshot: actual.snapshot,
+            generation: actual.generation,
+            k,
+            query_count: queries.len(),
+            recall: recall_sum / queries.len() as f64,
+            mean_scanned_row_count: actual.stats.scanned_row_count as f64 / queries.len() as f64,
+        };
+        output.print(&report, |report| {
+            format!(
+                "recall@{k} is {:.4} over {} queries on snapshot {}; a query scans {:.0} rows",
+                report.recall, report.query_count, report.snapshot, report.mean_scanned_row_count
+            )
+        })?;
+        let (recall, min_recall) = (report.recall, self.min_recall);
+        ensure!(
+            recall >= min_recall,
+            CheckFailure(format!("recall {recall:.4} is below {min_recall}"))
+        );
+        Ok(())
+    }
+}
+
+fn select_other_rows<'a>(
+    results: &'a [SearchResult],
+    own_row: Option<&SampledRow>,
+    k: usize,
+) -> Vec<&'a SearchResult> {
+    let is_other = |result: &&SearchResult| {
+        own_row.is_none_or(|own| (own.file.as_str(), own.row) != (&*result.file, result.row))
+    };
+    results.iter().filter(is_other).take(k).collect()
+}
+
+fn compute_recall(
+    table: &TableStatus,
+    query: &[f32],
+    expected: &[&SearchResult],
+    actual: &[&SearchResult],
+    tolerance: f64,
+) -> Result<f64> {
+    let Some(farthest) = expected.last() else { return Ok(1.0) };
+    let mut hit_count = 0;
+    for result in actual {
+        let value = result.columns.as_ref().and_then(|columns| columns.get(&table.vector_column));
+        let vector: Vec<f32> =
+            serde::Deserialize::deserialize(value.context("a vector is missing")?)?;
+        let distance = compute_distance(table.metric, query.into(), (&vector).into());
+        hit_count += usize::from(distance <= farthest.distance + tolerance);
+    }
+    Ok(hit_count as f64 / expected.len() as f64)
+}
+
+fn compute_squared_norm(vector: &[f32]) -> f64 {
+    vector.iter().map(|value| f64::from(*value).powi(2)).sum()
+}

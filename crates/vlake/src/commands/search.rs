@@ -1,0 +1,116 @@
+//! `search`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use vlake_client::{BatchSearchRequest, BatchSearchResponse, Client, SearchRequest, SearchResult};
+
+use super::Command;
+use super::output::{Output, create_progress_bar, format_table};
+use crate::input::{InputFile, format_id};
+
+/// The most vectors, and the most results, of one request.
+const BATCH_VECTOR_COUNT: usize = 250;
+const BATCH_RESULT_COUNT: usize = 25_000;
+
+#[derive(Args)]
+pub struct Search {
+    table: String,
+    /// The query, such as '[0.1, -0.2]' or 0.1,-0.2
+    #[arg(long, required_unless_present = "queries", allow_hyphen_values = true, value_parser = parse_vector)]
+    vector: Option<Box<[f32]>>,
+    /// A .npy or JSON Lines file of queries, or - for standard input. All read one snapshot
+    #[arg(long, value_name = "FILE", conflicts_with = "vector")]
+    queries: Option<PathBuf>,
+    /// The number of results
+    #[arg(short, long, default_value_t = 10)]
+    k: usize,
+    /// By default, the newest
+    #[arg(long)]
+    snapshot: Option<u64>,
+    /// Search by brute force
+    #[arg(long)]
+    exact: bool,
+    /// Compute exact distances from the data files
+    #[arg(long)]
+    rescore: bool,
+    /// Columns of the data files to return
+    #[arg(long, value_delimiter = ',')]
+    columns: Vec<String>,
+}
+
+impl Command for Search {
+    async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let Self { table, vector, queries, k, snapshot, exact, rescore, columns } = self;
+        let header = ["ID", "DISTANCE", "FILE", "ROW"].map(String::from);
+        let header: Vec<String> = header.into_iter().chain(columns.iter().cloned()).collect();
+        let Some(path) = queries else {
+            let vector = vector.unwrap_or_default().into_vec().into();
+            let request = SearchRequest { vector, k, snapshot, exact, rescore, columns };
+            return output.print(&client.search(&table, &request).await?, |response| {
+                let rows =
+                    response.results.iter().map(|result| format_result(result, &request.columns));
+                format_table(header, rows)
+            });
+        };
+        let vector_column = client.get_table_status(&table).await?.vector_column;
+        let vectors = InputFile::open(&path)?.read_vectors(&vector_column)?;
+        let request =
+            BatchSearchRequest { vectors: Vec::new(), k, snapshot, exact, rescore, columns };
+        output.print(&search_all(client, &table, &vectors, &request).await?, |response| {
+            let rows = response.results.iter().enumerate().flat_map(|(index, results)| {
+                let rows = results.iter().map(|result| format_result(result, &request.columns));
+                rows.map(move |cells| [vec![index.to_string()], cells].concat())
+            });
+            format_table([vec!["QUERY".to_owned()], header].concat(), rows)
+        })
+    }
+}
+
+/// Runs `template` for each of `vectors`, of which there is at least one, on one snapshot.
+pub async fn search_all(
+    client: &Client,
+    table: &str,
+    vectors: &[Vec<f32>],
+    template: &BatchSearchRequest,
+) -> Result<BatchSearchResponse> {
+    let bar = create_progress_bar("search", vectors.len() as u64);
+    let mut request = template.clone();
+    let mut total: Option<BatchSearchResponse> = None;
+    let batch_vector_count = (BATCH_RESULT_COUNT / template.k.max(1)).clamp(1, BATCH_VECTOR_COUNT);
+    for batch in vectors.chunks(batch_vector_count) {
+        request.vectors = batch.iter().map(|vector| vector[..].into()).collect();
+        let response = client.search_batch(table, &request).await?;
+        request.snapshot = Some(response.snapshot);
+        bar.inc(batch.len() as u64);
+        let Some(total) = &mut total else {
+            total = Some(response);
+            continue;
+        };
+        total.results.extend(response.results);
+        total.stats.probed_cluster_count += response.stats.probed_cluster_count;
+        total.stats.scanned_row_count += response.stats.scanned_row_count;
+        total.stats.storage_read_count += response.stats.storage_read_count;
+    }
+    Ok(total.expect("there is at least one vector"))
+}
+
+fn parse_vector(text: &str) -> Result<Box<[f32]>, String> {
+    let parse_value =
+        |value: &str| value.trim().parse().map_err(|_| format!("{value:?} is no number"));
+    text.trim().trim_matches(['[', ']']).split(',').map(parse_value).collect()
+}
+
+fn format_result(result: &SearchResult, columns: &[String]) -> Vec<String> {
+    let mut cells = vec![
+        format_id(&result.id),
+        (result.distance as f32).to_string(),
+        result.file.to_string(),
+        result.row.to_string(),
+    ];
+    let values = columns.iter().filter_map(|name| result.columns.as_ref()?.get(name));
+    cells
+        .extend(values.map(|value| value.as_str().map_or_else(|| value.to_string(), String::from)));
+    cells
+}

@@ -1,0 +1,95 @@
+//! `status`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::Args;
+use futures::future::try_join_all;
+use indicatif::HumanDuration;
+use serde_json::json;
+use vlake_client::{Client, RebuildProgress, TableStatus};
+
+use super::Command;
+use super::output::{Output, format_table};
+use crate::format_variant;
+
+#[derive(Args)]
+pub struct Status {
+    /// Show only this table
+    table: Option<String>,
+}
+
+impl Command for Status {
+    async fn run(self, client: &Client, output: Output) -> Result<()> {
+        if let Some(table) = &self.table {
+            return output.print(&client.get_table_status(table).await?, format_details);
+        }
+        let nodes = client.get_cluster_status().await?.nodes;
+        let names = client.list_tables().await?;
+        let tables = try_join_all(names.iter().map(|name| client.get_table_status(name))).await?;
+        output.print(&json!({"nodes": nodes, "tables": tables}), |_| {
+            let node_rows = nodes
+                .iter()
+                .map(|node| vec![node.address.clone(), node.roles.join(","), node.state.clone()]);
+            let header = ["TABLE", "SNAPSHOT", "ROWS", "FILES", "COVERED", "GENERATION", "REBUILD"];
+            format!(
+                "{}\n\n{}",
+                format_table(["NODE", "ROLES", "STATE"], node_rows),
+                format_table(header, tables.iter().map(format_summary))
+            )
+        })
+    }
+}
+
+fn format_summary(table: &TableStatus) -> Vec<String> {
+    vec![
+        table.name.clone(),
+        table.snapshot.to_string(),
+        table.row_count.to_string(),
+        table.file_count.to_string(),
+        format_coverage(table),
+        format_generation(table),
+        format_rebuild(table.rebuild.as_ref()),
+    ]
+}
+
+fn format_details(table: &TableStatus) -> String {
+    let (metric, id_type) = (format_variant(table.metric), format_variant(table.id_type));
+    let uncovered =
+        format!("{} rows in {} files", table.uncovered_row_count, table.uncovered_file_count);
+    let rows = [
+        ("vectors", format!("{} ({} dimensions, {metric})", table.vector_column, table.dimension)),
+        ("ids", format!("{} ({id_type})", table.id_column)),
+        ("snapshots", format!("{} to {}", table.oldest_snapshot, table.snapshot)),
+        ("retention", format!("{} s", table.retention_seconds)),
+        ("stored", format!("{} rows in {} files", table.row_count, table.file_count)),
+        ("uncovered", uncovered),
+        ("covered", format_coverage(table)),
+        ("tombstones", table.tombstone_count.to_string()),
+        ("generation", format_generation(table)),
+        ("index size", ByteSize(table.index_size_bytes).to_string()),
+        ("rebuild", format_rebuild(table.rebuild.as_ref())),
+    ];
+    format_table(["table", &table.name], rows.map(|(name, value)| vec![name.to_owned(), value]))
+}
+
+/// Rounds down, so that 100% means every row.
+fn format_coverage(table: &TableStatus) -> String {
+    let covered_row_count = table.row_count - table.uncovered_row_count;
+    let permille = (covered_row_count * 1000).checked_div(table.row_count).unwrap_or(1000);
+    format!("{:.1}%", permille as f64 / 10.0)
+}
+
+fn format_generation(table: &TableStatus) -> String {
+    table.generation.map_or("none".to_owned(), |number| number.to_string())
+}
+
+pub fn format_rebuild(rebuild: Option<&RebuildProgress>) -> String {
+    let Some(rebuild) = rebuild else { return "none".to_owned() };
+    let text = format!("{} {:.0}%", rebuild.phase, rebuild.progress * 100.0);
+    match rebuild.remaining_seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()) {
+        Some(remaining) => format!("{text}, {} left", HumanDuration(remaining)),
+        None => text,
+    }
+}

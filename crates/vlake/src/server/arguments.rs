@@ -1,0 +1,139 @@
+//! The flags of `serve`. Each is also an environment variable.
+
+use std::ffi::OsString;
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
+use clap::{Args, ValueEnum};
+use tracing::level_filters::LevelFilter;
+use vlake_api::LatencyProfile;
+use vlake_cluster::Role;
+
+use crate::{format_variant, parse_variant};
+
+#[derive(Args)]
+pub struct ServeArguments {
+    /// The address of the HTTP API. Other nodes connect to PORT+1000. Port 0 picks a free pair
+    #[arg(long, env = "VLAKE_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:7700")]
+    pub listen: String,
+    /// The address at which other nodes reach this one. By default, that of --listen
+    #[arg(long, env = "VLAKE_ADVERTISE", value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// Any of query (holds the index), ingest (commits) and index (builds and collects garbage)
+    #[arg(long, env = "VLAKE_ROLES", default_value = "query,ingest,index")]
+    #[arg(value_delimiter = ',', value_parser = parse_variant::<Role>)]
+    pub roles: Vec<Role>,
+    /// The PEM certificate chain with which to serve HTTPS
+    #[arg(long, env = "VLAKE_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
+    pub tls_certificate: Option<PathBuf>,
+    /// The PEM private key of --tls-certificate
+    #[arg(long, env = "VLAKE_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
+    /// After SIGTERM, how long to wait for other nodes to load this node's shards
+    #[arg(long, env = "VLAKE_DRAIN_SECONDS", default_value_t = 20)]
+    pub drain_seconds: u32,
+    /// Stop when standard input closes, so that the node never outlives its parent process
+    #[arg(long, env = "VLAKE_EXIT_ON_STDIN_CLOSE", value_parser = BoolishValueParser::new())]
+    pub exit_on_stdin_close: bool,
+    #[command(flatten)]
+    pub node: NodeArguments,
+}
+
+/// The flags that `up` has too.
+#[derive(Args, Clone)]
+pub struct NodeArguments {
+    /// A directory, or s3://BUCKET/PREFIX with the credentials in AWS_* variables
+    #[arg(long, env = "VLAKE_STORE")]
+    pub store: String,
+    /// Take S3 credentials from the instance metadata service
+    #[arg(long, env = "VLAKE_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new())]
+    pub instance_credentials: bool,
+    /// The peak resident memory, such as 4GiB. By default, 80% of the machine's or cgroup's
+    #[arg(long, env = "VLAKE_MEMORY_LIMIT", value_name = "SIZE")]
+    pub memory_limit: Option<ByteSize>,
+    /// The threads of each pool. By default, one for each core
+    #[arg(long, env = "VLAKE_THREADS")]
+    pub threads: Option<NonZero<usize>>,
+    /// A local directory that caches the index across restarts, and what memory cannot hold
+    #[arg(long, env = "VLAKE_CACHE_DIR", value_name = "DIR")]
+    pub cache_dir: Option<PathBuf>,
+    /// The disk space of --cache-dir
+    #[arg(long, env = "VLAKE_CACHE_SIZE", value_name = "SIZE", default_value = "64GiB")]
+    pub cache_size: ByteSize,
+    /// Limit the rows a second that each index node rebuilds, to spare the store's bandwidth
+    #[arg(long, env = "VLAKE_MAX_REBUILD_ROW_RATE", value_name = "ROWS")]
+    pub max_rebuild_row_rate: Option<NonZero<u32>>,
+    /// Bearer tokens that allow every call. Off loopback, a token is required
+    #[arg(long = "token", env = "VLAKE_TOKEN", value_name = "TOKEN", hide_env_values = true)]
+    #[arg(value_delimiter = ',', value_parser = NonEmptyStringValueParser::new())]
+    pub tokens: Vec<String>,
+    /// Bearer tokens that allow searches and GET requests
+    #[arg(
+        long = "read-token",
+        env = "VLAKE_READ_TOKEN",
+        value_name = "TOKEN",
+        hide_env_values = true
+    )]
+    #[arg(value_delimiter = ',', value_parser = NonEmptyStringValueParser::new())]
+    pub read_tokens: Vec<String>,
+    /// error, warn, info or debug
+    #[arg(long, env = "VLAKE_LOG_LEVEL", default_value = "info")]
+    pub log_level: LevelFilter,
+    /// The format of the log on standard error
+    #[arg(long, env = "VLAKE_LOG_FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+    /// s3 adds latency like Amazon S3's to every store call
+    #[arg(long, env = "VLAKE_STORE_LATENCY", default_value = "none", help_heading = "Testing")]
+    #[arg(value_parser = parse_variant::<LatencyProfile>)]
+    pub store_latency: LatencyProfile,
+    /// Accept PUT /v1/node/faults
+    #[arg(long, env = "VLAKE_ALLOW_FAULT_INJECTION", help_heading = "Testing")]
+    #[arg(value_parser = BoolishValueParser::new())]
+    pub allow_fault_injection: bool,
+    /// Lower sizes and intervals, so that a small table reaches every code path in seconds
+    #[arg(long, env = "VLAKE_SMALL_THRESHOLDS", help_heading = "Testing")]
+    #[arg(value_parser = BoolishValueParser::new())]
+    pub small_thresholds: bool,
+    /// Cap the query engine's share of --memory-limit
+    #[arg(long, env = "VLAKE_INDEX_CACHE_LIMIT", value_name = "SIZE", help_heading = "Testing")]
+    pub index_cache_limit: Option<ByteSize>,
+}
+
+#[derive(Clone, Copy, ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+impl NodeArguments {
+    /// The variables that give a child process these flags. Unlike its command line, other users
+    /// cannot read them.
+    pub fn into_environment(self) -> impl Iterator<Item = (&'static str, OsString)> {
+        let format = |value: &dyn ToString| Some(value.to_string().into());
+        let join = |tokens: Vec<String>| (!tokens.is_empty()).then(|| tokens.join(",").into());
+        let variables = [
+            ("VLAKE_STORE", format(&self.store)),
+            ("VLAKE_INSTANCE_CREDENTIALS", format(&self.instance_credentials)),
+            ("VLAKE_MEMORY_LIMIT", self.memory_limit.and_then(|size| format(&size.0))),
+            ("VLAKE_THREADS", self.threads.and_then(|count| format(&count))),
+            ("VLAKE_CACHE_DIR", self.cache_dir.map(OsString::from)),
+            ("VLAKE_CACHE_SIZE", format(&self.cache_size.0)),
+            (
+                "VLAKE_MAX_REBUILD_ROW_RATE",
+                self.max_rebuild_row_rate.and_then(|rate| format(&rate)),
+            ),
+            ("VLAKE_TOKEN", join(self.tokens)),
+            ("VLAKE_READ_TOKEN", join(self.read_tokens)),
+            ("VLAKE_LOG_LEVEL", format(&self.log_level)),
+            ("VLAKE_LOG_FORMAT", format(&format_variant(self.log_format))),
+            ("VLAKE_STORE_LATENCY", format(&format_variant(self.store_latency))),
+            ("VLAKE_ALLOW_FAULT_INJECTION", format(&self.allow_fault_injection)),
+            ("VLAKE_SMALL_THRESHOLDS", format(&self.small_thresholds)),
+            ("VLAKE_INDEX_CACHE_LIMIT", self.index_cache_limit.and_then(|size| format(&size.0))),
+        ];
+        variables.into_iter().filter_map(|(name, value)| Some((name, value?)))
+    }
+}

@@ -1,0 +1,146 @@
+//! Extractors that reject a request in the API's error format.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use vlake_api::{IDEMPOTENCY_KEY_HEADER, RowFormat};
+use vlake_core::{Error, Priority, Result};
+
+use super::Services;
+use super::body::SMALL_BODY_SIZE_BYTES;
+use super::response::{ApiError, ApiResult};
+
+const MAX_IDEMPOTENCY_KEY_SIZE_BYTES: usize = 256;
+
+pub struct TableName(pub String);
+
+impl<S: Send + Sync> FromRequestParts<S> for TableName {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        match Path::from_request_parts(parts, state).await {
+            Ok(Path(name)) => Ok(Self(name)),
+            Err(rejection) => Err(Error::invalid_argument(rejection.body_text()).into()),
+        }
+    }
+}
+
+pub struct IdempotencyKey(pub Option<String>);
+
+impl<S: Send + Sync> FromRequestParts<S> for IdempotencyKey {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        let Some(value) = parts.headers.get(IDEMPOTENCY_KEY_HEADER) else { return Ok(Self(None)) };
+        let is_valid = |key: &&str| (1..=MAX_IDEMPOTENCY_KEY_SIZE_BYTES).contains(&key.len());
+        let key = str::from_utf8(value.as_bytes()).ok().filter(is_valid).ok_or_else(|| {
+            Error::invalid_argument(format!(
+                "Idempotency-Key is not 1 to {MAX_IDEMPOTENCY_KEY_SIZE_BYTES} bytes of UTF-8: \
+                 {value:?}"
+            ))
+        })?;
+        Ok(Self(Some(key.to_owned())))
+    }
+}
+
+/// The parameters in the query string.
+pub struct Parameters<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        let Query(parameters) = Query::try_from_uri(&parts.uri).map_err(|rejection| {
+            Error::invalid_argument(format!("{}: {}", parts.uri, rejection.body_text()))
+        })?;
+        Ok(Self(parameters))
+    }
+}
+
+/// A JSON body, whatever its `Content-Type`: `curl -d` calls it a form.
+pub struct JsonBody<T>(pub T);
+
+impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Services>> for JsonBody<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, services: &Arc<Services>) -> ApiResult<Self> {
+        let content = take_body(request).await?;
+        if content.len() <= SMALL_BODY_SIZE_BYTES {
+            return Ok(Self(parse_json(&content)?));
+        }
+        Ok(Self(services.compute.run(Priority::Foreground, move || parse_json(&content)).await?))
+    }
+}
+
+/// The body of a call that has no fields: nothing, or `{}`.
+pub struct EmptyBody;
+
+impl<S: Send + Sync> FromRequest<S> for EmptyBody {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, _: &S) -> ApiResult<Self> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct NoFields {}
+
+        let content = take_body(request).await?;
+        if !matches!(content.trim_ascii(), b"" | b"null") {
+            parse_json::<NoFields>(&content)?;
+        }
+        Ok(Self)
+    }
+}
+
+/// The body of an append or upsert.
+pub struct Rows(pub RowFormat, pub Bytes);
+
+impl<S: Send + Sync> FromRequest<S> for Rows {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, _: &S) -> ApiResult<Self> {
+        let content_type = request.headers().get(CONTENT_TYPE).map(|value| value.as_bytes());
+        let format = parse_row_format(&String::from_utf8_lossy(content_type.unwrap_or_default()))?;
+        Ok(Self(format, take_body(request).await?))
+    }
+}
+
+fn parse_row_format(content_type: &str) -> Result<RowFormat> {
+    let media_type = content_type.split(';').next().unwrap_or_default().trim().to_lowercase();
+    // What clients send when their user names no type.
+    if matches!(&*media_type, "" | "application/x-www-form-urlencoded" | "text/plain") {
+        return Ok(RowFormat::Json);
+    }
+    let format = RowFormat::ALL.into_iter().find(|format| format.get_content_type() == media_type);
+    format.ok_or_else(|| {
+        let expected = RowFormat::ALL.map(RowFormat::get_content_type).join(", ");
+        Error::invalid_argument(format!("Content-Type {content_type:?} is none of {expected}"))
+    })
+}
+
+/// The body is in memory already, so this copies nothing.
+async fn take_body(request: Request) -> Result<Bytes> {
+    let body = request.into_body().collect().await;
+    Ok(body.map_err(|error| Error::internal("the body is lost").with_source(error))?.to_bytes())
+}
+
+pub fn parse_json<T: DeserializeOwned>(content: &[u8]) -> Result<T> {
+    let content = content.strip_prefix("\u{feff}".as_bytes()).unwrap_or(content);
+    // Serde would also take an array of the fields' values.
+    if !content.trim_ascii_start().starts_with(b"{") {
+        return Err(Error::invalid_argument("the body is not a JSON object"));
+    }
+    serde_json::from_slice(content).map_err(|error| {
+        // Tracking the field's path is slow, so only a failed request is parsed that way.
+        let mut deserializer = serde_json::Deserializer::from_slice(content);
+        match serde_path_to_error::deserialize::<_, T>(&mut deserializer) {
+            Err(error) => Error::invalid_argument(format!("invalid JSON body: {error}")),
+            Ok(_) => Error::invalid_argument(format!("invalid JSON body: {error}")),
+        }
+    })
+}

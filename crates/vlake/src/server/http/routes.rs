@@ -1,0 +1,409 @@
+//! One handler for each call. Their attributes make the OpenAPI document.
+
+use std::sync::Arc;
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use serde_json::{Value, json};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{IntoParams, IntoResponses, OpenApi};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use vlake_api::*;
+use vlake_core::Error;
+
+use super::Services;
+use super::extract::{EmptyBody, IdempotencyKey, JsonBody, Parameters, Rows, TableName};
+use super::response::{ApiError, ApiResult};
+use crate::server::telemetry;
+
+type Context = State<Arc<Services>>;
+
+#[derive(OpenApi)]
+#[openapi(info(title = "vlake"), components(schemas(ErrorResponse)), security((), ("token" = [])))]
+struct ApiDocument;
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Path)]
+#[expect(dead_code, reason = "only documents the parameter")]
+struct TablePath {
+    table: String,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "only documents the parameter")]
+struct KeyHeader {
+    /// A repeat within 24 hours commits nothing more and returns the first answer.
+    #[param(rename = "Idempotency-Key", nullable = false)]
+    key: Option<String>,
+}
+
+#[derive(IntoResponses)]
+#[expect(dead_code, reason = "only documents the responses")]
+enum Errors {
+    /// The request is refused. Only 429 is worth a retry.
+    #[response(status = "4XX")]
+    Client(ErrorResponse),
+    /// The request failed. Only 503 is worth a retry.
+    #[response(status = "5XX")]
+    Server(ErrorResponse),
+}
+
+pub fn create_router(services: Arc<Services>) -> Router {
+    let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+        .routes(routes!(create_table, list_tables))
+        .routes(routes!(get_table_status, drop_table))
+        .routes(routes!(append))
+        .routes(routes!(upsert))
+        .routes(routes!(add_files, list_files))
+        .routes(routes!(delete))
+        .routes(routes!(search))
+        .routes(routes!(search_batch))
+        .routes(routes!(request_rebuild))
+        .routes(routes!(collect_garbage))
+        .routes(routes!(verify_table))
+        .routes(routes!(list_snapshots))
+        .routes(routes!(sample_rows))
+        .routes(routes!(list_store_files))
+        .routes(routes!(get_cluster_status))
+        .routes(routes!(set_store_latency))
+        .routes(routes!(set_faults))
+        .routes(routes!(check_health))
+        .routes(routes!(check_readiness))
+        .routes(routes!(get_metrics))
+        .split_for_parts();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    router
+        .route("/openapi.json", get(Json(Arc::new(document))))
+        .route_layer(middleware::from_fn(check_and_label_route))
+        .fallback(reject_path)
+        .method_not_allowed_fallback(reject_method)
+        .with_state(services)
+}
+
+/// Rejects a query string that the call would ignore, and names the route for the metrics.
+async fn check_and_label_route(path: MatchedPath, request: Request, next: Next) -> Response {
+    let query = request.uri().query().unwrap_or_default();
+    let route = path.as_str();
+    let is_listing = ["/files", "/snapshots", "/sample"].iter().any(|name| route.ends_with(name));
+    let takes_query = !route.starts_with("/v1/") || (is_listing && request.method() == Method::GET);
+    let mut response = if !query.is_empty() && !takes_query {
+        let message =
+            format!("{} {route} takes no query string, but has {query:?}", request.method());
+        ApiError::from(Error::invalid_argument(message)).into_response()
+    } else {
+        next.run(request).await
+    };
+    response.extensions_mut().insert(path);
+    response
+}
+
+async fn reject_path(uri: Uri) -> ApiError {
+    let message = format!("no call has the path {}", uri.path());
+    ApiError(ErrorBody { code: ErrorCode::RouteNotFound, message })
+}
+
+async fn reject_method(method: Method, uri: Uri) -> ApiError {
+    let message = format!("method {method} is not allowed on {}", uri.path());
+    ApiError(ErrorBody { code: ErrorCode::MethodNotAllowed, message })
+}
+
+/// Creates a table.
+#[utoipa::path(
+    post, path = "/v1/tables", params(KeyHeader),
+    request_body = CreateTableRequest,
+    responses((status = 201, body = TableStatus), Errors),
+)]
+async fn create_table(
+    services: Context,
+    IdempotencyKey(key): IdempotencyKey,
+    JsonBody(request): JsonBody<CreateTableRequest>,
+) -> ApiResult<(StatusCode, Json<TableStatus>)> {
+    Ok((StatusCode::CREATED, Json(services.node.create_table(request, key).await?)))
+}
+
+/// Lists the names of the tables.
+#[utoipa::path(get, path = "/v1/tables", responses((status = 200, body = Vec<String>), Errors))]
+async fn list_tables(services: Context) -> ApiResult<Json<Vec<String>>> {
+    Ok(Json(services.node.list_tables().await?))
+}
+
+/// Returns a table's settings and the state of its newest snapshot.
+#[utoipa::path(
+    get, path = "/v1/tables/{table}", params(TablePath),
+    responses((status = 200, body = TableStatus), Errors),
+)]
+async fn get_table_status(
+    services: Context,
+    TableName(table): TableName,
+) -> ApiResult<Json<TableStatus>> {
+    Ok(Json(services.node.get_table_status(&table).await?))
+}
+
+/// Drops a table. Its files are deleted after the retention window.
+#[utoipa::path(
+    delete, path = "/v1/tables/{table}", params(TablePath, KeyHeader),
+    responses((status = 200, body = Object), Errors),
+)]
+async fn drop_table(
+    services: Context,
+    TableName(table): TableName,
+    IdempotencyKey(key): IdempotencyKey,
+    _: EmptyBody,
+) -> ApiResult<Json<Value>> {
+    services.node.drop_table(&table, key).await?;
+    Ok(Json(json!({})))
+}
+
+/// Commits rows as one data file.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/append", params(TablePath, KeyHeader),
+    request_body(content(
+        ("application/vnd.apache.parquet"),
+        ("application/vnd.apache.arrow.stream"),
+        (Object = "application/json"),
+    )),
+    responses((status = 200, body = WriteResponse), Errors),
+)]
+async fn append(
+    services: Context,
+    TableName(table): TableName,
+    IdempotencyKey(key): IdempotencyKey,
+    Rows(format, content): Rows,
+) -> ApiResult<Json<WriteResponse>> {
+    Ok(Json(services.node.append(&table, format, content, key).await?))
+}
+
+/// Commits rows as one data file, and hides every older row with one of their ids.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/upsert", params(TablePath, KeyHeader),
+    request_body(content(
+        ("application/vnd.apache.parquet"),
+        ("application/vnd.apache.arrow.stream"),
+        (Object = "application/json"),
+    )),
+    responses((status = 200, body = WriteResponse), Errors),
+)]
+async fn upsert(
+    services: Context,
+    TableName(table): TableName,
+    IdempotencyKey(key): IdempotencyKey,
+    Rows(format, content): Rows,
+) -> ApiResult<Json<WriteResponse>> {
+    Ok(Json(services.node.upsert(&table, format, content, key).await?))
+}
+
+/// Registers Parquet files of the store in place.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/files", params(TablePath, KeyHeader),
+    request_body = AddFilesRequest,
+    responses((status = 200, body = WriteResponse), Errors),
+)]
+async fn add_files(
+    services: Context,
+    TableName(table): TableName,
+    IdempotencyKey(key): IdempotencyKey,
+    JsonBody(request): JsonBody<AddFilesRequest>,
+) -> ApiResult<Json<WriteResponse>> {
+    Ok(Json(services.node.add_files(&table, request.paths, key).await?))
+}
+
+/// Lists a snapshot's data files and their deleted rows.
+#[utoipa::path(
+    get, path = "/v1/tables/{table}/files", params(TablePath, ListFilesRequest),
+    responses((status = 200, body = FileList), Errors),
+)]
+async fn list_files(
+    services: Context,
+    TableName(table): TableName,
+    Parameters(request): Parameters<ListFilesRequest>,
+) -> ApiResult<Json<FileList>> {
+    Ok(Json(services.node.list_files(&table, request).await?))
+}
+
+/// Hides every earlier row with one of the ids.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/delete", params(TablePath, KeyHeader),
+    request_body = DeleteRequest,
+    responses((status = 200, body = DeleteResponse), Errors),
+)]
+async fn delete(
+    services: Context,
+    TableName(table): TableName,
+    IdempotencyKey(key): IdempotencyKey,
+    JsonBody(request): JsonBody<DeleteRequest>,
+) -> ApiResult<Json<DeleteResponse>> {
+    Ok(Json(services.node.delete(&table, request.ids, key).await?))
+}
+
+/// Finds the nearest rows to a vector.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/search", params(TablePath),
+    request_body = SearchRequest,
+    responses((status = 200, body = SearchResponse), Errors),
+)]
+async fn search(
+    services: Context,
+    TableName(table): TableName,
+    JsonBody(request): JsonBody<SearchRequest>,
+) -> ApiResult<Json<SearchResponse>> {
+    Ok(Json(services.node.search(&table, request).await?))
+}
+
+/// Finds the nearest rows to each of several vectors, on one snapshot.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/search-batch", params(TablePath),
+    request_body = BatchSearchRequest,
+    responses((status = 200, body = BatchSearchResponse), Errors),
+)]
+async fn search_batch(
+    services: Context,
+    TableName(table): TableName,
+    JsonBody(request): JsonBody<BatchSearchRequest>,
+) -> ApiResult<Json<BatchSearchResponse>> {
+    Ok(Json(services.node.search_batch(&table, request).await?))
+}
+
+/// Requests a new index generation.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/rebuild", params(TablePath, KeyHeader),
+    responses((status = 202, body = RebuildResponse), Errors),
+)]
+async fn request_rebuild(
+    services: Context,
+    TableName(table): TableName,
+    IdempotencyKey(key): IdempotencyKey,
+    _: EmptyBody,
+) -> ApiResult<(StatusCode, Json<RebuildResponse>)> {
+    Ok((StatusCode::ACCEPTED, Json(services.node.request_rebuild(&table, key).await?)))
+}
+
+/// Runs one round of snapshot expiry and cleanup.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/gc", params(TablePath),
+    responses((status = 200, body = GcResponse), Errors),
+)]
+async fn collect_garbage(
+    services: Context,
+    TableName(table): TableName,
+    _: EmptyBody,
+) -> ApiResult<Json<GcResponse>> {
+    Ok(Json(services.node.collect_garbage(&table).await?))
+}
+
+/// Checks the table's stored objects.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/verify", params(TablePath),
+    responses((status = 200, body = VerifyResponse), Errors),
+)]
+async fn verify_table(
+    services: Context,
+    TableName(table): TableName,
+    _: EmptyBody,
+) -> ApiResult<Json<VerifyResponse>> {
+    Ok(Json(services.node.verify_table(&table).await?))
+}
+
+/// Lists the readable snapshots.
+#[utoipa::path(
+    get, path = "/v1/tables/{table}/snapshots", params(TablePath, ListSnapshotsRequest),
+    responses((status = 200, body = SnapshotList), Errors),
+)]
+async fn list_snapshots(
+    services: Context,
+    TableName(table): TableName,
+    Parameters(request): Parameters<ListSnapshotsRequest>,
+) -> ApiResult<Json<SnapshotList>> {
+    Ok(Json(services.node.list_snapshots(&table, request).await?))
+}
+
+/// Returns the vectors of random rows.
+#[utoipa::path(
+    get, path = "/v1/tables/{table}/sample", params(TablePath, SampleRequest),
+    responses((status = 200, body = Sample), Errors),
+)]
+async fn sample_rows(
+    services: Context,
+    TableName(table): TableName,
+    Parameters(request): Parameters<SampleRequest>,
+) -> ApiResult<Json<Sample>> {
+    Ok(Json(services.node.sample_rows(&table, request).await?))
+}
+
+/// Lists the Parquet files under a prefix of the store.
+#[utoipa::path(
+    get, path = "/v1/store/files", params(ListStoreFilesRequest),
+    responses((status = 200, body = StoreFileList), Errors),
+)]
+async fn list_store_files(
+    services: Context,
+    Parameters(request): Parameters<ListStoreFilesRequest>,
+) -> ApiResult<Json<StoreFileList>> {
+    Ok(Json(services.node.list_store_files(request).await?))
+}
+
+/// Lists the nodes of the cluster.
+#[utoipa::path(get, path = "/v1/cluster", responses((status = 200, body = ClusterStatus), Errors))]
+async fn get_cluster_status(services: Context) -> Json<ClusterStatus> {
+    Json(services.node.get_cluster_status())
+}
+
+/// Sets the latency that this node adds to its store calls.
+#[utoipa::path(
+    put, path = "/v1/node/latency",
+    request_body = StoreLatency,
+    responses((status = 200, body = StoreLatency), Errors),
+)]
+async fn set_store_latency(
+    services: Context,
+    JsonBody(request): JsonBody<StoreLatency>,
+) -> ApiResult<Json<StoreLatency>> {
+    services.injector.set_store_latency(request.profile);
+    Ok(Json(request))
+}
+
+/// Replaces this node's injected faults. Needs `--allow-fault-injection`.
+#[utoipa::path(
+    put, path = "/v1/node/faults",
+    request_body = Faults,
+    responses((status = 200, body = Faults), Errors),
+)]
+async fn set_faults(
+    services: Context,
+    JsonBody(request): JsonBody<Faults>,
+) -> ApiResult<Json<Faults>> {
+    services.injector.set_faults(&request)?;
+    Ok(Json(request))
+}
+
+/// Succeeds while the process is alive.
+#[utoipa::path(get, path = "/healthz", security(()), responses((status = 200, body = Object)))]
+async fn check_health() -> Json<Value> {
+    Json(json!({"status": "ok"}))
+}
+
+/// Succeeds while the node should get traffic.
+#[utoipa::path(
+    get, path = "/readyz", security(()),
+    responses((status = 200, body = Object), Errors),
+)]
+async fn check_readiness(services: Context) -> ApiResult<Json<Value>> {
+    if !services.node.is_ready() {
+        return Err(Error::unavailable("the node is loading its shards or draining").into());
+    }
+    Ok(check_health().await)
+}
+
+/// Returns this node's metrics as Prometheus text.
+#[utoipa::path(get, path = "/metrics", responses((status = 200, body = String), Errors))]
+async fn get_metrics(services: Context) -> impl IntoResponse {
+    telemetry::record_process_metrics();
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], services.metrics.render())
+}

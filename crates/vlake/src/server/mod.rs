@@ -1,0 +1,146 @@
+//! `vlake serve`: one node on a real store, real sockets and the real clock.
+
+mod arguments;
+mod http;
+mod injection;
+mod process;
+mod sockets;
+mod telemetry;
+
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use vlake_cluster::TcpTransport;
+use vlake_core::{Compute, Environment, MemoryBudget};
+use vlake_node::{MemoryPlan, Node, NodeOptions};
+use vlake_storage::{DiskCache, InstrumentedStore, S3Options, check_put_if_absent, open_store};
+
+pub use self::arguments::{NodeArguments, ServeArguments};
+use self::http::{Api, Listener, Services, Tokens, load_tls_acceptor};
+use self::injection::{Injector, SkewableHost, get_latency};
+use self::process::Limits;
+use self::process::StopRequest;
+pub use self::process::{StopListener, detect_memory_limit};
+use self::sockets::Sockets;
+
+/// A node prints this and its URL on standard output when it should get traffic.
+pub const READY_PREFIX: &str = "ready ";
+/// How long a stopping node waits for the requests in flight.
+const REQUEST_COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub fn run_server(arguments: ServeArguments) -> Result<()> {
+    let limits = Limits::new(&arguments.node)?;
+    limits.configure_process();
+    telemetry::install_logger(arguments.node.log_level, arguments.node.log_format);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(limits.thread_count)
+        .thread_name("io")
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(serve(arguments, limits));
+    // All state is in the store, so nothing needs to finish.
+    std::mem::forget(runtime);
+    result
+}
+
+async fn serve(arguments: ServeArguments, limits: Limits) -> Result<()> {
+    let mut stop_listener = StopListener::new(arguments.exit_on_stdin_close)?;
+    let sockets = Sockets::bind(&arguments.listen).await?;
+    let tls = match (&arguments.tls_certificate, &arguments.tls_key) {
+        (Some(certificate), Some(key)) => Some(load_tls_acceptor(certificate, key)?),
+        _ => None,
+    };
+    let tokens = Tokens {
+        read_write: arguments.node.tokens.clone(),
+        read_only: arguments.node.read_tokens.clone(),
+    };
+    if !sockets.http.local_addr()?.ip().is_loopback() {
+        let listen = &arguments.listen;
+        ensure!(!tokens.is_empty(), "--listen {listen} is not loopback, so it needs --token");
+        if tls.is_none() {
+            tracing::warn!(listen, "tokens are sent unencrypted without --tls-certificate");
+        }
+    }
+    let address = sockets.get_advertised_address(arguments.advertise.as_deref())?;
+    let url = format!("{}://{address}", if tls.is_some() { "https" } else { "http" });
+
+    let services = tokio::select! {
+        biased;
+        _ = stop_listener.wait_for_request() => return Ok(()),
+        services = start_services(&arguments, &limits, &address, sockets.peer) => services?,
+    };
+    let node = services.node.clone();
+    let body_bytes = MemoryPlan::new(&arguments.roles, limits.memory_bytes).request_body_bytes;
+    let api = Api::new(services, tokens, MemoryBudget::new(body_bytes));
+    let listener =
+        Listener { socket: sockets.http, tls, max_connection_count: limits.connection_count };
+    let shutdown = CancellationToken::new();
+    let server = tokio::spawn(listener.serve(api, shutdown.clone()));
+    tracing::info!(url, roles = ?arguments.roles, limits.memory_bytes, limits.thread_count, "listening");
+    tokio::spawn(announce_readiness(node.clone(), url));
+
+    if stop_listener.wait_for_request().await == StopRequest::Drain {
+        tracing::info!("draining");
+        tokio::select! {
+            biased;
+            _ = stop_listener.wait_for_request() => {}
+            () = node.drain(Duration::from_secs(arguments.drain_seconds.into())) => {}
+        }
+    }
+    shutdown.cancel();
+    timeout(REQUEST_COMPLETION_TIMEOUT, server).await.ok();
+    node.stop().await;
+    tracing::info!(address, "stopped");
+    Ok(())
+}
+
+async fn start_services(
+    arguments: &ServeArguments,
+    limits: &Limits,
+    address: &str,
+    peer_socket: TcpListener,
+) -> Result<Services> {
+    let ServeArguments { roles, node: arguments, .. } = arguments;
+    let metrics = telemetry::install_metrics_recorder()?;
+    metrics::gauge!("vlake_memory_limit_bytes").set(limits.memory_bytes as f64);
+    let host = Arc::new(SkewableHost::default());
+    let compute = Compute::with_threads(limits.thread_count);
+    let environment = Environment::new(host.clone(), rand::random(), compute.clone());
+
+    let store = open_store(&arguments.store, &S3Options::from_env(arguments.instance_credentials))?;
+    let store = InstrumentedStore::new(store, environment.clone());
+    let result = check_put_if_absent(&store, &environment).await;
+    result.with_context(|| format!("cannot use --store {}", arguments.store))?;
+    store.set_latency(get_latency(arguments.store_latency));
+    let transport = TcpTransport::new(environment.clone(), &store, peer_socket).await?;
+
+    let mut options = NodeOptions::new(address, roles, limits.memory_bytes);
+    if arguments.small_thresholds {
+        options = options.with_small_thresholds();
+    }
+    options.indexer.max_rebuild_row_rate =
+        arguments.max_rebuild_row_rate.map(|rate| rate.get().into());
+    if let Some(limit) = arguments.index_cache_limit {
+        options.query.memory_bytes = options.query.memory_bytes.min(limit.0.try_into()?);
+    }
+    if let Some(directory) = &arguments.cache_dir {
+        options.disk_cache = Some(DiskCache::open(directory, arguments.cache_size.0)?);
+    }
+    let node =
+        Node::start(environment, Arc::new(store.clone()), Arc::new(transport), options).await?;
+    let cluster = node.get_cluster().clone();
+    let injector =
+        Injector { store, cluster, host, allows_faults: arguments.allow_fault_injection };
+    Ok(Services { node, compute, injector, metrics })
+}
+
+async fn announce_readiness(node: Node, url: String) {
+    node.wait_until_ready().await;
+    // The node serves even if nothing reads its output.
+    writeln!(io::stdout(), "{READY_PREFIX}{url}").ok();
+}

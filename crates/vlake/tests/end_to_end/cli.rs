@@ -1,0 +1,159 @@
+//! The client commands.
+
+use serde_json::{Value, json};
+use vlake_workload::ndarray::Array2;
+use vlake_workload::npy::write_array;
+
+use crate::support::*;
+
+fn format_lines(vectors: &[Vec<f32>]) -> String {
+    let format_row = |(id, vector)| format!("{}\n", json!({"id": id, "vector": vector}));
+    vectors.iter().enumerate().map(format_row).collect()
+}
+
+fn create_matrix(vectors: &[Vec<f32>]) -> Array2<f32> {
+    Array2::from_shape_vec((vectors.len(), vectors[0].len()), vectors.concat()).unwrap()
+}
+
+/// The id and distance of every row of `table`, in the order of their distance from the origin.
+fn list_rows(server: &Server, table: &str) -> Vec<(Value, Value)> {
+    let response =
+        server.run_json_command(&format!("search {table} --vector 0,0,0,0 -k 1000 --exact"));
+    let results = response["results"].as_array().unwrap().iter();
+    results.map(|result| (result["id"].clone(), result["distance"].clone())).collect()
+}
+
+#[test]
+fn every_input_format_gives_the_same_table_whole_or_split() {
+    let server = Server::start(&[]);
+    let vectors = generate_vectors(3, 500, 4);
+    let (matrix, lines) = (create_matrix(&vectors), format_lines(&vectors));
+    server.write_file("rows.parquet", encode_parquet(&create_rows(0, &vectors)));
+    server.write_file("rows.jsonl", &lines);
+    let windows_lines = format!("\u{feff}{}", lines.replace('\n', "\r\n\r\n"));
+    server.write_file("bom.jsonl", windows_lines.trim_end());
+    server.write_file(
+        "utf16.jsonl",
+        windows_lines.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>(),
+    );
+    write_array(&server.get_directory().join("f32.npy"), &matrix).unwrap();
+    let column_major = matrix.t().mapv(f64::from).as_standard_layout().into_owned().reversed_axes();
+    write_array(&server.get_directory().join("fortran.npy"), &column_major).unwrap();
+
+    let mut expected = None;
+    for file in ["rows.parquet", "rows.jsonl", "bom.jsonl", "utf16.jsonl", "f32.npy", "fortran.npy"]
+    {
+        for batch_size in ["16MiB", "4KiB"] {
+            let table = format!("{}-{batch_size}", file.replace('.', "-")).to_lowercase();
+            server.run_json_command(&format!("create-table {table} --dimension 4 --metric l2"));
+            let summary = server
+                .run_json_command(&format!("ingest {table} {file} --batch-size {batch_size}"));
+            assert_eq!(summary["row_count"], 500);
+            assert_eq!(summary["commit_count"] == 1, batch_size == "16MiB", "{table}");
+            let rows = list_rows(&server, &table);
+            assert_eq!(&rows, expected.get_or_insert(rows.clone()), "{table}");
+        }
+    }
+}
+
+#[test]
+fn invalid_row_late_in_a_split_input_is_named_and_nothing_is_committed() {
+    let server = Server::start(&[]);
+    server.create_table(4);
+    let mut vectors = generate_vectors(4, 500, 4);
+    let lines = format_lines(&vectors);
+    vectors[450][2] = f32::NAN;
+    server.write_file("rows.parquet", encode_parquet(&create_rows(0, &vectors)));
+    write_array(&server.get_directory().join("rows.npy"), &create_matrix(&vectors)).unwrap();
+    server.write_file("null.jsonl", format!("\n{}", format_lines(&vectors)));
+    server.write_file("truncated.jsonl", &lines[..lines.len() - 5]);
+    server.write_file("valid.jsonl", lines);
+    let cases = [
+        ("rows.parquet", "row 450"),
+        ("rows.npy", "row 450"),
+        ("null.jsonl", "line 452"),
+        ("truncated.jsonl", "line 500"),
+        ("absent.jsonl", "cannot read"),
+    ];
+    for (file, location) in cases {
+        let output = server.run_command(&format!("ingest t valid.jsonl {file} --batch-size 4KiB"));
+        expect_failure(output, 1, &[file, location]);
+    }
+    assert_eq!(server.get_status()["file_count"], 0);
+}
+
+#[test]
+fn npy_rows_get_ids_that_the_user_chose() {
+    let server = Server::start(&[]);
+    server.run_json_command("create-table t --dimension 4 --metric l2 --id-type string");
+    write_array(
+        &server.get_directory().join("a.npy"),
+        &create_matrix(&[vec![1.0; 4], vec![2.0; 4]]),
+    )
+    .unwrap();
+    server.write_file("ids.txt", "x y\r\nz\r\n");
+    server.run_json_command("ingest t a.npy --ids-file ids.txt");
+    expect_failure(server.run_command("ingest t a.npy"), 1, &["--first-id"]);
+    expect_failure(server.run_command("ingest t a.npy a.npy --ids-file ids.txt"), 1, &["2 ids"]);
+    // The repeat of a key commits nothing more.
+    for _ in 0..2 {
+        server.run_json_command("ingest t a.npy --first-id -1 --idempotency-key first");
+    }
+    server.run_json_command("delete t z -1");
+    assert_eq!(list_rows(&server, "t"), [(json!("x y"), json!(4.0)), (json!("0"), json!(16.0))]);
+}
+
+#[test]
+fn add_files_stops_at_an_invalid_file_and_resumes() {
+    let server = Server::start(&[]);
+    server.create_table(4);
+    let write_part = |index: i64| {
+        let rows = create_rows(index * 10, &generate_vectors(index as u64, 10, 4));
+        server.write_file(&format!("store/raw/day={index}/part.parquet"), encode_parquet(&rows));
+    };
+    (0..4).for_each(write_part);
+    server.write_file("store/raw/_SUCCESS", "");
+    server.write_file("store/raw/_temporary/part.parquet", "unfinished");
+    server.write_file("store/raw/day=2/part.parquet", "truncated");
+    let output = server.run_command("add-files t raw/ --batch-size 1 --concurrency 1");
+    expect_failure(output, 1, &["raw/day=2/part.parquet", "2 of 4"]);
+
+    write_part(2);
+    let summary = server.run_json_command("add-files t raw");
+    assert_eq!((&summary["file_count"], &summary["skipped_file_count"]), (&json!(2), &json!(2)));
+    assert_eq!(list_rows(&server, "t").len(), 40);
+    expect_failure(server.run_command("add-files t absent"), 1, &["absent"]);
+}
+
+#[test]
+fn recall_and_verify_report_through_their_exit_codes() {
+    let server = Server::start(&["--small-thresholds"]);
+    server.create_table(4);
+    let vectors = generate_vectors(5, 3000, 4);
+    server.append_parquet(&create_rows(0, &vectors)).expect_status(200);
+    assert!(server.run_json_command("rebuild t --wait")["generation"].is_u64());
+    server.write_file("queries.jsonl", format_lines(&generate_vectors(6, 300, 4)));
+    assert_eq!(server.run_json_command("recall t --queries queries.jsonl")["query_count"], 300);
+    assert!(server.run_json_command("recall t")["recall"].as_f64().unwrap() <= 1.0);
+    expect_failure(server.run_command("recall t --min-recall 1.01"), 4, &["below 1.01"]);
+
+    server.run_json_command("verify t");
+    let file = server.run_json_command("files t")["files"][0]["path"].as_str().unwrap().to_owned();
+    let path = server.get_directory().join("store").join(&file);
+    let mut content = std::fs::read(&path).unwrap();
+    content[30_000] ^= 1;
+    std::fs::write(path, content).unwrap();
+    let output = server.run_command("verify t");
+    assert!(String::from_utf8_lossy(&output.stdout).contains(&file));
+    expect_failure(output, 4, &["damaged"]);
+}
+
+#[test]
+fn exit_code_tells_a_refusal_from_an_outage() {
+    let mut server = Server::start(&[]);
+    expect_failure(server.run_command("status absent"), 1, &["absent"]);
+    expect_failure(server.run_command("search t"), 2, &["--vector"]);
+    server.child.kill().unwrap();
+    server.child.wait().unwrap();
+    expect_failure(server.run_command("status --retry-seconds 0"), 3, &[&server.url]);
+}

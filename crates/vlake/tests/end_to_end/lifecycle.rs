@@ -1,0 +1,84 @@
+//! `serve`, `up` and `demo`: starting, stopping and restarting.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, test_kill_process};
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+#[test]
+fn acknowledged_rows_survive_a_kill() {
+    let mut server = Server::start(&[]);
+    server.create_table(2);
+    server.append_parquet(&create_rows(5, &[vec![1.0, 2.0]])).expect_status(200);
+    server.child.kill().unwrap();
+    assert_eq!(server.start_peer(&[]).search_ids(json!({"vector": [0, 0]})), [5]);
+}
+
+#[test]
+fn sigterm_hands_the_shards_over_and_leaves_the_cluster() {
+    let survivor = Server::start(&["--small-thresholds"]);
+    let mut leaver = survivor.start_peer(&["--small-thresholds"]);
+    survivor.create_table(8);
+    let vectors = generate_vectors(2, 5000, 8);
+    leaver.append_parquet(&create_rows(0, &vectors)).expect_status(200);
+    leaver.build_index();
+    let count_nodes =
+        || survivor.get("/v1/cluster").expect_status(200)["nodes"].as_array().unwrap().len();
+    assert_eq!(count_nodes(), 2);
+
+    send_signal(leaver.child.id(), Signal::TERM);
+    let mut ids = (0..5000).cycle();
+    wait_until("the node has exited", || {
+        let id = ids.next().unwrap();
+        assert_eq!(survivor.search_ids(json!({"vector": vectors[id], "k": 1})), [id]);
+        leaver.child.try_wait().unwrap().is_some()
+    });
+    assert!(leaver.child.wait().unwrap().success());
+    assert_eq!(count_nodes(), 1);
+}
+
+#[test]
+fn invalid_flags_are_named() {
+    let server = Server::start(&[]);
+    let address = server.url.trim_start_matches("http://");
+    let serve = |flags: &str| server.run_command(&format!("serve --store store {flags}"));
+    expect_failure(serve(&format!("--listen {address}")), 1, &["cannot listen", address]);
+    expect_failure(serve("--listen 7700"), 1, &["--listen", "HOST:PORT"]);
+    expect_failure(serve("--memory-limit 1MiB"), 1, &["--memory-limit"]);
+    expect_failure(serve("--roles query,cache"), 2, &["cache", "ingest"]);
+}
+
+#[test]
+fn up_outlives_a_node_and_stops_the_others_on_sigterm() {
+    let directory = TempDir::new().unwrap();
+    let flags = ["up", "--store", "store", "--nodes", "2", "--port", "0", "--log-level", "error"];
+    let mut up =
+        create_command(&flags).current_dir(&directory).stdout(Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(up.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let lines: Vec<String> = lines.take_while(|line| !line.starts_with("ready")).collect();
+    let nodes: Vec<Vec<&str>> = lines.iter().map(|line| line.split(' ').collect()).collect();
+    let process_ids: Vec<u32> = nodes.iter().map(|fields| fields[1].parse().unwrap()).collect();
+    send_signal(process_ids[0], Signal::KILL);
+    let output =
+        create_command(&["create-table", "t", "--dimension", "2", "--url", nodes[1][2]]).output();
+    send_signal(up.id(), Signal::TERM);
+
+    assert!(up.wait().unwrap().success());
+    assert!(output.unwrap().status.success());
+    let roles: Vec<&str> = nodes.iter().map(|fields| fields[3]).collect();
+    assert_eq!(roles, ["query,ingest", "query,ingest", "index"]);
+    for process_id in process_ids {
+        assert!(test_kill_process(Pid::from_raw(process_id as i32).unwrap()).is_err());
+    }
+}
+
+#[test]
+fn demo_keeps_every_promise() {
+    let flags = ["demo", "--rows", "50000", "--seconds", "10", "--rate", "100", "--seed", "1"];
+    let output = create_command(&flags).stderr(Stdio::inherit()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}

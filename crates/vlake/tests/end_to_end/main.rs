@@ -1,0 +1,10 @@
+//! Tests of the `vlake` binary as its users run it: real processes, sockets and directories.
+
+#![allow(clippy::disallowed_methods)]
+
+mod api;
+mod cli;
+mod documentation;
+mod lifecycle;
+mod security;
+mod support;

@@ -1,0 +1,148 @@
+//! Tokens, TLS, paths and size limits.
+
+use std::fs::File;
+use std::io::{Cursor, Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use reqwest::Method;
+use reqwest::blocking::Body;
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+#[test]
+fn tokens_decide_access_and_stay_out_of_the_log() {
+    let directory = Arc::new(TempDir::new().unwrap());
+    let log_path = directory.path().join("log");
+    let flags =
+        ["--token", "old-secret,new-secret", "--read-token", "read-secret", "--log-level", "trace"];
+    let server = Server::start_in(directory, &flags, File::create(&log_path).unwrap().into());
+    let send = |token: &str, method: Method, path: &str, body: &'static str| {
+        send_request(server.create_request(method, path).bearer_auth(token).body(body))
+    };
+    let settings = r#"{"name": "t", "dimension": 1}"#;
+
+    server.get("/healthz").expect_status(200);
+    server.get("/readyz").expect_status(200);
+    for path in ["/v1/tables", "/metrics", "/v1/cluster"] {
+        server.get(path).expect_error(401, "unauthenticated", "Authorization");
+        send("wrong-secret", Method::GET, path, "").expect_error(401, "unauthenticated", "token");
+        send("read-secret", Method::GET, path, "").expect_status(200);
+    }
+    send("read-secret", Method::POST, "/v1/tables", settings).expect_error(
+        403,
+        "permission_denied",
+        "read-only",
+    );
+    send("old-secret", Method::POST, "/v1/tables", settings).expect_status(201);
+    send("read-secret", Method::POST, "/v1/tables/t/search", r#"{"vector": [1]}"#)
+        .expect_status(200);
+    for call in ["append", "upsert", "files", "delete", "rebuild", "gc", "verify"] {
+        send("read-secret", Method::POST, &format!("/v1/tables/t/{call}"), "{}").expect_status(403);
+    }
+    send("read-secret", Method::DELETE, "/v1/tables/t", "").expect_status(403);
+    send("new-secret", Method::DELETE, "/v1/tables/t", "").expect_status(200);
+    send("new-secret", Method::PUT, "/v1/node/faults", "{}").expect_error(
+        403,
+        "permission_denied",
+        "--allow-fault-injection",
+    );
+
+    let log = std::fs::read_to_string(log_path).unwrap();
+    assert!(log.contains("listening") && !log.contains("-secret"), "{log}");
+}
+
+#[test]
+fn node_off_loopback_needs_a_token() {
+    let directory = TempDir::new().unwrap();
+    let flags = ["serve", "--store", "store", "--listen", "0.0.0.0:0", "--exit-on-stdin-close"];
+    let output = create_command(&flags).current_dir(&directory).output().unwrap();
+    expect_failure(output, 1, &["--token"]);
+}
+
+#[test]
+fn node_without_tokens_refuses_web_pages() {
+    let server = Server::start(&[]);
+    let request =
+        server.create_request(Method::POST, "/v1/tables").header("origin", "http://localhost:8000");
+    send_request(request.body(r#"{"name": "t", "dimension": 1}"#)).expect_error(
+        403,
+        "permission_denied",
+        "Origin",
+    );
+}
+
+#[test]
+fn client_accepts_only_the_certificate_that_it_trusts() {
+    let directory = Arc::new(TempDir::new().unwrap());
+    for name in ["node", "other"] {
+        let pair = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        let path = directory.path().join(name);
+        std::fs::write(path.with_extension("pem"), pair.cert.pem()).unwrap();
+        std::fs::write(path.with_extension("key"), pair.signing_key.serialize_pem()).unwrap();
+    }
+    let flags = ["--tls-certificate", "node.pem", "--tls-key", "node.key"];
+    let server = Server::start_in(directory, &flags, std::process::Stdio::inherit());
+    assert!(server.url.starts_with("https://"));
+    assert_eq!(server.run_json_command("status --ca-certificate node.pem")["tables"], json!([]));
+    let output = server.run_command("status --ca-certificate other.pem --retry-seconds 0");
+    expect_failure(output, 3, &["certificate"]);
+}
+
+#[test]
+fn names_and_paths_cannot_leave_the_store() {
+    let server = Server::start(&[]);
+    server.create_table(1);
+    let outside =
+        server.write_file("outside.parquet", encode_parquet(&create_rows(0, &[vec![1.0]])));
+    for name in ["../x", "a/b", "..", ".", "", "_cluster", "a\nb"] {
+        server.post("/v1/tables", json!({"name": name, "dimension": 1})).expect_error(
+            400,
+            "invalid_argument",
+            "name",
+        );
+    }
+    for path in [
+        "../outside.parquet",
+        "a/../../outside.parquet",
+        outside.to_str().unwrap(),
+        "_cluster/secret",
+    ] {
+        server.post("/v1/tables/t/files", json!({"paths": [path]})).expect_status(400);
+        server.get(&format!("/v1/store/files?prefix={path}")).expect_status(400);
+    }
+    assert!(matches!(server.get("/v1/tables/..%2Fstore%2Ft").status, 400 | 404));
+    assert_eq!(server.get_status()["file_count"], 0);
+}
+
+#[test]
+fn oversized_body_is_refused_before_it_is_sent() {
+    let server = Server::start(&[]);
+    let mut stream = TcpStream::connect(server.url.trim_start_matches("http://")).unwrap();
+    let head = "POST /v1/tables/t/append HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n";
+    write!(stream, "{head}Content-Length: 268435457\r\nExpect: 100-continue\r\n\r\n").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 413") && response.contains("too_large"), "{response}");
+}
+
+#[test]
+fn requests_above_the_limits_get_their_error() {
+    let server = Server::start(&["--memory-limit", "128MiB"]);
+    server.create_table(1);
+    let content = vec![b' '; 40 << 20];
+    for body in [Body::from(content.clone()), Body::new(Cursor::new(content))] {
+        let request = server.create_request(Method::POST, "/v1/tables/t/append").body(body);
+        send_request(request).expect_error(413, "too_large", "--memory-limit");
+    }
+    let server = server.start_peer(&[]);
+    server.post("/v1/tables/t/delete", json!({"ids": vec![0; 1_000_001]})).expect_error(
+        413,
+        "too_large",
+        "1000000",
+    );
+    let reply = server.post("/v1/tables/t/search-batch", json!({"vectors": vec![[1]; 1001]}));
+    reply.expect_error(400, "invalid_argument", "1000");
+}
