@@ -78,6 +78,16 @@ impl ColumnLayout {
             .take_while(|(_, overlap)| !overlap.is_empty())
     }
 
+    /// The first row from `row` on that can be read without decoding earlier rows. `row` is not 0.
+    pub fn find_split_row(&self, row: u32) -> u32 {
+        match self.find_extents(&(row - 1..row)).last() {
+            Some((Extent { values, content: ExtentContent::Pages { .. } }, _)) => {
+                (values.end / self.values_per_row) as u32
+            }
+            _ => row,
+        }
+    }
+
     /// The memory that a read of `rows` takes, before the conversion of its values.
     pub fn estimate_memory_bytes(&self, rows: &Range<u32>) -> usize {
         let value_size_bytes = self.column_type.value_type.get_size_bytes().unwrap_or(0);

@@ -60,6 +60,26 @@ impl Reader {
         RowStream::new(self.open_file(file)?, rows, batch_size_bytes)
     }
 
+    /// Splits `rows` into ranges of about `row_count` rows, to be streamed in parallel. A range is
+    /// longer where its end would cut a compressed page, which both streams would have to decode.
+    pub fn split_rows(
+        &self,
+        file: &DataFile,
+        rows: Range<u32>,
+        row_count: u32,
+    ) -> Result<Vec<Range<u32>>> {
+        let column = &self.open_file(file)?.layout.vectors;
+        let (mut ranges, mut start) = (Vec::new(), rows.start);
+        while start < rows.end {
+            let remaining_count = rows.end - start;
+            let min_end = start + remaining_count / remaining_count.div_ceil(row_count.max(1));
+            let end = column.find_split_row(min_end).min(rows.end);
+            ranges.push(start..end);
+            start = end;
+        }
+        Ok(ranges)
+    }
+
     /// Loads a file for [`ExactSearch::scan_file`]. `Residency::Codes` reads the file index, and
     /// the data file if that is missing or damaged.
     pub async fn load_file(&self, file: &DataFile, residency: Residency) -> Result<LoadedFile> {

@@ -1,0 +1,282 @@
+//! Bad input gets an error that names the file, the row and the cause, and commits nothing.
+
+use std::sync::Arc;
+
+use arrow_array::types::Float32Type;
+use arrow_array::*;
+use arrow_ipc::CompressionType;
+use bytes::Bytes;
+use parquet::basic::Compression;
+use parquet::file::properties::{WriterProperties, WriterVersion};
+use rand::RngExt;
+use vlake_catalog::TableSettings;
+use vlake_core::{Error, ErrorKind, IdType};
+use vlake_table::{MAX_ID_SIZE_BYTES, RowFormat, TableOptions, validate_rows};
+
+use crate::fixture::*;
+
+#[track_caller]
+fn assert_error(error: Error, kind: ErrorKind, expected_text: &str) {
+    assert_eq!(error.kind(), kind, "{error}");
+    assert!(error.to_string().contains(expected_text), "{error} lacks {expected_text}");
+}
+
+async fn assert_rejected(settings: TableSettings, batch: &RecordBatch, expected_text: &str) {
+    let fixture = Fixture::new(settings).await;
+    let parquet = encode_parquet(batch, create_small_page_properties());
+    let error = fixture.register(parquet.clone()).await.unwrap_err();
+    assert!(error.to_string().starts_with("file \"import/0.parquet\": "), "{error}");
+    for error in [
+        error,
+        fixture.append(RowFormat::Parquet, parquet).await.unwrap_err(),
+        fixture.append(RowFormat::Arrow, encode_arrow(batch, None)).await.unwrap_err(),
+    ] {
+        assert_error(error, ErrorKind::InvalidArgument, expected_text);
+    }
+    assert_eq!(fixture.count_files().await, 0);
+}
+
+fn create_batch_with_vector(bad_row: usize, vector: Option<Vec<Option<f32>>>) -> RecordBatch {
+    let mut vectors = vec![Some(vec![Some(1.0); 3]); 600];
+    vectors[bad_row] = vector;
+    let vectors = ListArray::from_iter_primitive::<Float32Type, _, _>(vectors);
+    create_batch(Arc::new(Int64Array::from_iter_values(0..600)), Arc::new(vectors))
+}
+
+#[tokio::test]
+async fn bad_vector_is_named_by_row_and_cause() {
+    let create_vector = |values: &[f32]| Some(values.iter().copied().map(Some).collect());
+    let cases = [
+        (None, "vector is null"),
+        (create_vector(&[]), "vector has 0 values, but the table's dimension is 3"),
+        (create_vector(&[1.0; 2]), "vector has 2 values, but the table's dimension is 3"),
+        (create_vector(&[1.0; 6]), "vector has 6 values, but the table's dimension is 3"),
+        (Some(vec![Some(1.0), None, Some(1.0)]), "vector value 1 is null"),
+        (create_vector(&[1.0, 1.0, f32::NAN]), "vector value 2 is NaN"),
+        (create_vector(&[f32::NEG_INFINITY, 1.0, 1.0]), "vector value 0 is infinite"),
+        (create_vector(&[0.0, -0.0, 0.0]), "vector is zero"),
+    ];
+    for (vector, cause) in cases {
+        // The first and last rows of the file and of a row group.
+        for row in [0, 249, 250, 333, 599] {
+            let batch = create_batch_with_vector(row, vector.clone());
+            assert_rejected(TableSettings::new(3), &batch, &format!("row {row}: {cause}")).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn bad_id_or_column_is_named() {
+    let vectors = create_list(Arc::new(Float32Array::from(vec![1.0; 2])), 1);
+    let ids: ArrayRef = Arc::new(Int64Array::from(vec![1, 2]));
+    let replace_ids = |ids: ArrayRef| create_batch(ids, vectors.clone());
+    let replace_values = |values: ArrayRef| create_batch(ids.clone(), create_list(values, 1));
+    let cases = [
+        (replace_ids(Arc::new(Int64Array::from(vec![Some(1), None]))), "row 1: id is null"),
+        (
+            replace_ids(Arc::new(UInt64Array::from(vec![1, 1 << 63]))),
+            "row 1: id 9223372036854775808",
+        ),
+        (
+            replace_ids(Arc::new(StringArray::from(vec!["1", "2"]))),
+            "\"id\" is string, but must be an integer",
+        ),
+        (replace_ids(Arc::new(Float64Array::from(vec![1.0, 2.0]))), "\"id\" is double"),
+        (replace_ids(Arc::new(TimestampNanosecondArray::from(vec![1, 2]))), "\"id\" is timestamp"),
+        (
+            replace_values(Arc::new(Float64Array::from(vec![1.0, 1e300]))),
+            "row 1: vector value 0 is infinite or outside",
+        ),
+        (replace_values(Arc::new(Int32Array::from(vec![1, 2]))), "\"vector\" is a list of int32"),
+        (
+            create_batch(ids.clone(), Arc::new(Float32Array::from(vec![1.0; 2]))),
+            "\"vector\" is float, but must be a list",
+        ),
+        (
+            RecordBatch::try_from_iter([("id", ids.clone()), ("embedding", vectors.clone())])
+                .unwrap(),
+            "column \"vector\" is missing; the columns are [\"id\", \"embedding\"]",
+        ),
+    ];
+    for (batch, expected_text) in cases {
+        assert_rejected(TableSettings::new(1), &batch, expected_text).await;
+    }
+    let settings = TableSettings { id_type: IdType::String, ..TableSettings::new(1) };
+    let long_ids = StringArray::from(vec![String::new(), "x".repeat(MAX_ID_SIZE_BYTES + 1)]);
+    assert_rejected(
+        settings.clone(),
+        &replace_ids(Arc::new(long_ids)),
+        "row 1: id has 16385 bytes",
+    )
+    .await;
+    let binary_ids = BinaryArray::from(vec![&b"a"[..], b"\xff"]);
+    assert_rejected(settings, &replace_ids(Arc::new(binary_ids)), "row 1: id is not valid UTF-8")
+        .await;
+}
+
+#[tokio::test]
+async fn bad_json_is_named() {
+    let fixture = Fixture::new(TableSettings::new(2)).await;
+    let row_cases = [
+        (r#"{"id": 2, "vector": [1, 2, 3]}"#, "row 1: vector has 3 values"),
+        (r#"{"id": 2, "vector": [1, null]}"#, "row 1: vector value 1 is null"),
+        (r#"{"id": 2, "vector": [1, 1e39]}"#, "row 1: vector value 1 is infinite"),
+        (r#"{"id": 2, "vector": [0, 0]}"#, "row 1: vector is zero"),
+        (r#"{"id": 2, "vector": null}"#, "row 1: invalid type: null, expected column \"vector\""),
+        (r#"{"id": 2}"#, "row 1: column \"vector\" is missing"),
+        (r#"{"id": null, "vector": [1, 2]}"#, "row 1: column \"id\" is null or missing"),
+        (r#"{"id": "2", "vector": [1, 2]}"#, "row 1: id \"2\" is not an int64"),
+        (r#"{"id": 2.5, "vector": [1, 2]}"#, "row 1: id 2.5 is not an int64"),
+        (r#"{"id": 2, "id": 3, "vector": [1, 2]}"#, "row 1: column \"id\" occurs twice"),
+        (
+            r#"{"id": 2, "vector": [1, 2], "vector": [1, 2]}"#,
+            "row 1: column \"vector\" occurs twice",
+        ),
+        ("[]", "row 1: invalid type: sequence, expected a row"),
+    ];
+    let create_body = |row| format!(r#"{{"rows": [{{"id": 1, "vector": [1, 2]}}, {row}]}}"#);
+    let body_cases = [
+        ("{}", "missing field `rows`"),
+        (r#"{"rows": [], "row": 1}"#, "unknown field `row`"),
+        (r#"{"rows": []} {}"#, "trailing characters"),
+        ("", "JSON body is malformed"),
+    ];
+    let cases = row_cases.map(|(row, text)| (create_body(row), text));
+    for (body, expected_text) in
+        cases.into_iter().chain(body_cases.map(|(body, text)| (body.into(), text)))
+    {
+        let error = fixture.append(RowFormat::Json, body).await.unwrap_err();
+        assert_error(error, ErrorKind::InvalidArgument, expected_text);
+    }
+    assert_eq!(fixture.count_files().await, 0);
+}
+
+#[test]
+fn validate_rows_numbers_rows_from_first_row() {
+    let settings = TableSettings::new(3);
+    let batch = create_batch_with_vector(5, None);
+    let inputs = [
+        (RowFormat::Arrow, encode_arrow(&batch, None)),
+        (RowFormat::Parquet, encode_parquet(&batch, WriterProperties::builder())),
+        (
+            RowFormat::Json,
+            format!(r#"{{"rows": [{}{{}}]}}"#, r#"{"id":1,"vector":[1,2,3]},"#.repeat(5)).into(),
+        ),
+    ];
+    for (format, content) in inputs {
+        let error = validate_rows(&settings, format, content, 1000).unwrap_err();
+        assert_error(error, ErrorKind::InvalidArgument, "row 1005: ");
+    }
+    let content = encode_arrow(&batch.slice(6, 50), None);
+    assert_eq!(validate_rows(&settings, RowFormat::Arrow, content, 1000).unwrap(), 50);
+}
+
+#[tokio::test]
+async fn compressed_input_past_a_limit_is_refused() {
+    let options = TableOptions {
+        max_decoded_size_bytes: 1 << 20,
+        max_page_size_bytes: 2 << 20,
+        ..TableOptions::default()
+    };
+    let fixture = Fixture::with_options(TableSettings::new(1000), options, 1 << 30).await;
+    let batch = create_float32_batch(&vec![1.0; 1_000_000], 1000);
+    let create_properties = |page_size_bytes, has_dictionary| {
+        WriterProperties::builder()
+            .set_compression(Compression::ZSTD(Default::default()))
+            .set_data_page_size_limit(page_size_bytes)
+            .set_dictionary_enabled(has_dictionary)
+    };
+    let small_pages = encode_parquet(&batch, create_properties(1 << 16, false));
+    let cases = [
+        (
+            RowFormat::Arrow,
+            encode_arrow(&batch, Some(CompressionType::ZSTD)),
+            "the decoded data takes",
+        ),
+        (RowFormat::Parquet, small_pages.clone(), "the decoded data takes"),
+        (
+            RowFormat::Parquet,
+            encode_parquet(&batch, create_properties(1 << 30, false)),
+            "a page takes",
+        ),
+        (
+            RowFormat::Parquet,
+            encode_parquet(&batch, create_properties(1 << 30, true)),
+            "page decodes to more than",
+        ),
+    ];
+    for (format, content, expected_text) in cases {
+        assert!(content.len() < 50_000);
+        assert_error(
+            fixture.append(format, content).await.unwrap_err(),
+            ErrorKind::TooLarge,
+            expected_text,
+        );
+    }
+    assert_eq!(fixture.register(small_pages).await.unwrap().row_count, 1000);
+
+    let fixture =
+        Fixture::with_options(TableSettings::new(1000), TableOptions::default(), 1 << 20).await;
+    let error = fixture.append(RowFormat::Arrow, encode_arrow(&batch, None)).await.unwrap_err();
+    assert_error(error, ErrorKind::TooLarge, "memory limit");
+}
+
+/// Whatever is accepted must be readable, and whatever is refused is the client's error.
+#[tokio::test]
+async fn mutated_input_is_refused_or_readable() {
+    let settings = TableSettings { id_type: IdType::String, ..TableSettings::new(3) };
+    let ids = StringArray::from_iter_values((0..40).map(|row| format!("row {row}")));
+    let batch = create_batch(
+        Arc::new(ids),
+        create_list(Arc::new(Float32Array::from(generate_values(120, 1))), 3),
+    );
+    let version_2 = WriterProperties::builder().set_writer_version(WriterVersion::PARQUET_2_0);
+    let inputs = [
+        (RowFormat::Parquet, encode_parquet(&batch, WriterProperties::builder())),
+        (RowFormat::Parquet, encode_parquet(&batch, version_2.set_dictionary_enabled(false))),
+        (
+            RowFormat::Parquet,
+            encode_parquet(
+                &batch,
+                create_small_page_properties().set_compression(Compression::SNAPPY),
+            ),
+        ),
+        (RowFormat::Arrow, encode_arrow(&batch, None)),
+        (RowFormat::Arrow, encode_arrow(&batch, Some(CompressionType::ZSTD))),
+        (
+            RowFormat::Json,
+            Bytes::from(r#"{"rows": [{"id": "a", "vector": [1, 2, 3], "x": [{}]}]}"#),
+        ),
+    ];
+    let mut rng = create_rng(7);
+    for (format, original) in inputs {
+        let fixture = Fixture::new(settings.clone()).await;
+        let mut refused_count = 0;
+        for _ in 0..1500 {
+            let mut content = original.to_vec();
+            for _ in 0..rng.random_range(1..4) {
+                let index = rng.random_range(0..content.len());
+                content[index] =
+                    [rng.random(), 0, 0xff, content[index] ^ 1][rng.random_range(0..4)];
+            }
+            if rng.random_bool(0.05) {
+                content.truncate(rng.random_range(0..content.len()));
+            }
+            match fixture.append(format, content).await {
+                Ok(file) => {
+                    let (ids, values) = fixture.read_rows(&file, 0..file.row_count).await.unwrap();
+                    assert_eq!((ids.len(), values.len()), (file.row_count as usize, 3 * ids.len()));
+                    assert!(values.iter().all(|value| value.is_finite()));
+                }
+                Err(error) => {
+                    assert!(
+                        matches!(error.kind(), ErrorKind::InvalidArgument | ErrorKind::TooLarge),
+                        "{error}"
+                    );
+                    refused_count += 1;
+                }
+            }
+        }
+        assert!(refused_count > 300, "{format:?}: {refused_count}");
+    }
+}

@@ -1,0 +1,152 @@
+//! A table on an in-memory store, and builders of input files.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, Int64Array, RecordBatch};
+use arrow_ipc::CompressionType;
+use arrow_ipc::writer::{IpcWriteOptions, StreamWriter};
+use arrow_schema::Field;
+use bytes::Bytes;
+use parquet::arrow::ArrowWriter;
+use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use vlake_catalog::{Catalog, CatalogOptions, DataFile, Table, TableSettings};
+use vlake_core::{Environment, MemoryBudget, Result, RowId};
+use vlake_storage::{InstrumentedStore, MemoryStore, RequestKind, Store};
+use vlake_table::{Reader, RowFormat, TableOptions, Write, WriteOutcome, Writer};
+
+pub struct Fixture {
+    pub store: Arc<InstrumentedStore>,
+    pub catalog: Catalog,
+    pub table: Table,
+    pub writer: Writer,
+    pub reader: Reader,
+}
+
+impl Fixture {
+    pub async fn new(settings: TableSettings) -> Self {
+        Self::with_options(settings, TableOptions::default().with_small_thresholds(), 1 << 30).await
+    }
+
+    pub async fn with_options(
+        settings: TableSettings,
+        options: TableOptions,
+        memory_bytes: usize,
+    ) -> Self {
+        let environment = Environment::for_test(1);
+        let store =
+            Arc::new(InstrumentedStore::new(Arc::new(MemoryStore::new()), environment.clone()));
+        let catalog =
+            Catalog::new(environment.clone(), store.clone(), None, CatalogOptions::default());
+        let reader = Reader::new(environment.clone(), store.clone(), &settings);
+        let table = catalog.create_table("media", settings, None).await.unwrap();
+        let budget = MemoryBudget::new(memory_bytes);
+        let writer =
+            Writer::new(environment, store.clone(), catalog.clone(), budget, None, options);
+        Self { store, catalog, table, writer, reader }
+    }
+
+    pub async fn write(&self, write: Write) -> Result<WriteOutcome> {
+        self.writer.write(&self.table, write, None).await
+    }
+
+    pub async fn append(&self, format: RowFormat, content: impl Into<Bytes>) -> Result<DataFile> {
+        self.write(Write::Append { format, content: content.into() }).await?;
+        Ok(self.get_last_file().await)
+    }
+
+    /// Stores `content` outside the table and registers it.
+    pub async fn register(&self, content: Bytes) -> Result<DataFile> {
+        let path = format!("import/{}.parquet", self.count_files().await);
+        self.store.put(&path, content).await?;
+        self.write(Write::AddFiles { paths: vec![path] }).await?;
+        Ok(self.get_last_file().await)
+    }
+
+    pub async fn count_files(&self) -> u32 {
+        self.table.get_fresh_head().await.unwrap().get_next_file_id()
+    }
+
+    pub async fn get_last_file(&self) -> DataFile {
+        let head = self.table.get_fresh_head().await.unwrap();
+        head.get_file(head.get_next_file_id() - 1).await.unwrap()
+    }
+
+    pub fn count_reads(&self) -> u64 {
+        self.store.get_totals(RequestKind::Get).request_count
+    }
+
+    pub async fn read_rows(
+        &self,
+        file: &DataFile,
+        rows: Range<u32>,
+    ) -> Result<(Vec<RowId>, Vec<f32>)> {
+        let mut stream = self.reader.stream_rows(file, rows.clone(), 10_000)?;
+        let (mut ids, mut vectors) = (Vec::new(), Vec::new());
+        while let Some(batch) = stream.fetch_next().await? {
+            for (row, id, vector) in batch.decode()?.iter() {
+                assert_eq!(row, rows.start + ids.len() as u32);
+                ids.push(id.into());
+                vectors.extend(vector);
+            }
+        }
+        Ok((ids, vectors))
+    }
+}
+
+pub fn create_rng(seed: u64) -> Xoshiro256PlusPlus {
+    Xoshiro256PlusPlus::seed_from_u64(seed)
+}
+
+/// Values that are exact in float16, and never zero.
+pub fn generate_values(count: usize, seed: u64) -> Vec<f32> {
+    let mut rng = create_rng(seed);
+    (0..count).map(|_| (rng.random_range(-512..512) as f32 + 0.5) / 256.0).collect()
+}
+
+pub fn create_list(values: ArrayRef, dimension: usize) -> ArrayRef {
+    let field = Arc::new(Field::new("element", values.data_type().clone(), true));
+    Arc::new(FixedSizeListArray::new(field, dimension as i32, values, None))
+}
+
+pub fn create_batch(ids: ArrayRef, vectors: ArrayRef) -> RecordBatch {
+    RecordBatch::try_from_iter([("id", ids), ("vector", vectors)]).unwrap()
+}
+
+/// The id of each row is its position.
+pub fn create_float32_batch(values: &[f32], dimension: usize) -> RecordBatch {
+    let ids = Int64Array::from_iter_values(0..(values.len() / dimension) as i64);
+    create_batch(
+        Arc::new(ids),
+        create_list(Arc::new(Float32Array::from(values.to_vec())), dimension),
+    )
+}
+
+/// Several row groups and pages for a few hundred rows.
+pub fn create_small_page_properties() -> WriterPropertiesBuilder {
+    WriterProperties::builder()
+        .set_max_row_group_row_count(Some(250))
+        .set_write_batch_size(50)
+        .set_data_page_size_limit(700)
+        .set_dictionary_page_size_limit(2000)
+}
+
+pub fn encode_parquet(batch: &RecordBatch, properties: WriterPropertiesBuilder) -> Bytes {
+    let mut writer =
+        ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build())).unwrap();
+    writer.write(batch).unwrap();
+    writer.into_inner().unwrap().into()
+}
+
+/// Splits `batch` into batches of at most 200 rows.
+pub fn encode_arrow(batch: &RecordBatch, compression: Option<CompressionType>) -> Bytes {
+    let options = IpcWriteOptions::default().try_with_compression(compression).unwrap();
+    let mut writer =
+        StreamWriter::try_new_with_options(Vec::new(), &batch.schema(), options).unwrap();
+    for start in (0..batch.num_rows()).step_by(200) {
+        writer.write(&batch.slice(start, 200.min(batch.num_rows() - start))).unwrap();
+    }
+    writer.into_inner().unwrap().into()
+}

@@ -1,0 +1,8 @@
+//! Tests of the crate's public API on an in-memory store.
+
+mod bad_input;
+mod corruption;
+mod fixture;
+mod formats;
+mod search;
+mod writes;

@@ -1,0 +1,190 @@
+//! Upserts, deletes, registration, idempotency keys and the fence.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parquet::file::properties::WriterProperties;
+use serde_json::json;
+use tokio::sync::watch;
+use vlake_catalog::{CatalogOptions, TableSettings};
+use vlake_core::{ErrorKind, RowId, RowIdRef};
+use vlake_storage::{Fault, RequestKind, Store};
+use vlake_table::{RowFormat, Write};
+
+use crate::fixture::*;
+
+fn encode_rows(ids: &[i64]) -> Bytes {
+    let rows: Vec<_> = ids.iter().map(|id| json!({"id": id, "vector": [1, 2]})).collect();
+    json!({"rows": rows}).to_string().into()
+}
+
+fn create_append(ids: &[i64]) -> Write {
+    Write::Append { format: RowFormat::Json, content: encode_rows(ids) }
+}
+
+fn create_upsert(ids: &[i64]) -> Write {
+    Write::Upsert { format: RowFormat::Json, content: encode_rows(ids) }
+}
+
+/// Pauses each put of a data file after it is stored, until the sender is dropped.
+fn pause_data_puts(fixture: &Fixture) -> watch::Sender<()> {
+    let (sender, receiver) = watch::channel(());
+    fixture.store.set_fault_hook(move |request| {
+        let mut receiver = receiver.clone();
+        let is_data_put = request.kind == RequestKind::Put && request.path.contains("/data/");
+        is_data_put
+            .then(|| Fault::PauseAfter(async move { drop(receiver.changed().await) }.boxed()))
+    });
+    sender
+}
+
+#[tokio::test]
+async fn upsert_and_delete_hide_only_earlier_rows() {
+    let fixture = Fixture::new(TableSettings::new(2)).await;
+    assert_eq!(fixture.write(create_append(&[1, 1, 2, 3])).await.unwrap().row_count, 4);
+    assert_eq!(fixture.write(create_upsert(&[2, 4])).await.unwrap().row_count, 2);
+    let outcome = fixture.write(Write::Delete { ids: vec![RowId::Int64(3)] }).await.unwrap();
+    let head = fixture.table.get_fresh_head().await.unwrap();
+    assert_eq!(outcome.snapshot, head.get_id());
+    let hidden = [(1, 0), (2, 0), (3, 0), (2, 1), (4, 1)]
+        .map(|(id, file_id)| head.is_hidden(RowIdRef::Int64(id), file_id));
+    assert_eq!(hidden, [false, true, true, false, false]);
+
+    let error = fixture.write(create_upsert(&[5, 6, 5])).await.unwrap_err();
+    assert!(error.to_string().starts_with("row 2: id 5 is in row 0 too"), "{error}");
+    let error =
+        fixture.write(Write::Delete { ids: vec![RowId::String("3".into())] }).await.unwrap_err();
+    assert_eq!(error.to_string(), "ids[0] is \"3\", but the table's id_type is int64");
+    let error =
+        fixture.write(Write::Delete { ids: vec![RowId::Int64(1); 1_000_001] }).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::TooLarge);
+    assert_eq!(fixture.table.get_fresh_head().await.unwrap().get_id(), head.get_id());
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_key_commits_once_also_while_the_first_write_is_in_flight() {
+    let fixture = Fixture::new(TableSettings::new(2)).await;
+    let write_with_key =
+        |write| fixture.writer.write(&fixture.table, write, Some("key".to_owned()));
+    let pause = pause_data_puts(&fixture);
+    let resume = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(fixture.store.list_all("media/data").await.unwrap().len(), 2);
+        drop(pause);
+    };
+    let (first, second, ()) = tokio::join!(
+        write_with_key(create_append(&[1])),
+        write_with_key(create_append(&[1])),
+        resume
+    );
+    let first = first.unwrap();
+    assert_eq!(second.unwrap(), first);
+    assert_eq!(write_with_key(create_append(&[1])).await.unwrap(), first);
+    for other in [create_append(&[2]), create_upsert(&[1])] {
+        assert_eq!(
+            write_with_key(other).await.unwrap_err().kind(),
+            ErrorKind::IdempotencyKeyReused
+        );
+    }
+    assert_eq!(fixture.count_files().await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_whose_staged_file_was_collected_stages_it_again() {
+    let fixture =
+        Fixture::new(TableSettings { retention_seconds: 1, ..TableSettings::new(2) }).await;
+    let pause = pause_data_puts(&fixture);
+    let collect_staged_file = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(fixture.store.list_all("media/data").await.unwrap().len(), 1);
+        for id in 0..4 {
+            fixture.write(Write::Delete { ids: vec![RowId::Int64(id)] }).await.unwrap();
+            fixture.table.collect_garbage().await.unwrap();
+            tokio::time::sleep(2 * CatalogOptions::default().staging_grace).await;
+        }
+        assert_eq!(fixture.store.list_all("media/data").await.unwrap(), []);
+        drop(pause);
+    };
+    let (outcome, ()) = tokio::join!(fixture.write(create_append(&[7])), collect_staged_file);
+    assert_eq!((outcome.unwrap().row_count, fixture.count_files().await), (1, 1));
+    fixture.reader.verify_file(&fixture.get_last_file().await).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_write_does_not_reach_a_recreated_table() {
+    let fixture = Fixture::new(TableSettings::new(2)).await;
+    let pause = pause_data_puts(&fixture);
+    let recreate_table = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        fixture.catalog.drop_table("media", None).await.unwrap();
+        fixture.catalog.create_table("media", TableSettings::new(5), None).await.unwrap();
+        drop(pause);
+    };
+    let (outcome, ()) = tokio::join!(fixture.write(create_append(&[7])), recreate_table);
+    assert_eq!(outcome.unwrap_err().kind(), ErrorKind::TableNotFound);
+    assert_eq!(fixture.count_files().await, 0);
+}
+
+#[tokio::test]
+async fn files_are_registered_together_or_not_at_all() {
+    let fixture = Fixture::new(TableSettings::new(2)).await;
+    let content = encode_parquet(&create_float32_batch(&[1.0; 6], 2), WriterProperties::builder());
+    let paths: Vec<_> = (0..100).map(|index| format!("import/{index}.parquet")).collect();
+    for path in paths.iter().map(String::as_str).chain(["media/data/own.parquet"]) {
+        fixture.store.put(path, content.clone()).await.unwrap();
+    }
+    fixture.store.put("import/text", "id,vector".into()).await.unwrap();
+    fixture.store.put("import/empty", Bytes::new()).await.unwrap();
+    let bad_paths = [
+        "import/absent",
+        "import/text",
+        "import/empty",
+        "import/3.parquet",
+        "import/./3.parquet",
+        "../import/0.parquet",
+        "media/data/own.parquet",
+        "import/../media/data/own.parquet",
+    ];
+    for bad_path in bad_paths {
+        let paths = [&paths[..], &[bad_path.to_owned()]].concat();
+        let error = fixture.write(Write::AddFiles { paths }).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::InvalidArgument, "{error}");
+        assert!(error.to_string().contains(bad_path.rsplit('/').next().unwrap()), "{error}");
+    }
+    assert_eq!(fixture.count_files().await, 0);
+    assert_eq!(
+        fixture.write(Write::AddFiles { paths: paths.clone() }).await.unwrap().row_count,
+        300
+    );
+    assert_eq!(fixture.get_last_file().await.path, Arc::from("import/99.parquet"));
+    assert!(fixture.write(Write::AddFiles { paths: paths[..1].to_vec() }).await.is_err());
+    assert_eq!(fixture.store.get(&paths[0]).await.unwrap(), content);
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_that_is_replaced_during_validation_is_refused() {
+    let fixture = Fixture::new(TableSettings::new(8)).await;
+    let encode_file = |name: &str| {
+        let properties = WriterProperties::builder().set_created_by(name.to_owned());
+        encode_parquet(&create_float32_batch(&generate_values(40_000, 1), 8), properties)
+    };
+    let (sender, receiver) = watch::channel(());
+    let read_count = std::sync::atomic::AtomicUsize::new(0);
+    fixture.store.set_fault_hook(move |request| {
+        let is_read = request.kind == RequestKind::Get && request.path.starts_with("import/");
+        // The first two reads are of the footer.
+        let is_third =
+            is_read && read_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) == 2;
+        let mut receiver = receiver.clone();
+        is_third.then(|| Fault::PauseBefore(async move { drop(receiver.changed().await) }.boxed()))
+    });
+    let replace_file = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        fixture.store.put("import/0.parquet", encode_file("new")).await.unwrap();
+        drop(sender);
+    };
+    let (result, ()) = tokio::join!(fixture.register(encode_file("old")), replace_file);
+    assert!(result.unwrap_err().to_string().ends_with("the file changed while it was read"));
+}
