@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::{Builder, Runtime};
-use vlake_client::{CreateTableRequest, RowFormat};
+use vlake_client::{CreateTableRequest, RowFormat, RowId, SearchRequest, SearchStats};
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::{Environment, Priority};
 use vlake_node::{Node, NodeOptions};
 use vlake_storage::Store;
-use vlake_workload::{Dataset, RowSource};
+use vlake_workload::live::K;
+use vlake_workload::{Dataset, RowSource, Vectors};
 
 use crate::data::{FloatType, write_parquet};
 
@@ -86,4 +87,22 @@ pub async fn build_index(environment: &Environment, store: Arc<dyn Store>) -> Re
     let duration = start.elapsed();
     node.stop().await;
     Ok(duration)
+}
+
+/// Returns the ids of the `K` results.
+pub async fn search_query(
+    node: &Node,
+    queries: &Vectors,
+    index: usize,
+) -> Result<(Vec<i64>, SearchStats)> {
+    let response = node.search(TABLE, SearchRequest::new(queries.row(index).to_vec(), K)).await?;
+    let ids = response.results.into_iter().map(|result| get_int64(result.id));
+    Ok((ids.collect::<Result<_>>()?, response.stats))
+}
+
+pub fn get_int64(id: RowId) -> Result<i64> {
+    match id {
+        RowId::Int64(value) => Ok(value),
+        RowId::String(value) => bail!("id {value:?} is not an int64"),
+    }
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod build;
+mod cold_reads;
 mod data;
 mod embedded;
 mod generate;
@@ -28,6 +29,8 @@ enum Command {
     Build(build::Arguments),
     /// Measures the index bytes that a long ingest writes, in simulated time.
     Amplification(build::amplification::Arguments),
+    /// Compares the store reads of a cold search with those of per-file and split indexes.
+    ColdReads(cold_reads::Arguments),
 }
 
 fn main() -> Result<()> {
@@ -37,5 +40,6 @@ fn main() -> Result<()> {
         Command::Live(arguments) => live::run_benchmark(&arguments),
         Command::Build(arguments) => build::run_benchmark(&arguments),
         Command::Amplification(arguments) => build::amplification::run_benchmark(&arguments),
+        Command::ColdReads(arguments) => cold_reads::run_benchmark(&arguments),
     }
 }

@@ -6,19 +6,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use futures::future::try_join_all;
 use serde::Serialize;
-use vlake_client::{Metric, RowId, SearchRequest, SearchResponse};
 use vlake_cluster::Role;
-use vlake_core::Environment;
+use vlake_core::{Environment, Metric};
 use vlake_node::Node;
 use vlake_storage::{S3Options, Store, open_store};
 use vlake_workload::live::K;
 use vlake_workload::ndarray::Array2;
 use vlake_workload::{Dataset, GroundTruth, QueryClass, RowSource, Vectors, npy};
 
-use crate::embedded::{self, TABLE};
+use crate::embedded::{self, TABLE, search_query};
 
 const FILE_SIZE_BYTES: usize = 16 << 20;
 
@@ -55,7 +54,8 @@ struct Report {
     build: BuildReport,
     /// The part of the index that must be in RAM.
     ram_bytes_per_row: f64,
-    /// The whole index. The node has enough memory to cache it.
+    /// The rest of the index, which the node kept in spare RAM.
+    cached_bytes_per_row: f64,
     store_bytes_per_row: f64,
     cross_modal: Option<SearchReport>,
 }
@@ -139,10 +139,13 @@ async fn search_table(
         false => Some(measure_searches(arguments, &node, dataset, queries).await?.0),
     };
     let status = node.get_table_status(TABLE).await?;
+    let memory = node.get_query_engine().get_memory_usage();
+    let resident_bytes = memory.routing_bytes + memory.overlay_bytes + memory.scan_bytes;
     let report = Report {
         searches,
         build,
-        ram_bytes_per_row: 0.0,
+        ram_bytes_per_row: resident_bytes as f64 / status.row_count as f64,
+        cached_bytes_per_row: memory.refine_bytes as f64 / status.row_count as f64,
         store_bytes_per_row: status.index_size_bytes as f64 / status.row_count as f64,
         cross_modal,
     };
@@ -161,15 +164,10 @@ async fn measure_searches(
     let mut ids = Array2::from_elem((query_count, K), -1);
     let (mut probed_cluster_count, mut scanned_row_count) = (0, 0);
     for (index, mut row) in ids.outer_iter_mut().enumerate() {
-        let SearchResponse { results, stats, .. } = search_query(node, &queries, index).await?;
+        let (result_ids, stats) = search_query(node, &queries, index).await?;
         probed_cluster_count += stats.probed_cluster_count;
         scanned_row_count += stats.scanned_row_count;
-        for (id, result) in row.iter_mut().zip(results) {
-            let RowId::Int64(value) = result.id else {
-                bail!("id {:?} is not an int64", result.id)
-            };
-            *id = value;
-        }
+        row.iter_mut().zip(result_ids).for_each(|(id, result_id)| *id = result_id);
     }
     let queries = Arc::new(queries);
     let qps = measure_qps(arguments, node, &queries).await?;
@@ -208,8 +206,4 @@ async fn measure_qps(arguments: &Arguments, node: &Node, queries: &Arc<Vectors>)
         search_count += queries.nrows().max(1);
     }
     Ok(search_count as f64 / start.elapsed().as_secs_f64())
-}
-
-async fn search_query(node: &Node, queries: &Vectors, index: usize) -> Result<SearchResponse> {
-    Ok(node.search(TABLE, SearchRequest::new(queries.row(index).to_vec(), K)).await?)
 }

@@ -1,0 +1,54 @@
+//! Runs the in-process benchmarks on a small data set, and checks their output, not their speed.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+use vlake_core::Metric;
+use vlake_workload::ndarray::Array2;
+use vlake_workload::{Dataset, GroundTruth, QueryClass, npy};
+
+/// Returns the JSON objects that the command printed.
+fn run_command(directory: &Path, arguments: &str) -> Vec<Value> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_vlake-bench"));
+    let output = command.current_dir(directory).args(arguments.split(' ')).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect()
+}
+
+#[test]
+fn static_reports_the_recall_of_the_ids_that_it_writes() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    run_command(
+        directory,
+        "generate --rows 20000 --dimension 32 --queries 200 --output-directory .",
+    );
+    let reports =
+        run_command(directory, "static --data . --threads 2 --results ids.npy --seconds 0");
+
+    let ids: Array2<i64> = npy::read_array(&directory.join("ids.npy")).unwrap();
+    assert_eq!(ids.dim(), (200, 10));
+    let dataset = Dataset::load(directory).unwrap();
+    let queries = dataset.read_queries(QueryClass::InDistribution, 200);
+    let truth = GroundTruth::compute(&dataset, &queries, Metric::Cosine, 10, |_, _| true);
+    let recall = truth.compute_mean_recall(ids.outer_iter().map(|row| row.to_vec()));
+    assert!(recall >= 0.95, "recall {recall}");
+    assert!((reports[0]["recall"].as_f64().unwrap() - recall).abs() < 1e-9);
+    for name in ["qps", "build_seconds", "ram_bytes_per_row"] {
+        assert!(reports[0][name].as_f64().unwrap() > 0.0, "{name}");
+    }
+}
+
+#[test]
+fn cold_reads_grow_with_the_number_of_pieces() {
+    let directory = tempfile::tempdir().unwrap();
+    let reports =
+        run_command(directory.path(), "cold-reads --rows 40000 --dimension 16 --queries 4");
+    let get_field = |index: usize, name: &str| reports[index][name].as_f64().unwrap();
+    let [per_file, split, contiguous, _new_node, warm_node] = [0, 1, 2, 3, 4];
+    assert_eq!(get_field(per_file, "read_count"), 40.0);
+    assert_eq!(get_field(split, "read_count"), 25.0 * get_field(split, "probed_cluster_count"));
+    assert_eq!(get_field(contiguous, "read_count"), get_field(contiguous, "probed_cluster_count"));
+    assert_eq!(get_field(warm_node, "read_count"), 0.0);
+}
