@@ -50,7 +50,8 @@ impl FileChunk {
 
     /// Stages the chunk of `file_ids`, which are in the tail of `state`.
     pub async fn write(objects: &Objects, state: &State, file_ids: Range<FileId>) -> Result<Self> {
-        let files = get_files(objects, state, file_ids.clone()).await?;
+        // File indexes below the watermark stay recorded: older snapshots still reference them.
+        let files: Vec<DataFile> = iterate_tail(state, &file_ids).cloned().collect();
         let index_paths = files.iter().filter_map(|file| Some(&file.index.as_ref()?.path));
         let staged = files.iter().map(|file| &file.path).chain(index_paths).filter_map(|path| {
             let Scope::Staged(seen) = state.get_namespace().parse_scope(path)? else { return None };

@@ -40,6 +40,8 @@ mod submit;
 mod table;
 mod tombstones;
 mod types;
+#[cfg(test)]
+mod unit_tests;
 mod verify;
 
 pub use catalog::Catalog;

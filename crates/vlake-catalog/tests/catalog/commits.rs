@@ -1,0 +1,291 @@
+//! Ambiguous puts, idempotency keys, group commit, forwarding and durability.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use vlake_catalog::{CatalogOptions, Operation};
+use vlake_cluster::{Partition, Role};
+use vlake_core::ErrorKind;
+use vlake_storage::{Fault, LatencyProfile, RequestKind, Store};
+
+use crate::harness::*;
+
+const MAX_BLOCKED_DURATION: Duration = Duration::from_secs(3);
+
+async fn check_append_commits_once(fault: Fault) {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    let injection = node.inject_once(is_log_put, fault);
+    let receipt = node.append(&[7]).await;
+    sleep(Duration::from_secs(60)).await;
+    assert!(injection.is_triggered());
+    assert_eq!((receipt.snapshot, node.get_head().await.get_id()), (2, 2));
+    assert_eq!(fixture.start_node().await.read_ids().await, [7]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn put_that_is_stored_but_reports_an_error_commits_once() {
+    check_append_commits_once(Fault::FailAfterApply).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn put_that_reports_an_error_and_is_stored_later_commits_once() {
+    check_append_commits_once(Fault::ApplyLater(Duration::from_millis(2))).await;
+    check_append_commits_once(Fault::ApplyLater(Duration::from_secs(30))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn put_that_is_rejected_with_nothing_stored_is_repeated_for_the_same_entry() {
+    check_append_commits_once(Fault::Reject).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn put_whose_response_never_arrives_commits_once() {
+    check_append_commits_once(Fault::PauseAfter(futures::future::pending().boxed())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ambiguous_put_is_resolved_after_its_key_has_moved_into_a_checkpoint() {
+    let fixture = Fixture::new().await;
+    let (node, other) = (fixture.start_node().await, fixture.start_node().await);
+    let pause = Fault::PauseAfter(futures::future::pending().boxed());
+    let mut injection = node.inject_once(is_log_put, pause);
+    let checkpoint = async {
+        injection.wait_until_triggered().await;
+        other.force_checkpoint(&fixture.options).await;
+        assert_eq!(fixture.list_paths(".checkpoint").await.len(), 1);
+    };
+    let (receipt, ()) = join(node.append(&[7]), checkpoint).await;
+    assert_eq!(receipt.snapshot, 2);
+    assert_eq!(node.read_ids().await, [7]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_during_an_outage_reports_an_unknown_outcome_and_the_node_recovers() {
+    let node = Fixture::new().await.start_node().await;
+    let operation = node.stage_append(&[1]).await;
+    node.store.set_outage(true);
+    assert_eq!(get_error_kind(node.commit(operation).await), Some(ErrorKind::Unavailable));
+    node.store.set_outage(false);
+    node.append(&[2]).await;
+    assert_eq!(node.read_ids().await, [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_on_a_stale_head_keeps_the_appends_that_won() {
+    let fixture = Fixture::new().await;
+    let (stale, other) = (fixture.start_node().await, fixture.start_node().await);
+    let operation = stale.stage_append(&[100]).await;
+    for id in 0..40 {
+        other.append(&[id]).await;
+    }
+    assert_eq!(stale.table.get_cached_head().unwrap().get_id(), 1);
+    assert_eq!(stale.commit(operation).await.unwrap().first_file_id, 40);
+    assert_eq!(other.read_ids().await.len(), 41);
+}
+
+#[tokio::test(start_paused = true)]
+async fn operation_is_not_rejected_on_a_stale_head() {
+    let fixture = Fixture::new().await;
+    let (stale, other) = (fixture.start_node().await, fixture.start_node().await);
+    other.rebuild().await;
+    stale.commit(Operation::BeginFold { generation: 1 }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_key_returns_the_first_receipt_until_its_retention_ends() {
+    let key_retention = Duration::from_secs(3600);
+    let options =
+        CatalogOptions { key_retention, ..CatalogOptions::default().with_small_thresholds() };
+    let fixture = Fixture::with_options(0, options, RETENTION).await;
+    let (first, second) = (fixture.start_node().await, fixture.start_node().await);
+    let append = async |node: &Node, content_hash| {
+        let (operation, key) = (node.stage_append(&[1, 2]).await, create_key("key", content_hash));
+        node.table.commit_with_key(&node.get_head().await, operation, Some(&key)).await
+    };
+    let (receipt, concurrent) = join(append(&first, 1), append(&second, 1)).await;
+    let receipt = receipt.unwrap();
+    assert_eq!((concurrent.unwrap(), receipt.row_count), (receipt, 2));
+    for _ in 0..12 {
+        assert_eq!(get_error_kind(append(&second, 2).await), Some(ErrorKind::IdempotencyKeyReused));
+        first.force_checkpoint(&fixture.options).await;
+        first.expire_history().await;
+        let cold = fixture.start_node().await;
+        assert_eq!(append(&cold, 1).await.unwrap(), receipt);
+        let found = cold.get_head().await.find_receipt(&create_key("key", 1)).await;
+        assert_eq!(found.unwrap(), Some(receipt));
+    }
+    assert_eq!(first.read_ids().await, [1, 2]);
+
+    sleep(key_retention).await;
+    first.expire_history().await;
+    assert_ne!(append(&second, 2).await.unwrap(), receipt);
+}
+
+#[tokio::test(start_paused = true)]
+async fn path_cannot_be_registered_twice_before_or_after_a_checkpoint() {
+    let fixture = Fixture::new().await;
+    let (node, stale) = (fixture.start_node().await, fixture.start_node().await);
+    let register = async |node: &Node, names: &[u32]| {
+        let index = node.get_index();
+        let write = |name: &u32| index.write_file(format!("raw/{name}.parquet").into(), &[1]);
+        let files = join_all(names.iter().map(write)).await.into_iter().flatten().collect();
+        get_error_kind(node.commit(Operation::RegisterFiles { files }).await)
+    };
+    assert_eq!(register(&node, &[0, 0]).await, Some(ErrorKind::InvalidArgument));
+    for name in 0..200 {
+        assert_eq!(register(&node, &[name]).await, None);
+        assert_eq!(register(&node, &[1000, name / 2]).await, Some(ErrorKind::InvalidArgument));
+    }
+    assert!(fixture.list_paths(".keys").await.len() > 10);
+    assert_eq!(register(&stale, &[3]).await, Some(ErrorKind::InvalidArgument));
+    assert_eq!(node.get_head().await.get_next_file_id(), 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_commits_through_three_nodes_share_log_entries() {
+    let fixture = Fixture::new().await;
+    let nodes = join_all((0..3).map(|_| fixture.start_member(&Role::ALL))).await;
+    sleep(Duration::from_secs(6)).await;
+    nodes.iter().for_each(|node| node.store.set_latency(Some(LatencyProfile::S3)));
+    join_all((0..60).map(|id| nodes[id as usize % 3].delete(&[1]).map(drop))).await;
+    assert!(nodes[0].get_head().await.get_id() <= 4);
+    let has_put = |node: &&Node| node.store.get_totals(RequestKind::PutIfAbsent).request_count > 0;
+    assert_eq!(nodes.iter().filter(has_put).count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sender_commits_directly_when_the_committer_pauses_before_its_put() {
+    let fixture = Fixture::new().await;
+    let committer = fixture.start_member(&[Role::Ingest]).await;
+    let sender = fixture.start_member(&[Role::Index]).await;
+    let (injection, resume) = committer.pause_once(is_log_put);
+    let started_at = Instant::now();
+    sender.append(&[7]).await;
+    assert!(injection.is_triggered() && started_at.elapsed() < MAX_BLOCKED_DURATION);
+    drop(resume);
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(committer.read_ids().await, [7]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sender_finds_the_commit_of_a_committer_that_died_after_its_put() {
+    let fixture = Fixture::new().await;
+    let committer = fixture.start_member(&[Role::Ingest]).await;
+    let sender = fixture.start_member(&[Role::Index]).await;
+    let partition = Partition { blocks_outgoing: true, blocks_incoming: false };
+    committer.cluster.as_ref().unwrap().set_partition(partition);
+    assert_eq!(sender.append(&[7]).await.snapshot, 2);
+    assert_eq!(committer.table.get_cached_head().unwrap().get_id(), 2);
+    assert!(sender.store.get_totals(RequestKind::PutIfAbsent).request_count > 0);
+    assert_eq!(sender.read_ids().await, [7]);
+}
+
+/// The forwarded copy arrives while its key is in the state, in the key index, and forgotten.
+#[tokio::test(start_paused = true)]
+async fn paused_committer_does_not_replay_a_delete_over_a_newer_row() {
+    for (checkpoint_count, is_key_forgotten) in [(0, false), (1, false), (12, true)] {
+        let key_retention = Duration::from_secs(if is_key_forgotten { 1 } else { 86_400 });
+        let options =
+            CatalogOptions { key_retention, ..CatalogOptions::default().with_small_thresholds() };
+        let fixture = Fixture::with_options(0, options, RETENTION).await;
+        let committer = fixture.start_member(&[Role::Ingest]).await;
+        let sender = fixture.start_member(&[Role::Index]).await;
+        sender.append(&[7]).await;
+        let delay = Mutex::new(Some(Duration::from_secs(1000)));
+        let sender_address = sender.cluster.as_ref().unwrap().get_address().clone();
+        sleep(Duration::from_millis(10)).await;
+        fixture.network.set_link_hook(move |source, _| {
+            Some(delay.lock().take_if(|_| source == &*sender_address).unwrap_or_default())
+        });
+        let started_at = Instant::now();
+        sender.delete(&[7]).await;
+        assert!(started_at.elapsed() >= fixture.options.forward_timeout);
+        sender.append(&[7]).await;
+        for _ in 0..checkpoint_count {
+            sender.force_checkpoint(&fixture.options).await;
+            sender.expire_history().await;
+        }
+        let read_count = committer.store.get_totals(RequestKind::Get).request_count;
+        sleep(Duration::from_secs(1000)).await;
+        // Only a rejection is confirmed by a probe.
+        let has_probed = committer.store.get_totals(RequestKind::Get).request_count > read_count;
+        assert_eq!(has_probed, checkpoint_count > 0);
+        assert_eq!(sender.read_ids().await, [7]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_without_peers_commits_while_a_committer_puts_back_to_back() {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let (busy, isolated) = (fixture.start_node().await, fixture.start_node().await);
+    busy.store.set_latency(Some(LatencyProfile::S3));
+    isolated.store.set_latency(Some(LatencyProfile::S3));
+    let _writers: Vec<_> = (0..8)
+        .map(|_| {
+            let node = busy.clone();
+            busy.environment.spawn_scoped(async move {
+                loop {
+                    node.delete(&[1]).await;
+                }
+            })
+        })
+        .collect();
+    for _ in 0..200 {
+        sleep(Duration::from_millis(700)).await;
+        let started_at = Instant::now();
+        isolated.delete(&[2]).await;
+        assert!(started_at.elapsed() < MAX_BLOCKED_DURATION, "{:?}", started_at.elapsed());
+    }
+    assert!(isolated.store.get_totals(RequestKind::PutIfAbsent).request_count > 400);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_acknowledged_from_an_unsynced_entry_survives_a_power_failure() {
+    let fixture = Fixture::new().await;
+    let (crashed, other) = (fixture.start_node().await, fixture.start_node().await);
+    let (head, operation, key) =
+        (other.get_head().await, other.stage_append(&[7]).await, create_key("key", 1));
+    let store = fixture.store.clone();
+    crashed.store.set_fault_hook(move |request| {
+        if is_log_put(&request) {
+            let _ = store.put_if_absent_unsynced(request.path, request.content.unwrap().clone());
+        }
+        Some(Fault::Fail)
+    });
+    assert!(crashed.table.commit_with_key(&head, operation.clone(), Some(&key)).await.is_err());
+    assert_eq!(fixture.list_paths("/log/").await.len(), 2);
+
+    assert_eq!(
+        other.table.commit_with_key(&head, operation, Some(&key)).await.unwrap().snapshot,
+        2
+    );
+    assert_eq!(fixture.store.lose_unsynced_objects(), [""; 0]);
+    assert_eq!(fixture.start_node().await.read_ids().await, [7]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_node_syncs_the_head_before_it_serves_it() {
+    let fixture = Fixture::new().await;
+    fixture.start_node().await.append(&[7]).await;
+    let path = fixture.list_paths("/log/").await.remove(1);
+    let content = fixture.store.get(&path).await.unwrap();
+    fixture.store.delete(&path).await.unwrap();
+    let _ = fixture.store.put_if_absent_unsynced(&path, content);
+    assert_eq!(fixture.start_node().await.table.get_cached_head().unwrap().get_id(), 2);
+    assert_eq!(fixture.store.lose_unsynced_objects(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bulky_operation_leaves_the_log_entry_small() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    node.append(&[5, 1_000_000]).await;
+    node.commit(Operation::Delete { ids: create_ids(0..100_000) }).await.unwrap();
+    let entries = fixture.store.list_all("media/log").await.unwrap();
+    assert!(entries.iter().all(|entry| entry.size_bytes < 400));
+    assert_eq!(fixture.start_node().await.read_ids().await, [1_000_000]);
+}

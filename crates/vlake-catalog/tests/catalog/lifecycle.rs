@@ -1,0 +1,151 @@
+//! Creating, listing and dropping tables, and the paths that may be registered.
+
+use std::time::Duration;
+
+use futures::future::join;
+use tokio::time::sleep;
+use vlake_catalog::{Operation, TableSettings};
+use vlake_core::ErrorKind;
+use vlake_storage::{Fault, Store};
+
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+async fn one_of_two_concurrent_creations_wins() {
+    let fixture = Fixture::new().await;
+    let (first, second) = (fixture.start_node().await, fixture.start_node().await);
+    let create = async |node: &Node| {
+        get_error_kind(node.catalog.create_table("new", TableSettings::new(4), None).await)
+    };
+    let (mut injection, resume) = first.pause_once(is_log_put);
+    let overtake = async {
+        injection.wait_until_triggered().await;
+        (create(&second).await, drop(resume)).0
+    };
+    assert_eq!(join(create(&first), overtake).await, (Some(ErrorKind::TableExists), None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_and_drop_succeed_when_their_put_is_stored_but_reports_an_error() {
+    let node = Fixture::new().await.start_node().await;
+    let drop_injection = node.inject_once(is_log_put, Fault::FailAfterApply);
+    node.catalog.drop_table(TABLE, None).await.unwrap();
+    let creation_injection = node.inject_once(is_log_put, Fault::FailAfterApply);
+    node.catalog.create_table(TABLE, TableSettings::new(4), None).await.unwrap();
+    assert!(drop_injection.is_triggered() && creation_injection.is_triggered());
+    assert_eq!(node.get_head().await.get_id(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_drop_with_a_key_does_not_drop_the_new_table() {
+    let catalog = Fixture::new().await.start_node().await.catalog;
+    let (drop_key, creation_key) = (create_key("drop", 1), create_key("create", 2));
+    for _ in 0..2 {
+        catalog.drop_table(TABLE, Some(&drop_key)).await.unwrap();
+        catalog.create_table(TABLE, TableSettings::new(4), Some(&creation_key)).await.unwrap();
+    }
+    let reused = catalog.drop_table(TABLE, Some(&create_key("create", 3))).await;
+    assert_eq!(get_error_kind(reused), Some(ErrorKind::IdempotencyKeyReused));
+    assert_eq!(catalog.open_table(TABLE).await.unwrap().get_cached_head().unwrap().get_id(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_writer_cannot_commit_to_a_table_that_was_dropped_and_created_again() {
+    let fixture = Fixture::new().await;
+    let (writer, other) = (fixture.start_node().await, fixture.start_node().await);
+    let old_head = writer.get_head().await;
+    let append = writer.stage_append(&[1]).await;
+    other.catalog.drop_table(TABLE, None).await.unwrap();
+    other.catalog.create_table(TABLE, create_settings(RETENTION), None).await.unwrap();
+    other.append(&[2]).await;
+    for operation in [Operation::Delete { ids: create_ids([2]) }, append] {
+        let result = writer.table.commit(&old_head, operation).await;
+        assert_eq!(get_error_kind(result), Some(ErrorKind::TableNotFound));
+    }
+    assert_ne!(writer.get_head().await.get_uuid(), old_head.get_uuid());
+    assert_eq!(
+        get_error_kind(writer.table.get_snapshot(1).await),
+        Some(ErrorKind::SnapshotExpired)
+    );
+    assert_eq!(writer.read_ids().await, [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_of_a_dropped_table_go_after_its_own_retention() {
+    for is_created_again in [false, true] {
+        let fixture = Fixture::new().await;
+        let node = fixture.start_node().await;
+        node.append(&[1]).await;
+        node.rebuild().await;
+        sleep(RETENTION * 3).await;
+        node.catalog.drop_table(TABLE, None).await.unwrap();
+        if is_created_again {
+            node.catalog.create_table(TABLE, create_settings(Duration::ZERO), None).await.unwrap();
+            node.append(&[2]).await;
+        }
+        let catalog = node.catalog.clone();
+        let _task =
+            node.environment.spawn_scoped(async move { catalog.run_garbage_collection().await });
+        sleep(RETENTION).await;
+        assert_eq!(fixture.list_paths("/data/1/").await.len(), 1);
+        sleep(Duration::from_secs(3 + 5)).await;
+        assert_eq!(fixture.list_paths("/1/").await, [""; 0]);
+        assert_eq!(fixture.list_paths(".parquet").await.len(), usize::from(is_created_again));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_nodes_see_creations_and_drops_at_once() {
+    let fixture = Fixture::new().await;
+    let (first, second) = (fixture.start_node().await.catalog, fixture.start_node().await.catalog);
+    fixture.store.put("raw/log/file", "".into()).await.unwrap();
+    assert_eq!(get_error_kind(second.open_table("audio").await), Some(ErrorKind::TableNotFound));
+    first.create_table("audio", TableSettings::new(4), None).await.unwrap();
+    assert_eq!(second.list_tables().await.unwrap(), ["audio", TABLE]);
+    first.drop_table("audio", None).await.unwrap();
+    assert_eq!(second.list_tables().await.unwrap(), [TABLE]);
+    assert_eq!(
+        get_error_kind(second.drop_table("audio", None).await),
+        Some(ErrorKind::TableNotFound)
+    );
+    first.create_table("audio", TableSettings::new(4), None).await.unwrap();
+    second.open_table("audio").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn invalid_names_and_settings_are_rejected() {
+    let catalog = Fixture::new().await.start_node().await.catalog;
+    for name in ["", "..", "a/b", "_cluster", "-a", "a b", "é", &"a".repeat(129)] {
+        let result = catalog.create_table(name, TableSettings::new(4), None).await;
+        assert_eq!(get_error_kind(result), Some(ErrorKind::InvalidArgument), "{name}");
+        assert_eq!(get_error_kind(catalog.open_table(name).await), Some(ErrorKind::TableNotFound));
+    }
+    let same_columns = TableSettings { id_column: "vector".to_owned(), ..TableSettings::new(4) };
+    for settings in [TableSettings::new(0), TableSettings::new(4097), same_columns] {
+        let result = catalog.create_table("new", settings, None).await;
+        assert_eq!(get_error_kind(result), Some(ErrorKind::InvalidArgument));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn longest_retention_never_expires_a_snapshot() {
+    let node = Fixture::new().await.start_node().await;
+    let table =
+        node.catalog.create_table("new", create_settings(Duration::MAX), None).await.unwrap();
+    table.commit(&table.get_cached_head().unwrap(), Operation::RequestRebuild).await.unwrap();
+    sleep(Duration::from_secs(100_000)).await;
+    assert_eq!(table.collect_garbage().await.unwrap().oldest_snapshot, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn registered_paths_are_canonical_and_outside_managed_directories() {
+    let catalog = Fixture::new().await.start_node().await.catalog;
+    let resolve = async |path: &str| catalog.resolve_registered_paths(&[path.to_owned()]).await;
+    assert_eq!(resolve("./raw//data/./a.parquet").await.unwrap(), ["raw/data/a.parquet"]);
+    assert_eq!(resolve("media/a.parquet").await.unwrap(), ["media/a.parquet"]);
+    let of_future_table = "raw/data/1/0/5-0123456789abcdef.parquet";
+    let managed = ["./media//data/a.parquet", "media/log/a", "_cluster/secret", of_future_table];
+    for path in ["", ".", "/etc/a", "raw/../a", "s3://lake/a", "a\n"].into_iter().chain(managed) {
+        assert_eq!(get_error_kind(resolve(path).await), Some(ErrorKind::InvalidArgument), "{path}");
+    }
+}

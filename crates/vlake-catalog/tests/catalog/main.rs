@@ -1,0 +1,11 @@
+//! Tests of the catalog through its public API, on a paused clock and an in-memory store.
+
+mod commits;
+mod freshness;
+mod garbage;
+mod harness;
+mod lifecycle;
+mod model;
+mod rules;
+mod snapshots;
+mod toy_index;

@@ -1,0 +1,130 @@
+//! Checkpoints, time travel, cold starts and damaged log entries.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use vlake_catalog::{CatalogOptions, Operation};
+use vlake_core::ErrorKind;
+use vlake_storage::{RequestKind, Store};
+
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+async fn cold_node_reads_every_snapshot_as_the_writer_saw_it() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    node.rebuild().await;
+    let mut expected = Vec::new();
+    for id in 0..30 {
+        node.append(&[id, id + 100]).await;
+        node.delete(&[id / 2, id / 3 + 100]).await;
+        node.publish_delta().await;
+        node.begin_fold().await;
+        for shard in 0..2 {
+            node.fold_shard(shard).await;
+            let head = node.get_head().await;
+            expected.push((head.get_id(), node.get_index().read_live_rows(&head).await.unwrap()));
+        }
+    }
+    assert!(fixture.list_paths(".files").await.len() >= 5);
+    let cold = fixture.start_node().await;
+    for (id, rows) in expected {
+        let snapshot = cold.table.get_snapshot(id).await.unwrap();
+        assert_eq!(cold.get_index().read_live_rows(&snapshot).await.unwrap(), rows);
+    }
+    let head = cold.get_head().await;
+    for (file, file_id) in head.get_files(0..30).await.unwrap().iter().zip(0..) {
+        assert_eq!(head.get_file_path(file_id).await.unwrap(), *file.path);
+        assert_eq!(head.get_file(file_id).await.unwrap(), *file);
+    }
+    assert!(head.get_file(30).await.is_err() && head.get_file_path(u32::MAX).await.is_err());
+    let future = cold.table.get_snapshot(head.get_id() + 1).await;
+    assert_eq!(get_error_kind(future), Some(ErrorKind::SnapshotNotFound));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_start_reads_no_chunk_and_a_commit_or_a_running_node_reads_nothing() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    for id in 0..1500 {
+        node.append(&[id]).await;
+    }
+    let cold = fixture.start_node().await;
+    let count_reads = |node: &Node| node.store.get_totals(RequestKind::Get).request_count;
+    assert!(count_reads(&cold) < 25 && cold.store.get_totals(RequestKind::Head).request_count < 70);
+    assert_eq!(cold.store.get_totals(RequestKind::List).request_count, 0);
+
+    let head = node.get_head().await;
+    let read_count = count_reads(&node);
+    for file_id in 0..1500 {
+        head.get_file_path(file_id).await.unwrap();
+    }
+    node.delete(&[1]).await;
+    assert_eq!(count_reads(&node), read_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_paused_for_longer_than_the_retention_catches_up_without_collected_objects() {
+    let fixture = Fixture::new().await;
+    let (paused, node) = (fixture.start_node().await, fixture.start_node().await);
+    paused.append(&[1, 5000]).await;
+    node.commit(Operation::Delete { ids: create_ids(0..1000) }).await.unwrap();
+    node.force_checkpoint(&fixture.options).await;
+    node.expire_history().await;
+    assert_eq!(fixture.list_paths(".change").await, [""; 0]);
+    assert_eq!(paused.read_ids().await, [5000]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_of_two_concurrent_checkpoints_is_rejected() {
+    let fixture = Fixture::new().await;
+    let (slow, fast) = (fixture.start_node().await, fixture.start_node().await);
+    let (mut injection, resume) = slow.pause_once(|request| request.path.ends_with(".checkpoint"));
+    for id in 0..16 {
+        slow.append(&[id]).await;
+    }
+    injection.wait_until_triggered().await;
+    fast.append(&[16]).await;
+    sleep(Duration::from_secs(1)).await;
+    drop(resume);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(fixture.list_paths(".checkpoint").await.len(), 2);
+    let summaries = fast.table.list_snapshots(None, 100).await.unwrap();
+    assert_eq!(summaries.iter().filter(|it| it.operations == ["checkpoint"]).count(), 1);
+    assert_eq!(fixture.start_node().await.read_ids().await.len(), 17);
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshots_are_listed_newest_first_down_to_the_oldest_retained() {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let node = fixture.start_node().await;
+    node.append(&[1]).await;
+    node.delete(&[1]).await;
+    let list = async |end, limit| {
+        let summaries = node.table.list_snapshots(end, limit).await.unwrap().into_iter();
+        summaries.map(|summary| (summary.snapshot, summary.operations[0])).collect::<Vec<_>>()
+    };
+    assert_eq!(list(None, 2).await, [(3, "delete"), (2, "append")]);
+    assert_eq!(list(Some(2), 5).await, [(1, "create_table")]);
+    node.expire_history().await;
+    assert_eq!(list(None, 5).await, [(5, "expire"), (4, "expire")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_or_misplaced_log_entry_is_an_error_and_is_never_skipped() {
+    let fixture = Fixture::new().await;
+    let (node, behind) = (fixture.start_node().await, fixture.start_node().await);
+    node.append(&[1]).await;
+    node.append(&[2]).await;
+    let paths = fixture.list_paths("/log/").await;
+    let content = fixture.store.get(&paths[1]).await.unwrap();
+    let other_entry = fixture.store.get(&paths[2]).await.unwrap();
+    for damaged in [content.slice(..0), content.slice(1..), vec![0; 99].into(), other_entry] {
+        fixture.store.put(&paths[1], damaged).await.unwrap();
+        let error = behind.table.get_fresh_head().await.unwrap_err();
+        assert!(error.kind() == ErrorKind::Corrupt && error.to_string().contains(&paths[1]));
+        assert!(behind.commit(Operation::RequestRebuild).await.is_err());
+    }
+    fixture.store.put(&paths[1], content).await.unwrap();
+    assert_eq!(behind.read_ids().await, [1, 2]);
+}
