@@ -146,14 +146,14 @@ pub fn map_batches<T: Send + 'static>(
         .max(1);
 
     let files = stream_files(context.clone(), range.file_ids.clone(), deletes);
-    let pieces = files.map_ok(move |file| {
+    let splitter = reader.clone();
+    let pieces = files.map(move |file: Result<File>| -> Result<_> {
+        let file = Arc::new(file?);
         let start = if file.id == range.file_ids.start { range.start_row } else { 0 };
         let is_last = file.id + 1 == range.file_ids.end;
         let end = if is_last { range.end_row } else { file.record.row_count };
-        let piece_count = u64::from(end - start).div_ceil(job_row_count as u64);
-        let file = Arc::new(file);
-        stream::iter(divide_evenly(start..end, piece_count))
-            .map(move |rows| Ok((file.clone(), rows)))
+        let ranges = splitter.split_rows(&file.record, start..end, job_row_count as u32)?;
+        Ok(stream::iter(ranges).map(move |rows| Ok((file.clone(), rows))))
     });
 
     let (process, owner) = (Arc::new(process), resources.clone());
