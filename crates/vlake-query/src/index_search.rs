@@ -71,11 +71,12 @@ pub(crate) async fn search_index(
     let model = index.load_model(context).await.inspect_err(report_error)?;
     let mut query = Query::new(model, vector);
     let mut search = Search::new(&query, k, effort);
-    while let Some(round) = search.plan_round(&query) {
+    while let Some(mut round) = search.plan_round(&query) {
         let result = match index.try_scan_inline(context, model, &mut query, &round) {
             Some(result) => result,
             None => {
-                let work = RoundWork { context, index, model, vector, round };
+                let probes = std::mem::take(&mut round.probes);
+                let work = RoundWork { context, index, model, vector, round, probes };
                 Box::pin(work.distribute(table)).await.inspect_err(report_error)?
             }
         };
@@ -93,20 +94,21 @@ struct RoundWork<'a> {
     index: &'a Arc<IndexView>,
     model: &'a Model,
     vector: &'a [f32],
-    /// Its probes are taken out to be distributed.
+    /// Without its `probes`.
     round: Round,
+    probes: Vec<Probe>,
 }
 
 impl RoundWork<'_> {
-    async fn distribute(mut self, table: &TableState) -> Result<RoundResult> {
+    async fn distribute(self, table: &TableState) -> Result<RoundResult> {
         let (engine, index) = (self.context.engine, self.index);
         let shards = table.shard_owners.get(engine, index.snapshot.get_uuid(), index.slots.len());
-        let locate_probe = |probe: Probe| {
+        let locate_probe = |(probe_index, probe): (usize, &Probe)| {
             let shard = self.model.get_shard(probe.cluster) as usize;
             let is_resident = index.slots[shard].is_resident();
-            (probe, if is_resident { &[] } else { &shards.owners[shard][..] })
+            (probe_index, if is_resident { &[] } else { &shards.owners[shard][..] })
         };
-        let probes = std::mem::take(&mut self.round.probes).into_iter().map(locate_probe).collect();
+        let probes = self.probes.iter().enumerate().map(locate_probe).collect();
         let mut merged = RoundResult::default();
         for result in distribute_work(engine, &self, probes, Vec::new()).await? {
             merged.merge(result);
@@ -114,22 +116,23 @@ impl RoundWork<'_> {
         Ok(merged)
     }
 
-    fn create_round(&self, probes: Vec<Probe>) -> Round {
+    fn create_round(&self, probe_indexes: Vec<usize>) -> Round {
         let mut round = self.round.clone();
-        round.probes = probes;
+        round.probes = probe_indexes.into_iter().map(|index| self.probes[index].clone()).collect();
         round
     }
 }
 
 impl Work for RoundWork<'_> {
-    type Item = Probe;
+    /// An index into `probes`.
+    type Item = usize;
     type Output = RoundResult;
 
-    async fn run_locally(&self, probes: Vec<Probe>) -> Result<RoundResult> {
+    async fn run_locally(&self, probes: Vec<usize>) -> Result<RoundResult> {
         scan_round(self.context, self.index, self.vector, self.create_round(probes)).await
     }
 
-    async fn run_on_peer(&self, peer: &Address, probes: Vec<Probe>) -> Result<RoundResult> {
+    async fn run_on_peer(&self, peer: &Address, probes: Vec<usize>) -> Result<RoundResult> {
         let IndexView { snapshot, generation, is_pending, .. } = &**self.index;
         let request = RoundRequest {
             header: QueryHeader::new(snapshot.get_table_name(), snapshot.get_id(), self.vector),

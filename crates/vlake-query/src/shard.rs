@@ -11,8 +11,8 @@ use tokio::time::Instant;
 use vlake_catalog::DeltaRun;
 use vlake_core::{FileId, Reservation, Result};
 use vlake_index::{
-    BlockDirectory, BlockInfo, ClusterId, Entries, Model, Overlay, RefineSection, ScanSection,
-    SegmentDirectory, ShardId,
+    BlockDirectory, BlockInfo, ClusterId, Entries, Entry, Model, Overlay, RefineSection,
+    ScanSection, SegmentDirectory, ShardId,
 };
 
 use crate::engine::Context;
@@ -42,7 +42,8 @@ pub(crate) struct Shard {
 pub(crate) struct Overlays {
     pub file_ids: Range<FileId>,
     first_cluster: ClusterId,
-    clusters: Vec<Option<Overlay>>,
+    /// Shared with earlier versions, so that a delta copies only the clusters that it changes.
+    clusters: Vec<Option<Arc<Overlay>>>,
     pub size_bytes: u64,
 }
 
@@ -57,7 +58,7 @@ impl Overlays {
     }
 
     pub fn get(&self, cluster: ClusterId) -> Option<&Overlay> {
-        self.clusters[(cluster - self.first_cluster) as usize].as_ref()
+        self.clusters[(cluster - self.first_cluster) as usize].as_deref()
     }
 
     fn get_clusters(&self) -> Range<ClusterId> {
@@ -67,11 +68,16 @@ impl Overlays {
     /// A block may hold other clusters too, and a merged delta holds files that are here already.
     fn append_blocks(&mut self, model: &Model, blocks: &[Entries]) {
         let clusters = self.get_clusters();
-        for entry in blocks.iter().flat_map(Entries::iter) {
-            if entry.file_id >= self.file_ids.end && clusters.contains(&entry.cluster) {
-                let overlay = &mut self.clusters[(entry.cluster - clusters.start) as usize];
-                overlay.get_or_insert_default().push(model, entry);
-            }
+        let is_new = |entry: &Entry<'_>| {
+            entry.file_id >= self.file_ids.end && clusters.contains(&entry.cluster)
+        };
+        let entries: Vec<_> = blocks.iter().flat_map(Entries::iter).filter(is_new).collect();
+        for group in entries.chunk_by(|left, right| left.cluster == right.cluster) {
+            let overlay = &mut self.clusters[(group[0].cluster - clusters.start) as usize];
+            let overlay = Arc::make_mut(overlay.get_or_insert_default());
+            let previous_size_bytes = overlay.get_size_bytes();
+            group.iter().for_each(|entry| overlay.push(model, *entry));
+            self.size_bytes += (overlay.get_size_bytes() - previous_size_bytes) as u64;
         }
     }
 }
@@ -186,7 +192,8 @@ impl IndexView {
         sections
             .get_or_load(context, (shard.key.clone(), item), |context| async move {
                 let mut overlays = Overlays::new(cluster..cluster + 1, loaded.file_ids.start);
-                overlays.clusters[0] = loaded.get(cluster).cloned();
+                overlays.clusters[0] =
+                    loaded.clusters[(cluster - loaded.first_cluster) as usize].clone();
                 overlays.file_ids.end = loaded.file_ids.end;
                 for delta in &self.generation.deltas {
                     if delta.file_ids.end > overlays.file_ids.end {
@@ -287,8 +294,6 @@ impl IndexView {
             overlays = context.compute(append).await;
         }
         overlays.file_ids.end = delta.file_ids.end;
-        let sizes = overlays.clusters.iter().flatten().map(Overlay::get_size_bytes);
-        overlays.size_bytes = sizes.sum::<usize>() as u64;
         Ok(overlays)
     }
 }
