@@ -25,6 +25,8 @@ enum Command {
     Static(static_search::Arguments),
     /// Searches a cluster over HTTP during appends, deletes and rebuilds, and checks the answers.
     Live(Box<live::Arguments>),
+    /// Appends one part of a table's rows to a running cluster.
+    Load(live::load::Arguments),
     /// Measures the time, CPU and peak memory of index builds on a local cluster.
     Build(build::Arguments),
     /// Measures the index bytes that a long ingest writes, in simulated time.
@@ -38,6 +40,7 @@ fn main() -> Result<()> {
         Command::Generate(arguments) => generate::write_dataset(&arguments),
         Command::Static(arguments) => static_search::run_benchmark(&arguments),
         Command::Live(arguments) => live::run_benchmark(&arguments),
+        Command::Load(arguments) => live::load::load_part(&arguments),
         Command::Build(arguments) => build::run_benchmark(&arguments),
         Command::Amplification(arguments) => build::amplification::run_benchmark(&arguments),
         Command::ColdReads(arguments) => cold_reads::run_benchmark(&arguments),

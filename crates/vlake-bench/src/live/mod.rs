@@ -2,6 +2,7 @@
 
 pub mod cluster;
 mod events;
+pub mod load;
 mod setup;
 
 use std::num::NonZeroUsize;
@@ -24,13 +25,8 @@ const PEAK_PRECISION: f64 = 1.06;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// HOST:PORT of a node of a running cluster. Repeatable.
-    #[arg(long = "address", value_delimiter = ',', required_unless_present = "query_nodes")]
-    addresses: Vec<String>,
-    #[arg(long, env = "VLAKE_TOKEN", hide_env_values = true)]
-    token: Option<String>,
-    #[arg(long, default_value = "bench")]
-    table: String,
+    #[command(flatten)]
+    target: TargetArguments,
     /// The number of rows that are loaded before the run.
     #[arg(long, default_value_t = 1_000_000)]
     rows: usize,
@@ -40,6 +36,9 @@ pub struct Arguments {
     /// Writes those files into the store and registers them in place, instead of appending.
     #[arg(long, value_name = "FLOAT_TYPE")]
     adopt: Option<FloatType>,
+    /// The table already holds exactly those rows, from `vlake-bench load`.
+    #[arg(long, conflicts_with = "adopt")]
+    loaded: bool,
     /// Records the writes in this file. If it exists, the run continues with the existing table.
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -93,6 +92,27 @@ pub struct Arguments {
     cluster: ClusterArguments,
 }
 
+#[derive(clap::Args)]
+struct TargetArguments {
+    /// HOST:PORT of a node of a running cluster. Repeatable.
+    #[arg(long = "address", value_delimiter = ',')]
+    addresses: Vec<String>,
+    #[arg(long, env = "VLAKE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    #[arg(long, default_value = "bench")]
+    table: String,
+}
+
+impl TargetArguments {
+    fn create_target(&self) -> Target {
+        Target {
+            addresses: self.addresses.clone(),
+            token: self.token.clone(),
+            table: self.table.clone(),
+        }
+    }
+}
+
 #[derive(Serialize)]
 struct Output {
     #[serde(flatten)]
@@ -110,9 +130,9 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let max_file_count = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: max_file_count, maximum: max_file_count })?;
     let mut cluster = LocalCluster::start(&arguments.cluster).await?;
-    let addresses = [arguments.addresses.clone(), cluster.get_query_addresses()].concat();
-    let target =
-        Target { addresses, token: arguments.token.clone(), table: arguments.table.clone() };
+    let mut target = arguments.target.create_target();
+    target.addresses.extend(cluster.get_query_addresses());
+    ensure!(!target.addresses.is_empty(), "neither --address nor --query-node is given");
     let (mut table, setup) = setup::prepare_table(arguments, target).await?;
     let file_hashes = match arguments.no_final_checks {
         true => None,
@@ -127,7 +147,7 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
         (peak_qps, options.queries_per_second) = (Some(peak), peak * arguments.peak_factor);
     }
     let initial_usage = cluster.read_usage();
-    let events = events::run_events(&arguments.events, &mut cluster, &arguments.table);
+    let events = events::run_events(&arguments.events, &mut cluster, &arguments.target.table);
     let (recording, events) = tokio::try_join!(table.run_load(&options), events)?;
     let mut usage = cluster.read_usage();
     for (usage, initial) in usage.iter_mut().zip(initial_usage) {

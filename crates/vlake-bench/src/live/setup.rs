@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde::Serialize;
 use vlake_workload::Dataset;
-use vlake_workload::live::{LiveTable, Target};
+use vlake_workload::live::{History, LiveTable, Target};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::Arguments;
@@ -32,8 +32,8 @@ pub async fn prepare_table(
     target: Target,
 ) -> Result<(LiveTable, SetupReport)> {
     let dataset = Arc::new(arguments.data.open_dataset()?);
-    if let Some(path) = arguments.history.as_ref().filter(|path| path.exists()) {
-        let table = LiveTable::open(target, dataset, serde_json::from_slice(&fs::read(path)?)?)?;
+    if let Some(history) = read_history(arguments)? {
+        let table = LiveTable::open(target, dataset, history)?;
         table.wait_until_indexed().await?;
         return Ok((table, SetupReport::default()));
     }
@@ -41,6 +41,8 @@ pub async fn prepare_table(
     let paths = paths.transpose()?;
     let start = Instant::now();
     let mut table = LiveTable::create(target, dataset).await?;
+    let row_count = table.get_status().await?.row_count;
+    ensure!(row_count == 0, "the table already has {row_count} rows; pass --history or --loaded");
     match paths {
         None => table.load_rows(0..arguments.rows, arguments.file_rows.get()).await?,
         Some(paths) => table.register_files(&paths, arguments.rows).await?,
@@ -52,6 +54,16 @@ pub async fn prepare_table(
     let covered_seconds = start.elapsed().as_secs_f64();
     eprintln!("indexed after {covered_seconds:.1} s");
     Ok((table, SetupReport { load_seconds, covered_seconds }))
+}
+
+/// Returns `None` if the table is yet to be created.
+fn read_history(arguments: &Arguments) -> Result<Option<History>> {
+    if let Some(path) = arguments.history.as_ref().filter(|path| path.exists()) {
+        return Ok(Some(serde_json::from_slice(&fs::read(path)?)?));
+    }
+    let mut history = History::default();
+    history.record_append(arguments.rows, 0);
+    Ok(arguments.loaded.then_some(history))
 }
 
 pub fn save_history(arguments: &Arguments, table: &LiveTable) -> Result<()> {

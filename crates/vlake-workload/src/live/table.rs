@@ -14,8 +14,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_client::{
-    Client, ClientOptions, CreateTableRequest, FileList, ListFilesRequest, MAX_PAGE_SIZE,
-    RowFormat, RowId, SearchRequest, TableStatus,
+    Client, ClientOptions, CreateTableRequest, ErrorCode, FileList, ListFilesRequest,
+    MAX_PAGE_SIZE, RowFormat, RowId, SearchRequest, TableStatus,
 };
 use vlake_core::SnapshotId;
 
@@ -60,11 +60,16 @@ impl LiveTable {
         Ok(Self { target, dataset, history, clients, call_count: AtomicUsize::new(0) })
     }
 
+    /// Several processes may create the table, and each load its own rows.
     pub async fn create(target: Target, dataset: Arc<Dataset>) -> Result<Self> {
         let mut request = CreateTableRequest::new(&target.table, dataset.get_dimension());
         request.retention_seconds = RETENTION_SECONDS;
         let table = Self::open(target, dataset, History::default())?;
-        table.call_any_node(|client| client.create_table(&request)).await?;
+        let create_if_absent = async |client: &Client| match client.create_table(&request).await {
+            Err(error) if error.get_code() == Some(ErrorCode::TableExists) => Ok(()),
+            result => result.map(drop),
+        };
+        table.call_any_node(create_if_absent).await?;
         Ok(table)
     }
 
