@@ -144,6 +144,7 @@ async fn request_during_a_rebuild_starts_another_and_progress_rises() {
         read_progress(&*harness.store, &harness.wait_until(|_| true).await).await
         && harness.get_head().get_generation().is_none()
     {
+        assert!(reports.len() < 200, "{progress:?}");
         reports.push((Instant::now(), progress));
         sleep(Duration::from_secs(1)).await;
     }
