@@ -31,8 +31,10 @@ impl ScaledCode<'_> {
         Self { scale: -self.scale, ..self }
     }
 
-    pub fn compute_dot(&self, vector: &[f32]) -> f32 {
-        self.scale * sum_pairs(vector, self.code, |value, code| value * f32::from(code))
+    pub fn decode(&self) -> Vec<f32> {
+        let mut vector = vec![0.0; self.code.len()];
+        self.add_to(&mut vector);
+        vector
     }
 }
 
@@ -84,10 +86,10 @@ pub fn compute_decoded_squared_distance(
 }
 
 #[inline(always)]
-fn sum_pairs<R: Copy, S: Copy + Default + Add<Output = S>>(
+fn sum_pairs<S: Copy + Default + Add<Output = S>>(
     left: &[f32],
-    right: &[R],
-    compute_term: impl Fn(f32, R) -> S,
+    right: &[f32],
+    compute_term: impl Fn(f32, f32) -> S,
 ) -> S {
     assert_eq!(left.len(), right.len());
     vectorize(

@@ -10,7 +10,9 @@
 //! square of about 1, and a row's bound is
 //! `base_score + offset + factor * (dot(query, levels) + margin)`.
 
-use crate::{DIMENSION_ALIGNMENT, InstructionSet, compute_dot, vectorize};
+use std::mem;
+
+use crate::{DIMENSION_ALIGNMENT, InstructionSet, compute_dot, vectorize, visit_largest};
 
 pub const BLOCK_ROW_COUNT: usize = 16;
 
@@ -192,6 +194,32 @@ impl Hits {
     /// Each hit's bound and index.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (f32, u32)> {
         self.bounds[..self.len].iter().copied().zip(self.indexes[..self.len].iter().copied())
+    }
+
+    /// Replaces `batch` by the `count` hits with the highest bounds. They stay in the list with a
+    /// bound of minus infinity, until [`Self::retain_at_least`] drops them.
+    pub fn take_largest(&mut self, count: usize, batch: &mut Vec<(f32, u32)>) {
+        batch.clear();
+        visit_largest(&self.bounds[..self.len], count, |position| {
+            batch.push((0.0, position as u32))
+        });
+        for hit in batch {
+            let position = hit.1 as usize;
+            *hit = (
+                mem::replace(&mut self.bounds[position], f32::NEG_INFINITY),
+                self.indexes[position],
+            );
+        }
+    }
+
+    pub fn retain_at_least(&mut self, threshold: f32) {
+        let (bounds, indexes) = (&mut self.bounds[..self.len], &mut self.indexes[..self.len]);
+        let mut kept_count = 0;
+        for position in 0..bounds.len() {
+            (bounds[kept_count], indexes[kept_count]) = (bounds[position], indexes[position]);
+            kept_count += usize::from(bounds[position] >= threshold);
+        }
+        self.len = kept_count;
     }
 
     #[inline(always)]

@@ -1,0 +1,218 @@
+//! Everything that a generation fixes at training time.
+
+mod transform;
+mod tree;
+
+use std::ops::Range;
+use std::slice::ChunksExact;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use vlake_core::envelope::Format;
+use vlake_core::{FileId, Result, RowIdRef};
+use vlake_vector::{QuantizedQuery, ScaledCode, compute_dot, quantize_two_levels, visit_largest};
+
+pub(crate) use self::transform::DistanceScale;
+pub use self::transform::Transform;
+pub use self::tree::Branch;
+pub(crate) use self::tree::Centroids;
+use crate::{ClusterId, Entries, Entry, ShardId};
+
+const FORMAT: Format = Format { name: "index model", magic: *b"VLMD", version: 1 };
+
+/// A row is assigned to the nearest cluster of this many nearest branches.
+const ASSIGNMENT_BEAM_WIDTH: usize = 4;
+const MAX_SEGMENT_ROW_COUNT: usize = 16_384;
+const MAX_SEGMENT_ENTRY_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexOptions {
+    /// The target size of a cluster. The indexer derives the cluster count from it.
+    pub cluster_row_count: usize,
+    /// The target size of a cell.
+    pub cell_row_count: usize,
+}
+
+impl Default for IndexOptions {
+    fn default() -> Self {
+        Self { cluster_row_count: 4000, cell_row_count: 128 }
+    }
+}
+
+/// Which clusters share a shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardMap {
+    /// The clusters of a branch: a query reaches few owners.
+    #[default]
+    Neighboring,
+    /// Random clusters: a popular topic loads all owners evenly.
+    Hashed,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Model {
+    pub(crate) transform: Transform,
+    pub(crate) options: IndexOptions,
+    pub(crate) root: Centroids,
+    pub(crate) branches: Vec<Branch>,
+    /// For each branch, the ids of its clusters.
+    pub(crate) cluster_ids: Vec<Vec<ClusterId>>,
+    /// For each cluster id, its branch and its index there.
+    locations: Vec<(u32, u32)>,
+    shard_count: usize,
+    sample_queries: Vec<f32>,
+}
+
+impl Model {
+    /// `sample_queries` are a few hundred row-major table vectors, kept for calibration. The model
+    /// has at most one shard a cluster.
+    pub fn new(
+        transform: Transform,
+        branches: Vec<Branch>,
+        options: IndexOptions,
+        shard_count: usize,
+        shard_map: ShardMap,
+        sample_queries: Vec<f32>,
+    ) -> Self {
+        let centers: Vec<f32> =
+            branches.iter().flat_map(|branch| &branch.center).copied().collect();
+        let root = Centroids::new(&centers, branches.iter().map(|branch| branch.radius).collect());
+        let mut cluster_ids: Vec<_> =
+            branches.iter().map(|branch| vec![0; branch.get_cluster_count()]).collect();
+        let mut locations: Vec<(u32, u32)> = (0..)
+            .zip(&cluster_ids)
+            .flat_map(|(branch, ids)| (0..ids.len() as u32).map(move |child| (branch, child)))
+            .collect();
+        if shard_map == ShardMap::Hashed {
+            locations.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(0));
+        }
+        for (cluster, &(branch, child)) in (0..).zip(&locations) {
+            cluster_ids[branch as usize][child as usize] = cluster;
+        }
+        let shard_count = shard_count.clamp(1, locations.len());
+        Self {
+            transform,
+            options,
+            root,
+            branches,
+            cluster_ids,
+            locations,
+            shard_count,
+            sample_queries,
+        }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        FORMAT.encode(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        FORMAT.decode(bytes)
+    }
+
+    /// Approximately.
+    pub fn get_size_bytes(&self) -> usize {
+        let row_count = self.get_cluster_count()
+            + 5 * self.branches.len()
+            + self.transform.get_scan_codec().get_dimension();
+        row_count * (self.transform.get_point_dimension() + 24)
+            + size_of_val(&self.sample_queries[..])
+    }
+
+    pub fn get_cluster_count(&self) -> usize {
+        self.locations.len()
+    }
+
+    pub fn get_shard_count(&self) -> usize {
+        self.shard_count
+    }
+
+    pub fn get_shard(&self, cluster: ClusterId) -> ShardId {
+        (cluster as usize * self.shard_count / self.get_cluster_count()) as ShardId
+    }
+
+    pub fn get_shard_clusters(&self, shard: ShardId) -> Range<ClusterId> {
+        let get_start = |shard: ShardId| {
+            (shard as usize * self.get_cluster_count()).div_ceil(self.shard_count) as ClusterId
+        };
+        get_start(shard)..get_start(shard + 1)
+    }
+
+    /// These are stored rows: search for one more result, and ignore the nearest.
+    pub fn get_sample_queries(&self) -> ChunksExact<'_, f32> {
+        self.sample_queries.chunks_exact(self.transform.get_dimension())
+    }
+
+    /// The size of one entry in [`Entries`] or a block, without the bytes of a string id.
+    pub fn get_entry_size_bytes(&self) -> usize {
+        Entries::get_entry_size_bytes(self.transform.get_point_dimension())
+    }
+
+    /// A cluster with more entries is written as several segments. [`crate::Segment::build`] needs
+    /// up to three times the entries' size.
+    pub fn get_max_segment_row_count(&self) -> usize {
+        let max_row_count =
+            MAX_SEGMENT_ROW_COUNT.min(MAX_SEGMENT_ENTRY_BYTES / self.get_entry_size_bytes());
+        max_row_count.min(4 * self.options.cluster_row_count)
+    }
+
+    /// The expected squared distance to its centroid of a new row like the training rows.
+    pub fn get_training_error(&self) -> f64 {
+        let point_count: usize = self.branches.iter().map(|branch| branch.point_count).sum();
+        self.branches.iter().map(|branch| branch.squared_error_sum).sum::<f64>()
+            / point_count as f64
+    }
+
+    /// Assigns `vector` to a cluster and appends its entry. Returns the squared distance to the
+    /// centroid; a mean above [`Self::get_training_error`] indicates drift.
+    pub fn encode_row(
+        &self,
+        id: RowIdRef<'_>,
+        file_id: FileId,
+        row: u32,
+        vector: &[f32],
+        entries: &mut Entries,
+    ) -> f32 {
+        let mut residual = self.transform.apply(vector);
+        let cluster = self.assign_cluster(&residual);
+        self.get_centroid(cluster).negate().add_to(&mut residual);
+        let mut codes = vec![0; 2 * residual.len()];
+        let (code, fine_code) = codes.split_at_mut(residual.len());
+        let scale = quantize_two_levels(&residual, code, fine_code);
+        entries.push(Entry {
+            cluster,
+            file_id,
+            row,
+            id,
+            residual: ScaledCode { scale, code },
+            fine_code,
+        });
+        compute_dot(&residual, &residual)
+    }
+
+    pub(crate) fn get_centroid(&self, cluster: ClusterId) -> ScaledCode<'_> {
+        let (branch, child) = self.locations[cluster as usize];
+        self.branches[branch as usize].clusters.codes.get_row(child as usize)
+    }
+
+    /// Rows are clustered by Euclidean distance under every metric.
+    fn assign_cluster(&self, point: &[f32]) -> ClusterId {
+        let query = QuantizedQuery::new(point);
+        let (mut branch_scores, mut scores) = (Vec::new(), Vec::new());
+        self.root.append_scores(&query, Some(0.0), &mut branch_scores);
+        let mut nearest = (f32::NEG_INFINITY, 0);
+        visit_largest(&branch_scores, ASSIGNMENT_BEAM_WIDTH, |branch| {
+            scores.clear();
+            self.branches[branch].clusters.append_scores(&query, Some(0.0), &mut scores);
+            visit_largest(&scores, 1, |child| {
+                if scores[child] > nearest.0 {
+                    nearest = (scores[child], self.cluster_ids[branch][child]);
+                }
+            });
+        });
+        nearest.1
+    }
+}

@@ -1,0 +1,214 @@
+//! The two vector spaces of a generation.
+//!
+//! A *point* is a table vector that was normalized (under cosine), centered, scaled to a typical norm
+//! of 1, padded and randomly rotated. Centroids and refine codes live in that space. The *scan space*
+//! is the subspace in which points vary most around their centroids; cells and scan codes live there.
+
+use serde::{Deserialize, Serialize};
+use vlake_core::Metric;
+use vlake_vector::{
+    CodeMatrix, DIMENSION_ALIGNMENT, QuantizedQuery, Rotation, ScanCodec, compute_dot,
+    compute_dot_f64, compute_principal_axes, measure_axis_variances, train_kmeans, vectorize,
+};
+
+/// The share of the variance that the scan space keeps. See journal/scan-codes.md.
+const RETAINED_VARIANCE: f32 = 0.7;
+const MIN_SCAN_DIMENSION: usize = 192;
+const MAX_SCAN_DIMENSION: usize = 512;
+/// A scan code has two bits a dimension if one would give fewer bits than this.
+const MIN_SCAN_BIT_COUNT: usize = 192;
+/// Fewer rows do not determine a subspace; more add nothing.
+const PROJECTION_SAMPLE_ROW_COUNTS: std::ops::Range<usize> = 1024..8192;
+const MEDIAN_SAMPLE_ROW_COUNT: usize = 255;
+/// Larger coordinates are clamped, so that squares stay finite in `f32`.
+const MAX_COORDINATE: f64 = 1e12;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Transform {
+    pub(crate) metric: Metric,
+    center: Vec<f32>,
+    scale: f64,
+    rotation: Rotation,
+    /// Orthonormal axes of the scan space. Without them, it is the whole point space.
+    projection: Option<CodeMatrix>,
+}
+
+/// Converts a query's scores to distances in the table's metric.
+#[derive(Clone, Copy)]
+pub(crate) struct DistanceScale {
+    factor: f64,
+    offset: f64,
+}
+
+impl DistanceScale {
+    pub fn get_distance(&self, score: f32) -> f64 {
+        self.offset - self.factor * f64::from(score)
+    }
+}
+
+impl Transform {
+    /// `sample` holds at least one row-major vector; 8,192 are enough.
+    pub fn train(metric: Metric, dimension: usize, sample: &[f32], seed: u64) -> Self {
+        let (center, scale) = measure_center_and_scale(metric, dimension, sample);
+        let rotation = Rotation::new(dimension.next_multiple_of(DIMENSION_ALIGNMENT), seed);
+        let mut transform = Self { metric, center, scale, rotation, projection: None };
+        transform.projection = transform.train_projection(sample, seed);
+        transform
+    }
+
+    pub fn get_dimension(&self) -> usize {
+        self.center.len()
+    }
+
+    pub fn get_point_dimension(&self) -> usize {
+        self.center.len().next_multiple_of(DIMENSION_ALIGNMENT)
+    }
+
+    /// Returns row-major points, the input of k-means.
+    pub fn apply(&self, vectors: &[f32]) -> Vec<f32> {
+        let (dimension, point_dimension) = (self.get_dimension(), self.get_point_dimension());
+        let mut points = vec![0.0; vectors.len() / dimension * point_dimension];
+        for (vector, point) in
+            vectors.chunks_exact(dimension).zip(points.chunks_exact_mut(point_dimension))
+        {
+            let factor = get_normalization(self.metric, vector);
+            vectorize(
+                #[inline(always)]
+                || {
+                    for ((output, &value), &center) in
+                        point.iter_mut().zip(vector).zip(&self.center)
+                    {
+                        let value = (f64::from(value) * factor - f64::from(center)) * self.scale;
+                        *output = value.clamp(-MAX_COORDINATE, MAX_COORDINATE) as f32;
+                    }
+                },
+            );
+            self.rotation.apply(point);
+        }
+        points
+    }
+
+    /// Under dot, the query is a direction: it is normalized and not centered.
+    pub(crate) fn apply_to_query(&self, vector: &[f32]) -> (Vec<f32>, DistanceScale) {
+        assert_eq!(vector.len(), self.get_dimension());
+        if self.metric != Metric::Dot {
+            let factor = if self.metric == Metric::L2 { 2.0 } else { 1.0 } / self.scale.powi(2);
+            return (self.apply(vector), DistanceScale { factor, offset: 0.0 });
+        }
+        let norm = compute_dot_f64(vector, vector).sqrt().max(f64::MIN_POSITIVE);
+        let mut point: Vec<f32> =
+            vector.iter().map(|&value| (f64::from(value) / norm) as f32).collect();
+        point.resize(self.get_point_dimension(), 0.0);
+        self.rotation.apply(&mut point);
+        let offset = -compute_dot_f64(vector, &self.center);
+        (point, DistanceScale { factor: norm / self.scale, offset })
+    }
+
+    pub(crate) fn get_scan_codec(&self) -> ScanCodec {
+        let dimension =
+            self.projection.as_ref().map_or(self.get_point_dimension(), CodeMatrix::get_row_count);
+        ScanCodec::new(dimension, if dimension < MIN_SCAN_BIT_COUNT { 2 } else { 1 })
+    }
+
+    /// Writes the coordinates of `point` in the scan space.
+    pub(crate) fn project(&self, point: &[f32], coordinates: &mut [f32]) {
+        match &self.projection {
+            Some(projection) => projection.multiply(&QuantizedQuery::new(point), coordinates),
+            None => coordinates.copy_from_slice(point),
+        }
+    }
+
+    /// Fits axes on three quarters of the sample, and counts on the rest how many are needed.
+    fn train_projection(&self, sample: &[f32], seed: u64) -> Option<CodeMatrix> {
+        let dimension = self.get_point_dimension();
+        let row_count = (sample.len() / self.get_dimension()).min(PROJECTION_SAMPLE_ROW_COUNTS.end);
+        let max_axis_count =
+            MAX_SCAN_DIMENSION.min(dimension * 2 / 3 / DIMENSION_ALIGNMENT * DIMENSION_ALIGNMENT);
+        if row_count < PROJECTION_SAMPLE_ROW_COUNTS.start || max_axis_count < MIN_SCAN_DIMENSION {
+            return None;
+        }
+        let rows = take_evenly(sample, self.get_dimension(), row_count);
+        let mut directions = Vec::with_capacity(row_count * dimension);
+        rows.for_each(|row| directions.extend(self.apply(row)));
+        replace_by_residual_directions(&mut directions, dimension, seed);
+        let (fitted, held_out) = directions.split_at(row_count * 3 / 4 * dimension);
+        let axes = compute_principal_axes(fitted, dimension, max_axis_count, seed);
+        let variances = measure_axis_variances(held_out, &axes, dimension);
+        let required_variance = RETAINED_VARIANCE * compute_dot(held_out, held_out);
+        let axis_count = (MIN_SCAN_DIMENSION..=max_axis_count)
+            .step_by(DIMENSION_ALIGNMENT)
+            .find(|&count| variances[..count].iter().sum::<f32>() > required_variance)?;
+        Some(CodeMatrix::quantize(
+            &mix_axes(&axes[..axis_count * dimension], dimension, seed),
+            dimension,
+        ))
+    }
+}
+
+fn get_normalization(metric: Metric, vector: &[f32]) -> f64 {
+    match metric {
+        Metric::Cosine => 1.0 / compute_dot_f64(vector, vector).sqrt().max(f64::MIN_POSITIVE),
+        Metric::L2 | Metric::Dot => 1.0,
+    }
+}
+
+fn take_evenly(rows: &[f32], dimension: usize, max_count: usize) -> impl Iterator<Item = &[f32]> {
+    let row_count = rows.len() / dimension;
+    let count = max_count.min(row_count);
+    (0..count).map(move |index| &rows[index * row_count / count * dimension..][..dimension])
+}
+
+/// Uses medians, because one huge row would move a mean far from all others.
+fn measure_center_and_scale(metric: Metric, dimension: usize, sample: &[f32]) -> (Vec<f32>, f64) {
+    let find_median = |mut values: Vec<f64>| {
+        let middle = values.len() / 2;
+        (!values.is_empty()).then(|| *values.select_nth_unstable_by(middle, f64::total_cmp).1)
+    };
+    let rows: Vec<Vec<f64>> = take_evenly(sample, dimension, MEDIAN_SAMPLE_ROW_COUNT)
+        .map(|row| {
+            let factor = get_normalization(metric, row);
+            row.iter().map(|&value| f64::from(value) * factor).collect()
+        })
+        .collect();
+    let center: Vec<f32> = (0..dimension)
+        .map(|axis| find_median(rows.iter().map(|row| row[axis]).collect()).unwrap_or(0.0) as f32)
+        .collect();
+    let squared_distances = rows.iter().map(|row| {
+        row.iter().zip(&center).map(|(value, &center)| (value - f64::from(center)).powi(2)).sum()
+    });
+    // If all rows are equal, their norm is the only hint at the scale of later rows.
+    let squared_norm = compute_dot_f64(&center, &center);
+    let squared_radius =
+        find_median(squared_distances.filter(|&value| value > 1e-14 * squared_norm).collect())
+            .unwrap_or(if squared_norm > 0.0 { squared_norm } else { 1.0 });
+    (center, 1.0 / squared_radius.sqrt())
+}
+
+/// Scan codes describe residuals, so variation between clusters must not count, nor one huge row.
+fn replace_by_residual_directions(points: &mut [f32], dimension: usize, seed: u64) {
+    let clustering = train_kmeans(points, dimension, 16, 3, seed);
+    for (point, cluster) in points.chunks_exact_mut(dimension).zip(clustering.assignments) {
+        let centroid = &clustering.centroids[cluster as usize * dimension..];
+        point.iter_mut().zip(centroid).for_each(|(value, centroid)| *value -= centroid);
+        let norm = compute_dot(point, point).sqrt().max(1e-9);
+        point.iter_mut().for_each(|value| *value /= norm);
+    }
+}
+
+/// Rotates the axes within their span, so that each has the same variance and a sign bit is worth
+/// the same on each.
+fn mix_axes(axes: &[f32], dimension: usize, seed: u64) -> Vec<f32> {
+    let rotation = Rotation::new(axes.len() / dimension, seed);
+    let mut mixed = axes.to_vec();
+    for column_index in 0..dimension {
+        let mut column: Vec<f32> =
+            axes[column_index..].iter().step_by(dimension).copied().collect();
+        rotation.apply(&mut column);
+        mixed[column_index..]
+            .iter_mut()
+            .step_by(dimension)
+            .zip(column)
+            .for_each(|(slot, value)| *slot = value);
+    }
+    mixed
+}

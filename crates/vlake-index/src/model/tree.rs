@@ -1,0 +1,111 @@
+//! The centroid tree: the root's children are branches, and a branch's children are clusters.
+
+use serde::{Deserialize, Serialize};
+use vlake_vector::{
+    CodeMatrix, QuantizedQuery, compute_dot, compute_mean, compute_squared_distance, train_kmeans,
+    vectorize,
+};
+
+use super::Transform;
+
+const KMEANS_ITERATION_COUNT: usize = 10;
+
+/// The children of one tree node. A centroid is defined as its 8-bit form.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Centroids {
+    pub codes: CodeMatrix,
+    half_squared_norms: Vec<f32>,
+    /// The root mean square distance of each child's training points from its centroid.
+    pub radii: Vec<f32>,
+}
+
+impl Centroids {
+    pub(super) fn new(centroids: &[f32], radii: Vec<f32>) -> Self {
+        let codes = CodeMatrix::quantize(centroids, centroids.len() / radii.len());
+        let half_squared_norms = (0..radii.len())
+            .map(|child| {
+                let centroid = codes.get_row(child).decode();
+                compute_dot(&centroid, &centroid) / 2.0
+            })
+            .collect();
+        Self { codes, half_squared_norms, radii }
+    }
+
+    pub fn len(&self) -> usize {
+        self.radii.len()
+    }
+
+    /// Appends each centroid's score. `half_squared_norm` is the query's, or `None` under dot.
+    pub fn append_scores(
+        &self,
+        query: &QuantizedQuery,
+        half_squared_norm: Option<f32>,
+        scores: &mut Vec<f32>,
+    ) {
+        let start = scores.len();
+        scores.resize(start + self.len(), 0.0);
+        self.codes.multiply(query, &mut scores[start..]);
+        let Some(query_term) = half_squared_norm else { return };
+        vectorize(
+            #[inline(always)]
+            || {
+                for (score, centroid_term) in
+                    scores[start..].iter_mut().zip(&self.half_squared_norms)
+                {
+                    *score -= centroid_term + query_term;
+                }
+            },
+        );
+    }
+}
+
+/// One child of the root, with its clusters. Up to about 500 clusters, a single branch is best;
+/// above, about the square root of the cluster count.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Branch {
+    pub(super) center: Vec<f32>,
+    pub(super) radius: f32,
+    pub(crate) clusters: Centroids,
+    pub(super) point_count: usize,
+    pub(super) squared_error_sum: f64,
+}
+
+impl Branch {
+    /// Trains at most `cluster_count` clusters on the branch's sampled points: at least one, and
+    /// about 64 a cluster.
+    pub fn train(transform: &Transform, points: &[f32], cluster_count: usize, seed: u64) -> Self {
+        let dimension = transform.get_point_dimension();
+        let point_count = points.len() / dimension;
+        let center = compute_mean(points, dimension);
+        let clustering =
+            train_kmeans(points, dimension, cluster_count, KMEANS_ITERATION_COUNT, seed);
+        let mut errors = vec![(0.0, 0.0); clustering.centroids.len() / dimension];
+        let mut branch_error = 0.0;
+        for (point, &cluster) in points.chunks_exact(dimension).zip(&clustering.assignments) {
+            let centroid = &clustering.centroids[cluster as usize * dimension..][..dimension];
+            let (sum, count) = &mut errors[cluster as usize];
+            *sum += f64::from(compute_squared_distance(point, centroid));
+            *count += 1.0;
+            branch_error += f64::from(compute_squared_distance(point, &center));
+        }
+        // A centroid is fitted to its own n points. New points lie (n + 1) / (n - 1) times farther.
+        let variances = errors
+            .iter()
+            .map(|(sum, count)| sum / count * (count + 1.0) / f64::max(count - 1.0, 1.0));
+        let radii = variances.clone().map(|variance| variance.sqrt() as f32).collect();
+        Self {
+            center,
+            radius: (branch_error / point_count as f64).sqrt() as f32,
+            clusters: Centroids::new(&clustering.centroids, radii),
+            point_count,
+            squared_error_sum: variances
+                .zip(&errors)
+                .map(|(variance, (_, count))| variance * count)
+                .sum(),
+        }
+    }
+
+    pub fn get_cluster_count(&self) -> usize {
+        self.clusters.len()
+    }
+}

@@ -1,0 +1,210 @@
+//! Index entries, and a buffer of them.
+//!
+//! ```text
+//! buffered entry = | cluster: u32 | header | code | fine code, if any | string id, if any |
+//! ```
+
+use std::mem::size_of;
+
+use bytemuck::{Pod, Zeroable, cast_slice};
+use vlake_core::{FileId, RowIdRef};
+use vlake_vector::ScaledCode;
+
+use crate::ClusterId;
+
+const STRING_ID_FLAG: u16 = 1 << 15;
+/// A step of the code is this many steps of the fine code.
+const FINE_STEP_COUNT: f32 = 254.0;
+const PREFIX_SIZE_BYTES: usize = size_of::<ClusterId>() + size_of::<Header>();
+
+/// One indexed row, borrowed from its container.
+#[derive(Clone, Copy)]
+pub struct Entry<'a> {
+    pub cluster: ClusterId,
+    pub file_id: FileId,
+    pub row: u32,
+    pub id: RowIdRef<'a>,
+    /// The point minus the cluster's centroid.
+    pub(crate) residual: ScaledCode<'a>,
+    /// Eight more bits of the residual. Empty if a base run dropped them.
+    pub(crate) fine_code: &'a [i8],
+}
+
+/// The fixed-size fields of a stored entry.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub(super) struct Header {
+    /// An int64 id, or a string id's offset in the high half and its length in the low half.
+    id: u64,
+    file_id: FileId,
+    row: u32,
+    /// A bf16.
+    scale: u16,
+    /// [`STRING_ID_FLAG`], plus the position of the fine code counted from 1, or 0 without one.
+    flags: u16,
+}
+
+impl Header {
+    pub fn new(entry: &Entry<'_>, fine_number: u16, string_offset: usize) -> Self {
+        let (id, flags) = match entry.id {
+            RowIdRef::Int64(id) => (id as u64, fine_number),
+            RowIdRef::String(id) => {
+                ((string_offset << 32 | id.len()) as u64, fine_number | STRING_ID_FLAG)
+            }
+        };
+        let scale = (entry.residual.scale.to_bits() >> 16) as u16;
+        Self { id, file_id: entry.file_id, row: entry.row, scale, flags }
+    }
+
+    /// Returns the header at the start of `bytes`, and the bytes after it.
+    #[inline]
+    pub fn split(bytes: &[u8]) -> Option<(&Self, &[u8])> {
+        let (header, rest) = bytes.split_at_checked(size_of::<Self>())?;
+        Some((bytemuck::from_bytes(header), rest))
+    }
+
+    #[inline]
+    pub fn get_fine_index(&self) -> Option<usize> {
+        usize::from(self.flags & !STRING_ID_FLAG).checked_sub(1)
+    }
+
+    /// The offset and length of the string id; zeros for an int64 id.
+    #[inline]
+    pub fn get_string_span(&self) -> (usize, usize) {
+        let span = if self.flags & STRING_ID_FLAG == 0 { 0 } else { self.id };
+        ((span >> 32) as usize, span as u32 as usize)
+    }
+
+    /// Returns `None` if the string id is not UTF-8.
+    #[inline]
+    pub fn create_entry<'a>(
+        &self,
+        cluster: ClusterId,
+        [code, fine_code, string]: [&'a [u8]; 3],
+    ) -> Option<Entry<'a>> {
+        let id = match self.flags & STRING_ID_FLAG {
+            0 => RowIdRef::Int64(self.id as i64),
+            _ => RowIdRef::String(str::from_utf8(string).ok()?),
+        };
+        let residual = ScaledCode {
+            scale: f32::from_bits(u32::from(self.scale) << 16),
+            code: cast_slice(code),
+        };
+        Some(Entry {
+            cluster,
+            file_id: self.file_id,
+            row: self.row,
+            id,
+            residual,
+            fine_code: cast_slice(fine_code),
+        })
+    }
+}
+
+impl<'a> Entry<'a> {
+    /// Writes the residual with all the precision that the entry has.
+    pub(crate) fn decode_residual(&self, residual: &mut [f32]) {
+        residual.fill(0.0);
+        ScaledCode { scale: self.residual.scale / FINE_STEP_COUNT, code: self.fine_code }
+            .add_to(residual);
+        self.residual.add_to(residual);
+    }
+
+    pub(super) fn get_string_bytes(&self) -> &'a [u8] {
+        match self.id {
+            RowIdRef::Int64(_) => &[],
+            RowIdRef::String(id) => id.as_bytes(),
+        }
+    }
+
+    pub(super) fn write(&self, bytes: &mut Vec<u8>) {
+        let header = Header::new(self, u16::from(!self.fine_code.is_empty()), 0);
+        bytes.extend_from_slice(&self.cluster.to_le_bytes());
+        bytes.extend_from_slice(bytemuck::bytes_of(&header));
+        bytes.extend_from_slice(cast_slice(self.residual.code));
+        bytes.extend_from_slice(cast_slice(self.fine_code));
+        bytes.extend_from_slice(self.get_string_bytes());
+    }
+
+    /// Returns the entry at the start of `bytes`, and the bytes after it.
+    #[inline]
+    fn parse(bytes: &'a [u8], dimension: usize) -> Option<(Self, &'a [u8])> {
+        let (cluster, rest) = bytes.split_first_chunk()?;
+        let (header, rest) = Header::split(rest)?;
+        let (code, rest) = rest.split_at_checked(dimension)?;
+        let (fine_code, rest) =
+            rest.split_at_checked(header.get_fine_index().map_or(0, |_| dimension))?;
+        let (string, rest) = rest.split_at_checked(header.get_string_span().1)?;
+        Some((header.create_entry(u32::from_le_bytes(*cluster), [code, fine_code, string])?, rest))
+    }
+}
+
+/// A list of entries in one buffer.
+#[derive(Clone, Default)]
+pub struct Entries {
+    bytes: Vec<u8>,
+    offsets: Vec<usize>,
+    dimension: usize,
+}
+
+impl Entries {
+    pub fn with_capacity(size_bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(size_bytes), ..Self::default() }
+    }
+
+    /// Returns `None` unless `bytes` is a sequence of entries of clusters below `cluster_count`.
+    pub(super) fn parse(bytes: Vec<u8>, dimension: usize, cluster_count: usize) -> Option<Self> {
+        let (mut offsets, mut remaining) = (Vec::new(), bytes.as_slice());
+        while !remaining.is_empty() {
+            offsets.push(bytes.len() - remaining.len());
+            let parsed = Entry::parse(remaining, dimension);
+            remaining = parsed.filter(|(entry, _)| (entry.cluster as usize) < cluster_count)?.1;
+        }
+        Some(Self { bytes, offsets, dimension })
+    }
+
+    pub(crate) fn get_entry_size_bytes(dimension: usize) -> usize {
+        PREFIX_SIZE_BYTES + 2 * dimension
+    }
+
+    pub fn push(&mut self, entry: Entry<'_>) {
+        self.dimension = entry.residual.code.len();
+        self.offsets.push(self.bytes.len());
+        entry.write(&mut self.bytes);
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> Entry<'_> {
+        let parsed = Entry::parse(&self.bytes[self.offsets[index]..], self.dimension);
+        parsed.expect("entries are validated when added").0
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Entry<'_>> {
+        (0..self.len()).map(|index| self.get(index))
+    }
+
+    pub fn len(&self) -> usize {
+        self.offsets.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.offsets.is_empty()
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.offsets.clear();
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(self.offsets.as_slice())
+    }
+
+    /// Sorts by (cluster, file_id, row), without moving the bytes.
+    pub fn sort(&mut self) {
+        self.offsets.sort_by_cached_key(|&offset| {
+            let (entry, _) = Entry::parse(&self.bytes[offset..], self.dimension)?;
+            Some((entry.cluster, entry.file_id, entry.row))
+        });
+    }
+}

@@ -1,0 +1,35 @@
+//! The forms that entries take: a buffer, blocks of a delta or spill object, segments of a base
+//! run, and the in-memory overlay. docs/format/index.md specifies the stored ones.
+
+mod blocks;
+mod cells;
+mod directory;
+mod entry;
+mod overlay;
+mod refine_section;
+mod scan_section;
+mod segment;
+
+use bytes::Bytes;
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
+
+pub use self::blocks::{BlockDirectory, BlockInfo, BlockWriter};
+pub(crate) use self::cells::MAX_CELL_ROW_COUNT;
+pub use self::directory::{SegmentDirectory, SegmentInfo};
+pub use self::entry::{Entries, Entry};
+pub use self::overlay::Overlay;
+pub(crate) use self::refine_section::RefineLayout;
+pub use self::refine_section::RefineSection;
+pub use self::scan_section::ScanSection;
+pub use self::segment::Segment;
+
+/// Seals `payload`, zeros and `footer` into a multiple of 64 bytes, so that the next section of the
+/// object starts on a cache line.
+fn seal_section(format: &Format, mut payload: Vec<u8>, footer: &[u8]) -> Bytes {
+    let suffix_size = footer.len() + TRAILER_SIZE_BYTES;
+    let size = (payload.len() + suffix_size).next_multiple_of(64);
+    payload.reserve_exact(size - payload.len());
+    payload.resize(size - suffix_size, 0);
+    payload.extend_from_slice(footer);
+    format.seal(payload)
+}

@@ -1,0 +1,125 @@
+//! Builds a segment from entries: groups them into cells and derives their scan codes.
+
+use bytes::Bytes;
+use vlake_vector::{ScaledCode, compute_squared_distance, get_sort_key, quantize_i8, train_kmeans};
+
+use super::cells::{CellEncoder, MAX_CELL_ROW_COUNT};
+use super::scan_section::Cell;
+use crate::{ClusterId, Entries, Entry, Model, RefineSection, ScanSection};
+
+const KMEANS_ITERATION_COUNT: usize = 8;
+
+/// A row keeps its fine code if one neighbor is within this many times the 8-bit code's error, or
+/// four are within four times that distance.
+const NEAR_DUPLICATE_ERROR_RATIO: f32 = 8.0;
+
+/// A base run object holds `scan, refine` of each segment in cluster order, then the
+/// [`crate::SegmentDirectory`].
+pub struct Segment {
+    pub cluster: ClusterId,
+    pub row_count: u32,
+    pub scan: Bytes,
+    pub refine: Bytes,
+}
+
+/// An entry with its position in the scan space.
+struct Row<'a> {
+    entry: Entry<'a>,
+    coordinates: &'a [f32],
+    outside_squared_norm: f32,
+    cell: u32,
+}
+
+impl Segment {
+    /// `entries` are of one cluster: at least one, and at most [`Model::get_max_segment_row_count`].
+    /// The result depends on nothing else.
+    pub fn build(model: &Model, entries: &Entries) -> Self {
+        assert!((1..=model.get_max_segment_row_count()).contains(&entries.len()));
+        let cluster = entries.get(0).cluster;
+        let mut encoder = CellEncoder::new(model, cluster);
+        let dimension = encoder.codec.get_dimension();
+        let mut coordinates = vec![0.0; entries.len() * dimension];
+        let outside_squared_norms: Vec<f32> = entries
+            .iter()
+            .zip(coordinates.chunks_exact_mut(dimension))
+            .map(|(entry, coordinates)| encoder.project_entry(&entry, coordinates))
+            .collect();
+        let cell_count = entries.len().div_ceil(model.options.cell_row_count);
+        let clustering = train_kmeans(
+            &coordinates,
+            dimension,
+            cell_count,
+            KMEANS_ITERATION_COUNT,
+            cluster.into(),
+        );
+        let mut rows: Vec<Row<'_>> = (0..entries.len())
+            .map(|index| Row {
+                entry: entries.get(index),
+                coordinates: &coordinates[index * dimension..][..dimension],
+                outside_squared_norm: outside_squared_norms[index],
+                cell: clustering.assignments[index],
+            })
+            .collect();
+        // The order along one axis brings near-duplicates together.
+        rows.sort_by_cached_key(|row| (row.cell, get_sort_key(row.coordinates[0])));
+        Self {
+            cluster,
+            row_count: rows.len() as u32,
+            scan: encode_cells(&mut encoder, &rows, &clustering.centroids),
+            refine: RefineSection::encode(&drop_unneeded_fine_codes(&rows)),
+        }
+    }
+}
+
+fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>], centroids: &[f32]) -> Bytes {
+    let dimension = encoder.codec.get_dimension();
+    let (mut blocks, mut cell_offsets, mut cells) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut code, mut first_row) = (vec![0; dimension], 0);
+    let groups = rows.chunk_by(|left, right| left.cell == right.cell);
+    for cell_rows in groups.flat_map(|group| group.chunks(MAX_CELL_ROW_COUNT)) {
+        let scale = quantize_i8(
+            &centroids[cell_rows[0].cell as usize * dimension..][..dimension],
+            &mut code,
+        );
+        let offset = ScaledCode { scale, code: &code }.decode();
+        let first_block = (blocks.len() / encoder.codec.get_block_size_bytes()) as u16;
+        let mut squared_norm_sum = 0.0;
+        for (index, row) in cell_rows.iter().enumerate() {
+            squared_norm_sum += encoder.push_row(
+                &mut blocks,
+                index,
+                &offset,
+                row.coordinates,
+                row.outside_squared_norm,
+            );
+        }
+        let row_count = cell_rows.len() as u16;
+        let (bias, radius) =
+            (encoder.compute_cell_bias(&offset), (squared_norm_sum / f32::from(row_count)).sqrt());
+        cells.push(Cell { scale, bias, radius, first_row, row_count, first_block });
+        cell_offsets.extend_from_slice(&code);
+        first_row += row_count;
+    }
+    ScanSection::encode(blocks, &cell_offsets, &cells)
+}
+
+/// Keeps the fine code only where 8 bits could not order a row and its neighbors in `rows`.
+fn drop_unneeded_fine_codes<'a>(rows: &[Row<'a>]) -> Vec<Entry<'a>> {
+    let mut inverse_distance_sums = vec![0.0; rows.len()];
+    for step in [1, 2] {
+        for (index, (row, other)) in rows.iter().zip(rows.iter().skip(step)).enumerate() {
+            let inverse_distance =
+                1.0 / compute_squared_distance(row.coordinates, other.coordinates).sqrt();
+            inverse_distance_sums[index] += inverse_distance;
+            inverse_distance_sums[index + step] += inverse_distance;
+        }
+    }
+    let select_codes = |(row, inverse_distance_sum): (&Row<'a>, f32)| {
+        let ScaledCode { scale, code } = row.entry.residual;
+        let code_error = scale * (code.len() as f32 / 12.0).sqrt();
+        let is_near_duplicate =
+            NEAR_DUPLICATE_ERROR_RATIO * code_error * inverse_distance_sum > 1.0;
+        if is_near_duplicate { row.entry } else { Entry { fine_code: &[], ..row.entry } }
+    };
+    rows.iter().zip(inverse_distance_sums).map(select_codes).collect()
+}

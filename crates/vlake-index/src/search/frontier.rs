@@ -1,0 +1,94 @@
+//! The known nodes of one level of the tree (branches, clusters or cells), and which to visit next.
+//!
+//! A node's priority is the mean score of its rows plus `bonus * radius`. The bonus is how far, in
+//! radii, this query's best rows lie above the means of their nodes.
+
+use vlake_vector::{count_greater, vectorize, visit_largest};
+
+pub(super) struct Frontier {
+    /// The score of each node's centroid.
+    pub scores: Vec<f32>,
+    pub radii: Vec<f32>,
+    /// The rows' mean score lies this times the squared radius below the centroid's.
+    variance_weight: f32,
+    priorities: Vec<f32>,
+    is_visited: Vec<bool>,
+    visited_nodes: Vec<u32>,
+    /// How many of the best nodes the search has asked for.
+    pub target_count: usize,
+}
+
+impl Frontier {
+    pub fn new(is_dot: bool, capacity: usize) -> Self {
+        Self {
+            scores: Vec::with_capacity(capacity),
+            radii: Vec::with_capacity(capacity),
+            variance_weight: if is_dot { 0.0 } else { 0.5 },
+            priorities: Vec::with_capacity(capacity),
+            is_visited: Vec::with_capacity(capacity),
+            visited_nodes: Vec::new(),
+            target_count: 0,
+        }
+    }
+
+    pub fn get_visited_count(&self) -> usize {
+        self.visited_nodes.len()
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.visited_nodes.len() == self.scores.len()
+    }
+
+    /// Returns the bonus that `best_rows`, given as (score, node), suggest.
+    pub fn measure_bonus(&self, best_rows: impl Iterator<Item = (f32, u32)>) -> Option<f32> {
+        let (mut excess_sum, mut radius_sum) = (0.0, 0.0);
+        for (score, node) in best_rows {
+            let radius = self.radii[node as usize];
+            excess_sum +=
+                score - self.scores[node as usize] + self.variance_weight * radius * radius;
+            radius_sum += radius;
+        }
+        (radius_sum > 0.0).then(|| (excess_sum / radius_sum).clamp(0.0, 1e15))
+    }
+
+    /// Without a bonus, nodes are ranked by their centroids.
+    pub fn update_priorities(&mut self, bonus: Option<f32>) {
+        self.is_visited.resize(self.scores.len(), false);
+        self.priorities.clone_from(&self.scores);
+        let Some(bonus) = bonus else { return };
+        let variance_weight = self.variance_weight;
+        vectorize(
+            #[inline(always)]
+            || {
+                for (priority, radius) in self.priorities.iter_mut().zip(&self.radii) {
+                    *priority += (bonus - variance_weight * radius) * radius;
+                }
+            },
+        );
+    }
+
+    /// The mean position of `nodes` among the visited nodes by priority, counted from 1.
+    pub fn compute_mean_rank(&self, nodes: impl Iterator<Item = u32>) -> Option<f32> {
+        let visited: Vec<f32> =
+            self.visited_nodes.iter().map(|&node| self.priorities[node as usize]).collect();
+        let ranks = nodes.map(|node| 1 + count_greater(&visited, self.priorities[node as usize]));
+        let (rank_sum, count) = ranks.fold((0, 0), |(sum, count), rank| (sum + rank, count + 1));
+        (count > 0).then(|| rank_sum as f32 / count as f32)
+    }
+
+    /// The unvisited nodes among the best `target_count`, in increasing order.
+    pub fn find_pending(&self) -> Vec<u32> {
+        let mut pending = Vec::with_capacity(self.target_count.min(self.scores.len()));
+        visit_largest(&self.priorities, self.target_count, |node| {
+            if !self.is_visited[node] {
+                pending.push(node as u32);
+            }
+        });
+        pending
+    }
+
+    pub fn mark_visited(&mut self, nodes: &[u32]) {
+        nodes.iter().for_each(|&node| self.is_visited[node as usize] = true);
+        self.visited_nodes.extend_from_slice(nodes);
+    }
+}

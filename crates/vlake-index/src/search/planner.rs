@@ -1,0 +1,274 @@
+//! The stop rule.
+//!
+//! The best rows found so far show how well centroids predict this query's neighbors: if they come
+//! from the first few nodes of a level, few more are hidden in later ones. So at each level the
+//! search visits a multiple of those rows' mean rank, and repeats until that target stops growing.
+//! The rule assumes nothing about the distribution of queries. See journal/stop-rule.md.
+
+use vlake_core::Neighbor;
+use vlake_vector::QuantizedQuery;
+
+use super::frontier::Frontier;
+use super::query::Query;
+use super::round::{Candidate, CellProbe, OpenedSegment, Probe, Round, RoundResult, Sample};
+use crate::ClusterId;
+
+/// A level's target is its multiplier times the mean rank to the power of its exponent.
+const CELL_MULTIPLIER: f32 = 14.0;
+const CELL_EXPONENT: f32 = 1.0;
+const CLUSTER_MULTIPLIER: f32 = 9.0;
+const CLUSTER_EXPONENT: f32 = 1.0;
+const BRANCH_MULTIPLIER: f32 = 9.0;
+/// Before any row is seen, a level's target is its factor times a power of the cluster count.
+const INITIAL_CELL_FACTOR: f32 = 4.0;
+const INITIAL_CLUSTER_FACTOR: f32 = 2.0;
+const INITIAL_EXPONENT: f32 = 0.4;
+const INITIAL_BRANCH_COUNT: f32 = 6.0;
+const BONUS_FACTOR: f32 = 1.2;
+const SAMPLE_COUNT: f32 = 32.0;
+/// A round that would add less than this share of the visited nodes is not worth its cost.
+const NEGLIGIBLE_SHARE: f32 = 0.15;
+
+/// The rule needs this many candidates, even for a smaller `k`.
+const MIN_CANDIDATE_COUNT: usize = 10;
+
+/// The coordinator's state of one search:
+/// `while let Some(round) = search.plan_round(&query) { search.absorb(result of the round) }`.
+pub struct Search {
+    k: usize,
+    effort: f32,
+    router_query: QuantizedQuery,
+    branches: Frontier,
+    clusters: Frontier,
+    cells: Frontier,
+    /// For each node of `clusters`, its id and its node in `branches`.
+    cluster_nodes: Vec<(ClusterId, u32)>,
+    /// The segments whose cells are the nodes of `cells`, in that order.
+    segments: Vec<OpenedSegment>,
+    /// Best first.
+    candidates: Vec<Candidate>,
+    samples: Vec<Sample>,
+    scanned_row_count: u64,
+}
+
+impl Search {
+    /// `effort` is the generation's `search_effort`; the work is about proportional to it.
+    pub fn new(query: &Query<'_>, k: usize, effort: f32) -> Self {
+        let is_dot = query.half_squared_norm.is_none();
+        let mut search = Self {
+            k,
+            effort,
+            router_query: QuantizedQuery::new(&query.point),
+            branches: Frontier::new(is_dot, query.model.root.len()),
+            clusters: Frontier::new(is_dot, 512),
+            cells: Frontier::new(is_dot, 2048),
+            cluster_nodes: Vec::with_capacity(512),
+            segments: Vec::new(),
+            candidates: Vec::new(),
+            samples: Vec::new(),
+            scanned_row_count: 0,
+        };
+        let root = &query.model.root;
+        root.append_scores(
+            &search.router_query,
+            query.half_squared_norm,
+            &mut search.branches.scores,
+        );
+        search.branches.radii.extend_from_slice(&root.radii);
+        let cluster_count = query.model.get_cluster_count() as f32;
+        search.branches.target_count = (INITIAL_BRANCH_COUNT * effort.sqrt()).ceil() as usize;
+        search.clusters.target_count =
+            (INITIAL_CLUSTER_FACTOR * cluster_count.powf(INITIAL_EXPONENT) * effort.sqrt()).ceil()
+                as usize;
+        search.cells.target_count =
+            (INITIAL_CELL_FACTOR * cluster_count.powf(INITIAL_EXPONENT) * effort).ceil() as usize;
+        search
+    }
+
+    /// Returns `None` when the search is complete.
+    pub fn plan_round(&mut self, query: &Query<'_>) -> Option<Round> {
+        let best_samples = self.select_best_samples();
+        loop {
+            let (clusters, cells) = self.find_pending_nodes(query, &best_samples);
+            let is_short = self.candidates.len() < self.get_candidate_count();
+            let is_negligible = |pending: &[u32], frontier: &Frontier| {
+                pending.len() as f32 <= NEGLIGIBLE_SHARE * frontier.get_visited_count() as f32
+            };
+            if !(is_negligible(&clusters, &self.clusters) && is_negligible(&cells, &self.cells)) {
+                return Some(self.create_round(&clusters, &cells));
+            }
+            let levels = [&mut self.branches, &mut self.clusters, &mut self.cells];
+            if !is_short || levels.iter().all(|level| level.is_exhausted()) {
+                return None;
+            }
+            if !(clusters.is_empty() && cells.is_empty()) {
+                return Some(self.create_round(&clusters, &cells));
+            }
+            // Too few live rows so far: the rest of the index may hold more.
+            levels
+                .into_iter()
+                .for_each(|level| level.target_count = level.target_count.saturating_mul(3));
+        }
+    }
+
+    /// Takes the merged result of all probes of the last round.
+    pub fn absorb(&mut self, mut result: RoundResult) {
+        result.segments.sort_unstable_by_key(|segment| (segment.cluster_node, segment.ordinal));
+        for segment in result.segments {
+            let cells =
+                segment.first_cell as usize..(segment.first_cell + segment.cell_count) as usize;
+            self.segments
+                .push(OpenedSegment { first_cell: self.cells.scores.len() as u32, ..segment });
+            self.cells.scores.extend_from_slice(&result.cell_scores[cells.clone()]);
+            self.cells.radii.extend_from_slice(&result.cell_radii[cells]);
+        }
+        self.candidates.append(&mut result.candidates);
+        self.candidates.sort_by(Candidate::compare_best_first);
+        self.candidates.truncate(self.get_candidate_count());
+        self.samples.append(&mut result.samples);
+        if let Some(last) = self.candidates.get(self.get_candidate_count() - 1) {
+            self.samples.retain(|sample| sample.bound >= last.key);
+        }
+        self.scanned_row_count += result.scanned_row_count;
+    }
+
+    pub fn get_probed_cluster_count(&self) -> usize {
+        self.clusters.get_visited_count()
+    }
+
+    pub fn get_scanned_row_count(&self) -> u64 {
+        self.scanned_row_count
+    }
+
+    /// The nearest `k` live rows, or all if the index has fewer, with estimated distances.
+    pub fn finish(self, query: &Query<'_>) -> Vec<Neighbor> {
+        let create_neighbor = |Candidate { score, id, file_id, row, .. }| Neighbor {
+            id,
+            file_id,
+            row,
+            distance: query.distance_scale.get_distance(score),
+        };
+        let mut neighbors: Vec<Neighbor> =
+            self.candidates.into_iter().map(create_neighbor).collect();
+        neighbors.sort_by(Neighbor::compare_distance);
+        neighbors.truncate(self.k);
+        neighbors
+    }
+
+    fn get_candidate_count(&self) -> usize {
+        self.k.max(MIN_CANDIDATE_COUNT)
+    }
+
+    /// Best first. Among equal rows, those of the earliest cells count, or a run of duplicates
+    /// would raise the target until all of it is scanned.
+    fn select_best_samples(&mut self) -> Vec<Sample> {
+        let compare = |left: &Sample, right: &Sample| {
+            right.key.total_cmp(&left.key).then(
+                (left.cell_node, left.cluster_node).cmp(&(right.cell_node, right.cluster_node)),
+            )
+        };
+        let count = self.k.max(SAMPLE_COUNT as usize).min(self.samples.len());
+        if count < self.samples.len() {
+            self.samples.select_nth_unstable_by(count, compare);
+        }
+        self.samples[..count].sort_unstable_by(compare);
+        self.samples[..count].to_vec()
+    }
+
+    /// Updates each level's target, opens branches, and returns the clusters and cells to visit.
+    fn find_pending_nodes(
+        &mut self,
+        query: &Query<'_>,
+        samples: &[Sample],
+    ) -> (Vec<u32>, Vec<u32>) {
+        let is_dot = query.half_squared_norm.is_none();
+        let effort = self.effort;
+        let branch_rows = samples
+            .iter()
+            .map(|sample| (sample.key, self.cluster_nodes[sample.cluster_node as usize].1));
+        update_target(
+            &mut self.branches,
+            branch_rows,
+            BRANCH_MULTIPLIER * effort.sqrt(),
+            1.0,
+            is_dot,
+        );
+        let branches = self.branches.find_pending();
+        self.branches.mark_visited(&branches);
+        for branch in branches {
+            let centroids = &query.model.branches[branch as usize].clusters;
+            centroids.append_scores(
+                &self.router_query,
+                query.half_squared_norm,
+                &mut self.clusters.scores,
+            );
+            self.clusters.radii.extend_from_slice(&centroids.radii);
+            self.cluster_nodes.extend(
+                query.model.cluster_ids[branch as usize].iter().map(|&cluster| (cluster, branch)),
+            );
+        }
+        let cluster_rows = samples.iter().map(|sample| (sample.key, sample.cluster_node));
+        update_target(
+            &mut self.clusters,
+            cluster_rows,
+            CLUSTER_MULTIPLIER * effort.sqrt(),
+            CLUSTER_EXPONENT,
+            is_dot,
+        );
+        let cell_rows = samples.iter().filter_map(|sample| Some((sample.key, sample.cell_node?)));
+        update_target(&mut self.cells, cell_rows, CELL_MULTIPLIER * effort, CELL_EXPONENT, is_dot);
+        (self.clusters.find_pending(), self.cells.find_pending())
+    }
+
+    fn create_round(&mut self, clusters: &[u32], cells: &[u32]) -> Round {
+        self.clusters.mark_visited(clusters);
+        self.cells.mark_visited(cells);
+        let create_probe = |node: u32| Probe {
+            cluster: self.cluster_nodes[node as usize].0,
+            node,
+            score: self.clusters.scores[node as usize],
+            cells: Vec::new(),
+        };
+        let mut probes: Vec<Probe> =
+            Vec::with_capacity(clusters.len() + cells.len().min(self.segments.len()));
+        let mut segment_index = 0;
+        for &node in cells {
+            while node
+                >= self.segments[segment_index].first_cell + self.segments[segment_index].cell_count
+            {
+                segment_index += 1;
+            }
+            let segment = &self.segments[segment_index];
+            if probes.last().is_none_or(|probe| probe.node != segment.cluster_node) {
+                probes.push(create_probe(segment.cluster_node));
+            }
+            probes.last_mut().expect("a probe was just added").cells.push(CellProbe {
+                node,
+                segment_ordinal: segment.ordinal,
+                cell_index: node - segment.first_cell,
+                score: self.cells.scores[node as usize],
+            });
+        }
+        probes.extend(clusters.iter().map(|&node| create_probe(node)));
+        let best_keys = self.candidates.iter().map(|candidate| candidate.key).collect();
+        Round { probes, candidate_count: self.get_candidate_count(), best_keys }
+    }
+}
+
+/// `best_rows` are (score, node), best first.
+fn update_target(
+    frontier: &mut Frontier,
+    best_rows: impl Iterator<Item = (f32, u32)> + Clone,
+    multiplier: f32,
+    exponent: f32,
+    is_dot: bool,
+) {
+    let bonus = frontier
+        .measure_bonus(best_rows.clone().take(MIN_CANDIDATE_COUNT))
+        .map(|bonus| BONUS_FACTOR * bonus);
+    frontier.update_priorities(bonus.or(is_dot.then_some(0.3)));
+    if let Some(mean_rank) = frontier.compute_mean_rank(best_rows.map(|(_, node)| node)) {
+        frontier.target_count =
+            frontier.target_count.max((multiplier * mean_rank.powf(exponent)).ceil() as usize);
+    }
+}

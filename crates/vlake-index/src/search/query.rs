@@ -1,0 +1,204 @@
+//! Executes a round: scores the cells of opened clusters, and scans the requested cells.
+
+use vlake_core::{FileId, Metric, RowIdRef};
+use vlake_vector::{
+    BLOCK_ROW_COUNT, Hits, LookupTables, QuantizedQuery, ScanJob, compute_dot, prefetch,
+};
+
+use super::refine::{Refiner, Source};
+use super::round::{OpenedSegment, Probe, Round, RoundResult};
+use crate::model::DistanceScale;
+use crate::run::MAX_CELL_ROW_COUNT;
+use crate::{Model, Overlay, RefineSection, ScanSection};
+
+/// A row's bound lies this many standard deviations above its estimate.
+const BOUND_DEVIATION_COUNT: f32 = 2.0;
+
+/// A segment or overlay of the cluster `round.probes[probe_index]`.
+pub struct Part<'a> {
+    pub probe_index: usize,
+    pub rows: Rows<'a>,
+}
+
+pub enum Rows<'a> {
+    Segment {
+        scan: &'a ScanSection,
+        refine: Refine<'a>,
+    },
+    /// Only entries with `file_id < covered_end` count, so one overlay serves older snapshots too.
+    Overlay {
+        overlay: &'a Overlay,
+        covered_end: FileId,
+    },
+}
+
+/// Where a segment's refine section is.
+pub enum Refine<'a> {
+    Resident(&'a RefineSection),
+    /// Fills the buffer with verified bytes from an offset in the section, or returns false.
+    Cached(&'a dyn Fn(u64, &mut [u8]) -> bool),
+    Absent,
+}
+
+/// The parts whose refine section is needed and was not readable.
+#[derive(Debug)]
+pub struct MissingSections {
+    pub part_indexes: Vec<usize>,
+}
+
+/// A vector prepared for one model. Every node that takes part in a search creates its own.
+pub struct Query<'a> {
+    pub(super) model: &'a Model,
+    pub(super) point: Vec<f32>,
+    /// `None` under dot.
+    pub(super) half_squared_norm: Option<f32>,
+    pub(super) distance_scale: DistanceScale,
+    scan_query: QuantizedQuery,
+    tables: LookupTables,
+    hits: Hits,
+}
+
+/// The cells and overlays that a round scans. Entry `i` of both lists describes the same rows.
+#[derive(Default)]
+struct ScanPlan<'a> {
+    jobs: Vec<ScanJob<'a>>,
+    sources: Vec<Source>,
+}
+
+impl<'a> Query<'a> {
+    /// `vector` has the table's dimension, is finite, and is not zero under cosine.
+    pub fn new(model: &'a Model, vector: &[f32]) -> Self {
+        let (point, distance_scale) = model.transform.apply_to_query(vector);
+        let codec = model.transform.get_scan_codec();
+        let mut coordinates = vec![0.0; codec.get_dimension()];
+        model.transform.project(&point, &mut coordinates);
+        Self {
+            model,
+            half_squared_norm: (model.transform.metric != Metric::Dot)
+                .then(|| compute_dot(&point, &point) / 2.0),
+            point,
+            distance_scale,
+            scan_query: QuantizedQuery::new(&coordinates),
+            tables: codec.create_tables(&coordinates),
+            hits: Hits::default(),
+        }
+    }
+
+    /// Executes `round` on `parts`: the segments and overlays of its clusters, or any subset of
+    /// them if the results of all subsets are merged. After an error, load the sections and call
+    /// again.
+    pub fn scan(
+        &mut self,
+        round: &Round,
+        parts: &[Part<'_>],
+        is_hidden: &dyn Fn(RowIdRef<'_>, FileId) -> bool,
+    ) -> Result<RoundResult, MissingSections> {
+        let mut result = RoundResult::default();
+        self.score_cells(round, parts, &mut result);
+        let ScanPlan { mut jobs, sources } = self.plan_scan(round, parts);
+        result.scanned_row_count = sources.iter().map(|source| source.row_count as u64).sum();
+
+        let mut hits = std::mem::take(&mut self.hits);
+        let mut refiner = Refiner::new(self, round, parts, &sources, is_hidden);
+        // Until there is a threshold, every row is a hit, so the nearest cells go first, alone.
+        let mut batch_size = jobs.len();
+        if !refiner.has_threshold() {
+            jobs.sort_unstable_by(|left, right| right.base_score.total_cmp(&left.base_score));
+            batch_size = 2;
+        }
+        let mut remaining_jobs = jobs.as_slice();
+        while let Some(batch) = remaining_jobs
+            .split_off(..batch_size.min(remaining_jobs.len()))
+            .filter(|batch| !batch.is_empty())
+        {
+            hits.clear();
+            self.tables.scan(batch, refiner.get_threshold(), &mut hits);
+            refiner.refine_hits(&mut hits);
+            batch_size *= 6;
+        }
+        let result = refiner.finish(result);
+        self.hits = hits;
+        result
+    }
+
+    /// Adds the cells of the clusters that the round opens to `result`.
+    fn score_cells(&self, round: &Round, parts: &[Part<'_>], result: &mut RoundResult) {
+        let opened =
+            parts.iter().filter_map(|part| match (&round.probes[part.probe_index], &part.rows) {
+                (probe, Rows::Segment { scan, .. }) if probe.cells.is_empty() => {
+                    Some((probe, *scan))
+                }
+                _ => None,
+            });
+        let mut upcoming = opened.clone();
+        upcoming.by_ref().take(1).for_each(|(_, scan)| prefetch(scan.get_cell_bytes()));
+        let (mut products, query_scale) = (Vec::new(), self.scan_query.get_scale());
+        for (probe, scan) in opened {
+            upcoming.by_ref().take(1).for_each(|(_, scan)| prefetch(scan.get_cell_bytes()));
+            let cells = scan.get_cells();
+            products.resize(cells.len(), 0);
+            self.scan_query.multiply_rows(scan.get_cell_offsets(), &mut products);
+            result.segments.push(OpenedSegment {
+                cluster_node: probe.node,
+                ordinal: scan.ordinal,
+                first_cell: result.cell_scores.len() as u32,
+                cell_count: cells.len() as u32,
+            });
+            let scores = cells.iter().zip(&products).map(|(cell, &product)| {
+                probe.score + cell.bias + product as f32 * query_scale * cell.scale
+            });
+            result.cell_scores.extend(scores);
+            result.cell_radii.extend(cells.iter().map(|cell| cell.radius));
+        }
+    }
+
+    fn plan_scan<'p>(&self, round: &Round, parts: &[Part<'p>]) -> ScanPlan<'p> {
+        let codec = self.model.transform.get_scan_codec();
+        let block_size = codec.get_block_size_bytes();
+        let (code_error, rounding_error) =
+            (codec.get_relative_error(), self.tables.get_rounding_error());
+        let mut plan = ScanPlan::default();
+        let mut add_job = |blocks: &'p [u8], base_score: f32, source: Source| {
+            // The code's error grows with the query's distance from the centroid, which is 1 under dot.
+            let distance =
+                self.half_squared_norm.map_or(1.0, |_| (-2.0 * base_score).max(0.0).sqrt());
+            let margin = BOUND_DEVIATION_COUNT * (code_error * distance + rounding_error);
+            let first_index = (plan.jobs.len() * MAX_CELL_ROW_COUNT) as u32;
+            plan.jobs.push(ScanJob { blocks, first_index, base_score, margin });
+            plan.sources.push(source);
+        };
+        for (part_index, part) in parts.iter().enumerate() {
+            let Probe { cells, score, .. } = &round.probes[part.probe_index];
+            match part.rows {
+                Rows::Segment { scan, .. } => {
+                    for probe in cells.iter().filter(|cell| cell.segment_ordinal == scan.ordinal) {
+                        let cell = &scan.get_cells()[probe.cell_index as usize];
+                        let (first_row, row_count) = (cell.first_row.into(), cell.row_count.into());
+                        let source = Source {
+                            part_index,
+                            first_row,
+                            row_count,
+                            cell_node: Some(probe.node),
+                        };
+                        add_job(scan.get_blocks(cell, block_size), probe.score, source);
+                    }
+                }
+                Rows::Overlay { overlay, covered_end } if cells.is_empty() => {
+                    let covered_count = overlay.count_covered(covered_end);
+                    for first_row in (0..covered_count).step_by(MAX_CELL_ROW_COUNT) {
+                        let row_count = MAX_CELL_ROW_COUNT.min(covered_count - first_row);
+                        let blocks = &overlay.blocks[first_row / BLOCK_ROW_COUNT * block_size..];
+                        let blocks = &blocks[..row_count.div_ceil(BLOCK_ROW_COUNT) * block_size];
+                        add_job(
+                            blocks,
+                            *score,
+                            Source { part_index, first_row, row_count, cell_node: None },
+                        );
+                    }
+                }
+                Rows::Overlay { .. } => {}
+            }
+        }
+        plan
+    }
+}

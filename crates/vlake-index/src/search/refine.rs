@@ -1,0 +1,194 @@
+//! Scores a scan's hits with their 8-bit codes, highest bound first, while they can still enter the
+//! top k.
+
+use vlake_core::{FileId, RowIdRef};
+use vlake_vector::{
+    Hits, compute_decoded_dot, compute_decoded_squared_distance, compute_dot,
+    compute_squared_distance, prefetch,
+};
+
+use super::query::{MissingSections, Part, Query, Refine, Rows};
+use super::round::{Candidate, Round, RoundResult, Sample};
+use crate::Entry;
+use crate::run::{MAX_CELL_ROW_COUNT, RefineLayout};
+
+/// How many entries are being fetched from RAM while one is scored.
+const PREFETCH_ENTRY_COUNT: usize = 8;
+
+/// The rows of one scan job.
+pub(super) struct Source {
+    pub part_index: usize,
+    pub first_row: usize,
+    pub row_count: usize,
+    pub cell_node: Option<u32>,
+}
+
+pub(super) struct Refiner<'a> {
+    query: &'a Query<'a>,
+    round: &'a Round,
+    parts: &'a [Part<'a>],
+    sources: &'a [Source],
+    is_hidden: &'a dyn Fn(RowIdRef<'_>, FileId) -> bool,
+    /// Best first, and at most `round.candidate_count`.
+    best_keys: Vec<f32>,
+    candidates: Vec<Candidate>,
+    samples: Vec<Sample>,
+    /// The part and bound of each hit whose entry was not readable.
+    unreadable_hits: Vec<(usize, f32)>,
+    decoded_point: Vec<f32>,
+}
+
+impl<'a> Refiner<'a> {
+    pub fn new(
+        query: &'a Query<'a>,
+        round: &'a Round,
+        parts: &'a [Part<'a>],
+        sources: &'a [Source],
+        is_hidden: &'a dyn Fn(RowIdRef<'_>, FileId) -> bool,
+    ) -> Self {
+        Self {
+            query,
+            round,
+            parts,
+            sources,
+            is_hidden,
+            best_keys: round.best_keys.clone(),
+            candidates: Vec::new(),
+            samples: Vec::new(),
+            unreadable_hits: Vec::new(),
+            decoded_point: Vec::new(),
+        }
+    }
+
+    pub fn has_threshold(&self) -> bool {
+        self.best_keys.len() == self.round.candidate_count
+    }
+
+    /// A row with a lower bound cannot be a candidate.
+    pub fn get_threshold(&self) -> f32 {
+        self.best_keys.get(self.round.candidate_count - 1).copied().unwrap_or(f32::MIN)
+    }
+
+    /// Works in batches of growing size: each raises the threshold for the rest, and is large enough
+    /// to overlap its cache misses.
+    pub fn refine_hits(&mut self, hits: &mut Hits) {
+        let (mut batch, mut buffer) = (Vec::new(), Vec::new());
+        let mut batch_size = self.round.candidate_count + PREFETCH_ENTRY_COUNT;
+        while hits.iter().len() > 0 {
+            hits.take_largest(batch_size, &mut batch);
+            batch
+                .iter()
+                .take(PREFETCH_ENTRY_COUNT)
+                .for_each(|&(_, index)| self.prefetch_entry(index));
+            for (position, &(bound, index)) in batch.iter().enumerate() {
+                if let Some(&(_, index)) = batch.get(position + PREFETCH_ENTRY_COUNT) {
+                    self.prefetch_entry(index);
+                }
+                self.refine_hit(bound, index, &mut buffer);
+            }
+            hits.retain_at_least(self.get_threshold());
+            batch_size *= 4;
+        }
+    }
+
+    pub fn finish(mut self, result: RoundResult) -> Result<RoundResult, MissingSections> {
+        let threshold = self.get_threshold();
+        let needed_hits = self.unreadable_hits.iter().filter(|(_, bound)| *bound >= threshold);
+        let mut part_indexes: Vec<usize> = needed_hits.map(|(part_index, _)| *part_index).collect();
+        if !part_indexes.is_empty() {
+            part_indexes.sort_unstable();
+            part_indexes.dedup();
+            return Err(MissingSections { part_indexes });
+        }
+        self.samples.retain(|sample| sample.bound >= threshold);
+        self.candidates.sort_unstable_by(Candidate::compare_best_first);
+        self.candidates.truncate(self.round.candidate_count);
+        Ok(RoundResult { candidates: self.candidates, samples: self.samples, ..result })
+    }
+
+    /// Returns the hit's source and its row in the part, unless the snapshot does not cover it.
+    #[inline]
+    fn locate_hit(&self, index: u32) -> Option<(&'a Source, usize)> {
+        let (source, row) = (
+            &self.sources[index as usize / MAX_CELL_ROW_COUNT],
+            index as usize % MAX_CELL_ROW_COUNT,
+        );
+        (row < source.row_count).then_some((source, source.first_row + row))
+    }
+
+    #[inline]
+    fn prefetch_entry(&self, index: u32) {
+        if let Some((source, row)) = self.locate_hit(index)
+            && let Rows::Segment { refine: Refine::Resident(section), .. } =
+                self.parts[source.part_index].rows
+        {
+            prefetch(section.get_record_bytes(row).unwrap_or_default());
+        }
+    }
+
+    #[inline]
+    fn refine_hit(&mut self, bound: f32, index: u32, buffer: &mut Vec<u8>) {
+        let threshold = self.get_threshold();
+        let Some((source, row)) = self.locate_hit(index).filter(|_| bound >= threshold) else {
+            return;
+        };
+        let part = &self.parts[source.part_index];
+        let probe = &self.round.probes[part.probe_index];
+        let entry = match part.rows {
+            Rows::Overlay { overlay, .. } => Some(overlay.get(row)),
+            Rows::Segment { refine: Refine::Resident(section), .. } => section.get(row),
+            Rows::Segment { scan, refine: Refine::Cached(read) } => {
+                let dimension = self.query.point.len() as u32;
+                RefineLayout { cluster: probe.cluster, row_count: scan.row_count, dimension }
+                    .read_entry(row, read, buffer)
+            }
+            Rows::Segment { refine: Refine::Absent, .. } => None,
+        };
+        let Some(entry) = entry else {
+            return self.unreadable_hits.push((source.part_index, bound));
+        };
+        if (self.is_hidden)(entry.id, entry.file_id) {
+            return;
+        }
+        let score = self.compute_score(&entry);
+        let key = score.min(bound);
+        self.samples.push(Sample {
+            key,
+            bound,
+            cluster_node: probe.node,
+            cell_node: source.cell_node,
+        });
+        if key >= threshold {
+            self.candidates.push(Candidate {
+                key,
+                score,
+                id: entry.id.into(),
+                file_id: entry.file_id,
+                row: entry.row,
+            });
+            self.best_keys.insert(self.best_keys.partition_point(|&best| best >= key), key);
+            self.best_keys.truncate(self.round.candidate_count);
+        }
+    }
+
+    #[inline]
+    fn compute_score(&mut self, entry: &Entry<'_>) -> f32 {
+        let (query, is_dot) = (&self.query.point, self.query.half_squared_norm.is_none());
+        let centroid = self.query.model.get_centroid(entry.cluster);
+        if entry.fine_code.is_empty() {
+            return match is_dot {
+                true => compute_decoded_dot(query, centroid, entry.residual),
+                false => -compute_decoded_squared_distance(query, centroid, entry.residual) / 2.0,
+            };
+        }
+        let point = &mut self.decoded_point;
+        point.resize(query.len(), 0.0);
+        entry.decode_residual(point);
+        centroid.add_to(point);
+        if is_dot {
+            compute_dot(query, point)
+        } else {
+            -compute_squared_distance(query, point) / 2.0
+        }
+    }
+}

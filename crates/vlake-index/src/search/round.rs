@@ -1,0 +1,105 @@
+//! The messages between a coordinator and the owners of clusters.
+//!
+//! A *node* is an index into one of the coordinator's lists of known clusters or cells. Owners only
+//! echo it.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+use vlake_core::{FileId, RowId};
+
+use crate::ClusterId;
+
+/// One step of a search. To split it among owners, clone it and retain some of the probes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Round {
+    /// At most one for each cluster.
+    pub probes: Vec<Probe>,
+    /// The number of candidates to keep.
+    pub(super) candidate_count: usize,
+    /// The keys of the best candidates of earlier rounds, best first.
+    pub(super) best_keys: Vec<f32>,
+}
+
+/// Without cells, *opens* the cluster: scores its cells and scans its overlay. Otherwise scans the
+/// cells, which an earlier round scored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    pub cluster: ClusterId,
+    pub(super) node: u32,
+    pub(super) score: f32,
+    pub(super) cells: Vec<CellProbe>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct CellProbe {
+    pub node: u32,
+    pub segment_ordinal: u32,
+    pub cell_index: u32,
+    pub score: f32,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RoundResult {
+    pub(super) segments: Vec<OpenedSegment>,
+    /// The centroid score and the radius of each cell of `segments`.
+    pub(super) cell_scores: Vec<f32>,
+    pub(super) cell_radii: Vec<f32>,
+    /// Includes every live row that belongs among the best `candidate_count`.
+    pub(super) candidates: Vec<Candidate>,
+    /// Includes every live row whose bound reaches the key of the last of those.
+    pub(super) samples: Vec<Sample>,
+    pub(super) scanned_row_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct OpenedSegment {
+    pub cluster_node: u32,
+    pub ordinal: u32,
+    pub first_cell: u32,
+    pub cell_count: u32,
+}
+
+/// A refined live row, and where it was found.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Sample {
+    /// The score, capped by `bound`. Ranking by it makes pruning by the bound exact, although the
+    /// bound holds only with high probability.
+    pub key: f32,
+    pub bound: f32,
+    pub cluster_node: u32,
+    /// `None` for a row of an overlay.
+    pub cell_node: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Candidate {
+    pub key: f32,
+    pub score: f32,
+    pub id: RowId,
+    pub file_id: FileId,
+    pub row: u32,
+}
+
+impl Candidate {
+    pub fn compare_best_first(&self, other: &Self) -> Ordering {
+        other
+            .key
+            .total_cmp(&self.key)
+            .then((self.file_id, self.row).cmp(&(other.file_id, other.row)))
+    }
+}
+
+impl RoundResult {
+    /// Adds the result of another part of the same round.
+    pub fn merge(&mut self, mut other: Self) {
+        let cell_count = self.cell_scores.len() as u32;
+        other.segments.iter_mut().for_each(|segment| segment.first_cell += cell_count);
+        self.segments.append(&mut other.segments);
+        self.cell_scores.append(&mut other.cell_scores);
+        self.cell_radii.append(&mut other.cell_radii);
+        self.candidates.append(&mut other.candidates);
+        self.samples.append(&mut other.samples);
+        self.scanned_row_count += other.scanned_row_count;
+    }
+}
