@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use vlake_catalog::Snapshot;
+use vlake_core::{FileId, RowId};
 use vlake_index::{
     BlockDirectory, Entries, Entry, Model, RefineSection, SegmentDirectory, ShardId,
 };
@@ -21,19 +22,21 @@ pub async fn read_model(store: &dyn Store, snapshot: &Snapshot) -> Model {
 
 /// Asserts that the index reaches each live covered row exactly once and no other row, and that a
 /// reader of the data files finds the same rows.
-pub async fn check_snapshot(store: &dyn Store, snapshot: &Snapshot, live_rows: &Rows) {
+pub async fn check_snapshot(
+    store: &dyn Store,
+    snapshot: &Snapshot,
+    live_rows: &Rows,
+    deleted_rows: &Rows,
+) {
     let generation = snapshot.get_generation().unwrap();
     let model = read_model(store, snapshot).await;
     let mut indexed_rows = Rows::new();
-    let mut hidden_positions = Vec::new();
     for (shard, base) in generation.bases.iter().enumerate() {
         let clusters = model.get_shard_clusters(shard as ShardId);
         let mut add_entry = |entry: Entry<'_>| {
             let position = (entry.file_id, entry.row);
             assert!(clusters.contains(&entry.cluster), "{position:?} is in the wrong shard");
-            if snapshot.is_hidden(entry.id, entry.file_id) {
-                hidden_positions.push(position);
-            } else {
+            if !snapshot.is_hidden(entry.id, entry.file_id) {
                 let previous = indexed_rows.insert(position, entry.id.into());
                 assert_eq!(previous, None, "{position:?} is indexed twice");
             }
@@ -66,15 +69,10 @@ pub async fn check_snapshot(store: &dyn Store, snapshot: &Snapshot, live_rows: &
     assert!(indexed_rows.iter().eq(expected));
 
     let deletion_vectors = snapshot.get_deletion_vectors(0..covered_end).await.unwrap();
-    for (file_id, file) in (0..).zip(snapshot.get_files(0..covered_end).await.unwrap()) {
-        for row in 0..file.row_count {
-            let is_deleted = deletion_vectors.get(&file_id).is_some_and(|rows| rows.contains(row));
-            if live_rows.contains_key(&(file_id, row)) {
-                assert!(!is_deleted, "live row {file_id}:{row} is in a deletion vector");
-            } else {
-                let is_recorded = is_deleted || hidden_positions.contains(&(file_id, row));
-                assert!(is_recorded, "dropped row {file_id}:{row} is in no deletion vector");
-            }
-        }
-    }
+    let is_deleted = |(&(file_id, row), id): (&(FileId, u32), &RowId)| {
+        snapshot.is_hidden(id.into(), file_id)
+            || deletion_vectors.get(&file_id).is_some_and(|rows| rows.contains(row))
+    };
+    assert_eq!(live_rows.iter().find(|row| is_deleted(*row)), None);
+    assert_eq!(deleted_rows.iter().find(|row| !is_deleted(*row)), None);
 }

@@ -46,6 +46,7 @@ pub struct Harness {
     catalog: Catalog,
     pub table: Table,
     pub live_rows: Rows,
+    deleted_rows: Rows,
     pub generator: Generator,
     network: LocalNetwork,
     writer: Writer,
@@ -104,13 +105,13 @@ impl Harness {
             None,
             TableOptions::default(),
         );
-        let live_rows = Rows::new();
         Self {
             environment,
             store,
             catalog,
             table,
-            live_rows,
+            live_rows: Rows::new(),
+            deleted_rows: Rows::new(),
             generator,
             network,
             writer,
@@ -186,7 +187,7 @@ impl Harness {
     /// Deletes rows by their positions in append order.
     pub async fn delete(&mut self, row_numbers: Range<usize>) {
         let ids: Vec<RowId> = row_numbers.map(|number| self.create_id(number)).collect();
-        self.live_rows.retain(|_, id| !ids.contains(id));
+        self.deleted_rows.extend(self.live_rows.extract_if(.., |_, id| ids.contains(id)));
         self.writer.write(&self.table, Write::Delete { ids }, None).await.unwrap();
     }
 
@@ -201,7 +202,7 @@ impl Harness {
         let settings = self.get_head().get_settings().clone();
         self.catalog.drop_table("table", None).await.unwrap();
         self.table = self.catalog.create_table("table", settings, None).await.unwrap();
-        (self.live_rows, self.next_file_id) = (Rows::new(), 0);
+        (self.live_rows, self.deleted_rows, self.next_file_id) = Default::default();
     }
 
     pub async fn request_rebuild(&self) {
@@ -242,7 +243,7 @@ impl Harness {
     /// Asserts that the head's index and deletion vectors agree with the live rows.
     pub async fn check_index(&self) {
         let head = self.table.get_fresh_head().await.unwrap();
-        contents::check_snapshot(&*self.store, &head, &self.live_rows).await;
+        contents::check_snapshot(&*self.store, &head, &self.live_rows, &self.deleted_rows).await;
     }
 }
 
