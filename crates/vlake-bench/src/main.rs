@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod build;
+mod catalog;
 mod cold_reads;
 mod data;
 mod embedded;
@@ -31,6 +32,12 @@ enum Command {
     Build(build::Arguments),
     /// Measures the index bytes that a long ingest writes, in simulated time.
     Amplification(build::amplification::Arguments),
+    /// Measures the latency of many concurrent appends on a local cluster, during rebuilds.
+    Commits(catalog::commits::Arguments),
+    /// Measures commits, searches, a cold start and GC on a table with millions of files.
+    Files(catalog::files::Arguments),
+    /// Measures the CPU time of catalog calls.
+    Catalog(catalog::micro::Arguments),
     /// Compares the store reads of a cold search with those of per-file and split indexes.
     ColdReads(cold_reads::Arguments),
 }
@@ -43,6 +50,9 @@ fn main() -> Result<()> {
         Command::Load(arguments) => live::load::load_part(&arguments),
         Command::Build(arguments) => build::run_benchmark(&arguments),
         Command::Amplification(arguments) => build::amplification::run_benchmark(&arguments),
+        Command::Commits(arguments) => catalog::commits::run_benchmark(&arguments),
+        Command::Files(arguments) => catalog::files::run_benchmark(&arguments),
+        Command::Catalog(arguments) => catalog::micro::run_benchmark(&arguments),
         Command::ColdReads(arguments) => cold_reads::run_benchmark(&arguments),
     }
 }

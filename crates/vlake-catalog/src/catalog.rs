@@ -56,6 +56,11 @@ impl Catalog {
         }
     }
 
+    /// An estimate of the memory that cached chunks take.
+    pub fn get_cache_size_bytes(&self) -> u64 {
+        self.inner.objects.get_cache_size_bytes()
+    }
+
     /// Validates `name` and `settings`. Fails with `TableExists`.
     pub async fn create_table(
         &self,

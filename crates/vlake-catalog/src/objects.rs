@@ -109,6 +109,10 @@ impl Objects {
         self.cache.insert(path, CachedObject { value, size_bytes });
     }
 
+    pub fn get_cache_size_bytes(&self) -> u64 {
+        self.cache.weight()
+    }
+
     pub fn create_path<T: StoredObject>(&self, seen: &State) -> Arc<str> {
         let random = self.environment.generate_u64();
         seen.get_namespace().format_staged_path(seen.id, random, T::EXTENSION)

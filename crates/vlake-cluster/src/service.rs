@@ -59,9 +59,15 @@ impl Registry {
         Reply: Future<Output = Result<Response>> + Send + 'static,
     {
         let name = service.name;
-        let handler: Handler = Arc::new(move |request| match decode(name, &request) {
-            Ok(request) => handler(request).map(|response| encode(&response)).boxed(),
-            Err(error) => reply_with_error(error),
+        let calls = metrics::counter!("vlake_cluster_calls_total", "service" => name);
+        let call_bytes = metrics::counter!("vlake_cluster_call_bytes_total", "service" => name);
+        let handler: Handler = Arc::new(move |request| {
+            calls.increment(1);
+            call_bytes.increment(request.len() as u64);
+            match decode(name, &request) {
+                Ok(request) => handler(request).map(|response| encode(&response)).boxed(),
+                Err(error) => reply_with_error(error),
+            }
         });
         let previous = self.handlers.write().insert(name, handler);
         assert!(previous.is_none(), "service {name} is registered twice");

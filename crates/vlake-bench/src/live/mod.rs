@@ -4,6 +4,7 @@ pub mod cluster;
 mod events;
 pub mod load;
 mod setup;
+pub mod traffic;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -18,6 +19,7 @@ use vlake_workload::live::{LiveTable, LoadOptions, Report, Target};
 use self::cluster::{ClusterArguments, LocalCluster, Usage};
 use self::events::Event;
 use self::setup::{FileHashes, SetupReport};
+use self::traffic::{Counters, Traffic};
 use crate::data::{DataArguments, FloatType};
 
 /// The search for the peak rate ends when its bounds are within this factor.
@@ -120,6 +122,7 @@ struct Output {
     peak_qps: Option<f64>,
     /// Each local node's usage during the run.
     usage: Vec<Usage>,
+    traffic: Traffic,
     events: Vec<Event>,
     #[serde(flatten)]
     report: Report,
@@ -146,6 +149,7 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
         let peak = find_peak_rate(arguments, &mut table, max_p99_ms).await?;
         (peak_qps, options.queries_per_second) = (Some(peak), peak * arguments.peak_factor);
     }
+    let initial_counters = Counters::read(&cluster).await;
     let initial_usage = cluster.read_usage();
     let events = events::run_events(&arguments.events, &mut cluster, &arguments.target.table);
     let (recording, events) = tokio::try_join!(table.run_load(&options), events)?;
@@ -153,15 +157,16 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     for (usage, initial) in usage.iter_mut().zip(initial_usage) {
         usage.cpu_seconds = (usage.cpu_seconds - initial.cpu_seconds).max(0.0);
     }
+    let traffic = Counters::read(&cluster).await.compute_traffic(&initial_counters);
     setup::save_history(arguments, &table)?;
 
     let mut report = table.check_recording(recording);
-    eprint!("{report}");
+    eprint!("{traffic}{report}");
     print_usage(&usage, &report, options.duration);
     if let Some(file_hashes) = file_hashes {
         report.violations.extend(check_table(arguments, &table, &file_hashes).await?);
     }
-    let mut output = Output { setup, peak_qps, usage, events, report };
+    let mut output = Output { setup, peak_qps, usage, traffic, events, report };
     if let Some(path) = &arguments.report {
         std::fs::write(path, serde_json::to_vec(&output)?)?;
     }
