@@ -2,13 +2,14 @@
 //!
 //! A count of queries in flight cannot show overload: short searches run in their own task, so
 //! they queue in the runtime before they are counted, and most counted ones only wait for the
-//! freshness probe. The signal is therefore the queue delay itself. While queries arrive, a probe
-//! passes through the runtime's queue and the compute pool's, and a late probe closes admission.
+//! freshness probe. The signal is therefore the queue delay itself. While work arrives at a queue,
+//! an empty job passes through it again and again, and a late one closes admission.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::future;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use vlake_core::{Error, ErrorKind, Priority, Result};
@@ -18,23 +19,68 @@ use crate::engine::Engine;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
 
-/// The value of `probe_due_micros` while no probe is scheduled.
+/// The value of `due_micros` while no probe is scheduled.
 const IDLE: u64 = u64::MAX;
 
-/// Queries that are admitted during one probe however late it is. A pause of the process also
-/// delays the probe, and must not cause refusals.
-const MIN_ADMITTED_COUNT: usize = 32;
+/// A late probe means overload only if this much work arrived meanwhile. A pause of the process,
+/// or one long job, also delays the probe.
+const MIN_ARRIVAL_COUNT: usize = 32;
+
+/// A peer's query has already cost work, so it is refused later than a new one.
+const PEER_DELAY_FACTOR: u32 = 3;
+
+struct DelayProbe {
+    started_at: Instant,
+    /// When the current probe would complete on an idle node, since `started_at`.
+    due_micros: AtomicU64,
+    /// Since the previous probe completed.
+    arrival_count: AtomicUsize,
+    first_arrival: Notify,
+}
+
+impl DelayProbe {
+    fn new() -> Self {
+        Self {
+            started_at: Instant::now(),
+            due_micros: AtomicU64::new(IDLE),
+            arrival_count: AtomicUsize::new(0),
+            first_arrival: Notify::new(),
+        }
+    }
+
+    fn record_arrival(&self) {
+        if self.arrival_count.fetch_add(1, Ordering::Relaxed) == 0 {
+            self.first_arrival.notify_one();
+        }
+    }
+
+    fn is_later_than(&self, max_delay: Duration) -> bool {
+        self.arrival_count.load(Ordering::Relaxed) >= MIN_ARRIVAL_COUNT && {
+            let due = Duration::from_micros(self.due_micros.load(Ordering::Relaxed));
+            self.started_at.elapsed().saturating_sub(due) > max_delay
+        }
+    }
+
+    /// The timer itself measures the runtime's queue, and `pass_queue` may add another.
+    async fn run<Pass: Future<Output = ()>>(&self, pass_queue: impl Fn() -> Pass) {
+        loop {
+            self.first_arrival.notified().await;
+            let due_at = Instant::now() + PROBE_INTERVAL;
+            self.due_micros.store((due_at - self.started_at).as_micros() as u64, Ordering::Relaxed);
+            sleep_until(due_at).await;
+            pass_queue().await;
+            self.due_micros.store(IDLE, Ordering::Relaxed);
+            self.arrival_count.store(0, Ordering::Relaxed);
+        }
+    }
+}
 
 pub(crate) struct Admission {
     max_queue_delay: Duration,
     max_concurrent_query_count: usize,
-    started_at: Instant,
-    /// When the current probe would complete on an idle node, since `started_at`.
-    probe_due_micros: AtomicU64,
-    /// Since the current probe was scheduled.
-    admitted_count: AtomicUsize,
+    runtime_probe: DelayProbe,
+    pool_probe: DelayProbe,
     running_count: AtomicUsize,
-    first_arrival: Notify,
     refusals: metrics::Counter,
 }
 
@@ -51,55 +97,54 @@ impl Admission {
         Self {
             max_queue_delay: options.max_queue_delay,
             max_concurrent_query_count: options.max_concurrent_query_count,
-            started_at: Instant::now(),
-            probe_due_micros: AtomicU64::new(IDLE),
-            admitted_count: AtomicUsize::new(0),
+            runtime_probe: DelayProbe::new(),
+            pool_probe: DelayProbe::new(),
             running_count: AtomicUsize::new(0),
-            first_arrival: Notify::new(),
             refusals: metrics::counter!("vlake_query_refusals_total"),
         }
     }
 
-    pub fn check(&self) -> Result<()> {
-        let message =
-            if self.running_count.load(Ordering::Relaxed) >= self.max_concurrent_query_count {
-                "node runs as many searches as max_concurrent_query_count allows"
-            } else if self.admitted_count.load(Ordering::Relaxed) >= MIN_ADMITTED_COUNT
-                && self.get_queue_delay() > self.max_queue_delay
-            {
-                "searches wait longer than max_queue_delay for a thread"
-            } else {
-                return Ok(());
-            };
-        self.refusals.increment(1);
-        Err(Error::new(ErrorKind::Overloaded, message))
+    pub fn check_capacity(&self) -> Result<()> {
+        let max_count = self.max_concurrent_query_count;
+        if self.running_count.load(Ordering::Relaxed) >= max_count {
+            return Err(self.create_refusal(format!("node already runs {max_count} searches")));
+        }
+        self.check_delay(self.max_queue_delay)
     }
 
-    pub fn admit(&self) -> Result<Permit<'_>> {
-        self.check()?;
+    pub fn admit_query(&self) -> Result<Permit<'_>> {
+        self.check_capacity()?;
         self.running_count.fetch_add(1, Ordering::Relaxed);
-        if self.admitted_count.fetch_add(1, Ordering::Relaxed) == 0 {
-            self.first_arrival.notify_one();
-        }
+        self.runtime_probe.record_arrival();
         Ok(Permit(self))
     }
 
-    fn get_queue_delay(&self) -> Duration {
-        let due = Duration::from_micros(self.probe_due_micros.load(Ordering::Relaxed));
-        self.started_at.elapsed().saturating_sub(due)
+    pub fn admit_peer_request(&self) -> Result<()> {
+        self.check_delay(self.max_queue_delay * PEER_DELAY_FACTOR)?;
+        self.runtime_probe.record_arrival();
+        Ok(())
+    }
+
+    pub fn record_pool_job(&self) {
+        self.pool_probe.record_arrival();
+    }
+
+    fn check_delay(&self, max_delay: Duration) -> Result<()> {
+        if self.runtime_probe.is_later_than(max_delay) || self.pool_probe.is_later_than(max_delay) {
+            let message = format!("searches wait longer than {max_delay:?} for a thread");
+            return Err(self.create_refusal(message));
+        }
+        Ok(())
+    }
+
+    fn create_refusal(&self, message: String) -> Error {
+        self.refusals.increment(1);
+        Error::new(ErrorKind::Overloaded, message)
     }
 }
 
-pub(crate) async fn run_delay_probe(engine: Arc<Engine>) {
-    let admission = &engine.admission;
-    loop {
-        admission.first_arrival.notified().await;
-        let due_at = Instant::now() + PROBE_INTERVAL;
-        let due_micros = (due_at - admission.started_at).as_micros() as u64;
-        admission.probe_due_micros.store(due_micros, Ordering::Relaxed);
-        sleep_until(due_at).await;
-        engine.environment.compute().run(Priority::Foreground, || ()).await;
-        admission.probe_due_micros.store(IDLE, Ordering::Relaxed);
-        admission.admitted_count.store(0, Ordering::Relaxed);
-    }
+pub(crate) async fn run_delay_probes(engine: Arc<Engine>) {
+    let Admission { runtime_probe, pool_probe, .. } = &engine.admission;
+    let pass_pool = || engine.environment.compute().run(Priority::Foreground, || ());
+    future::join(runtime_probe.run(|| future::ready(())), pool_probe.run(pass_pool)).await;
 }

@@ -74,7 +74,7 @@ impl QueryEngine {
             cluster,
             options,
         });
-        engine.spawn_background(admission::run_delay_probe(engine.clone()));
+        engine.spawn_background(admission::run_delay_probes(engine.clone()));
         engine.spawn_background(recall_monitor::run_monitor(engine.clone()));
         engine.spawn_background(residency::run_planner(engine.clone()));
         if engine.is_query_node {
@@ -90,7 +90,7 @@ impl QueryEngine {
     /// Fails with `Overloaded` if a search would be refused now. A server calls this before it
     /// parses a request, which makes a refusal much cheaper than an answer.
     pub fn check_admission(&self) -> Result<()> {
-        self.engine.admission.check()
+        self.engine.admission.check_capacity()
     }
 
     /// The memory that the index takes on this node, as of the last change.
@@ -299,6 +299,9 @@ impl<'a> Context<'a> {
     }
 
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        if self.priority == Priority::Foreground {
+            self.engine.admission.record_pool_job();
+        }
         self.engine.environment.compute().run(self.priority, job).await
     }
 }

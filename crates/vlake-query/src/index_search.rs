@@ -167,6 +167,7 @@ pub(crate) fn register_service(engine: &Arc<Engine>) {
 
 async fn serve_round(engine: Arc<Engine>, request: RoundRequest) -> Result<Reply<RoundResult>> {
     let RoundRequest { header, pending_model, is_background, round } = request;
+    engine.admission.admit_peer_request()?;
     let table = engine.open_table(&header.table).await?;
     let index = match pending_model {
         None => table.load_view(&engine, header.snapshot).await?.index.clone(),

@@ -260,6 +260,8 @@ fn record_metrics(usage: MemoryUsage) {
 
 async fn run_load(context: &Context<'_>, (demand, level): (Demand, Level)) {
     if let Err(error) = load_level(context, &demand, level).await {
+        let (table, shard) = (demand.table.handle.get_name(), demand.shard);
+        tracing::warn!(table, shard, %error, "could not load a shard");
         *demand.get_slot().failed_at.lock() = Some(Instant::now());
         demand.table.report_index_error(context.engine, &demand.index, &error);
     }

@@ -155,6 +155,7 @@ impl TableState {
             if let Some(index) = &view.index
                 && let Err(error) = index.load_held_shards(&context, None).await
             {
+                tracing::warn!(table = self.handle.get_name(), %error, "could not load deltas");
                 self.report_index_error(engine, index, &error);
             }
         };
@@ -172,7 +173,6 @@ impl TableState {
         index: &Arc<IndexView>,
         error: &Error,
     ) {
-        tracing::warn!(table = self.handle.get_name(), %error, "could not read the index");
         if !is_damage(error) || self.is_repair_in_progress.swap(true, Ordering::AcqRel) {
             return;
         }

@@ -344,6 +344,7 @@ pub(crate) fn register_service(engine: &Arc<Engine>) {
 
 async fn serve_files(engine: Arc<Engine>, request: FilesRequest) -> Result<Reply<Vec<Neighbor>>> {
     let FilesRequest { header, k, max_distance, file_ids } = request;
+    engine.admission.admit_peer_request()?;
     let table = engine.open_table(&header.table).await?;
     let view = table.load_view(&engine, header.snapshot).await?;
     let (context, vector) = (Context::new(&engine, Priority::Foreground), header.decode_vector());
