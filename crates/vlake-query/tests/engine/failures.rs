@@ -1,0 +1,129 @@
+//! Slow, dead and departing peers, and damaged objects.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use vlake_api::{SearchRequest, SearchResult};
+use vlake_cluster::{Partition, Role};
+use vlake_core::ErrorKind;
+use vlake_storage::Store;
+
+use crate::harness::{K, TABLE, TestCluster, measure_index_bytes};
+
+const PAUSED: Partition = Partition { blocks_incoming: true, blocks_outgoing: true };
+
+/// Searches through the node that owns nothing. Returns the highest latency and the reads.
+async fn search_remotely(cluster: &TestCluster, expected: &[Vec<SearchResult>]) -> (Duration, u64) {
+    let (mut max_latency, mut read_count) = (Duration::ZERO, 0);
+    for (query, expected) in cluster.queries.iter().zip(expected) {
+        let started_at = Instant::now();
+        let response = cluster.writer.search(query).await;
+        assert_eq!(&response.results, expected);
+        max_latency = max_latency.max(started_at.elapsed());
+        read_count += response.stats.storage_read_count;
+    }
+    (max_latency, read_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_owner_costs_one_hedge_delay() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let nodes = cluster.start_query_nodes(3, 64 << 20).await;
+    let expected = cluster.search_all(&cluster.writer).await;
+    let mut latencies = Vec::new();
+    for node in &nodes {
+        node.node.get_cluster().set_partition(PAUSED);
+        let (max_latency, read_count) = search_remotely(&cluster, &expected).await;
+        assert_eq!(read_count, 0);
+        latencies.push(max_latency);
+        node.node.get_cluster().set_partition(Partition::default());
+        sleep(Duration::from_secs(5)).await;
+    }
+    assert_eq!(latencies.into_iter().max(), Some(Duration::from_millis(10)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_reads_the_store_when_all_owners_are_paused() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let nodes = cluster.start_query_nodes(2, 64 << 20).await;
+    let expected = cluster.search_all(&cluster.writer).await;
+    for node in &nodes {
+        node.node.get_cluster().set_partition(PAUSED);
+    }
+    let (max_latency, read_count) = search_remotely(&cluster, &expected).await;
+    assert!(read_count > 0 && max_latency < Duration::from_secs(3), "{max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_that_is_behind_answers_for_the_requested_snapshot() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let owner = cluster
+        .start_node("query", Role::Query, |options| options.catalog.poll_interval *= 1000)
+        .await;
+    let previous = cluster.search_all(&cluster.writer).await;
+    owner.node.get_cluster().set_partition(PAUSED);
+    cluster
+        .delete_rows(previous.iter().flat_map(|it| crate::harness::list_ids(it)).collect())
+        .await;
+    sleep(Duration::from_secs(2)).await;
+    owner.node.get_cluster().set_partition(Partition::default());
+    sleep(Duration::from_secs(2)).await;
+    let owner_head = owner.open_table().await.get_cached_head().unwrap();
+    assert!(owner_head.get_id() < cluster.get_head().await.get_id());
+
+    assert!(cluster.compute_recall(&cluster.search_all(&cluster.writer).await) >= 0.9);
+    assert!(owner.open_table().await.get_cached_head().unwrap().get_id() > owner_head.get_id());
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_move_without_a_cold_read_when_nodes_join_and_drain() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let memory_bytes = measure_index_bytes(&cluster.get_head().await) as usize * 4 / 3;
+    let nodes = cluster.start_query_nodes(7, memory_bytes).await;
+    let expected = cluster.search_all(&cluster.writer).await;
+    for node in &nodes {
+        node.store.set_latency(Some(vlake_storage::LatencyProfile::S3));
+    }
+    for node in &nodes[..2] {
+        node.node.drain(Duration::from_secs(60)).await;
+        node.node.stop().await;
+        assert_eq!(search_remotely(&cluster, &expected).await, (Duration::ZERO, 0));
+    }
+    let _joined =
+        cluster.start_node("joined", Role::Query, |it| it.query.memory_bytes = memory_bytes).await;
+    assert_eq!(search_remotely(&cluster, &expected).await, (Duration::ZERO, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_index_gives_an_error_and_is_rebuilt() {
+    for damaged_kind in ["model", "base", "delta", "missing base"] {
+        let mut cluster = TestCluster::create_mixed().await;
+        let generation = cluster.get_head().await.get_generation().unwrap().clone();
+        let path = match damaged_kind {
+            "model" => &generation.model.path,
+            "delta" => &generation.deltas[0].object.path,
+            _ => &generation.bases[0].object.path,
+        };
+        let mut content = cluster.store.get(path).await.unwrap().to_vec();
+        content[100] ^= 1;
+        let expected_kind = if damaged_kind == "missing base" {
+            cluster.store.delete(path).await.unwrap();
+            ErrorKind::ObjectNotFound
+        } else {
+            cluster.store.put(path, content.into()).await.unwrap();
+            ErrorKind::Corrupt
+        };
+        let node = cluster.start_node("query", Role::Query, |_| {}).await;
+        // So many results that the search reads every cluster.
+        let request = SearchRequest::new(cluster.queries[0].clone(), 100 * K);
+        let error = node.node.search(TABLE, request.clone()).await.unwrap_err();
+        assert_eq!(error.kind(), expected_kind, "{damaged_kind}: {error}");
+        assert!(error.to_string().contains(&**path), "{error}");
+
+        let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+        cluster
+            .wait_for_head(|head| head.get_generation().unwrap().number > generation.number)
+            .await;
+        assert_eq!(node.node.search(TABLE, request).await.unwrap().results.len(), 100 * K);
+    }
+}

@@ -1,0 +1,71 @@
+//! The recall monitor, calibration and admission control.
+
+use std::time::Duration;
+
+use futures::future;
+use tokio::time::sleep;
+use vlake_api::SearchRequest;
+use vlake_catalog::Operation;
+use vlake_cluster::Role;
+use vlake_core::ErrorKind;
+use vlake_storage::LatencyProfile;
+
+use crate::harness::{K, TABLE, TestCluster};
+
+const BAD_EFFORT: f32 = 0.01;
+
+#[tokio::test(start_paused = true)]
+async fn monitor_repairs_a_bad_calibration() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let head = cluster.get_head().await;
+    let generation = head.get_generation().unwrap().number;
+    let operation = Operation::SetSearchEffort { generation, search_effort: BAD_EFFORT };
+    cluster.writer.open_table().await.commit(&head, operation).await.unwrap();
+    let node = cluster
+        .start_node("query", Role::Query, |options| {
+            options.query.monitor_cpu_share = 0.02;
+            options.query.monitor_window_size = 80;
+        })
+        .await;
+    assert!(cluster.compute_recall(&cluster.search_all(&node).await) < 0.9);
+
+    for query in cluster.queries.iter().cycle().take(100) {
+        node.search(query).await;
+        sleep(Duration::from_millis(50)).await;
+    }
+    let head = cluster.get_head().await;
+    assert_eq!(head.get_generation().unwrap().number, generation);
+    assert!(head.get_generation().unwrap().search_effort > BAD_EFFORT);
+    assert!(cluster.compute_recall(&cluster.search_all(&node).await) >= 0.95);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_generation_is_calibrated_on_its_owners() {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    let head = cluster.get_head().await;
+    let mut generation = (**head.get_generation().unwrap()).clone();
+    generation.search_effort = BAD_EFFORT;
+    let engine = indexer.node.get_query_engine();
+    let error = engine.calibrate_generation(&head, &generation).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Unavailable);
+
+    let memory_bytes = crate::harness::measure_index_bytes(&head) as usize * 4 / 3;
+    let nodes = cluster.start_query_nodes(6, memory_bytes).await;
+    assert!(engine.calibrate_generation(&head, &generation).await.unwrap() > BAD_EFFORT);
+    cluster.rebuild_index().await;
+    assert!(cluster.compute_recall(&cluster.search_all(&nodes[0]).await) >= 0.95);
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_above_the_concurrency_limit_are_refused() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let node = cluster
+        .start_node("query", Role::Query, |options| options.query.max_concurrent_query_count = 20)
+        .await;
+    node.store.set_latency(Some(LatencyProfile::S3));
+    let search = |query: &Vec<f32>| node.node.search(TABLE, SearchRequest::new(query.clone(), K));
+    let responses = future::join_all(cluster.queries.iter().map(search)).await;
+    let kinds: Vec<_> = responses.iter().filter_map(|it| Some(it.as_ref().err()?.kind())).collect();
+    assert_eq!(kinds, vec![ErrorKind::Overloaded; cluster.queries.len() - 20]);
+    node.search(&cluster.queries[0]).await;
+}

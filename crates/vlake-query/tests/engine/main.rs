@@ -1,0 +1,8 @@
+//! Tests the query engine inside whole nodes, on an in-memory store and in simulated time.
+
+mod caches;
+mod failures;
+mod harness;
+mod load;
+mod results;
+mod snapshots;

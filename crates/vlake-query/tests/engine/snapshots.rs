@@ -1,0 +1,135 @@
+//! Which snapshot a search reads.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use vlake_api::{CreateTableRequest, SearchRequest};
+use vlake_cluster::{Partition, Role};
+use vlake_core::ErrorKind;
+use vlake_storage::LatencyProfile;
+
+use crate::harness::{DIMENSION, K, TABLE, TestCluster, TestNode, list_ids};
+
+const ISOLATED: Partition = Partition { blocks_incoming: true, blocks_outgoing: true };
+
+async fn assert_stale(node: &TestNode, cluster: &TestCluster) {
+    let cached_head = node.open_table().await.get_cached_head().unwrap();
+    assert!(cached_head.get_id() < cluster.get_head().await.get_id());
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_on_a_stale_head_sees_appends_and_deletes() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let node = cluster
+        .start_node("query", Role::Query, |options| options.catalog.poll_interval *= 1000)
+        .await;
+    node.node.get_cluster().set_partition(ISOLATED);
+    node.store.set_latency(Some(LatencyProfile::S3));
+    let query = cluster.rows.row(5000).to_vec();
+
+    cluster.append_rows(5000..5010).await;
+    assert_stale(&node, &cluster).await;
+    let response = node.search(&query).await;
+    assert_eq!(list_ids(&response.results)[0], 5000);
+    assert_eq!(response.results, node.search(&query).await.results);
+
+    let deleted_ids = list_ids(&response.results);
+    cluster.delete_rows(deleted_ids.clone()).await;
+    assert_stale(&node, &cluster).await;
+    let ids = list_ids(&node.search(&query).await.results);
+    assert!(ids.len() == K && ids.iter().all(|id| !deleted_ids.contains(id)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_overlaps_the_freshness_probe() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let _nodes = cluster.start_query_nodes(1, 64 << 20).await;
+    cluster.network.set_link_hook(|_, _| Some(Duration::from_millis(2)));
+    let measure_latency = async || {
+        let started_at = Instant::now();
+        cluster.writer.search(&cluster.queries[0]).await;
+        started_at.elapsed()
+    };
+    measure_latency().await;
+    let search_latency = measure_latency().await;
+    assert!(search_latency >= Duration::from_millis(8));
+    let miss = vlake_storage::Latency { median: search_latency, p99: search_latency };
+    cluster.writer.store.set_latency(Some(LatencyProfile { miss, ..LatencyProfile::S3 }));
+    assert!(measure_latency().await < search_latency * 3 / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_fails_when_freshness_cannot_be_checked() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    node.node.get_cluster().set_partition(ISOLATED);
+    node.store.set_outage(true);
+    let request = SearchRequest::new(cluster.queries[0].clone(), K);
+    assert_eq!(node.node.search(TABLE, request).await.unwrap_err().kind(), ErrorKind::Unavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pinned_search_repeats_its_result_after_deltas_and_a_rebuild() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let nodes = cluster.start_query_nodes(2, 64 << 20).await;
+    let snapshot = Some(cluster.get_head().await.get_id());
+    let expected = cluster.search_all(&nodes[0]).await;
+    let assert_unchanged = async |cluster: &TestCluster| {
+        for node in [&nodes[0], &cluster.writer] {
+            for (query, expected) in cluster.queries.iter().zip(&expected) {
+                let request = SearchRequest { snapshot, ..SearchRequest::new(query.clone(), K) };
+                let response = node.node.search(TABLE, request).await.unwrap();
+                assert_eq!((Some(response.snapshot), &response.results), (snapshot, expected));
+            }
+        }
+    };
+    let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+    cluster.delete_rows(expected.iter().map(|results| list_ids(results)[0]).collect()).await;
+    cluster.append_rows(5000..5100).await;
+    cluster.wait_until_covered().await;
+    assert_unchanged(&cluster).await;
+    cluster.rebuild_index().await;
+    sleep(Duration::from_secs(30)).await;
+    assert_unchanged(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn pinned_search_is_refused_outside_the_retained_snapshots() {
+    let mut cluster = TestCluster::create_empty(1).await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    cluster.append_rows(0..100).await;
+    let old_snapshot = node.search(&cluster.queries[0]).await.snapshot;
+    cluster.append_rows(100..200).await;
+    let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+    let head = cluster.wait_for_head(|head| head.get_oldest_snapshot() > old_snapshot).await;
+    for (snapshot, expected) in [
+        (old_snapshot, ErrorKind::SnapshotExpired),
+        (head.get_id() + 1000, ErrorKind::SnapshotNotFound),
+    ] {
+        let request = SearchRequest::new(cluster.queries[0].clone(), K);
+        let request = SearchRequest { snapshot: Some(snapshot), ..request };
+        assert_eq!(node.node.search(TABLE, request).await.unwrap_err().kind(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_that_was_created_again_shares_nothing_with_the_dropped_one() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    cluster.writer.node.drop_table(TABLE, None).await.unwrap();
+    let request = SearchRequest::new(cluster.queries[0].clone(), K);
+    let error = node.node.search(TABLE, request).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::TableNotFound);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(node.get_resident_bytes(), 0);
+
+    cluster
+        .writer
+        .node
+        .create_table(CreateTableRequest::new(TABLE, DIMENSION), None)
+        .await
+        .unwrap();
+    cluster.live_ids.clear();
+    cluster.append_rows(6000..6100).await;
+    assert_eq!(cluster.compute_recall(&cluster.search_all(&node).await), 1.0);
+}
