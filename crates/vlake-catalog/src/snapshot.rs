@@ -49,6 +49,11 @@ impl Snapshot {
         self.get_state().identity.uuid
     }
 
+    /// The table's first snapshot. Earlier ones belong to dropped tables of the same name.
+    pub fn get_created_snapshot(&self) -> SnapshotId {
+        self.get_state().identity.created_snapshot
+    }
+
     pub fn get_settings(&self) -> &TableSettings {
         &self.get_state().identity.settings
     }

@@ -150,7 +150,7 @@ impl InstrumentedStore {
         content: Option<Bytes>,
     ) -> Result<PutOutcome> {
         let request = Request { kind, path, content: content.as_ref() };
-        let operation = apply_write(&*self.shared.inner, request);
+        let operation = request.apply_write(&*self.shared.inner);
         let classify = |_: &_| transfer(content.as_ref().map_or(0, Bytes::len));
         self.run(request, operation, classify, |fault| match fault {
             Fault::Reject if kind == RequestKind::PutIfAbsent => Some(PutOutcome::Rejected),
@@ -159,9 +159,8 @@ impl InstrumentedStore {
                     (self.shared.inner.clone(), path.to_owned(), content.clone());
                 self.shared.environment.spawn(async move {
                     sleep(delay).await;
-                    apply_write(&*inner, Request { kind, path: &path, content: content.as_ref() })
-                        .await
-                        .ok();
+                    let request = Request { kind, path: &path, content: content.as_ref() };
+                    request.apply_write(&*inner).await.ok();
                 });
                 None
             }
@@ -169,18 +168,6 @@ impl InstrumentedStore {
         })
         .await
     }
-}
-
-async fn apply_write(store: &dyn Store, request: Request<'_>) -> Result<PutOutcome> {
-    let Request { kind, path, content } = request;
-    match content.cloned() {
-        Some(content) if kind == RequestKind::PutIfAbsent => {
-            return store.put_if_absent(path, content).await;
-        }
-        Some(content) => store.put(path, content).await?,
-        None => store.delete(path).await?,
-    }
-    Ok(PutOutcome::Created)
 }
 
 /// Unlike `sleep_until`, does not round a past deadline up to the next timer tick.

@@ -68,6 +68,14 @@ impl MemoryStore {
         objects.extract_if(.., |_, object| !object.is_durable).map(|(path, _)| path).collect()
     }
 
+    /// Simulates damage or its repair: replaces the content, if the object exists, and keeps the
+    /// timestamp.
+    pub fn replace_content(&self, path: &str, content: Bytes) {
+        if let Some(object) = self.objects.lock().get_mut(path) {
+            object.content = content;
+        }
+    }
+
     fn insert_if_absent(&self, path: &str, content: Bytes, is_durable: bool) -> PutOutcome {
         let mut objects = self.objects.lock();
         if objects.contains_key(path) {

@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::{Counter, Histogram};
+use vlake_core::Result;
+
+use crate::{PutOutcome, Store};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestKind {
@@ -34,6 +37,20 @@ pub struct Request<'a> {
     pub path: &'a str,
     /// What the request writes.
     pub content: Option<&'a Bytes>,
+}
+
+impl Request<'_> {
+    /// Sends a put, a put-if-absent or, without content, a delete to `store`.
+    pub async fn apply_write(self, store: &dyn Store) -> Result<PutOutcome> {
+        match (self.kind, self.content.cloned()) {
+            (RequestKind::PutIfAbsent, Some(content)) => {
+                return store.put_if_absent(self.path, content).await;
+            }
+            (_, Some(content)) => store.put(self.path, content).await?,
+            (_, None) => store.delete(self.path).await?,
+        }
+        Ok(PutOutcome::Created)
+    }
 }
 
 /// The finished requests of one kind.

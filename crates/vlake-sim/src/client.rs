@@ -1,0 +1,277 @@
+//! Client calls. Each is recorded for the final check, and checked for availability at once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
+use vlake_api::{RowFormat, SearchRequest, SearchResponse};
+use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+use vlake_node::Node;
+use vlake_storage::Store;
+
+use crate::history::{Refusal, SearchRecord, WriteRecord};
+use crate::write::{encode_id, encode_json, encode_parquet};
+use crate::{Machine, Simulation, TABLE, Write, trace};
+
+/// A healthy node answers within this time, whatever has happened to the others.
+const MAX_RESPONSE_TIME: Duration = Duration::from_secs(3);
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(6);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The largest `k`. It exceeds the simulated tables, so the answer must be every live row.
+const ALL_ROWS: usize = 1000;
+
+/// A [`SearchRequest`] with a random vector, unless `vector` is set.
+#[derive(Clone, Debug)]
+pub struct Query {
+    pub vector: Option<Vec<f32>>,
+    pub k: usize,
+    pub snapshot: Option<SnapshotId>,
+    pub exact: bool,
+    pub rescore: bool,
+}
+
+impl Default for Query {
+    /// All rows of the newest snapshot, through the index.
+    fn default() -> Self {
+        Self { vector: None, k: ALL_ROWS, snapshot: None, exact: false, rescore: false }
+    }
+}
+
+impl Machine {
+    pub async fn search(&self, query: Query) -> Result<SearchResponse> {
+        let simulation = &self.simulation;
+        let Query { vector, k, snapshot, exact, rescore } = query;
+        let vector = vector.unwrap_or_else(|| simulation.generate_vector());
+        let request = SearchRequest { snapshot, exact, rescore, ..SearchRequest::new(vector, k) };
+        let min_snapshot = simulation.world.history.lock().newest_snapshot;
+        // These read data files, so their work can be larger than the promised time.
+        let is_bounded = !exact && !rescore;
+        let sent_request = request.clone();
+        let search = async move |node: Node| node.search(TABLE, sent_request).await;
+        let response = self.call("search", snapshot, is_bounded, search).await?;
+        let ids: Vec<_> = response.results.iter().map(|result| &result.id).collect();
+        trace::record_event(
+            &ids,
+            format_args!("{} results of snapshot {}", ids.len(), response.snapshot),
+        );
+        let mut history = simulation.world.history.lock();
+        history.observe_snapshot(response.snapshot);
+        let (machine, returned_at) = (self.index, simulation.get_store().get_time());
+        history.searches.push(SearchRecord {
+            machine,
+            returned_at,
+            min_snapshot,
+            request,
+            response: response.clone(),
+        });
+        Ok(response)
+    }
+
+    /// One attempt without an idempotency key. After an error the write's ids must not be used again.
+    pub async fn write_once(&self, write: Write) -> Result<SnapshotId> {
+        let index = self.simulation.begin_write(write).await;
+        self.attempt_write(index, None).await
+    }
+
+    async fn attempt_write(&self, index: usize, key: Option<String>) -> Result<SnapshotId> {
+        let world = &self.simulation.world;
+        let write = world.history.lock().writes[index].write.clone();
+        let id_type = world.config.table.id_type;
+        let send = async move |node: Node| match &*write {
+            Write::Append(rows) if index.is_multiple_of(2) => {
+                let content = encode_parquet(rows, id_type);
+                Ok(node.append(TABLE, RowFormat::Parquet, content, key).await?.snapshot)
+            }
+            Write::Append(rows) => Ok(node
+                .append(TABLE, RowFormat::Json, encode_json(rows, id_type), key)
+                .await?
+                .snapshot),
+            Write::Upsert(rows) => Ok(node
+                .upsert(TABLE, RowFormat::Json, encode_json(rows, id_type), key)
+                .await?
+                .snapshot),
+            Write::Register(_) => {
+                Ok(node.add_files(TABLE, vec![get_registered_path(index)], key).await?.snapshot)
+            }
+            Write::Delete(ids) => {
+                let ids = ids.iter().map(|id| encode_id(*id, id_type)).collect();
+                Ok(node.delete(TABLE, ids, key).await?.snapshot)
+            }
+        };
+        let result = self.call(&format!("write {index}"), None, true, send).await;
+        let mut history = world.history.lock();
+        match result {
+            Ok(snapshot) => {
+                tracing::debug!(index, snapshot, "write acknowledged");
+                history.writes[index].snapshot = Some(snapshot);
+                history.observe_snapshot(snapshot);
+            }
+            Err(_) => history.writes[index].has_failed_attempt = true,
+        }
+        result
+    }
+
+    /// Sends one request. `is_bounded` says that the promise of [`MAX_RESPONSE_TIME`] applies.
+    pub(crate) async fn call<T: Send + 'static, F>(
+        &self,
+        name: &str,
+        pinned_snapshot: Option<SnapshotId>,
+        is_bounded: bool,
+        send: impl FnOnce(Node) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (Some(process), Some(node)) = (self.get_process(), self.get_node()) else {
+            return Err(Error::unavailable("connection refused"));
+        };
+        let (simulation, machine, sent_at) = (&self.simulation, self.index, Instant::now());
+        let sent_time = simulation.get_store().get_time();
+        trace::record_event(name, format_args!("{name} on machine {machine}"));
+        let (disconnect, disconnected) = oneshot::channel();
+        let handler = send(node);
+        let response = simulation.spawn_call(&process, async move {
+            tokio::select! {
+                biased;
+                Ok(()) = disconnected => Err(Error::unavailable("client disconnected")),
+                result = handler => result,
+            }
+        });
+        let result = match timeout(CLIENT_TIMEOUT, response).await {
+            Ok(response) => {
+                response.unwrap_or_else(|_| Err(Error::unavailable("connection reset")))
+            }
+            Err(_) => {
+                // An HTTP server cancels the handler if it notices that the client has gone.
+                if simulation.create_rng().random_bool(0.5) {
+                    disconnect.send(()).ok();
+                }
+                Err(Error::unavailable("client timed out"))
+            }
+        };
+
+        let error = result.as_ref().err();
+        let is_unavailable =
+            error.is_some_and(|error| vlake_api::ErrorCode::from(error.kind()).is_retryable());
+        let elapsed = sent_at.elapsed();
+        if is_bounded && self.is_healthy_since(sent_at) {
+            metrics::counter!("calls_to_healthy_nodes").increment(1);
+            if is_unavailable || elapsed > MAX_RESPONSE_TIME {
+                trace::report_violation(format_args!(
+                    "blocked: {name} on healthy machine {machine} took {elapsed:?}, error {error:?}"
+                ));
+            }
+        }
+        if let Some(error) = error {
+            tracing::debug!(name, machine, %error, "call failed");
+            metrics::counter!("failed_calls", "kind" => format!("{:?}", error.kind())).increment(1);
+            if !is_unavailable {
+                let error = error.clone().with_context(format_args!("{name} on machine {machine}"));
+                let interval = sent_time..simulation.get_store().get_time();
+                simulation.world.history.lock().refusals.push(Refusal {
+                    error,
+                    interval,
+                    pinned_snapshot,
+                });
+            }
+        }
+        result
+    }
+}
+
+pub(crate) fn get_registered_path(write_index: usize) -> String {
+    format!("imports/{write_index}.parquet")
+}
+
+impl Simulation {
+    pub fn generate_vector(&self) -> Vec<f32> {
+        let mut rng = self.create_rng();
+        (0..self.get_config().table.dimension).map(|_| rng.random_range(-1.0..1.0)).collect()
+    }
+
+    /// Retries with one idempotency key on random machines until one acknowledges the write.
+    /// Returns its snapshot, and whether the first attempt succeeded.
+    pub async fn write(&self, write: Write) -> (SnapshotId, bool) {
+        let index = self.begin_write(write).await;
+        let snapshot =
+            self.retry(async |machine, key| machine.attempt_write(index, key).await).await;
+        (snapshot, !self.world.history.lock().writes[index].has_failed_attempt)
+    }
+
+    /// Returns the snapshot that recorded the request.
+    pub async fn request_rebuild(&self) -> SnapshotId {
+        self.retry(async |machine, key| {
+            let send = async |node: Node| Ok(node.request_rebuild(TABLE, key).await?.snapshot);
+            machine.call("rebuild", None, true, send).await
+        })
+        .await
+    }
+
+    pub(crate) async fn create_table(&self) {
+        let status = self.retry(async |machine, key| {
+            let request = self.get_config().table.clone();
+            machine
+                .call("create", None, true, async |node: Node| {
+                    node.create_table(request, key).await
+                })
+                .await
+        });
+        let snapshot = status.await.snapshot;
+        self.world.history.lock().observe_snapshot(snapshot);
+    }
+
+    /// Drops the table and creates an empty one of the same name.
+    pub async fn recreate_table(&self) {
+        let started_at = self.get_store().get_time();
+        let response = self.retry(async |machine, key| {
+            machine
+                .call("drop", None, true, async |node: Node| node.drop_table(TABLE, key).await)
+                .await
+        });
+        response.await;
+        self.create_table().await;
+        let snapshot = self.read_head().await.expect("the table exists").get_created_snapshot() - 1;
+        tracing::info!(snapshot, "table was dropped");
+        self.world.history.lock().drops.push((snapshot, started_at..self.get_store().get_time()));
+    }
+
+    async fn retry<T>(&self, attempt: impl AsyncFn(Machine, Option<String>) -> Result<T>) -> T {
+        let key = format!("{:x}", self.world.environment.generate_id());
+        loop {
+            match attempt(self.choose_machine(), Some(key.clone())).await {
+                Ok(value) => return value,
+                Err(error) if error.kind() == ErrorKind::Unavailable => sleep(RETRY_DELAY).await,
+                Err(_) => sleep(10 * RETRY_DELAY).await,
+            }
+        }
+    }
+
+    /// Returns the write's index in the history.
+    async fn begin_write(&self, write: Write) -> usize {
+        let write = Arc::new(write);
+        let index = {
+            let mut history = self.world.history.lock();
+            let seen_snapshot = history.newest_snapshot;
+            history.writes.push(WriteRecord {
+                write: write.clone(),
+                seen_snapshot,
+                snapshot: None,
+                has_failed_attempt: false,
+            });
+            history.writes.len() - 1
+        };
+        let added_ids: Vec<i64> = write.get_added_rows().iter().map(|row| row.id).collect();
+        tracing::debug!(index, deleted_ids = ?write.list_deleted_ids(), ?added_ids, "write");
+        if let Write::Register(rows) = &*write {
+            let content = encode_parquet(rows, self.get_config().table.id_type);
+            self.get_store()
+                .put(&get_registered_path(index), content)
+                .await
+                .expect("the path is valid");
+        }
+        index
+    }
+}

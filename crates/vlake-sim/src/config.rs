@@ -1,0 +1,127 @@
+//! The shape of a simulated cluster and of its table.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use vlake_api::CreateTableRequest;
+use vlake_cluster::Role;
+use vlake_core::{Environment, IdType, Metric};
+use vlake_index::ShardMap;
+use vlake_node::NodeOptions;
+use vlake_storage::{Latency, LatencyProfile};
+
+use crate::TABLE;
+
+/// The thresholds are made for a table of about this many rows.
+const TABLE_ROW_COUNT: u64 = 256;
+
+/// A miss returns without waiting, which takes another path through the freshness probe.
+const DIRECTORY_LATENCY: LatencyProfile = LatencyProfile {
+    miss: Latency::from_millis(0, 0),
+    read: Latency::from_millis(1, 4),
+    write: Latency::from_millis(2, 15),
+    bytes_per_second: 1e9,
+};
+
+const FAST_OBJECT_STORE_LATENCY: LatencyProfile = LatencyProfile {
+    miss: Latency::from_millis(2, 6),
+    read: Latency::from_millis(3, 12),
+    write: Latency::from_millis(8, 40),
+    bytes_per_second: 200e6,
+};
+
+#[derive(Clone)]
+pub struct Config {
+    pub seed: u64,
+    /// Prints every event to standard error.
+    pub is_verbose: bool,
+    /// The roles of each machine.
+    pub roles: Vec<Vec<Role>>,
+    pub table: CreateTableRequest,
+    pub latency: LatencyProfile,
+    /// For all machines, apart from `address` and `roles`.
+    pub options: NodeOptions,
+}
+
+impl Config {
+    /// Machines 0 and 1 have the query and ingest roles, and machines 2 and 3 the index role.
+    pub fn new(seed: u64) -> Self {
+        let (serving, indexing) = (vec![Role::Query, Role::Ingest], vec![Role::Index]);
+        let dimension = 8;
+        Self {
+            seed,
+            is_verbose: std::env::var_os("VLAKE_SIM_VERBOSE").is_some(),
+            roles: vec![serving.clone(), serving, indexing.clone(), indexing],
+            table: CreateTableRequest {
+                retention_seconds: 2,
+                ..CreateTableRequest::new(TABLE, dimension)
+            },
+            latency: FAST_OBJECT_STORE_LATENCY,
+            options: create_small_options(dimension),
+        }
+    }
+
+    /// Draws everything from `seed`.
+    pub fn generate(seed: u64) -> Self {
+        let rng = &mut Environment::for_test(seed).create_rng();
+        let mut config = Self::new(seed);
+        let role_sets: [&[Role]; 4] =
+            [&Role::ALL, &[Role::Query, Role::Ingest], &[Role::Query], &[Role::Index]];
+        config.roles =
+            (0..rng.random_range(1..=5)).map(|_| choose(rng, &role_sets).to_vec()).collect();
+        if !config.roles.iter().any(|roles| roles.contains(&Role::Index)) {
+            config.roles[0] = Role::ALL.to_vec();
+        }
+        config.latency =
+            choose(rng, &[DIRECTORY_LATENCY, FAST_OBJECT_STORE_LATENCY, LatencyProfile::S3]);
+
+        let table = &mut config.table;
+        table.dimension = choose(rng, &[3, 8, 16, 33]);
+        table.metric = choose(rng, &[Metric::Cosine, Metric::L2, Metric::Dot]);
+        table.id_type = choose(rng, &[IdType::Int64, IdType::String]);
+        table.retention_seconds = choose(rng, &[0, 1, 2, 5]);
+
+        config.options = create_small_options(table.dimension);
+        let NodeOptions { catalog, indexer, query, .. } = &mut config.options;
+        catalog.checkpoint_interval = choose(rng, &[6, 16, 40]);
+        catalog.recent_snapshot_count = choose(rng, &[1, 4, 64]);
+        catalog.cache_size_bytes = choose(rng, &[4 << 10, 1 << 20]);
+        catalog.max_inline_size_bytes = choose(rng, &[100, 400, 16 << 10]);
+        catalog.min_prober_count = choose(rng, &[1, 2, 4]);
+        indexer.max_delta_count = choose(rng, &[1, 3]);
+        indexer.fold_ratio = choose(rng, &[0.08, 0.3, 1.0]);
+        indexer.build.shard_map = choose(rng, &[ShardMap::Neighboring, ShardMap::Hashed]);
+        if rng.random_bool(0.5) {
+            // The leader runs the whole build, without claims.
+            indexer.build.min_task_size_bytes *= 8;
+        }
+        query.memory_bytes = choose(rng, &[64 << 10, 16 << 20]);
+        query.replica_count = choose(rng, &[1, 2]);
+        query.max_broadcast_node_count = choose(rng, &[0, 8]);
+        query.max_cached_file_count = choose(rng, &[2, 1000]);
+        config
+    }
+}
+
+fn create_small_options(dimension: usize) -> NodeOptions {
+    let mut options = NodeOptions::new("", &Role::ALL, 512 << 20).with_small_thresholds();
+    options.indexer = options.indexer.with_small_thresholds(TABLE_ROW_COUNT, dimension);
+    let NodeOptions { cluster, catalog, indexer, query, .. } = &mut options;
+    cluster.heartbeat_interval = Duration::from_secs(2);
+    cluster.heartbeat_timeout = Duration::from_secs(6);
+    cluster.removal_timeout = Duration::from_secs(3);
+    catalog.staging_grace = Duration::from_secs(3);
+    catalog.min_gc_interval = Duration::from_secs(1);
+    indexer.block_size_bytes = 256;
+    indexer.max_retry_delay = Duration::from_secs(2);
+    indexer.max_tombstone_age = Duration::from_secs(3);
+    indexer.claim_timeout = Duration::from_secs(2);
+    indexer.stall_timeout = Duration::from_secs(8);
+    query.monitor_window_size = 8;
+    options
+}
+
+pub fn choose<T: Clone>(rng: &mut impl RngExt, choices: &[T]) -> T {
+    choices.choose(rng).expect("choices is not empty").clone()
+}

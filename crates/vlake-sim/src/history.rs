@@ -1,0 +1,172 @@
+//! What the clients sent and got, and its check at the end of a run.
+//!
+//! The check waits for the end because an answer can show a write before its acknowledgement does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use vlake_api::{SearchRequest, SearchResponse};
+use vlake_core::{Error, ErrorKind, SnapshotId};
+use vlake_storage::Store;
+
+use crate::model::Model;
+use crate::{Simulation, TABLE, Write, trace};
+
+/// Times are on the store's clock.
+#[derive(Default)]
+pub struct History {
+    /// In the order sent. Writes of one id never overlap.
+    pub writes: Vec<WriteRecord>,
+    pub searches: Vec<SearchRecord>,
+    pub refusals: Vec<Refusal>,
+    /// The snapshot of each drop, and the time from its request until the table existed again.
+    pub drops: Vec<(SnapshotId, Range<Duration>)>,
+    /// Whether the run may drop the table.
+    pub may_drop_table: bool,
+    /// When an object was damaged, or damage may still have been reported.
+    pub damage_intervals: Vec<Range<Duration>>,
+    pub damaged_paths: BTreeSet<String>,
+    /// The newest snapshot that any response has named.
+    pub newest_snapshot: SnapshotId,
+}
+
+pub struct WriteRecord {
+    pub write: Arc<Write>,
+    /// The newest snapshot when the write was first sent.
+    pub seen_snapshot: SnapshotId,
+    /// `None` unless the write was acknowledged.
+    pub snapshot: Option<SnapshotId>,
+    /// Such an attempt may commit at any time, and its key has no effect on a later table.
+    pub has_failed_attempt: bool,
+}
+
+pub struct SearchRecord {
+    pub machine: usize,
+    pub returned_at: Duration,
+    /// The newest snapshot when the search was sent.
+    pub min_snapshot: SnapshotId,
+    pub request: SearchRequest,
+    pub response: SearchResponse,
+}
+
+/// An error that a retry does not cure, so it needs a reason.
+pub struct Refusal {
+    pub error: Error,
+    pub interval: Range<Duration>,
+    pub pinned_snapshot: Option<SnapshotId>,
+}
+
+impl History {
+    pub fn observe_snapshot(&mut self, snapshot: SnapshotId) {
+        self.newest_snapshot = self.newest_snapshot.max(snapshot);
+    }
+
+    /// Whether `record` is applied in `snapshot`. `None` if clients cannot know.
+    pub fn is_applied(&self, record: &WriteRecord, snapshot: SnapshotId) -> Option<bool> {
+        let count_drops = |end| self.drops.iter().filter(|(dropped, _)| *dropped <= end).count();
+        match record.snapshot {
+            Some(committed) if count_drops(committed) == count_drops(snapshot) => {
+                Some(committed <= snapshot)
+            }
+            None if snapshot > record.seen_snapshot => None,
+            _ if snapshot > record.seen_snapshot && record.has_failed_attempt => None,
+            _ => Some(false),
+        }
+    }
+
+    fn check_search(&self, search: &SearchRecord, model: &Model) -> Result<()> {
+        let snapshot = search.response.snapshot;
+        match search.request.snapshot {
+            Some(pinned) => ensure!(snapshot == pinned, "snapshot {pinned} was requested"),
+            None => ensure!(
+                snapshot >= search.min_snapshot,
+                "stale: snapshot {} had been returned before",
+                search.min_snapshot
+            ),
+        }
+        model.check_results(&search.request, &search.response.results)
+    }
+
+    /// `commit_times` has the time at which each log entry appeared.
+    fn check_refusal(
+        &self,
+        refusal: &Refusal,
+        commit_times: &BTreeMap<SnapshotId, Duration>,
+        retention: Duration,
+    ) -> Result<()> {
+        let Refusal { error, interval, pinned_snapshot } = refusal;
+        let overlaps =
+            |other: &Range<Duration>| other.start <= interval.end && interval.start <= other.end;
+        let is_pinned_table_dropped = pinned_snapshot.is_some_and(|pinned| {
+            self.drops
+                .iter()
+                .any(|(dropped, time)| pinned <= *dropped && time.start <= interval.end)
+        });
+        let is_explained = match error.kind() {
+            ErrorKind::TableNotFound => {
+                is_pinned_table_dropped || self.drops.iter().any(|(_, time)| overlaps(time))
+            }
+            ErrorKind::SnapshotExpired => {
+                let superseded_at =
+                    pinned_snapshot.and_then(|pinned| commit_times.get(&(pinned + 1)));
+                is_pinned_table_dropped
+                    || superseded_at.is_some_and(|time| *time + retention <= interval.end)
+            }
+            ErrorKind::Corrupt | ErrorKind::ObjectNotFound => {
+                self.damage_intervals.iter().any(overlaps)
+            }
+            _ => false,
+        };
+        if !is_explained {
+            bail!("unexplained {:?}, pinned snapshot {pinned_snapshot:?}: {error}", error.kind());
+        }
+        Ok(())
+    }
+}
+
+impl Simulation {
+    pub(crate) async fn check_history(&self) {
+        let entries =
+            self.get_store().list_all(&format!("{TABLE}/log")).await.expect("the prefix is valid");
+        let commit_times: BTreeMap<SnapshotId, Duration> = entries
+            .iter()
+            .filter_map(|entry| {
+                Some((entry.path.rsplit_once('/')?.1.parse().ok()?, entry.modified_at))
+            })
+            .collect();
+        let (history, table) = (self.world.history.lock(), &self.get_config().table);
+        let started_at = commit_times.get(&1).copied().unwrap_or_default();
+        let report = |time: Duration, result: Result<()>| {
+            if let Err(error) = result {
+                trace::report_violation(format_args!(
+                    "{error:#} ({:?} after the first commit)",
+                    time.saturating_sub(started_at)
+                ));
+            }
+        };
+
+        let mut generations = BTreeMap::new();
+        for search in &history.searches {
+            let SearchResponse { snapshot, generation, .. } = search.response;
+            let mut check = || {
+                let known = *generations.entry(snapshot).or_insert(generation);
+                ensure!(generation == known, "another answer named generation {known:?}");
+                history.check_search(search, &Model::replay(&history, snapshot, table.metric))
+            };
+            let SearchRequest { k, exact, rescore, .. } = search.request;
+            let machine = search.machine;
+            report(search.returned_at, check().with_context(|| {
+                format!("wrong answer of machine {machine} on snapshot {snapshot}, generation {generation:?}, k {k}, exact {exact}, rescore {rescore}")
+            }));
+        }
+        metrics::counter!("checked_searches").increment(history.searches.len() as u64);
+        metrics::counter!("checked_writes").increment(history.writes.len() as u64);
+        let retention = Duration::from_secs(table.retention_seconds);
+        for refusal in &history.refusals {
+            report(refusal.interval.end, history.check_refusal(refusal, &commit_times, retention));
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! Deterministic simulation of a cluster of real [`vlake_node::Node`]s.
+//!
+//! All nodes run on one thread, on a paused tokio clock, with an in-memory store and network. One
+//! seed decides the configuration, the workload, the faults and the interleaving, so it reproduces
+//! a run exactly.
+//!
+//! | Concern | Modules |
+//! | --- | --- |
+//! | The simulated world | `simulation`, `config`, `machine`, `host`, `trace` |
+//! | Clients, and the check of their answers | `client`, `write`, `history`, `model` |
+//! | A random run | `random`, `workload`, `faults`, `progress` |
+//!
+//! [`simulate`] runs any scenario, and [`run_random_scenario`] is the one that the seeds vary.
+
+mod client;
+mod config;
+mod faults;
+mod history;
+mod host;
+mod machine;
+mod model;
+mod progress;
+mod random;
+mod simulation;
+mod trace;
+mod workload;
+mod write;
+
+pub use client::Query;
+pub use config::Config;
+pub use faults::CrashMode;
+pub use machine::{Machine, StoreCondition};
+pub use random::{CrashPoint, run_crash_scenario, run_random_scenario};
+pub use simulation::{Report, Simulation, TABLE, Trap, simulate};
+pub use workload::Writer;
+pub use write::{Row, Write};

@@ -1,0 +1,72 @@
+//! Runs many seeds of the simulator, or replays one.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use clap::Parser;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use vlake_sim::{Config, CrashMode, CrashPoint, Report, run_crash_scenario, run_random_scenario};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Simulates a cluster under faults and checks every answer. Set VLAKE_SIM_VERBOSE=1 to print
+/// every event of a run.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of seeds.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// In place of random faults, repeats each seed with a crash at each of its store writes, in
+    /// each of four ways.
+    #[arg(long)]
+    crash_at_every_write: bool,
+}
+
+#[derive(Default)]
+struct Totals {
+    run_count: u64,
+    failed_count: u64,
+    counters: BTreeMap<String, u64>,
+}
+
+impl Totals {
+    fn add(&mut self, name: String, report: &Report) {
+        self.run_count += 1;
+        if let Some(violation) = report.violations.first() {
+            self.failed_count += 1;
+            println!("{name}: {} violations: {}", report.violations.len(), violation.trim());
+        }
+        for (name, count) in &report.counters {
+            *self.counters.entry(name.clone()).or_default() += count;
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let Arguments { seed, count, crash_at_every_write } = Arguments::parse();
+    let totals = Mutex::new(Totals::default());
+    (seed..seed + count).par_bridge().for_each(|seed| {
+        if !crash_at_every_write {
+            let report = run_random_scenario(Config::generate(seed));
+            return totals.lock().add(format!("seed {seed}"), &report);
+        }
+        let points = (0..)
+            .flat_map(|write_index| CrashMode::ALL.map(|mode| CrashPoint { write_index, mode }));
+        points.par_bridge().try_for_each(|point| {
+            let report = run_crash_scenario(Config::generate(seed), point);
+            totals.lock().add(format!("seed {seed}, {point:?}"), &report);
+            report.counters.get("crash_points").map(drop)
+        });
+    });
+    let Totals { run_count, failed_count, counters } = totals.into_inner();
+    for (name, count) in counters {
+        println!("{count:>12} {name}");
+    }
+    println!("{failed_count} of {run_count} runs failed");
+    if failed_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

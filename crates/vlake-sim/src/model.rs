@@ -1,0 +1,155 @@
+//! The trivial model of a table: replay the writes into a list, and search it by brute force.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use vlake_api::{SearchRequest, SearchResult};
+use vlake_core::{Metric, SnapshotId};
+
+use crate::history::History;
+use crate::write::decode_id;
+
+/// Errors of a distance, relative to the norms of the vectors.
+const EXACT_TOLERANCE: f64 = 1e-5;
+const ESTIMATE_TOLERANCE: f64 = 0.03;
+
+pub struct Model<'a> {
+    metric: Metric,
+    rows: BTreeMap<i64, Vec<ModelRow<'a>>>,
+}
+
+struct ModelRow<'a> {
+    write_index: usize,
+    position: u32,
+    vector: &'a [f32],
+    /// False if the row depends on a write with an unknown outcome, so it may be absent.
+    is_certain: bool,
+    /// False if a write with an unknown outcome deletes it.
+    is_undeleted: bool,
+}
+
+impl<'a> Model<'a> {
+    pub fn replay(history: &'a History, snapshot: SnapshotId, metric: Metric) -> Self {
+        let mut rows: BTreeMap<i64, Vec<ModelRow>> = BTreeMap::new();
+        for (write_index, record) in history.writes.iter().enumerate() {
+            let is_certain = match history.is_applied(record, snapshot) {
+                Some(false) => continue,
+                is_applied => is_applied.is_some(),
+            };
+            for id in record.write.list_deleted_ids() {
+                let versions = rows.entry(id).or_default();
+                versions.retain(|_| !is_certain);
+                versions.iter_mut().for_each(|row| row.is_undeleted = false);
+            }
+            for (position, row) in (0..).zip(record.write.get_added_rows()) {
+                let version = ModelRow {
+                    write_index,
+                    position,
+                    vector: &row.vector,
+                    is_certain,
+                    is_undeleted: true,
+                };
+                rows.entry(row.id).or_default().push(version);
+            }
+        }
+        Self { metric, rows }
+    }
+
+    /// Each result is a distinct live row with its distance, in order, and none is missing that
+    /// must be there. An index search for few rows may miss near ones, which counts toward recall.
+    pub fn check_results(&self, request: &SearchRequest, results: &[SearchResult]) -> Result<()> {
+        let query = &request.vector.values;
+        let tolerance =
+            if request.exact || request.rescore { EXACT_TOLERANCE } else { ESTIMATE_TOLERANCE };
+        ensure!(results.len() <= request.k, "{} results exceed k", results.len());
+        ensure!(
+            results.is_sorted_by(|a, b| a.distance <= b.distance),
+            "results are not nearest first"
+        );
+
+        // The true distance of each returned row, by write and position.
+        let mut returned = BTreeMap::new();
+        for result in results {
+            let candidates = decode_id(&result.id).and_then(|id| self.rows.get(&id));
+            let candidates = candidates.into_iter().flatten().filter(|row| {
+                row.position == result.row
+                    && !returned.contains_key(&(row.write_index, row.position))
+            });
+            let get_error =
+                |row: &ModelRow| (self.compute_distance(query, row.vector) - result.distance).abs();
+            let row = candidates.min_by(|a, b| get_error(a).total_cmp(&get_error(b)));
+            let row =
+                row.with_context(|| format!("{result:?} is deleted, unknown or returned twice"))?;
+            let distance = self.compute_distance(query, row.vector);
+            ensure!(
+                get_error(row) <= tolerance * self.compute_scale(query, row.vector),
+                "{result:?} has the true distance {distance}"
+            );
+            returned.insert((row.write_index, row.position), distance);
+        }
+
+        let is_complete = results.len() < request.k;
+        let worst_distance = returned.values().copied().fold(f64::MIN, f64::max);
+        let mut nearer_distances = Vec::new();
+        for (id, row) in
+            self.rows.iter().flat_map(|(id, rows)| rows.iter().map(move |row| (id, row)))
+        {
+            if !row.is_undeleted || returned.contains_key(&(row.write_index, row.position)) {
+                continue;
+            }
+            // A write happens wholly or not at all, so one of its rows proves the others.
+            let siblings = (row.write_index, 0)..(row.write_index + 1, 0);
+            if !row.is_certain && returned.range(siblings).next().is_none() {
+                continue;
+            }
+            let distance = self.compute_distance(query, row.vector);
+            let is_nearer =
+                distance < worst_distance - EXACT_TOLERANCE * self.compute_scale(query, row.vector);
+            if is_complete || (is_nearer && request.exact) {
+                bail!(
+                    "row {} of write {}, with id {id}, is missing",
+                    row.position,
+                    row.write_index
+                );
+            }
+            nearer_distances.extend(is_nearer.then_some(distance));
+        }
+        if !is_complete && !request.exact {
+            record_recall(returned.into_values().collect(), nearer_distances);
+        }
+        Ok(())
+    }
+
+    fn compute_distance(&self, query: &[f32], vector: &[f32]) -> f64 {
+        let (product, squares) =
+            (compute_dot(query, vector), [query, vector].map(|it| compute_dot(it, it)));
+        match self.metric {
+            Metric::Cosine => 1.0 - product / (squares[0] * squares[1]).sqrt(),
+            Metric::L2 => squares[0] + squares[1] - 2.0 * product,
+            Metric::Dot => -product,
+        }
+    }
+
+    /// A code's error grows with the distance to its centroid, even if both vectors are short.
+    fn compute_scale(&self, query: &[f32], vector: &[f32]) -> f64 {
+        match self.metric {
+            Metric::Cosine => 1.0,
+            Metric::L2 | Metric::Dot => {
+                1.0 + compute_dot(query, query) + compute_dot(vector, vector)
+            }
+        }
+    }
+}
+
+fn compute_dot(left: &[f32], right: &[f32]) -> f64 {
+    left.iter().zip(right).map(|(left, right)| f64::from(*left) * f64::from(*right)).sum()
+}
+
+fn record_recall(returned_distances: Vec<f64>, mut distances: Vec<f64>) {
+    distances.extend(&returned_distances);
+    distances.sort_by(f64::total_cmp);
+    let threshold = distances[returned_distances.len() - 1];
+    let hit_count = returned_distances.iter().filter(|distance| **distance <= threshold).count();
+    metrics::counter!("recall_hits").increment(hit_count as u64);
+    metrics::counter!("recall_results").increment(returned_distances.len() as u64);
+}

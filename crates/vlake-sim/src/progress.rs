@@ -1,0 +1,124 @@
+//! What must happen once the faults have stopped.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tokio::time::sleep;
+use vlake_catalog::Snapshot;
+use vlake_node::Node;
+use vlake_storage::Store;
+
+use crate::client::get_registered_path;
+use crate::write::encode_parquet;
+use crate::{Query, Simulation, TABLE, Write};
+
+/// Checkpoints share objects of these kinds for any length of time.
+const LONG_LIVED_EXTENSIONS: [&str; 4] = [".files", ".paths", ".keys", ".deletions"];
+const COMMIT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Whether the indexer has nothing left to do.
+pub fn is_settled(head: &Snapshot) -> bool {
+    let is_indexed = head.get_generation().is_some_and(|generation| {
+        generation.fold_round.is_none()
+            && head.get_covered_end() == head.get_next_file_id()
+            && head.get_tombstone_count() == 0
+    });
+    is_indexed && head.get_build().is_none() && !head.is_rebuild_requested()
+}
+
+impl Simulation {
+    /// Heals everything, and requires that the index catches up, tombstones retire, garbage goes,
+    /// the table verifies, and every node returns every row, also after a power failure.
+    pub async fn require_progress(&self) -> Result<()> {
+        tracing::info!("faults end");
+        self.heal();
+        self.write(Write::Append(self.generate_rows([-1]))).await;
+        if self.read_head().await?.get_generation().is_none() {
+            self.request_rebuild().await;
+        }
+        self.wait_until_settled().await?;
+        self.search_every_machine().await?;
+        self.wait_until_garbage_is_deleted().await?;
+        self.check_registered_files().await?;
+
+        self.fail_power();
+        self.heal();
+        self.search_every_machine().await?;
+        let verify = async |node: Node| node.verify_table(TABLE).await;
+        let problems = self.choose_machine().call("verify", None, false, verify).await?.problems;
+        ensure!(problems.is_empty(), "verify found {problems:?}");
+        Ok(())
+    }
+
+    /// Waits until the index covers every file, with no tombstone, fold or build left.
+    pub async fn wait_until_settled(&self) -> Result<Snapshot> {
+        let settled = self.wait_for_head("the index has settled", is_settled).await;
+        let head = self.read_head().await?;
+        settled.with_context(|| {
+            let (build, round) = (head.get_build().map(|build| build.id), head.get_generation().map(|it| it.fold_round));
+            let (uncovered, tombstone_count) = (head.get_covered_end()..head.get_next_file_id(), head.get_tombstone_count());
+            format!("build {build:?}, fold round {round:?}, uncovered files {uncovered:?}, {tombstone_count} tombstones")
+        })
+    }
+
+    /// Asks each machine for all rows through the index, and one for all rows of the data files.
+    pub async fn search_every_machine(&self) -> Result<()> {
+        for machine in self.list_machines() {
+            self.wait_until("the node has started", async || Ok(machine.get_node())).await?;
+            machine.search(Query::default()).await.context("search failed")?;
+        }
+        let exact = Query { exact: true, ..Query::default() };
+        self.choose_machine().search(exact).await.context("exact search failed").map(drop)
+    }
+
+    /// Each object that exists now must go, or be referenced by the head. The fence and the
+    /// checkpoints move only with commits, so this keeps committing.
+    async fn wait_until_garbage_is_deleted(&self) -> Result<()> {
+        let mut suspects = self.list_collectable_paths().await?;
+        let deletion = self.wait_until("the garbage is deleted", async || {
+            self.write(Write::Delete(Vec::new())).await;
+            sleep(COMMIT_INTERVAL).await;
+            let (head, existing) = (self.read_head().await?, self.list_collectable_paths().await?);
+            let files = head.get_files(0..head.get_next_file_id()).await?;
+            let mut referenced: BTreeSet<&str> = files.iter().map(|file| &*file.path).collect();
+            for generation in head.get_generation().into_iter() {
+                referenced.insert(&generation.model.path);
+                referenced.extend(generation.bases.iter().map(|base| &*base.object.path));
+                referenced.extend(generation.deltas.iter().map(|delta| &*delta.object.path));
+            }
+            suspects.retain(|path| existing.contains(path) && !referenced.contains(path.as_str()));
+            Ok(suspects.is_empty().then_some(()))
+        });
+        deletion.await.with_context(|| {
+            format!("{} objects remain, such as {:?}", suspects.len(), suspects.first())
+        })
+    }
+
+    async fn list_collectable_paths(&self) -> Result<BTreeSet<String>> {
+        let mut paths = BTreeSet::new();
+        for directory in ["data", "objects", "markers"] {
+            let objects = self.get_store().list_all(&format!("{TABLE}/{directory}")).await?;
+            paths.extend(objects.into_iter().map(|object| object.path));
+        }
+        paths.retain(|path| {
+            !LONG_LIVED_EXTENSIONS.iter().any(|extension| path.ends_with(extension))
+        });
+        Ok(paths)
+    }
+
+    async fn check_registered_files(&self) -> Result<()> {
+        let writes: Vec<_> =
+            self.world.history.lock().writes.iter().map(|record| record.write.clone()).collect();
+        for (index, write) in writes.iter().enumerate() {
+            if let Write::Register(rows) = &**write {
+                let (path, expected) = (
+                    get_registered_path(index),
+                    encode_parquet(rows, self.get_config().table.id_type),
+                );
+                ensure!(self.get_store().get(&path).await? == expected, "{path} has changed");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,82 @@
+//! The writes that a client can send, and their encodings.
+
+use std::sync::Arc;
+
+use arrow_array::types::Float32Type;
+use arrow_array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray};
+use bytes::Bytes;
+use parquet::arrow::ArrowWriter;
+use serde_json::json;
+use vlake_core::{IdType, RowId};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Row {
+    /// A table with string ids has its decimal form.
+    pub id: i64,
+    pub vector: Vec<f32>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Write {
+    Append(Vec<Row>),
+    Upsert(Vec<Row>),
+    /// Puts a Parquet file into the store, and registers it in place.
+    Register(Vec<Row>),
+    Delete(Vec<i64>),
+}
+
+impl Write {
+    pub fn get_added_rows(&self) -> &[Row] {
+        match self {
+            Self::Append(rows) | Self::Upsert(rows) | Self::Register(rows) => rows,
+            Self::Delete(_) => &[],
+        }
+    }
+
+    pub fn list_deleted_ids(&self) -> Vec<i64> {
+        match self {
+            Self::Append(_) | Self::Register(_) => Vec::new(),
+            Self::Upsert(rows) => rows.iter().map(|row| row.id).collect(),
+            Self::Delete(ids) => ids.clone(),
+        }
+    }
+}
+
+pub fn encode_id(id: i64, id_type: IdType) -> RowId {
+    match id_type {
+        IdType::Int64 => RowId::Int64(id),
+        IdType::String => RowId::String(id.to_string().into()),
+    }
+}
+
+pub fn decode_id(id: &RowId) -> Option<i64> {
+    match id {
+        RowId::Int64(id) => Some(*id),
+        RowId::String(id) => id.parse().ok(),
+    }
+}
+
+pub fn encode_json(rows: &[Row], id_type: IdType) -> Bytes {
+    let encode_row = |Row { id, vector }: &Row| match id_type {
+        IdType::Int64 => json!({"id": id, "vector": vector}),
+        IdType::String => json!({"id": id.to_string(), "vector": vector}),
+    };
+    json!({"rows": rows.iter().map(encode_row).collect::<Vec<_>>()}).to_string().into()
+}
+
+pub fn encode_parquet(rows: &[Row], id_type: IdType) -> Bytes {
+    let ids = rows.iter().map(|row| row.id);
+    let ids: ArrayRef = match id_type {
+        IdType::Int64 => Arc::new(Int64Array::from_iter_values(ids)),
+        IdType::String => Arc::new(StringArray::from_iter_values(ids.map(|id| id.to_string()))),
+    };
+    let vectors = rows.iter().map(|row| Some(row.vector.iter().copied().map(Some)));
+    let vectors: ArrayRef = Arc::new(ListArray::from_iter_primitive::<Float32Type, _, _>(vectors));
+    let write_file = || -> anyhow::Result<Vec<u8>> {
+        let batch = RecordBatch::try_from_iter([("id", ids), ("vector", vectors)])?;
+        let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None)?;
+        writer.write(&batch)?;
+        Ok(writer.into_inner()?)
+    };
+    write_file().expect("the columns have one length").into()
+}
