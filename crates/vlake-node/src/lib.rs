@@ -7,6 +7,7 @@ mod files;
 mod hints;
 mod maintenance;
 mod options;
+mod search;
 mod tables;
 mod writes;
 
@@ -16,10 +17,7 @@ use std::time::Duration;
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use vlake_api::{
-    BatchSearchRequest, BatchSearchResponse, ClusterStatus, NodeStatus, SearchRequest,
-    SearchResponse,
-};
+use vlake_api::{ClusterStatus, NodeStatus};
 use vlake_catalog::{Catalog, Snapshot, Table};
 use vlake_cluster::{Cluster, Member, MemberState, Role, Transport};
 use vlake_core::{Environment, Error, MemoryBudget, Result, SnapshotId};
@@ -30,6 +28,7 @@ use vlake_table::{Reader, Writer};
 
 use crate::hints::CacheWarmer;
 pub use crate::options::{MemoryPlan, NodeOptions};
+use crate::search::SearchCounters;
 pub use crate::writes::validate_rows;
 
 /// Cheap to clone.
@@ -45,6 +44,7 @@ struct Shared {
     catalog: Catalog,
     writer: Writer,
     query_engine: QueryEngine,
+    search_counters: SearchCounters,
     is_ready: watch::Sender<bool>,
     tasks: Mutex<Option<Tasks>>,
 }
@@ -123,8 +123,17 @@ impl Node {
             }),
         };
         let tasks = Mutex::new(Some(tasks));
-        let shared =
-            Shared { environment, store, cluster, catalog, writer, query_engine, is_ready, tasks };
+        let shared = Shared {
+            environment,
+            store,
+            cluster,
+            catalog,
+            writer,
+            query_engine,
+            search_counters: SearchCounters::register(),
+            is_ready,
+            tasks,
+        };
         Ok(Self { shared: Arc::new(shared) })
     }
 
@@ -149,23 +158,6 @@ impl Node {
     pub async fn stop(&self) {
         self.end_tasks();
         self.shared.cluster.leave().await;
-    }
-
-    /// Fails with `Overloaded` if a search would be refused. Cheaper than parsing one.
-    pub fn check_search_admission(&self) -> Result<()> {
-        self.shared.query_engine.check_admission()
-    }
-
-    pub async fn search(&self, table: &str, request: SearchRequest) -> Result<SearchResponse> {
-        self.shared.query_engine.search(table, request).await
-    }
-
-    pub async fn search_batch(
-        &self,
-        table: &str,
-        request: BatchSearchRequest,
-    ) -> Result<BatchSearchResponse> {
-        self.shared.query_engine.search_batch(table, request).await
     }
 
     pub fn get_cluster_status(&self) -> ClusterStatus {

@@ -76,9 +76,9 @@ impl MemoryPlan {
     pub fn new(roles: &[Role], limit_bytes: usize) -> Self {
         let usable_bytes = (limit_bytes - limit_bytes / 6).saturating_sub(32 * MIB);
         let is_index_only = roles.iter().all(|role| *role == Role::Index);
-        let write_share_bytes = usable_bytes / if is_index_only { 32 } else { 6 };
-        let request_body_bytes = write_share_bytes.min(256 * MIB + usable_bytes / 64);
-        let write_bytes = write_share_bytes.min(512 * MIB + usable_bytes / 32);
+        let (body_divisor, write_divisor) = if is_index_only { (32, 32) } else { (6, 4) };
+        let request_body_bytes = (usable_bytes / body_divisor).min(256 * MIB + usable_bytes / 64);
+        let write_bytes = (usable_bytes / write_divisor).min(512 * MIB + usable_bytes / 32);
         let catalog_bytes = (usable_bytes / 32).min(1024 * MIB);
         let remaining_bytes = usable_bytes - request_body_bytes - write_bytes - catalog_bytes;
         // Without the query role, the query engine only coordinates.

@@ -17,7 +17,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Args)]
 pub struct BulkArguments {
     /// The size of one commit
-    #[arg(long, value_name = "SIZE", default_value = "16MiB")]
+    #[arg(long, value_name = "SIZE", default_value = "8MiB")]
     batch_size: ByteSize,
     /// The number of commits in flight
     #[arg(long, default_value = "4")]

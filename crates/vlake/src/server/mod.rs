@@ -5,6 +5,7 @@ mod http;
 mod injection;
 mod process;
 mod sockets;
+mod table_metrics;
 mod telemetry;
 
 use std::io::{self, Write};
@@ -133,6 +134,7 @@ async fn start_services(
     }
     let node =
         Node::start(environment, Arc::new(store.clone()), Arc::new(transport), options).await?;
+    tokio::spawn(table_metrics::report_all_tables(node.get_catalog().clone()));
     let cluster = node.get_cluster().clone();
     let injector =
         Injector { store, cluster, host, allows_faults: arguments.allow_fault_injection };

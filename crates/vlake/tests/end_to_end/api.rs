@@ -137,7 +137,7 @@ fn idempotency_key_commits_once_across_nodes() {
     post(&second, "/v1/tables/t/delete", &json!({"ids": [6]})).expect_error(
         409,
         "idempotency_key_reused",
-        "delete",
+        "Idempotency-Key",
     );
 }
 

@@ -1,0 +1,80 @@
+//! Index lag and coverage of each table. Every node reports them, so they keep rising when all
+//! index nodes are down.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use metrics::{gauge, histogram};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+use vlake_catalog::{Catalog, Snapshot, Table};
+use vlake_core::{FileId, Result};
+
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+pub async fn report_all_tables(catalog: Catalog) {
+    let mut tasks = BTreeMap::new();
+    loop {
+        if let Err(error) = start_reporters(&catalog, &mut tasks).await {
+            tracing::debug!(%error, "cannot list the tables for metrics");
+        }
+        sleep(DISCOVERY_INTERVAL).await;
+    }
+}
+
+async fn start_reporters(
+    catalog: &Catalog,
+    tasks: &mut BTreeMap<String, JoinHandle<()>>,
+) -> Result<()> {
+    tasks.retain(|_, task| !task.is_finished());
+    for name in catalog.list_tables().await? {
+        if !tasks.contains_key(&name) {
+            let table = catalog.open_table(&name).await?;
+            tasks.insert(name, tokio::spawn(report_table(table)));
+        }
+    }
+    Ok(())
+}
+
+/// Ends when the table is dropped.
+async fn report_table(table: Table) {
+    let labels = [("table", table.get_name().to_owned())];
+    let current_lag = gauge!("vlake_table_index_lag_seconds", &labels);
+    let uncovered_rows = gauge!("vlake_table_uncovered_rows", &labels);
+    let mut heads = table.watch_head();
+    let mut commits = UncoveredCommits::default();
+    while let Some(head) = { heads.borrow_and_update().clone() } {
+        commits.update(&head);
+        current_lag.set(commits.get_oldest_age());
+        uncovered_rows.set(head.get_uncovered_row_count() as f64);
+        timeout(REPORT_INTERVAL, heads.changed()).await.ok();
+    }
+    current_lag.set(0.0);
+    uncovered_rows.set(0.0);
+}
+
+/// The end of each commit's file ids, with the time at which this node saw it. Oldest first.
+#[derive(Default)]
+struct UncoveredCommits(VecDeque<(FileId, Instant)>);
+
+impl UncoveredCommits {
+    fn update(&mut self, head: &Snapshot) {
+        // A table is too small for an index, and not behind, until it has its first generation.
+        if head.get_generation().is_none() {
+            return self.0.clear();
+        }
+        let covered_end = head.get_covered_end();
+        while let Some((_, seen_at)) = self.0.pop_front_if(|(end, _)| *end <= covered_end) {
+            histogram!("vlake_index_lag_seconds").record(seen_at.elapsed());
+        }
+        let known_end = self.0.back().map_or(covered_end, |(end, _)| *end);
+        if head.get_next_file_id() > known_end {
+            self.0.push_back((head.get_next_file_id(), Instant::now()));
+        }
+    }
+
+    fn get_oldest_age(&self) -> Duration {
+        self.0.front().map_or(Duration::ZERO, |(_, seen_at)| seen_at.elapsed())
+    }
+}
