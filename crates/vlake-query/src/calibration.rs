@@ -1,8 +1,10 @@
 //! Finds the smallest `search_effort` at which each class of queries keeps the recall promise.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, timeout};
 use vlake_catalog::{Generation, Snapshot};
 use vlake_cluster::{Role, Service};
 use vlake_core::{Error, Neighbor, Priority, Result};
@@ -73,13 +75,48 @@ impl<'a> Evaluator<'a> {
         Ok(compute_recall(&self.search(trial, effort).await?, &trial.expected))
     }
 
-    /// The classes are the model's sample of stored rows, and those of `live_queries`.
-    pub async fn find_effort(&self, live_queries: Vec<Arc<[f32]>>) -> Result<f32> {
+    /// The classes are the model's sample of stored rows, and those of `live_queries`. Returns
+    /// `None` after `calibration_timeout`, as on an index that is read from the store.
+    pub async fn find_effort(&self, live_queries: Vec<Arc<[f32]>>) -> Result<Option<f32>> {
+        let duration = self.context.engine.options.calibration_timeout;
+        let result = timeout(duration, self.run_trials(live_queries, duration / 4)).await;
+        if result.is_err() {
+            tracing::warn!(
+                table = self.table.handle.get_name(),
+                ?duration,
+                "calibration timed out"
+            );
+        }
+        result.ok().transpose()
+    }
+
+    /// Leaves out the queries whose reference search has not begun within `class_duration`.
+    async fn create_trials(
+        &self,
+        vectors: Vec<Arc<[f32]>>,
+        is_stored_row: bool,
+        class_duration: Duration,
+    ) -> Result<Vec<Trial>> {
+        let started_at = Instant::now();
+        let create_in_time = |(index, vector)| async move {
+            if index >= MIN_CLASS_SIZE && started_at.elapsed() > class_duration {
+                return Ok(None);
+            }
+            self.create_trial(vector, is_stored_row).await.map(Some)
+        };
+        let trials = self.run_all(vectors.into_iter().enumerate().map(create_in_time).collect());
+        Ok(trials.await?.into_iter().flatten().collect())
+    }
+
+    async fn run_trials(
+        &self,
+        live_queries: Vec<Arc<[f32]>>,
+        class_duration: Duration,
+    ) -> Result<f32> {
         let model = self.index.load_model(&self.context).await?;
-        let stored_rows = model.get_sample_queries().map(|row| self.create_trial(row.into(), true));
-        let stored_trials = self.run_all(stored_rows.collect()).await?;
-        let live_trials = live_queries.into_iter().map(|query| self.create_trial(query, false));
-        let mut live_trials = self.run_all(live_trials.collect()).await?;
+        let stored_rows = model.get_sample_queries().map(Arc::from).collect();
+        let stored_trials = self.create_trials(stored_rows, true, class_duration).await?;
+        let mut live_trials = self.create_trials(live_queries, false, class_duration).await?;
         let mut classes = split_classes(&mut live_trials, Trial::get_radius);
         classes.extend(Some(&stored_trials[..]).filter(|trials| !trials.is_empty()));
 
@@ -132,6 +169,8 @@ pub(crate) fn register_service(engine: &Arc<Engine>) {
         let (table, head) = origin.load_head(&engine).await?;
         let index = Arc::new(IndexView::new(&engine, &head.snapshot, Arc::new(generation), true));
         let live_queries = table.samples.lock().list_queries(&head.snapshot);
-        Evaluator::new(&engine, &table, &index).find_effort(live_queries).await
+        let effort = Evaluator::new(&engine, &table, &index).find_effort(live_queries).await?;
+        // The replaced generation's effort is the best guess, and the monitor corrects it.
+        Ok(effort.unwrap_or(head.index.as_ref().unwrap_or(&index).generation.search_effort))
     });
 }

@@ -30,6 +30,8 @@ pub struct QueryOptions {
     /// New queries are refused while work waits longer than this for a thread.
     pub max_queue_delay: Duration,
     pub max_concurrent_query_count: usize,
+    /// Bounds a calibration, for which a generation's publication waits.
+    pub calibration_timeout: Duration,
     /// The share of one core that the recall monitor may use. Zero disables the monitor.
     pub monitor_cpu_share: f64,
     /// The shortest interval between two samples of the recall monitor.
@@ -55,6 +57,7 @@ impl Default for QueryOptions {
             table_discovery_interval: Duration::from_secs(10),
             max_queue_delay: Duration::from_millis(30),
             max_concurrent_query_count: 16_384,
+            calibration_timeout: Duration::from_secs(8),
             monitor_cpu_share: 0.02,
             monitor_interval: Duration::from_millis(20),
             monitor_window_size: 256,
@@ -71,6 +74,7 @@ impl QueryOptions {
             max_inline_value_count: 1 << 18,
             read_size_bytes: 64 << 10,
             release_delay: Duration::from_secs(1),
+            calibration_timeout: Duration::from_secs(2),
             monitor_window_size: 64,
             ..self
         }

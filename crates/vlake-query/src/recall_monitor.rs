@@ -147,9 +147,10 @@ async fn recalibrate(engine: &Arc<Engine>, table: &Arc<TableState>) -> Result<()
         return Ok(());
     };
     let queries = table.samples.lock().list_queries(&index.snapshot);
-    let search_effort = Evaluator::new(engine, table, &index).find_effort(queries).await?;
+    let effort = Evaluator::new(engine, table, &index).find_effort(queries).await?;
     let head = table.handle.get_fresh_head().await?;
-    if let Some(current) = head.get_generation()
+    if let Some(search_effort) = effort
+        && let Some(current) = head.get_generation()
         && current.model == index.generation.model
         && current.search_effort < search_effort
     {

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use futures::future;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use vlake_api::SearchRequest;
 use vlake_catalog::Operation;
 use vlake_cluster::Role;
 use vlake_core::ErrorKind;
+use vlake_query::QueryOptions;
 use vlake_storage::LatencyProfile;
 
 use crate::harness::{K, TABLE, TestCluster};
@@ -54,6 +55,18 @@ async fn pending_generation_is_calibrated_on_its_owners() {
     assert!(engine.calibrate_generation(&head, &generation).await.unwrap() > BAD_EFFORT);
     cluster.rebuild_index().await;
     assert!(cluster.compute_recall(&cluster.search_all(&nodes[0]).await) >= 0.95);
+}
+
+#[tokio::test(start_paused = true)]
+async fn calibration_of_an_index_that_does_not_fit_in_memory_ends_at_its_timeout() {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    let nodes = cluster.start_query_nodes(1, 64 << 10).await;
+    nodes[0].store.set_latency(Some(LatencyProfile::S3));
+    let (head, started_at) = (cluster.get_head().await, Instant::now());
+    let generation = head.get_generation().unwrap();
+    let effort = indexer.node.get_query_engine().calibrate_generation(&head, generation).await;
+    assert_eq!(effort.unwrap(), generation.search_effort);
+    assert_eq!(started_at.elapsed(), QueryOptions::default().calibration_timeout);
 }
 
 #[tokio::test(start_paused = true)]
