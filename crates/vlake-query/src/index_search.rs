@@ -171,10 +171,9 @@ async fn serve_round(engine: Arc<Engine>, request: RoundRequest) -> Result<Reply
     let table = engine.open_table(&header.table).await?;
     let index = match pending_model {
         None => table.load_view(&engine, header.snapshot).await?.index.clone(),
-        Some(path) => table
-            .list_pending_indexes()
-            .into_iter()
-            .find(|index| index.generation.model.path == path),
+        Some(path) => {
+            table.get_pending_generation().filter(|index| index.generation.model.path == path)
+        }
     };
     let index = index.ok_or_else(|| {
         Error::unavailable(format!("node has no such generation for snapshot {}", header.snapshot))

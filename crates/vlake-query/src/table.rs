@@ -115,6 +115,11 @@ impl TableState {
         self.retained.lock().pushed_files.push((slot, Instant::now()));
     }
 
+    /// Never a pending fold, which has the model of a published generation but other base runs.
+    pub fn get_pending_generation(&self) -> Option<Arc<IndexView>> {
+        self.retained.lock().pending.get(&None).cloned()
+    }
+
     pub fn list_pending_indexes(&self) -> Vec<Arc<IndexView>> {
         self.retained.lock().pending.values().cloned().collect()
     }
