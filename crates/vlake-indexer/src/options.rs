@@ -67,6 +67,8 @@ pub struct BuildOptions {
     pub shard_map: ShardMap,
     /// The rows that training samples for each centroid.
     pub centroid_sample_count: usize,
+    /// The stored rows that the model keeps as queries for calibration.
+    pub sample_query_count: usize,
     /// The most clusters that are trained as a single branch.
     pub max_flat_cluster_count: usize,
     /// Shards have this size until there are `preferred_task_count` of them, and then grow up to
@@ -118,6 +120,7 @@ impl Default for BuildOptions {
             index: IndexOptions::default(),
             shard_map: ShardMap::default(),
             centroid_sample_count: 64,
+            sample_query_count: 256,
             max_flat_cluster_count: 256,
             min_shard_row_count: 32_768,
             max_shard_row_count: 4 << 20,

@@ -118,6 +118,8 @@ fn create_small_options(dimension: usize) -> NodeOptions {
     indexer.max_tombstone_age = Duration::from_secs(3);
     indexer.claim_timeout = Duration::from_secs(2);
     indexer.stall_timeout = Duration::from_secs(8);
+    indexer.base_warm_timeout = Duration::from_secs(4);
+    indexer.build.sample_query_count = 8;
     query.monitor_window_size = 8;
     options
 }

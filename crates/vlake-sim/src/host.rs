@@ -1,53 +1,56 @@
 //! The operating system under one simulated process.
 
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 use vlake_core::Host;
 use vlake_storage::MemoryStore;
 
-use crate::trace;
+use crate::scheduler::Scheduler;
 
-/// More polls at one instant mean a busy loop, which would keep the paused clock from advancing.
-const MAX_POLL_COUNT_PER_INSTANT: u32 = 1_000_000;
-
+/// Clones are equal, and control the same process.
 #[derive(Clone)]
 pub struct SimulatedHost {
-    machine_index: usize,
+    /// `None` for the tasks of the simulator itself.
+    machine_index: Option<usize>,
+    scheduler: Arc<Scheduler>,
     /// Its clock is the true time.
     store: MemoryStore,
-    crash: CancellationToken,
     state: Arc<Mutex<State>>,
 }
 
 #[derive(Default)]
 struct State {
+    is_crashed: bool,
     pause_count: usize,
-    paused_tasks: Vec<Waker>,
     clock_offset_seconds: i64,
-    polled_at: Option<Instant>,
-    poll_count: u32,
+}
+
+impl PartialEq for SimulatedHost {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.state, &other.state)
+    }
 }
 
 impl SimulatedHost {
-    pub fn new(machine_index: usize, store: MemoryStore) -> Self {
-        Self { machine_index, store, crash: CancellationToken::new(), state: Arc::default() }
+    pub fn new(
+        machine_index: Option<usize>,
+        scheduler: Arc<Scheduler>,
+        store: MemoryStore,
+    ) -> Self {
+        Self { machine_index, scheduler, store, state: Arc::default() }
+    }
+
+    pub fn get_machine_index(&self) -> Option<usize> {
+        self.machine_index
     }
 
     /// No task is polled again.
     pub fn crash(&self) {
-        self.crash.cancel();
-    }
-
-    pub fn is_crashed(&self) -> bool {
-        self.crash.is_cancelled()
+        self.state.lock().is_crashed = true;
+        self.scheduler.wake_tasks(self);
     }
 
     /// No task is polled until each pause has had its [`Self::resume`].
@@ -56,59 +59,27 @@ impl SimulatedHost {
     }
 
     pub fn resume(&self) {
-        let mut state = self.state.lock();
-        state.pause_count = state.pause_count.saturating_sub(1);
-        state.paused_tasks.drain(..).for_each(Waker::wake);
+        self.state.lock().pause_count -= 1;
+        self.scheduler.wake_tasks(self);
     }
 
-    pub fn is_paused(&self) -> bool {
-        self.state.lock().pause_count > 0
+    pub fn is_crashed(&self) -> bool {
+        self.state.lock().is_crashed
+    }
+
+    pub fn is_running(&self) -> bool {
+        let state = self.state.lock();
+        !state.is_crashed && state.pause_count == 0
     }
 
     pub fn set_clock_offset(&self, offset_seconds: i64) {
         self.state.lock().clock_offset_seconds = offset_seconds;
     }
-
-    /// Returns whether a task may run now, and otherwise keeps its `waker`.
-    fn admit_poll(&self, waker: &Waker) -> bool {
-        let mut state = self.state.lock();
-        if state.pause_count > 0 {
-            state.paused_tasks.push(waker.clone());
-            return false;
-        }
-        let is_same_instant = state.polled_at.replace(Instant::now()) == Some(Instant::now());
-        state.poll_count = if is_same_instant { state.poll_count + 1 } else { 0 };
-        if state.poll_count == MAX_POLL_COUNT_PER_INSTANT {
-            trace::report_violation(format_args!(
-                "machine {} is in a busy loop",
-                self.machine_index
-            ));
-            self.crash();
-        }
-        true
-    }
 }
 
 impl Host for SimulatedHost {
-    #[allow(clippy::disallowed_methods)]
-    fn spawn(&self, mut task: BoxFuture<'static, ()>) {
-        let host = self.clone();
-        tokio::spawn(async move {
-            let mut crash = pin!(host.crash.cancelled());
-            poll_fn(|context| {
-                if crash.as_mut().poll(context).is_ready() {
-                    return Poll::Ready(());
-                }
-                if !host.admit_poll(context.waker()) {
-                    return Poll::Pending;
-                }
-                trace::set_machine(Some(host.machine_index));
-                let poll = task.as_mut().poll(context);
-                trace::set_machine(None);
-                poll
-            })
-            .await;
-        });
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.scheduler.spawn(self.clone(), task);
     }
 
     fn get_unix_time(&self) -> Duration {

@@ -6,7 +6,7 @@
 //!
 //! | Concern | Modules |
 //! | --- | --- |
-//! | The simulated world | `simulation`, `config`, `machine`, `host`, `trace` |
+//! | The simulated world | `simulation`, `config`, `machine`, `host`, `scheduler`, `trace` |
 //! | Clients, and the check of their answers | `client`, `write`, `history`, `model` |
 //! | A random run | `random`, `workload`, `faults`, `progress` |
 //!
@@ -21,6 +21,7 @@ mod machine;
 mod model;
 mod progress;
 mod random;
+mod scheduler;
 mod simulation;
 mod trace;
 mod workload;

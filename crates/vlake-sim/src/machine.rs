@@ -64,7 +64,8 @@ impl Machine {
         }
         tracing::info!(machine = self.index, "start");
         let world = &self.simulation.world;
-        let host = SimulatedHost::new(self.index, world.store.clone());
+        let host =
+            SimulatedHost::new(Some(self.index), world.scheduler.clone(), world.store.clone());
         let environment = Environment::new(
             Arc::new(host.clone()),
             world.environment.generate_u64(),
@@ -121,7 +122,7 @@ impl Machine {
     }
 
     pub fn resume(&self) {
-        if let Some(process) = self.get_process().filter(|process| process.host.is_paused()) {
+        if let Some(process) = self.get_process().filter(|process| !process.host.is_running()) {
             tracing::info!(machine = self.index, "resume");
             process.host.resume();
             self.record_disturbance(Duration::ZERO);
@@ -150,7 +151,7 @@ impl Machine {
     pub(crate) fn is_healthy_since(&self, instant: Instant) -> bool {
         let state = self.lock_state();
         let process = state.process.as_ref();
-        process.is_some_and(|process| process.node.get().is_some() && !process.host.is_paused())
+        process.is_some_and(|process| process.node.get().is_some() && process.host.is_running())
             && state.store_condition == StoreCondition::Healthy
             && state.disturbed_until <= Some(instant)
     }

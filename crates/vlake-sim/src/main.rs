@@ -25,6 +25,9 @@ struct Arguments {
     /// each of four ways.
     #[arg(long)]
     crash_at_every_write: bool,
+    /// Runs each seed twice, and fails it if the runs differ.
+    #[arg(long)]
+    check_determinism: bool,
 }
 
 #[derive(Default)]
@@ -48,11 +51,15 @@ impl Totals {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, crash_at_every_write } = Arguments::parse();
+    let Arguments { seed, count, crash_at_every_write, check_determinism } = Arguments::parse();
     let totals = Mutex::new(Totals::default());
     (seed..seed + count).par_bridge().for_each(|seed| {
         if !crash_at_every_write {
-            let report = run_random_scenario(Config::generate(seed));
+            let run = || run_random_scenario(Config::generate(seed));
+            let mut report = run();
+            if check_determinism && run().digest != report.digest {
+                report.violations.insert(0, "a second run differs".to_owned());
+            }
             return totals.lock().add(format!("seed {seed}"), &report);
         }
         let points = (0..)

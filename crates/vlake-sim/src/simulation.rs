@@ -14,11 +14,13 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_catalog::{Catalog, Snapshot};
 use vlake_cluster::LocalNetwork;
-use vlake_core::Environment;
+use vlake_core::{Compute, Environment};
 use vlake_storage::{Fault, MemoryStore, Request, RequestKind, Store};
 
 use crate::history::History;
+use crate::host::SimulatedHost;
 use crate::machine::{MachineState, Process};
+use crate::scheduler::Scheduler;
 use crate::{Config, Machine, StoreCondition, trace};
 
 /// The name of the only table.
@@ -52,14 +54,17 @@ pub fn simulate(config: Config, scenario: impl AsyncFnOnce(&Simulation) -> Resul
             simulation.create_table().await;
             scenario(&simulation).await
         };
+        let run =
+            simulation.world.scheduler.run(timeout(MAX_RUN_DURATION, run), simulation.create_rng());
         // The trace has recorded a panic already.
-        match AssertUnwindSafe(timeout(MAX_RUN_DURATION, run)).catch_unwind().await {
+        match AssertUnwindSafe(run).catch_unwind().await {
             Ok(Ok(Err(error))) => trace::report_violation(format_args!("{error:#}")),
             Ok(Err(_)) => trace::report_violation(format_args!("the scenario did not end")),
             Ok(Ok(Ok(()))) | Err(_) => {}
         }
         simulation.list_machines().for_each(|machine| machine.crash());
         simulation.world.traps.lock().clear();
+        simulation.world.scheduler.drop_tasks();
         simulation.check_history().await;
         let trace = trace::finish();
         let counters = trace::read_counters(&trace);
@@ -75,6 +80,7 @@ pub struct Simulation {
 
 pub(crate) struct World {
     pub config: Config,
+    pub scheduler: Arc<Scheduler>,
     /// For tasks and randomness that belong to no machine.
     pub environment: Environment,
     pub store: MemoryStore,
@@ -116,7 +122,9 @@ impl Trap {
 
 impl Simulation {
     fn new(config: Config) -> Self {
-        let (environment, store) = (Environment::for_test(config.seed), MemoryStore::new());
+        let (scheduler, store) = (Arc::<Scheduler>::default(), MemoryStore::new());
+        let host = SimulatedHost::new(None, scheduler.clone(), store.clone());
+        let environment = Environment::new(Arc::new(host), config.seed, Compute::inline());
         let (network, links) = (LocalNetwork::new(), Arc::<Mutex<Links>>::default());
         let (hook_links, hook_environment) = (links.clone(), environment.clone());
         network.set_link_hook(move |source, destination| {
@@ -141,6 +149,7 @@ impl Simulation {
             traps: Mutex::default(),
             recent_deletions: Mutex::default(),
             config,
+            scheduler,
             environment,
             store,
             network,
@@ -186,7 +195,7 @@ impl Simulation {
         for machine in self.list_machines() {
             machine.set_store_condition(StoreCondition::Healthy);
             machine.start();
-            while machine.get_process().is_some_and(|process| process.host.is_paused()) {
+            while machine.get_process().is_some_and(|process| !process.host.is_running()) {
                 machine.resume();
             }
         }

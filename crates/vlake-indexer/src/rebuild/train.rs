@@ -29,8 +29,7 @@ use super::{Phase, Rebuild};
 use crate::resources::{Job, Resources};
 
 const ROOT_ITERATION_COUNT: usize = 8;
-/// The stored rows that the model keeps for calibration.
-const SAMPLE_QUERY_COUNT: usize = 256;
+
 /// The most rows that train the transform.
 const TRANSFORM_ROW_COUNT: usize = 8192;
 const SECTION_READ_CONCURRENCY: usize = 8;
@@ -128,6 +127,7 @@ impl Rebuild {
         let settings = self.snapshot.get_settings();
         let (metric, dimension, seed) =
             (settings.metric, settings.dimension, self.plan.parameters.seed);
+        let query_count = self.plan.parameters.options.sample_query_count;
         let vectors = read_sections(resources, samples, ROOT_SECTION, dimension, 1).await?;
         let train = move || {
             let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
@@ -135,7 +135,7 @@ impl Rebuild {
                 |count| vectors.chunks_exact(dimension).sample(&mut rng, count).concat();
             let transform =
                 Transform::train(metric, dimension, &choose_rows(TRANSFORM_ROW_COUNT), seed);
-            let sample_queries = choose_rows(SAMPLE_QUERY_COUNT);
+            let sample_queries = choose_rows(query_count);
             let points = transform.apply(&vectors);
             (Root { transform, sample_queries, centroids: Vec::new() }, points)
         };
