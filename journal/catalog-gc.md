@@ -1,0 +1,44 @@
+# Garbage collection that does not grow with the table
+
+## Problem
+
+The simple round lists everything, computes everything reachable and deletes the difference. At 10 million
+files that is 10,000 list requests, and replaying a day's retention is 250,000 reads. Under a retention of
+60 s a round runs every 6 s. It must also remove a replaced generation, which is as large as the index,
+without waiting for the 10 minutes of the fence.
+
+## Options for finding garbage
+
+| Option | Why not |
+| --- | --- |
+| A list of released objects in the state | About 10 MB in every checkpoint at a day's retention. It also misses orphans. |
+| Follow the log from a stored cursor | Misses orphans too, and one lost delete leaks forever. |
+| List and compare, with bounds on both | Chosen. |
+
+The three bounds:
+
+1. Data files are in directories by the snapshot that they were staged under. A file is either committed or
+   an orphan for good once the fence has passed it, so each directory is listed about once. Each chunk of
+   the file list records its range of those snapshots, so only one or two chunks are read.
+2. The replay stops where the fence reaches `oldest_snapshot`. Nothing staged under an expired snapshot can
+   be added after that point, and younger objects are left for a later round.
+3. An object that an expired snapshot referenced cannot be added again, so it goes without the fence. Build
+   objects are named by their build, so they go when it has ended.
+
+A wrong first plan was one directory for all objects of a build. Because of bound 2, a finished build's
+spills would then have stayed for the whole retention: the replay has not reached the publication, and so
+cannot tell them from published runs. Scratch objects have their own directory, which `apply` refuses.
+
+## The age of a snapshot
+
+An entry's timestamp can be older than its commit, so it cannot start the retention of its predecessor. A
+marker for each commit would double the puts. But entry N+1 is a marker for N, since its writer had read N.
+Only the last entry of a burst needs a real one. Markers written by GC rounds alone would not do: a
+snapshot must expire in the first round that runs 3 s after its retention, even if no round ran before.
+
+## Idle tables
+
+An expiry is a commit, which supersedes a snapshot, which must expire in turn. That chain cannot be avoided.
+With the fence as a separate commit, each commit would start two chains, and an idle table would soon get
+one in every round. The fence therefore moves only together with an expiry, or when it is 256 snapshots
+behind.
