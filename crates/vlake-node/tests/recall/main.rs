@@ -1,0 +1,241 @@
+//! Recall through the API, with default settings, on the data that breaks vector indexes.
+
+mod table;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use vlake_core::Metric;
+use vlake_workload::ndarray::{Axis, concatenate, s};
+use vlake_workload::{Generator, Stream, Vectors};
+
+use crate::table::TestTable;
+
+const METRICS: [Metric; 3] = [Metric::Cosine, Metric::L2, Metric::Dot];
+const ROW_COUNT: usize = 20_000;
+const QUERY_COUNT: usize = 100;
+
+/// Unit vectors in topics.
+struct Data {
+    rows: Vectors,
+    queries: Vectors,
+    cross_modal_queries: Vectors,
+}
+
+impl Data {
+    fn generate(seed: u64, row_count: usize) -> Self {
+        let generator = Generator::new(seed, 64);
+        Self {
+            rows: generator.generate_rows(Stream::Base, 0..row_count),
+            queries: generator.generate_rows(Stream::Query, 0..QUERY_COUNT),
+            cross_modal_queries: generator.generate_rows(Stream::CrossModalQuery, 0..QUERY_COUNT),
+        }
+    }
+
+    async fn check_recall(&self, label: &str, table: &TestTable) {
+        table.check_recall(label, &self.queries, 10).await;
+        table.check_recall(&format!("{label}, cross-modal"), &self.cross_modal_queries, 10).await;
+    }
+}
+
+/// Uniform in -1 to 1.
+fn generate_noise(seed: u64, shape: (usize, usize)) -> Vectors {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    Vectors::from_shape_simple_fn(shape, || rng.random_range(-1.0..1.0))
+}
+
+/// Repeats each of `centers` `count` times, with noise of up to `spread` on each value.
+fn generate_bursts(seed: u64, centers: &Vectors, count: usize, spread: f32) -> Vectors {
+    let indexes: Vec<usize> = (0..centers.nrows() * count).map(|index| index / count).collect();
+    let copies = centers.select(Axis(0), &indexes);
+    generate_noise(seed, copies.dim()) * spread + copies
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_with_norms_over_two_orders_of_magnitude() {
+    let data = Data::generate(1, ROW_COUNT);
+    let norms = generate_noise(1, (ROW_COUNT, 1)).mapv(|exponent| 10f32.powf(exponent));
+    for metric in METRICS {
+        data.check_recall("unnormalized", &TestTable::build(metric, &data.rows * &norms).await)
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_far_from_the_origin() {
+    let data = Data::generate(2, ROW_COUNT);
+    let table = TestTable::build_transformed(Metric::L2, data.rows.clone(), |value| value + 100.0);
+    data.check_recall("offset 100", &table.await).await;
+    for metric in [Metric::Cosine, Metric::Dot] {
+        let table = TestTable::build(metric, &data.rows + 0.5).await;
+        table.check_recall("offset rows and queries", &(&data.queries + 0.5), 10).await;
+        table.check_recall("offset rows", &data.queries, 10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn values_whose_squares_leave_the_range_of_f32() {
+    let data = Data::generate(3, ROW_COUNT / 2);
+    for metric in METRICS {
+        let table = TestTable::build_transformed(metric, data.rows.clone(), |value| value * 1e-30);
+        data.check_recall("tiny", &table.await).await;
+        let table = TestTable::build_transformed(metric, data.rows.clone(), |value| value * 1e38);
+        data.check_recall("huge", &table.await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_rows_a_million_times_longer_than_the_others() {
+    let mut data = Data::generate(4, ROW_COUNT);
+    data.rows.slice_mut(s![..;5000, ..]).mapv_inplace(|value| value * 1e6);
+    let mut table = TestTable::build(Metric::L2, data.rows.clone()).await;
+    // They are never results, and would raise the tolerance for ties above every distance.
+    table.exclude_from_truth((0..ROW_COUNT).step_by(5000));
+    data.check_recall("outliers", &table).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_dimension_with_most_of_the_variance() {
+    let mut data = Data::generate(5, ROW_COUNT);
+    for vectors in [&mut data.rows, &mut data.queries, &mut data.cross_modal_queries] {
+        vectors.column_mut(0).mapv_inplace(|value| value * 100.0);
+    }
+    for metric in METRICS {
+        data.check_recall("anisotropic", &TestTable::build(metric, data.rows.clone()).await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn low_dimensions() {
+    for dimension in [1, 3] {
+        let queries = generate_noise(6, (QUERY_COUNT, dimension));
+        for metric in METRICS {
+            let table = TestTable::build(metric, generate_noise(7, (ROW_COUNT, dimension))).await;
+            table.check_recall(&format!("dimension {dimension}"), &queries, 10).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn high_dimensions_and_one_that_is_no_multiple_of_64() {
+    let data = Data::generate(8, ROW_COUNT / 2);
+    let shapes =
+        [(100, 10_000, Metric::Dot), (1536, 5_000, Metric::Cosine), (4096, 2_000, Metric::L2)];
+    for (dimension, row_count, metric) in shapes {
+        let projection = generate_noise(9, (64, dimension));
+        let rows = data.rows.slice(s![..row_count, ..]).dot(&projection);
+        let table = TestTable::build(metric, generate_bursts(10, &rows, 1, 0.2)).await;
+        table
+            .check_recall(&format!("dimension {dimension}"), &data.queries.dot(&projection), 10)
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_without_any_structure() {
+    let table = TestTable::build(Metric::Cosine, generate_noise(11, (ROW_COUNT, 100))).await;
+    table.check_recall("uniform", &generate_noise(12, (QUERY_COUNT, 100)), 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn tables_with_few_rows() {
+    let data = Data::generate(13, 1000);
+    for row_count in [0, 1, 9, 1000] {
+        for metric in METRICS {
+            let table =
+                TestTable::build(metric, data.rows.slice(s![..row_count, ..]).to_owned()).await;
+            data.check_recall(&format!("{row_count} rows"), &table).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_k() {
+    let data = Data::generate(14, ROW_COUNT);
+    let table = TestTable::build(Metric::Cosine, data.rows).await;
+    for k in [1, 100, 1000] {
+        table.check_recall("k", &data.queries, k).await;
+        table.check_recall("k, cross-modal", &data.cross_modal_queries, k).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn identical_rows_and_zero_vectors() {
+    let data = Data::generate(15, ROW_COUNT / 2);
+    let center = data.rows.slice(s![..1, ..]).to_owned();
+    let duplicates = generate_bursts(0, &center, ROW_COUNT / 2, 0.0);
+    for metric in METRICS {
+        data.check_recall("all identical", &TestTable::build(metric, duplicates.clone()).await)
+            .await;
+        let table = TestTable::build(metric, concatenate![Axis(0), duplicates, data.rows]).await;
+        data.check_recall("half identical", &table).await;
+    }
+    for metric in [Metric::L2, Metric::Dot] {
+        data.check_recall("all zero", &TestTable::build(metric, &duplicates * 0.0).await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bursts_of_near_duplicates() {
+    let data = Data::generate(16, ROW_COUNT / 2);
+    let centers = data.rows.slice(s![..20, ..]).to_owned();
+    for spread in [3e-2, 3e-3, 3e-4] {
+        let label = format!("bursts of spread {spread}");
+        let (bursts, queries) = [(17, 200), (18, 5)]
+            .map(|(seed, count)| generate_bursts(seed, &centers, count, spread))
+            .into();
+        let mut table = TestTable::build(Metric::Cosine, data.rows.clone()).await;
+        table.append(&bursts).await;
+        table.wait_until(|status| status.uncovered_row_count == 0).await;
+        table.check_recall(&format!("{label}, appended"), &queries, 10).await;
+        table.rebuild().await;
+        table.check_recall(&label, &queries, 10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_neighborhoods_down_to_an_empty_table() {
+    let data = Data::generate(19, ROW_COUNT);
+    let queries = data.queries.slice(s![..20, ..]).to_owned();
+    let mut table = TestTable::build(Metric::Cosine, data.rows.clone()).await;
+    let truth = table.compute_truth(&queries, 500);
+    table.delete((0..queries.nrows()).flat_map(|index| truth.get_ids(index))).await;
+    table.check_recall("nearest 500 deleted", &queries, 10).await;
+    table.wait_until(|status| status.tombstone_count == 0).await;
+    table.check_recall("nearest 500 deleted and folded", &queries, 10).await;
+    for (label, stride) in [("99% deleted", 100), ("fewer than k left", 4000)] {
+        table.delete((0..ROW_COUNT as i64).filter(|id| id % stride != 0)).await;
+        data.check_recall(label, &table).await;
+    }
+    table.delete(0..ROW_COUNT as i64).await;
+    table.rebuild().await;
+    data.check_recall("all deleted", &table).await;
+    table.append(&data.rows.slice(s![..3000, ..]).to_owned()).await;
+    table.wait_until(|status| status.uncovered_row_count == 0).await;
+    data.check_recall("appended after all were deleted", &table).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn growth_by_new_topics_before_and_after_the_automatic_rebuild() {
+    let (old, new) = (Data::generate(20, ROW_COUNT), Data::generate(21, ROW_COUNT));
+    let mut table = TestTable::build(Metric::Cosine, old.rows.clone()).await;
+    let generation = table.wait_until(|_| true).await.generation;
+    table.append(&new.rows.slice(s![..3000, ..]).to_owned()).await;
+    let status = table.wait_until(|status| status.uncovered_row_count == 0).await;
+    assert_eq!(status.generation, generation);
+    new.check_recall("new topics", &table).await;
+    table.append(&new.rows.slice(s![3000.., ..]).to_owned()).await;
+    table
+        .wait_until(|status| status.generation > generation && status.uncovered_row_count == 0)
+        .await;
+    new.check_recall("new topics, rebuilt", &table).await;
+    old.check_recall("old topics, rebuilt", &table).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_of_another_scale_than_the_training_rows() {
+    let data = Data::generate(22, ROW_COUNT);
+    let mut table = TestTable::build(Metric::L2, &data.rows * 1e-6).await;
+    table.append(&data.rows.slice(s![..3000, ..]).to_owned()).await;
+    table.wait_until(|status| status.uncovered_row_count == 0).await;
+    data.check_recall("a million times longer than the training rows", &table).await;
+}

@@ -1,0 +1,142 @@
+//! A table on one node with default settings, beside a copy of its rows for brute force.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow_ipc::writer::StreamWriter;
+use tokio::time::{sleep, timeout};
+use vlake_api::{CreateTableRequest, RowFormat, SearchRequest, TableStatus};
+use vlake_cluster::{LocalNetwork, Role};
+use vlake_core::{Environment, Metric, RowId};
+use vlake_node::{Node, NodeOptions};
+use vlake_storage::MemoryStore;
+use vlake_workload::live::create_record_batch;
+use vlake_workload::ndarray::Axis;
+use vlake_workload::{GroundTruth, Vectors};
+
+const MIN_RECALL: f64 = 0.95;
+const FILE_ROW_COUNT: usize = 2_500;
+/// In simulated time.
+const INDEX_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct TestTable {
+    node: Node,
+    metric: Metric,
+    /// A row's id is its index.
+    rows: Vectors,
+    deleted_ids: BTreeSet<i64>,
+    /// Maps each value that the node gets. It must keep the order of distances, because brute
+    /// force runs on the original values, where it needs no extra range or precision.
+    transform: fn(f32) -> f32,
+}
+
+impl TestTable {
+    /// Creates a table of `rows` and builds its index.
+    pub async fn build(metric: Metric, rows: Vectors) -> Self {
+        Self::build_transformed(metric, rows, |value| value).await
+    }
+
+    pub async fn build_transformed(
+        metric: Metric,
+        rows: Vectors,
+        transform: fn(f32) -> f32,
+    ) -> Self {
+        let environment = Environment::for_test(1);
+        let transport = LocalNetwork::new().create_transport(&environment, "node:1");
+        let mut options = NodeOptions::new("node:1", &Role::ALL, 4 << 30);
+        // Recall must hold from the first query on, before the monitor could correct it.
+        options.query.monitor_cpu_share = 0.0;
+        let store = Arc::new(MemoryStore::default());
+        let node = Node::start(environment, store, transport, options).await.unwrap();
+        let request = CreateTableRequest { metric, ..CreateTableRequest::new("t", rows.ncols()) };
+        node.create_table(request, None).await.unwrap();
+        let no_rows = Vectors::zeros((0, rows.ncols()));
+        let mut table =
+            Self { node, metric, rows: no_rows, deleted_ids: BTreeSet::new(), transform };
+        table.append(&rows).await;
+        if !rows.is_empty() {
+            table.rebuild().await;
+        }
+        table
+    }
+
+    pub async fn append(&mut self, rows: &Vectors) {
+        for chunk in rows.axis_chunks_iter(Axis(0), FILE_ROW_COUNT) {
+            let batch = create_record_batch(self.rows.nrows(), chunk.mapv(self.transform));
+            let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+            writer.write(&batch).unwrap();
+            let content = writer.into_inner().unwrap().into();
+            self.node.append("t", RowFormat::ArrowStream, content, None).await.unwrap();
+            self.rows.append(Axis(0), chunk).unwrap();
+        }
+    }
+
+    pub async fn delete(&mut self, ids: impl IntoIterator<Item = i64>) {
+        let ids: BTreeSet<i64> = ids.into_iter().collect();
+        self.node.delete("t", ids.iter().copied().map(RowId::Int64).collect(), None).await.unwrap();
+        self.deleted_ids.extend(ids);
+    }
+
+    /// Brute force forgets these rows, which stay in the table.
+    pub fn exclude_from_truth(&mut self, ids: impl Iterator<Item = usize>) {
+        for id in ids {
+            self.rows.row_mut(id).fill(0.0);
+            self.deleted_ids.insert(id as i64);
+        }
+    }
+
+    pub async fn rebuild(&self) {
+        self.node.request_rebuild("t", None).await.unwrap();
+        self.wait_until(|status| status.rebuild.is_none() && status.uncovered_row_count == 0).await;
+    }
+
+    pub async fn wait_until(&self, is_done: impl Fn(&TableStatus) -> bool) -> TableStatus {
+        let poll_status = async {
+            loop {
+                let status = self.node.get_table_status("t").await.unwrap();
+                if is_done(&status) {
+                    return status;
+                }
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        timeout(INDEX_TIMEOUT, poll_status).await.expect("the index did not reach the state")
+    }
+
+    pub fn compute_truth(&self, queries: &Vectors, k: usize) -> GroundTruth {
+        GroundTruth::compute(&self.rows, queries, self.metric, k, |_, id| {
+            !self.deleted_ids.contains(&id)
+        })
+    }
+
+    /// Also checks that each answer has as many distinct live rows as it can, nearest first.
+    pub async fn check_recall(&self, label: &str, queries: &Vectors, k: usize) {
+        let expected_count = k.min(self.rows.nrows() - self.deleted_ids.len());
+        let (mut answers, mut scanned_row_count) = (Vec::new(), 0);
+        for query in queries.rows() {
+            let request = SearchRequest::new(query.mapv(self.transform).to_vec(), k);
+            let response = self.node.search("t", request).await.unwrap();
+            let results = &response.results;
+            assert!(results.iter().all(|result| result.distance.is_finite()), "{label}");
+            assert!(results.is_sorted_by_key(|result| result.distance), "{label}");
+            let ids = results.iter().map(|result| match result.id {
+                RowId::Int64(id) => id,
+                RowId::String(_) => unreachable!("the table has int64 ids"),
+            });
+            let ids: Vec<i64> = ids.collect();
+            let live_ids = &BTreeSet::from_iter(ids.clone()) - &self.deleted_ids;
+            assert_eq!((ids.len(), live_ids.len()), (expected_count, expected_count), "{label}");
+            answers.push(ids);
+            scanned_row_count += response.stats.scanned_row_count;
+        }
+        let recall = self.compute_truth(queries, k).compute_mean_recall(answers);
+        let mean_row_count = scanned_row_count / queries.nrows() as u64;
+        let summary = format!(
+            "{label}, {:?}: recall@{k} {recall:.3}, {mean_row_count} rows scanned",
+            self.metric
+        );
+        println!("{summary}");
+        assert!(recall >= MIN_RECALL, "{summary}");
+    }
+}
