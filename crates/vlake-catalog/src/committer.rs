@@ -27,6 +27,8 @@ const MAX_BATCH_SIZE: usize = 256;
 const MAX_FAILURE_COUNT: u32 = 6;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(5);
 
+const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_secs(5);
+
 /// A competitor needs the rest of a lost put, a read and a put, which take about this many puts.
 const PAUSE_PUT_COUNT: u32 = 4;
 
@@ -296,7 +298,11 @@ impl Table {
             match table.write_checkpoint(&head).await {
                 Ok(_) => metrics::counter!("vlake_catalog_checkpoints_total").increment(1),
                 Err(error) if error.kind() == ErrorKind::Conflict => {}
-                Err(error) => tracing::warn!(table = table.get_name(), %error, "checkpoint failed"),
+                Err(error) => {
+                    tracing::warn!(table = table.get_name(), %error, "checkpoint failed");
+                    metrics::counter!("vlake_catalog_checkpoint_failures_total").increment(1);
+                    sleep(CHECKPOINT_RETRY_DELAY).await;
+                }
             }
             table.inner.committer.is_checkpoint_running.store(false, Ordering::Relaxed);
         });

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 
 use futures::stream::FuturesOrdered;
-use futures::{StreamExt, future};
+use futures::{StreamExt, TryStreamExt, future};
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, watch};
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
-use crate::log::{Entry, Log};
+use crate::log::{Entry, LoadedEntry, Log};
 use crate::state::State;
 use crate::{Snapshot, files};
 
@@ -102,13 +102,15 @@ impl HeadCache {
 
     /// Applies a durable `entry` if it follows the head.
     pub async fn advance(&self, entry: Entry) -> Result<()> {
-        let id = entry.snapshot;
-        if id != self.get_id() + 1 {
+        if entry.snapshot != self.get_id() + 1 {
             return Ok(());
         }
-        let loaded = self.log.load_entry(entry).await?;
+        self.advance_loaded(self.log.load_entry(entry).await?).await
+    }
+
+    async fn advance_loaded(&self, loaded: LoadedEntry) -> Result<()> {
         let _guard = self.apply_lock.lock().await;
-        let head = self.get();
+        let (id, head) = (loaded.entry.snapshot, self.get());
         if id == head.id + 1 {
             let state = head.snapshot.map(|snapshot| snapshot.get_state().clone());
             let state = self.log.apply_entry(state, &loaded).await?;
@@ -158,10 +160,20 @@ impl HeadCache {
             return Ok(());
         }
         let id = self.log.find_head(head.id + 1).await?;
-        let start = head.snapshot.map(|snapshot| snapshot.get_state().clone());
-        let (state, ()) =
-            future::try_join(self.log.load_state(id, start), self.log.sync(id)).await?;
-        self.install(id, state, None);
+        let cached = head.snapshot.map(|snapshot| snapshot.get_state().clone());
+        let (start, ()) =
+            future::try_join(self.log.load_start(id, cached), self.log.sync(id)).await?;
+        match start {
+            // Entry by entry, which keeps the snapshots that peers are about to ask for.
+            Some(start) if start.id == head.id => {
+                let mut entries = self.log.stream_entries(head.id + 1..=id);
+                while let Some(loaded) = entries.try_next().await? {
+                    self.advance_loaded(loaded).await?;
+                }
+            }
+            Some(start) => self.install(id, Some(self.log.replay_until(start, id).await?), None),
+            None => self.install(id, None, None),
+        }
         Ok(())
     }
 }

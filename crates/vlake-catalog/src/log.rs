@@ -236,18 +236,17 @@ impl Log {
         self.apply_entry(None, &LoadedEntry { entry, commands: Vec::new() }).await
     }
 
-    /// The state of the existing snapshot `id`. `start` saves the read of a checkpoint if it is recent.
-    pub async fn load_state(&self, id: SnapshotId, start: Option<State>) -> Result<Option<State>> {
-        let Some(mut state) = self.load_start(id, start).await? else { return Ok(None) };
+    /// Replays the entries after `state`, up to the existing snapshot `id` of the same table.
+    pub async fn replay_until(&self, mut state: State, id: SnapshotId) -> Result<State> {
         let mut entries = self.stream_entries(state.id + 1..=id);
         while let Some(loaded) = entries.try_next().await? {
             state = self.replay(state, &loaded).await?;
         }
-        Ok(Some(state))
+        Ok(state)
     }
 }
 
-pub(crate) fn decode_entry(id: SnapshotId, content: &Bytes) -> Result<Entry> {
+fn decode_entry(id: SnapshotId, content: &Bytes) -> Result<Entry> {
     let entry: Entry = ENTRY_FORMAT.decode(content)?;
     if entry.snapshot != id {
         return Err(Error::corrupt(format!("log entry holds snapshot {}", entry.snapshot)));

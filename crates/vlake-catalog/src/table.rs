@@ -129,9 +129,17 @@ impl Table {
     }
 
     async fn replay_snapshot(&self, id: SnapshotId) -> Result<Snapshot> {
-        match self.inner.log.load_state(id, None).await {
-            Ok(Some(state)) => Ok(Snapshot::new(state, self.inner.log.objects.clone())),
-            Ok(None) => Err(create_table_not_found_error(self.get_name())),
+        let (log, cached) = (&self.inner.log, self.inner.old_snapshots.iter());
+        // A replay from a cached snapshot also shares its tombstones' memory.
+        let nearest = cached.filter(|(other, _)| *other < id).max_by_key(|(other, _)| *other);
+        let nearest = nearest.map(|(_, snapshot)| snapshot.get_state().clone());
+        let replay = async {
+            let start = log.load_start(id, nearest).await?;
+            log.replay_until(start.ok_or_else(|| create_table_not_found_error(&log.table))?, id)
+                .await
+        };
+        match replay.await {
+            Ok(state) => Ok(Snapshot::new(state, log.objects.clone())),
             Err(error) => Err(self.explain_missing_object(id, error).await),
         }
     }
