@@ -23,6 +23,17 @@ pub(crate) struct FileLayout {
     pub footer: Range<u64>,
     pub ids: ColumnLayout,
     pub vectors: ColumnLayout,
+    /// For the large chunks of all columns, in file order.
+    pub page_maps: Vec<PageMap>,
+}
+
+/// The data pages of one column chunk. It stands in for the offset index, which most writers omit.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PageMap {
+    /// The position of the first data page.
+    pub offset: u64,
+    /// The stored size and the row count of each page.
+    pub pages: Vec<(u32, u32)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use vlake_core::{Error, Result};
 use super::footer::ColumnChunk;
 use super::rows::RowChecker;
 use crate::layout::{ColumnLayout, Extent, ExtentContent, PageRange};
-use crate::page::{Codec, ColumnType, PageHeader, PageKind};
+use crate::page::{Codec, ColumnType, Page, PageHeader, PageKind};
 
 pub(super) struct ColumnInspector {
     /// Among the leaves of the schema.
@@ -44,31 +44,33 @@ impl ColumnInspector {
         }
     }
 
-    /// `stored` is the page with `header`, at `offset` in the file.
+    /// `page` has `header`, and is stored from `offset` on.
     pub fn inspect_page(
         &mut self,
         header: &PageHeader,
-        stored: &Bytes,
+        page: &Page,
         offset: u64,
         codec: Codec,
         max_size_bytes: usize,
     ) -> Result<()> {
         let ColumnType { value_type, .. } = self.layout.column_type;
-        let page = header.open(stored, codec, self.layout.column_type)?;
-        let has_rows = matches!(header.kind, PageKind::DataV1 | PageKind::DataV2);
-        if has_rows {
-            self.checker.check_levels(&page, self.layout.column_type, self.value_count)?;
+        if header.has_rows() {
+            self.checker.check_levels(page, self.value_count)?;
         }
         let dictionary = self.dictionary.as_ref().map(|(_, plain)| &plain[..]);
         let plain = page.decode_values(value_type, dictionary, max_size_bytes)?;
 
         let is_compressed = codec != Codec::Uncompressed;
         let is_plain = page.encoding == Encoding::PLAIN;
-        let memory_bytes = stored.len()
+        let memory_bytes = header.stored_size_bytes
             + if is_compressed { header.decompressed_size_bytes } else { 0 }
             + if is_plain { 0 } else { plain.len() };
-        let pages = PageRange { range: offset..offset + stored.len() as u64, codec, memory_bytes };
-        if !has_rows || page.value_count == 0 {
+        let pages = PageRange {
+            range: offset..offset + header.stored_size_bytes as u64,
+            codec,
+            memory_bytes,
+        };
+        if !header.has_rows() || page.value_count == 0 {
             // An extent holds only data pages.
             self.open_pages = None;
             if header.kind == PageKind::Dictionary {

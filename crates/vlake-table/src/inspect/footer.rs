@@ -103,7 +103,7 @@ pub(super) fn list_column_chunks(
     Ok((chunks, row_count))
 }
 
-fn get_chunk_range(column: &ColumnChunkMetaData) -> Range<u64> {
+pub(crate) fn get_chunk_range(column: &ColumnChunkMetaData) -> Range<u64> {
     // Some writers record offset 0 for a chunk without a dictionary.
     let dictionary_offset = column.dictionary_page_offset().filter(|&offset| offset > 0);
     let start = dictionary_offset.unwrap_or(column.data_page_offset()) as u64;
@@ -171,8 +171,7 @@ fn find_column(
         [index] => {
             let column = schema.column(index);
             if let Some(value_type) = get_value_type(&column) {
-                let max_definition_level = column.max_def_level() as u8;
-                return Ok((index, ColumnType { value_type, max_definition_level }));
+                return Ok((index, ColumnType { value_type, levels: column.as_ref().into() }));
             }
             describe_type(&column)
         }

@@ -5,6 +5,7 @@
 
 mod column;
 mod footer;
+mod page_map;
 mod rows;
 
 use std::collections::VecDeque;
@@ -19,10 +20,11 @@ use vlake_core::{Error, Result};
 use crate::TableOptions;
 use crate::errors::create_limit_error;
 use crate::layout::{FileLayout, LAYOUT_FORMAT};
-use crate::page::{Codec, ColumnType, PageHeader, ValueType};
+use crate::page::{Codec, ColumnType, MaxLevels, PageHeader, ValueType};
 use column::ColumnInspector;
 use footer::ColumnChunk;
-pub(crate) use footer::locate_footer;
+pub(crate) use footer::{get_chunk_range, locate_footer};
+use page_map::PageMapBuilder;
 use rows::RowChecker;
 pub use rows::validate_vector;
 pub(crate) use rows::{add_row_context, create_length_error, create_null_value_error};
@@ -38,6 +40,7 @@ pub(crate) struct Inspector {
     chunks: VecDeque<ColumnChunk>,
     ids: ColumnInspector,
     vectors: ColumnInspector,
+    page_maps: PageMapBuilder,
     block_size_bytes: usize,
     checksums: Vec<[u8; 4]>,
     /// The bytes that were passed and are not yet inspected, from `buffer_offset` on.
@@ -74,7 +77,7 @@ impl Inspector {
         let (id_column, vector_column, list_definition_level) = if row_count == 0 {
             // Writers give the columns of an empty data frame arbitrary types.
             let create_column =
-                |value_type| (0, ColumnType { value_type, max_definition_level: 0 });
+                |value_type| (0, ColumnType { value_type, levels: MaxLevels::default() });
             (create_column(ValueType::Int64), create_column(ValueType::Float32), 0)
         } else {
             let id_column = footer::find_id_column(&schema, settings)?;
@@ -97,6 +100,7 @@ impl Inspector {
             vectors: create_inspector(vector_column, settings.dimension, vector_checker),
             block_size_bytes,
             checksums: Vec::new(),
+            page_maps: PageMapBuilder::new(2 * block_size_bytes as u64),
             buffer: Bytes::new(),
             buffer_offset: 0,
             max_page_size_bytes: options.max_page_size_bytes,
@@ -164,6 +168,7 @@ impl Inspector {
             self.inspect_page(chunk, &header)?;
             self.discard_input(header.stored_size_bytes as u64);
         }
+        self.page_maps.finish_chunk();
         if let Some(column) = self.get_column(chunk) {
             column.finish_chunk(chunk)?;
         }
@@ -198,10 +203,12 @@ impl Inspector {
     fn inspect_page(&mut self, chunk: &ColumnChunk, header: &PageHeader) -> Result<()> {
         let stored = self.buffer.slice(..header.stored_size_bytes);
         let (offset, max_size_bytes) = (self.buffer_offset, self.max_page_size_bytes);
+        let levels = self.schema.column(chunk.column_index).as_ref().into();
+        let page = header.open(&stored, chunk.codec, levels)?;
+        self.page_maps.add_page(chunk, header, &page, offset)?;
         if let Some(column) = self.get_column(chunk) {
-            column.inspect_page(header, &stored, offset, chunk.codec, max_size_bytes)?;
+            column.inspect_page(header, &page, offset, chunk.codec, max_size_bytes)?;
         } else {
-            header.decompress(&stored, chunk.codec)?;
             self.other_size_bytes += header.decompressed_size_bytes as u64;
         }
         let size_bytes =
@@ -238,6 +245,7 @@ impl Inspector {
             footer: self.footer,
             ids: self.ids.layout,
             vectors: self.vectors.layout,
+            page_maps: self.page_maps.finish(),
         });
         DataFile { path, size_bytes, row_count: self.row_count, layout, index: None }
     }

@@ -5,7 +5,7 @@ use vlake_core::{Error, IdType, Metric, Result};
 use vlake_vector::find_max_magnitude;
 
 use crate::ids::Ids;
-use crate::page::{ColumnType, Page, ValueType, visit_runs};
+use crate::page::{Page, ValueType};
 
 /// The values that are converted to `f32` at once.
 const BATCH_VALUE_COUNT: usize = 8192;
@@ -51,23 +51,6 @@ fn check_norm(metric: Metric, has_nonzero_value: bool) -> Result<()> {
     Ok(())
 }
 
-/// Returns the index in `page` of the first null or empty list, and its definition level.
-fn find_null(page: &Page, column_type: ColumnType) -> Result<Option<(usize, u32)>> {
-    let max_level = u32::from(column_type.max_definition_level);
-    let (mut index, mut first_null) = (0, None);
-    if max_level > 0 {
-        let bit_width = max_level.ilog2() + 1;
-        visit_runs(&page.definition_levels, bit_width, page.value_count, |level, count| {
-            if level != max_level {
-                first_null.get_or_insert((index, level));
-            }
-            index += count;
-            Ok(())
-        })?;
-    }
-    Ok(first_null)
-}
-
 /// The state of the checks on the id column or the vector column. Messages number the rows from
 /// `first_row`.
 pub(super) enum RowChecker {
@@ -102,13 +85,8 @@ impl RowChecker {
     }
 
     /// Checks for nulls and lengths. `first_value` is the index in the column of the page's start.
-    pub fn check_levels(
-        &mut self,
-        page: &Page,
-        column_type: ColumnType,
-        first_value: u64,
-    ) -> Result<()> {
-        let first_null = find_null(page, column_type)?;
+    pub fn check_levels(&mut self, page: &Page, first_value: u64) -> Result<()> {
+        let first_null = page.find_null()?;
         match (self, first_null) {
             (Self::Vectors(checker), _) => checker.check_levels(page, first_null, first_value),
             (Self::Ids { .. }, None) => Ok(()),
@@ -157,21 +135,15 @@ impl VectorChecker {
     ) -> Result<()> {
         // Stops at a null, whose row would otherwise seem to be too short.
         let level_count = first_null.map_or(page.value_count, |(index, _)| index + 1);
-        let mut position = first_value;
-        visit_runs(&page.repetition_levels, 1, level_count, |level, count| {
-            if level == 0 {
-                for row_start in position..position + count as u64 {
-                    self.check_row_end(row_start)?;
-                    self.started_row_count += 1;
-                }
-            }
-            position += count as u64;
+        page.visit_row_starts(level_count, |index| {
+            self.check_row_end(first_value + index as u64)?;
+            self.started_row_count += 1;
             Ok(())
         })?;
-        let Some((_, level)) = first_null else { return Ok(()) };
+        let Some((index, level)) = first_null else { return Ok(()) };
         let row = self.started_row_count.saturating_sub(1);
         let error = if level >= self.list_definition_level {
-            create_null_value_error(position - 1 - row * self.dimension as u64)
+            create_null_value_error(first_value + index as u64 - row * self.dimension as u64)
         } else if level + 1 == self.list_definition_level {
             create_length_error(0, self.dimension)
         } else {

@@ -11,10 +11,12 @@ mod values;
 
 use bytes::Bytes;
 use parquet::basic::Encoding;
+use parquet::schema::types::ColumnDescriptor;
+use serde::{Deserialize, Serialize};
 use vlake_core::{Error, Result};
 
 pub(crate) use codec::Codec;
-pub(crate) use hybrid::visit_runs;
+use hybrid::visit_runs;
 pub(crate) use thrift::{ByteReader, visit_integers};
 pub(crate) use values::{ColumnType, ValueType};
 
@@ -50,13 +52,69 @@ struct HeaderFields {
     skips_codec: bool,
 }
 
+/// The nesting of a column. Its pages store a kind of level only if the maximum is above 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MaxLevels {
+    pub repetition: u8,
+    pub definition: u8,
+}
+
+impl From<&ColumnDescriptor> for MaxLevels {
+    fn from(column: &ColumnDescriptor) -> Self {
+        Self { repetition: column.max_rep_level() as u8, definition: column.max_def_level() as u8 }
+    }
+}
+
 /// A decompressed page.
 pub(crate) struct Page {
+    pub levels: MaxLevels,
     pub value_count: usize,
     pub encoding: Encoding,
-    pub repetition_levels: Bytes,
-    pub definition_levels: Bytes,
+    repetition_levels: Bytes,
+    definition_levels: Bytes,
     pub values: Bytes,
+}
+
+impl Page {
+    /// Calls `visit` with the index of each of the first `value_count` values that starts a row.
+    /// The column is a list.
+    pub fn visit_row_starts(
+        &self,
+        value_count: usize,
+        mut visit: impl FnMut(usize) -> Result<()>,
+    ) -> Result<()> {
+        let mut index = 0;
+        visit_runs(
+            &self.repetition_levels,
+            self.levels.repetition.ilog2() + 1,
+            value_count,
+            |level, count| {
+                index += count;
+                if level == 0 { (index - count..index).try_for_each(&mut visit) } else { Ok(()) }
+            },
+        )
+    }
+
+    /// Returns the index of the first null or empty list, and its definition level.
+    pub fn find_null(&self) -> Result<Option<(usize, u32)>> {
+        let max_level = u32::from(self.levels.definition);
+        let (mut index, mut first_null) = (0, None);
+        if max_level > 0 {
+            visit_runs(
+                &self.definition_levels,
+                max_level.ilog2() + 1,
+                self.value_count,
+                |level, count| {
+                    if level != max_level {
+                        first_null.get_or_insert((index, level));
+                    }
+                    index += count;
+                    Ok(())
+                },
+            )?;
+        }
+        Ok(first_null)
+    }
 }
 
 impl PageHeader {
@@ -104,13 +162,17 @@ impl PageHeader {
         })
     }
 
+    pub fn has_rows(&self) -> bool {
+        matches!(self.kind, PageKind::DataV1 | PageKind::DataV2)
+    }
+
     pub fn is_plain(&self) -> bool {
         self.fields.encoding == Encoding::PLAIN as i64
     }
 
     /// Returns the levels of a version 2 page, which are never compressed, and the rest of the
     /// body, decompressed. `stored` starts with this header.
-    pub fn decompress(&self, stored: &Bytes, codec: Codec) -> Result<(Bytes, Bytes)> {
+    fn decompress(&self, stored: &Bytes, codec: Codec) -> Result<(Bytes, Bytes)> {
         let levels_size_bytes =
             self.fields.repetition_size_bytes + self.fields.definition_size_bytes;
         let body_size_bytes = self.stored_size_bytes - self.header_size_bytes;
@@ -129,7 +191,7 @@ impl PageHeader {
     }
 
     /// Decompresses the page and splits it into its sections.
-    pub fn open(&self, stored: &Bytes, codec: Codec, column_type: ColumnType) -> Result<Page> {
+    pub fn open(&self, stored: &Bytes, codec: Codec, levels: MaxLevels) -> Result<Page> {
         let (mut definition_levels, mut values) = self.decompress(stored, codec)?;
         let mut repetition_levels = definition_levels.split_to(self.fields.repetition_size_bytes);
         if self.kind == PageKind::DataV1 {
@@ -140,10 +202,10 @@ impl PageHeader {
                 let size_bytes = ByteReader(&values).read_length_prefixed()?.len();
                 Ok(values.split_to(4 + size_bytes).split_off(4))
             };
-            if column_type.is_list() {
+            if levels.repetition > 0 {
                 repetition_levels = split_levels(self.fields.has_bit_packed_repetition_levels)?;
             }
-            if column_type.max_definition_level > 0 {
+            if levels.definition > 0 {
                 definition_levels = split_levels(self.fields.has_bit_packed_definition_levels)?;
             }
         }
@@ -153,6 +215,6 @@ impl PageHeader {
             return Err(Error::corrupt(format!("encoding {encoding} is unknown")));
         };
         let value_count = self.value_count;
-        Ok(Page { value_count, encoding, repetition_levels, definition_levels, values })
+        Ok(Page { levels, value_count, encoding, repetition_levels, definition_levels, values })
     }
 }

@@ -18,7 +18,7 @@ use parquet::schema::types::{ColumnDescriptor, Type};
 use serde::{Deserialize, Serialize};
 use vlake_core::{Error, ErrorKind, Result};
 
-use super::{ByteReader, Page, visit_runs};
+use super::{ByteReader, MaxLevels, Page, visit_runs};
 
 /// Stored in file layouts: add variants at the end only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,13 +37,7 @@ pub(crate) enum ValueType {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ColumnType {
     pub value_type: ValueType,
-    pub max_definition_level: u8,
-}
-
-impl ColumnType {
-    pub fn is_list(self) -> bool {
-        matches!(self.value_type, ValueType::Float16 | ValueType::Float32 | ValueType::Float64)
-    }
+    pub levels: MaxLevels,
 }
 
 impl ValueType {

@@ -161,7 +161,7 @@ impl Pages {
             let mut decoded = Vec::new();
             while !stored.is_empty() {
                 let header = PageHeader::parse(&stored)?;
-                let page = header.open(&stored, self.codec, column_type)?;
+                let page = header.open(&stored, self.codec, column_type.levels)?;
                 // Validation has checked the size.
                 let plain = page.decode_values(column_type.value_type, dictionary, usize::MAX)?;
                 decoded.push((page.value_count, plain));

@@ -13,7 +13,7 @@ use arrow_array::{
 };
 use arrow_schema::extension::Json;
 use arrow_schema::{DataType, Field, Schema};
-use serde::de::{self, DeserializeOwned, DeserializeSeed, MapAccess, SeqAccess, Visitor};
+use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 use vlake_catalog::TableSettings;
 use vlake_core::{Error, ErrorKind, IdType, Result};
@@ -90,11 +90,14 @@ impl Rows<'_, '_> {
         let TableSettings { id_column, vector_column, dimension, id_type, .. } = self.settings;
         let id_cells = self.columns.remove(id_column).unwrap_or_default();
         let (ids, expected_type) = match id_type {
-            IdType::Int64 => {
-                (parse_cells::<i64, Int64Array>(&id_cells, self.row_count), "an int64")
-            }
+            IdType::Int64 => (
+                parse_cells::<_, Int64Array>(&id_cells, self.row_count, |text| {
+                    text.parse::<i64>().ok()
+                }),
+                "an int64",
+            ),
             IdType::String => {
-                (parse_cells::<String, StringArray>(&id_cells, self.row_count), "a string")
+                (parse_cells::<_, StringArray>(&id_cells, self.row_count, parse_string), "a string")
             }
         };
         let ids = ids.map_err(|(row, text)| {
@@ -126,12 +129,18 @@ fn build_column(name: &str, cells: &Cells<'_>, row_count: usize) -> (Field, Arra
             .parse::<i128>()
             .is_ok_and(|value| value.unsigned_abs() > MAX_EXACT_INTEGER.into())
     };
-    let array = parse_cells::<String, StringArray>(cells, row_count)
-        .or_else(|_| parse_cells::<bool, BooleanArray>(cells, row_count))
-        .or_else(|_| parse_cells::<i64, Int64Array>(cells, row_count))
+    let array = parse_cells::<_, StringArray>(cells, row_count, parse_string)
+        .or_else(|_| {
+            parse_cells::<_, BooleanArray>(cells, row_count, |text| text.parse::<bool>().ok())
+        })
+        .or_else(|_| {
+            parse_cells::<_, Int64Array>(cells, row_count, |text| text.parse::<i64>().ok())
+        })
         .or_else(|error| match cells.iter().any(is_inexact_integer) {
             true => Err(error),
-            false => parse_cells::<f64, Float64Array>(cells, row_count),
+            false => parse_cells::<_, Float64Array>(cells, row_count, |text| {
+                text.parse::<f64>().ok().filter(|value| value.is_finite())
+            }),
         });
     if let Ok(array) = array {
         return (Field::new(name, array.data_type().clone(), true), array);
@@ -143,19 +152,20 @@ fn build_column(name: &str, cells: &Cells<'_>, row_count: usize) -> (Field, Arra
 }
 
 /// Fails with the row and the text of the first cell that is not a `T`.
-fn parse_cells<
-    'a,
-    T: DeserializeOwned + Clone,
-    A: arrow_array::Array + From<Vec<Option<T>>> + 'static,
->(
+fn parse_cells<'a, T: Clone, A: arrow_array::Array + From<Vec<Option<T>>> + 'static>(
     cells: &Cells<'a>,
     row_count: usize,
+    parse: fn(&str) -> Option<T>,
 ) -> Result<ArrayRef, (usize, &'a str)> {
     let mut values = vec![None; row_count];
     for &(row, cell) in cells {
-        values[row] = Some(serde_json::from_str(cell.get()).map_err(|_| (row, cell.get()))?);
+        values[row] = Some(parse(cell.get()).ok_or((row, cell.get()))?);
     }
     Ok(Arc::new(A::from(values)))
+}
+
+fn parse_string(text: &str) -> Option<String> {
+    serde_json::from_str(text).ok()
 }
 
 /// The parsers of the body, of its list of rows, of one row and of one vector.

@@ -15,7 +15,7 @@ use parquet::file::properties::{WriterProperties, WriterVersion};
 use serde_json::{Value, json};
 use vlake_catalog::{DataFile, TableSettings};
 use vlake_core::{IdType, Metric, RowId};
-use vlake_storage::Store;
+use vlake_storage::{RequestKind, Store};
 use vlake_table::{RowFormat, TableOptions};
 
 use crate::fixture::*;
@@ -204,8 +204,8 @@ async fn float16_stays_float16_in_a_file_that_other_programs_read() {
 async fn json_columns_are_returned_as_they_were_sent() {
     let fixture = Fixture::new(TableSettings::new(2)).await;
     let rows = json!([
-        {"id": i64::MAX, "vector": [1.0, 0.5], "title": "a \"b\"", "year": 1999, "score": 0.25, "public": true,
-         "tags": ["x", 1], "mixed": "7", "big": u64::MAX},
+        {"id": i64::MAX, "vector": [1.0, 0.5], "title": "a \"b\"", "year": 1999, "score": 0.9860830730196171, "public": true,
+         "tags": ["x", 1, 0.9860830730196171, 1.9449895434347155e-7], "mixed": "7", "big": u64::MAX},
         {"vector": [0.0, -2.0], "id": -1, "title": null, "year": 2001, "score": 1e300, "tags": {"a": null}, "mixed": 7},
     ]);
     let file = fixture.append(RowFormat::Json, json!({"rows": rows}).to_string()).await.unwrap();
@@ -316,4 +316,29 @@ async fn split_does_not_cut_compressed_pages() {
         [100..220, 220..340, 340..460, 460..580]
     );
     assert_eq!(split_file(Compression::SNAPPY).await, [100..250, 250..500, 500..580]);
+}
+
+#[tokio::test]
+async fn column_read_fetches_only_the_pages_of_its_rows() {
+    let fixture = Fixture::new(TableSettings::new(64)).await;
+    let values: Vec<_> = (1..=30_000 * 64).map(|value| value as f32).collect();
+    let properties =
+        WriterProperties::builder().set_dictionary_enabled(false).set_offset_index_disabled(true);
+    let file = fixture
+        .register(encode_parquet(&create_float32_batch(&values, 64), properties))
+        .await
+        .unwrap();
+    let assert_columns = async |rows: &[u32]| {
+        let names = ["id", "vector"].map(String::from);
+        let actual = fixture.reader.read_columns(&file, rows, &names).await.unwrap();
+        let create_row =
+            |&row: &u32| json!({"id": row, "vector": values[row as usize * 64..][..64]});
+        assert_eq!(Value::from(actual), rows.iter().map(create_row).collect::<Value>());
+    };
+    let count_bytes = || fixture.store.get_totals(RequestKind::Get).size_bytes;
+    let size_bytes = count_bytes();
+    assert_columns(&[29_999, 3]).await;
+    assert!(count_bytes() - size_bytes < file.size_bytes / 3);
+    // More rows than the reader decodes at once.
+    assert_columns(&(0..30_000).step_by(301).collect::<Vec<_>>()).await;
 }
