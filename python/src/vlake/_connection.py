@@ -1,0 +1,95 @@
+"""Connections to a cluster or to a local node."""
+
+import os
+from collections.abc import Sequence
+from typing import Literal
+
+from vlake._errors import InvalidArgumentError
+from vlake._local_node import LocalNode
+from vlake._table import Table, get_table_path, parse_status
+from vlake._transport import Transport, encode_json
+
+_URL_SCHEMES = ("http://", "https://")
+
+
+def connect(
+    location: str | os.PathLike[str] | Sequence[str],
+    *,
+    token: str | None = None,
+    timeout: float = 60.0,
+    retry_timeout: float = 30.0,
+) -> "Connection":
+    """Connect to the nodes at one or several URLs, or start a node on a directory or `s3://` store.
+
+    `token` defaults to the environment variable `VLAKE_TOKEN`. An attempt fails after `timeout`
+    seconds without a response. A failed call goes to each other node, and is then repeated for
+    `retry_timeout` seconds.
+    """
+    if isinstance(location, str | os.PathLike):
+        location = os.fspath(location)
+        if not location.startswith(_URL_SCHEMES):
+            node = LocalNode(os.path.expanduser(location))
+            return Connection(Transport([node.url], node.token, timeout, retry_timeout), node)
+        location = [location]
+    if not location or not all(url.startswith(_URL_SCHEMES) for url in location):
+        raise InvalidArgumentError(f"location {location!r} must list http:// or https:// URLs")
+    token = token or os.environ.get("VLAKE_TOKEN")
+    return Connection(Transport(list(location), token, timeout, retry_timeout), None)
+
+
+class Connection:
+    """The tables of one store, from `connect`. Threads may share it."""
+
+    def __init__(self, transport: Transport, local_node: LocalNode | None) -> None:
+        self._transport = transport
+        self._local_node = local_node
+
+    def __enter__(self) -> "Connection":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the sockets, and stop the local node if `connect` started one."""
+        self._transport.close()
+        if self._local_node is not None:
+            self._local_node.stop()
+
+    def create_table(
+        self,
+        name: str,
+        dimension: int,
+        *,
+        metric: Literal["cosine", "l2", "dot"] = "cosine",
+        id_type: Literal["int64", "string"] = "int64",
+        id_column: str = "id",
+        vector_column: str = "vector",
+        retention_seconds: int = 86_400,
+    ) -> Table:
+        """Create an empty table. Raise `TableExistsError` if the name is taken."""
+        request = {
+            "name": name,
+            "dimension": dimension,
+            "metric": metric,
+            "id_type": id_type,
+            "id_column": id_column,
+            "vector_column": vector_column,
+            "retention_seconds": retention_seconds,
+        }
+        response = self._transport.write("/v1/tables", encode_json(request))
+        return Table(self._transport, parse_status(response), self)
+
+    def open_table(self, name: str) -> Table:
+        """Return an existing table, or raise `TableNotFoundError`."""
+        return Table(
+            self._transport, parse_status(self._transport.read(get_table_path(name))), self
+        )
+
+    def list_tables(self) -> list[str]:
+        """Return the sorted table names."""
+        return list(self._transport.read("/v1/tables"))
+
+    def drop_table(self, name: str) -> None:
+        """Drop a table. Its files are deleted after its retention, except registered ones."""
+        self._transport.write(get_table_path(name), method="DELETE")

@@ -1,0 +1,53 @@
+"""The exceptions for the error codes of the HTTP API."""
+
+
+class VlakeError(Exception):
+    """A failed call. `code` is the error code of the HTTP API."""
+
+    code = "internal"
+
+
+class InvalidArgumentError(VlakeError, ValueError):
+    """The request is malformed. Nothing was committed."""
+
+    code = "invalid_argument"
+
+
+class TooLargeError(VlakeError, ValueError):
+    """The request exceeds a limit. Nothing was committed."""
+
+    code = "too_large"
+
+
+class TableNotFoundError(VlakeError):
+    """The table does not exist."""
+
+    code = "table_not_found"
+
+
+class TableExistsError(VlakeError):
+    """A table has this name already."""
+
+    code = "table_exists"
+
+
+class SnapshotExpiredError(VlakeError):
+    """The snapshot is older than the table's retention."""
+
+    code = "snapshot_expired"
+
+
+class UnavailableError(VlakeError):
+    """No node answered within `retry_timeout`. A write was applied wholly or not at all."""
+
+    code = "unavailable"
+
+
+_ERROR_TYPES = {error_type.code: error_type for error_type in VlakeError.__subclasses__()}
+
+
+def create_error(code: str, message: str) -> VlakeError:
+    """Return the exception for an error response."""
+    error = _ERROR_TYPES.get(code, VlakeError)(message)
+    error.code = code
+    return error

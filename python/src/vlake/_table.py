@@ -1,0 +1,226 @@
+"""The calls on one table."""
+
+import base64
+import os
+import time
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, fields
+from typing import Any, TypeVar
+from urllib.parse import quote
+
+import numpy as np
+import numpy.typing as npt
+import pyarrow as pa
+
+from vlake._arrow import ARROW_STREAM_TYPE, Rows, convert_results, encode_rows
+from vlake._errors import InvalidArgumentError
+from vlake._transport import Transport, encode_json
+
+_MAX_BATCH_VECTOR_COUNT = 1000
+_MAX_POLL_INTERVAL_SECONDS = 1.0
+
+
+@dataclass(frozen=True)
+class WriteResult:
+    """A write is visible in `snapshot` and in every later one. `row_count` rows were added."""
+
+    snapshot: int
+    row_count: int = 0
+
+
+@dataclass(frozen=True)
+class RebuildProgress:
+    """A requested or running rebuild. `progress` goes from 0 to 1."""
+
+    phase: str
+    progress: float
+    remaining_seconds: float | None
+
+
+@dataclass(frozen=True)
+class TableStatus:
+    """A table's settings and its newest snapshot. `row_count` includes deleted rows."""
+
+    name: str
+    dimension: int
+    metric: str
+    id_type: str
+    id_column: str
+    vector_column: str
+    retention_seconds: int
+    snapshot: int
+    oldest_snapshot: int
+    file_count: int
+    row_count: int
+    uncovered_file_count: int
+    uncovered_row_count: int
+    generation: int | None
+    rebuild: RebuildProgress | None
+
+
+_Record = TypeVar("_Record", WriteResult, RebuildProgress, TableStatus)
+
+
+def _parse_record(record_type: type[_Record], response: dict[str, Any]) -> _Record:
+    """Ignore the fields that a newer server adds."""
+    names = {field.name for field in fields(record_type)}
+    return record_type(**{name: value for name, value in response.items() if name in names})
+
+
+def parse_status(response: dict[str, Any]) -> TableStatus:
+    """Convert the response of the create and status calls."""
+    rebuild = response["rebuild"] and _parse_record(RebuildProgress, response["rebuild"])
+    return _parse_record(TableStatus, response | {"rebuild": rebuild})
+
+
+def get_table_path(name: str) -> str:
+    """Return the URL path of a table."""
+    if not name.strip("."):
+        raise InvalidArgumentError(f"table name {name!r} is not valid")
+    return f"/v1/tables/{quote(name, safe='')}"
+
+
+class Table:
+    """A table, from `Connection.create_table` or `Connection.open_table`.
+
+    Each write is one atomic commit. Its retries carry one idempotency key, which is random unless
+    `idempotency_key` is given. Give one to make a write safe to repeat from another process.
+    """
+
+    def __init__(self, transport: Transport, status: TableStatus, owner: object) -> None:
+        self.name = status.name
+        self._transport = transport
+        self._path = get_table_path(status.name)
+        self._vector_column = status.vector_column
+        self._id_type = pa.string() if status.id_type == "string" else pa.int64()
+        # A local node stops when its connection is no longer referenced.
+        self._owner = owner
+
+    def __repr__(self) -> str:
+        return f"vlake.Table({self.name!r})"
+
+    def append(self, rows: Rows, *, idempotency_key: str | None = None) -> WriteResult:
+        """Add `rows` as one data file of at most 256 MiB. Ids are not checked for duplicates.
+
+        `rows` is an Arrow table, a pandas or Polars frame, a list of dicts, or a dict of columns in
+        which the vectors may be a NumPy matrix.
+        """
+        return self._write_rows("append", rows, idempotency_key)
+
+    def upsert(self, rows: Rows, *, idempotency_key: str | None = None) -> WriteResult:
+        """Add `rows` like `append`, and hide every older row with one of their ids."""
+        return self._write_rows("upsert", rows, idempotency_key)
+
+    def add_files(
+        self, paths: Iterable[str | os.PathLike[str]], *, idempotency_key: str | None = None
+    ) -> WriteResult:
+        """Register Parquet files in place. `paths` are relative to the store."""
+        request = {"paths": [os.fspath(path) for path in _convert_list("paths", paths)]}
+        return self._write_json("files", request, idempotency_key)
+
+    def delete(
+        self, ids: Iterable[int] | Iterable[str], *, idempotency_key: str | None = None
+    ) -> WriteResult:
+        """Hide every row with one of `ids`, of which there may be up to 1,000,000."""
+        return self._write_json("delete", {"ids": _convert_list("ids", ids)}, idempotency_key)
+
+    def search(
+        self,
+        vectors: npt.ArrayLike,
+        k: int = 10,
+        *,
+        snapshot: int | None = None,
+        exact: bool = False,
+        rescore: bool = False,
+        columns: Sequence[str] = (),
+    ) -> pa.Table:
+        """Return the `k` nearest rows to one vector, or to each row of a matrix, nearest first.
+
+        The result has the columns `id`, `distance`, `file`, `row` and `columns`, and for a matrix
+        also `query_index`. All of it is from one snapshot, which its schema metadata names.
+        `exact` searches by brute force, and `rescore` replaces estimated distances by exact ones.
+        """
+        matrix = np.ascontiguousarray(vectors, dtype="<f4")
+        if matrix.ndim > 2:
+            raise InvalidArgumentError(f"vectors has shape {matrix.shape}, but must be 1-D or 2-D")
+        columns = _convert_list("columns", columns)
+        request: dict[str, Any] = {"k": k, "exact": exact, "rescore": rescore, "columns": columns}
+        if matrix.ndim == 1:
+            request |= {"vector": _encode_vector(matrix), "snapshot": snapshot}
+            response = self._transport.read(f"{self._path}/search", request)
+            results, snapshot = [response["results"]], response["snapshot"]
+        else:
+            results = []
+            for start in range(0, len(matrix), _MAX_BATCH_VECTOR_COUNT):
+                batch = matrix[start : start + _MAX_BATCH_VECTOR_COUNT]
+                request |= {"vectors": list(map(_encode_vector, batch)), "snapshot": snapshot}
+                response = self._transport.read(f"{self._path}/search-batch", request)
+                results += response["results"]
+                snapshot = response["snapshot"]
+        return convert_results(
+            results,
+            id_type=self._id_type,
+            columns=columns,
+            has_query_index=matrix.ndim == 2,
+            snapshot=self.get_status().snapshot if snapshot is None else snapshot,
+        )
+
+    def get_status(self) -> TableStatus:
+        """Return the settings and the state of the newest snapshot."""
+        return parse_status(self._transport.read(self._path))
+
+    def request_rebuild(self) -> None:
+        """Request an index generation with new centroids. The indexer also does so by itself."""
+        self._transport.write(f"{self._path}/rebuild")
+
+    def wait_until_indexed(self, timeout: float | None = None) -> TableStatus:
+        """Wait until the index covers the files that the table has now.
+
+        Searches find every committed row without it. Raise `TimeoutError` after `timeout` seconds.
+        """
+        start_time = time.monotonic()
+        status = self.get_status()
+        file_count = status.file_count if status.row_count > 0 else 0
+        if file_count > 0 and status.generation is None and status.rebuild is None:
+            # A small table gets no index unless one is requested.
+            self.request_rebuild()
+        while status.file_count - status.uncovered_file_count < file_count:
+            elapsed_seconds = time.monotonic() - start_time
+            if timeout is not None and elapsed_seconds > timeout:
+                raise TimeoutError(
+                    f"table {self.name!r} has {status.uncovered_file_count} uncovered files after "
+                    f"{timeout} s"
+                )
+            time.sleep(min(0.01 + elapsed_seconds / 10, _MAX_POLL_INTERVAL_SECONDS))
+            status = self.get_status()
+        return status
+
+    def _write_rows(self, call: str, rows: Rows, idempotency_key: str | None) -> WriteResult:
+        response = self._transport.write(
+            f"{self._path}/{call}",
+            encode_rows(rows, self._vector_column),
+            idempotency_key=idempotency_key,
+            content_type=ARROW_STREAM_TYPE,
+        )
+        return _parse_record(WriteResult, response)
+
+    def _write_json(self, call: str, request: object, idempotency_key: str | None) -> WriteResult:
+        body = encode_json(request)
+        response = self._transport.write(
+            f"{self._path}/{call}", body, idempotency_key=idempotency_key
+        )
+        return _parse_record(WriteResult, response)
+
+
+def _encode_vector(vector: npt.NDArray[np.float32]) -> str:
+    return base64.b64encode(vector.data).decode()
+
+
+def _convert_list(name: str, values: Iterable[Any]) -> list[Any]:
+    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
+        raise InvalidArgumentError(f"{name} is {values!r}, but must be a list")
+    # Arrow, NumPy and pandas columns convert themselves to Python values.
+    for method_name in ("to_pylist", "tolist"):
+        if convert := getattr(values, method_name, None):
+            values = convert()
+    return list(values)

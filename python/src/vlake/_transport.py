@@ -1,0 +1,152 @@
+"""HTTP calls with retries and failover between nodes."""
+
+import itertools
+import os
+import random
+import time
+import uuid
+from collections.abc import Sequence
+from typing import Any
+
+import orjson
+import urllib3
+
+from vlake._errors import (
+    InvalidArgumentError,
+    TooLargeError,
+    UnavailableError,
+    VlakeError,
+    create_error,
+)
+
+MAX_BODY_SIZE_BYTES = 256 << 20
+
+_RETRYABLE_STATUSES = frozenset({429, 502, 503, 504})
+_CONNECT_TIMEOUT_SECONDS = 2.0
+_MIN_BACKOFF_SECONDS = 0.05
+_MAX_BACKOFF_SECONDS = 2.0
+# A node that failed is tried after all others for this long.
+_AVOIDANCE_SECONDS = 10.0
+_IDLE_CONNECTION_COUNT = 64
+
+
+def encode_json(request: object) -> bytes:
+    """Serialize a request, which may hold NumPy scalars."""
+    try:
+        return orjson.dumps(request, option=orjson.OPT_SERIALIZE_NUMPY)
+    except TypeError as error:
+        raise InvalidArgumentError(f"the request cannot be sent as JSON: {error}") from error
+
+
+class _Node:
+    """The connections to one node."""
+
+    def __init__(self, url: str, timeout: float) -> None:
+        self.url = url
+        self.path_prefix = (urllib3.util.parse_url(url).path or "").rstrip("/")
+        self.avoided_until = 0.0
+        self.pool = urllib3.connection_from_url(
+            url,
+            maxsize=_IDLE_CONNECTION_COUNT,
+            retries=False,
+            timeout=urllib3.Timeout(connect=min(timeout, _CONNECT_TIMEOUT_SECONDS), read=timeout),
+        )
+
+
+class Transport:
+    """Spreads calls over `urls` in turn. Safe to use from threads and after a fork."""
+
+    def __init__(
+        self, urls: Sequence[str], token: str | None, timeout: float, retry_timeout: float
+    ) -> None:
+        self._urls = urls
+        self._timeout = timeout
+        self._retry_timeout = retry_timeout
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._call_numbers = itertools.count(random.SystemRandom().randrange(len(urls)))
+        self._is_closed = False
+        self._open_nodes()
+
+    def _open_nodes(self) -> None:
+        self._nodes = [_Node(url, self._timeout) for url in self._urls]
+        self._process_id = os.getpid()
+
+    def close(self) -> None:
+        """Close the idle connections, and make further calls fail."""
+        self._is_closed = True
+        for node in self._nodes:
+            node.pool.close()
+
+    def read(self, path: str, request: object = None) -> Any:
+        """Send a call that changes nothing: a POST of `request`, or a GET without one."""
+        if request is None:
+            return self._call("GET", path, None, {})
+        return self._call("POST", path, encode_json(request), {"Content-Type": "application/json"})
+
+    def write(
+        self,
+        path: str,
+        body: bytes | memoryview | None = None,
+        *,
+        idempotency_key: str | None = None,
+        method: str = "POST",
+        content_type: str = "application/json",
+    ) -> Any:
+        """Send a write. All attempts carry one idempotency key, so it is applied at most once."""
+        if body is not None and len(body) > MAX_BODY_SIZE_BYTES:
+            raise TooLargeError(
+                f"the request has {len(body)} bytes, and the limit is {MAX_BODY_SIZE_BYTES}: "
+                "split it into several calls"
+            )
+        key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
+        return self._call(
+            method, path, body, {"Content-Type": content_type, "Idempotency-Key": key}
+        )
+
+    def _call(self, method: str, path: str, body: Any, headers: dict[str, str]) -> Any:
+        if self._is_closed:
+            raise VlakeError("the connection is closed")
+        if self._process_id != os.getpid():
+            # On a socket that the parent process uses too, each could read the other's response.
+            self._open_nodes()
+        headers |= self._headers
+        deadline = time.monotonic() + self._retry_timeout
+        backoff_seconds = _MIN_BACKOFF_SECONDS
+        while True:
+            for node in self._order_nodes():
+                try:
+                    response = node.pool.urlopen(
+                        method, node.path_prefix + path, body, headers, redirect=False
+                    )
+                except urllib3.exceptions.SSLError as error:
+                    raise VlakeError(f"{node.url}: {error}") from error
+                except urllib3.exceptions.HTTPError as error:
+                    failure = f"{node.url}: {error}"
+                else:
+                    if response.status < 300:
+                        return orjson.loads(response.data) if response.data else None
+                    response_error = _parse_error(response.status, response.data)
+                    if response.status not in _RETRYABLE_STATUSES:
+                        raise response_error
+                    failure = f"{node.url}: {response_error}"
+                node.avoided_until = time.monotonic() + _AVOIDANCE_SECONDS
+            if time.monotonic() + backoff_seconds > deadline:
+                raise UnavailableError(
+                    f"no node answered within {self._retry_timeout} s: {failure}"
+                )
+            time.sleep(backoff_seconds * random.SystemRandom().uniform(0.5, 1.0))
+            backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
+
+    def _order_nodes(self) -> list[_Node]:
+        start = next(self._call_numbers) % len(self._nodes)
+        now = time.monotonic()
+        nodes = self._nodes[start:] + self._nodes[:start]
+        return sorted(nodes, key=lambda node: max(node.avoided_until, now))
+
+
+def _parse_error(status: int, body: bytes) -> VlakeError:
+    try:
+        error = orjson.loads(body)["error"]
+        return create_error(error["code"], error["message"])
+    except (ValueError, KeyError, TypeError):
+        return VlakeError(f"HTTP status {status}: {body[:200].decode(errors='replace')}")

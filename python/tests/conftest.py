@@ -1,0 +1,62 @@
+"""One node for all tests, from the installed wheel."""
+
+import itertools
+import os
+import subprocess
+import sysconfig
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import vlake
+
+BINARY = Path(sysconfig.get_path("scripts")) / "vlake"
+
+CreateTable = Callable[..., vlake.Table]
+
+
+@pytest.fixture(autouse=True, scope="session")
+def clear_environment() -> None:
+    for name in [name for name in os.environ if name.startswith("VLAKE_")]:
+        del os.environ[name]
+
+
+@contextmanager
+def run_node(store: Path, *arguments: str) -> Iterator[tuple["subprocess.Popen[str]", str]]:
+    """Yield the process of a node and its URL."""
+    command = [str(BINARY), "serve", "--store", str(store), "--listen", "127.0.0.1:0"]
+    command += ["--threads", "2", "--log-level", "warn", "--exit-on-stdin-close", *arguments]
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as node:
+        try:
+            assert node.stdout is not None
+            yield node, node.stdout.readline().removeprefix("ready ").strip()
+        finally:
+            node.kill()
+
+
+@pytest.fixture(scope="session")
+def store(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    return tmp_path_factory.mktemp("store")
+
+
+@pytest.fixture(scope="session")
+def url(store: Path) -> Iterator[str]:
+    with run_node(store) as (_, node_url):
+        yield node_url
+
+
+@pytest.fixture(scope="session")
+def create_table(url: str) -> Iterator[CreateTable]:
+    """Create a table with a new name."""
+    numbers = itertools.count()
+    with vlake.connect(url) as connection:
+
+        def create(dimension: int, **settings: Any) -> vlake.Table:
+            return connection.create_table(f"table{next(numbers)}", dimension, **settings)
+
+        yield create

@@ -1,0 +1,137 @@
+"""Local nodes, tokens, retries and failover."""
+
+import multiprocessing
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+import urllib.request
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+
+import pytest
+from conftest import CreateTable, run_node
+
+import vlake
+
+ROWS = [{"id": 1, "vector": [1.0, 2.0]}]
+
+
+def test_local_node_keeps_its_tables_across_restarts(tmp_path: Path) -> None:
+    with vlake.connect(tmp_path / "lake") as connection:
+        connection.create_table("kept", 2).append(ROWS)
+        connection.create_table("dropped", 2)
+        with pytest.raises(vlake.TableExistsError):
+            connection.create_table("kept", 2)
+        connection.drop_table("dropped")
+    with pytest.raises(vlake.VlakeError, match="closed"):
+        connection.list_tables()
+    with vlake.connect(str(tmp_path / "lake")) as connection:
+        assert connection.list_tables() == ["kept"]
+        for name in ["dropped", "kept/../kept", "..", "kept?"]:
+            with pytest.raises((vlake.TableNotFoundError, vlake.InvalidArgumentError)):
+                connection.open_table(name)
+    # The table alone keeps the node running.
+    assert vlake.connect(tmp_path / "lake").open_table("kept").search([1, 2]).num_rows == 1
+
+
+def test_local_node_that_cannot_start_reports_the_cause(tmp_path: Path) -> None:
+    (tmp_path / "file").touch()
+    with pytest.raises(vlake.VlakeError, match=r"did not start: .*file"):
+        vlake.connect(tmp_path / "file" / "lake")
+
+
+def test_local_node_ends_with_a_killed_interpreter(tmp_path: Path) -> None:
+    script = (
+        "import os, sys, vlake; lake = vlake.connect(sys.argv[1]);"
+        "print(lake._local_node.url, flush=True); os.kill(os.getpid(), 9)"
+    )
+    output = subprocess.run([sys.executable, "-c", script, tmp_path], stdout=subprocess.PIPE).stdout
+    address = ("127.0.0.1", int(output.split(b":")[-1]))
+    deadline = time.monotonic() + 60
+    with pytest.raises(ConnectionError):
+        while time.monotonic() < deadline:
+            socket.create_connection(address).close()
+            time.sleep(0.05)
+
+
+def test_token_is_sent(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    with run_node(tmp_path, "--token", "right-token") as (_, url):
+        with pytest.raises(vlake.VlakeError) as error:
+            vlake.connect(url, token="wrong-token").list_tables()
+        assert error.value.code == "unauthenticated"
+        monkeypatch.setenv("VLAKE_TOKEN", "right-token")
+        assert vlake.connect(url).list_tables() == []
+
+
+def test_calls_fail_over_from_paused_and_killed_nodes(tmp_path: Path) -> None:
+    with run_node(tmp_path) as (first, first_url), run_node(tmp_path) as (second, second_url):
+        urls = [first_url, second_url]
+        table = vlake.connect(urls, timeout=5).create_table("media", 2)
+        first.send_signal(signal.SIGSTOP)
+        for _ in range(3):
+            table.append(ROWS)
+        first.send_signal(signal.SIGCONT)
+        second.kill()
+        assert table.search([1, 2]).num_rows == table.get_status().row_count == 3
+        first.kill()
+        with pytest.raises(vlake.UnavailableError, match="no node answered"):
+            vlake.connect(urls, retry_timeout=0.3).list_tables()
+
+
+def test_write_whose_response_is_lost_is_applied_once(url: str, create_table: CreateTable) -> None:
+    table = create_table(2)
+    post_count = 0
+
+    class LossyProxy(BaseHTTPRequestHandler):
+        """Forwards every request, but drops the first response to a POST and fails the second."""
+
+        def do_GET(self) -> None:
+            self.send_body(200, self.forward_request(None))
+
+        def do_POST(self) -> None:
+            nonlocal post_count
+            body = self.forward_request(self.rfile.read(int(self.headers["Content-Length"])))
+            post_count += 1
+            if post_count > 1:
+                self.send_body(*((502, b"Bad Gateway") if post_count == 2 else (200, body)))
+
+        def forward_request(self, body: bytes | None) -> bytes:
+            request = urllib.request.Request(url + self.path, body, dict(self.headers))
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+                request
+            ) as reply:
+                return reply.read()
+
+        def send_body(self, status: int, body: bytes) -> None:
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(body)
+
+    with HTTPServer(("127.0.0.1", 0), LossyProxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        connection = vlake.connect(f"http://127.0.0.1:{proxy.server_port}")
+        assert connection.open_table(table.name).append(ROWS).row_count == 1
+        proxy.shutdown()
+    assert (post_count, table.get_status().row_count) == (3, 1)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_forked_processes_get_their_own_responses(create_table: CreateTable) -> None:
+    table = create_table(1, metric="l2")
+    table.append({"id": list(range(4)), "vector": [[value] for value in range(4)]})
+
+    def search_repeatedly(value: int) -> None:
+        for _ in range(100):
+            assert table.search([value], k=1)["id"].to_pylist() == [value]
+
+    context = multiprocessing.get_context("fork")
+    children = [context.Process(target=search_repeatedly, args=[value]) for value in range(3)]
+    for child in children:
+        child.start()
+    search_repeatedly(3)
+    for child in children:
+        child.join()
+    assert [child.exitcode for child in children] == [0, 0, 0]

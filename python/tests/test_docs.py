@@ -1,0 +1,24 @@
+"""The examples of the manual run as they are printed."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+
+
+@pytest.mark.parametrize("page", ["docs/python.md"])
+def test_python_blocks_run_in_order(page: str, tmp_path: Path) -> None:
+    blocks = re.findall(r"^```python\n(.*?)^```", (ROOT / page).read_text(), re.M | re.S)
+    assert blocks
+    subprocess.run([sys.executable, "-c", "\n".join(blocks)], cwd=tmp_path, check=True)
+
+
+@pytest.mark.downloads_model
+def test_text_example_finds_the_matching_function(tmp_path: Path) -> None:
+    command = [sys.executable, ROOT / "python/examples/search_text.py", "delete a directory tree"]
+    output = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True, check=True)
+    assert "shutil.rmtree" in output.stdout
