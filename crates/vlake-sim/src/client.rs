@@ -48,7 +48,7 @@ impl Machine {
         let request = SearchRequest { snapshot, exact, rescore, ..SearchRequest::new(vector, k) };
         let min_snapshot = simulation.world.history.lock().newest_snapshot;
         // These read data files, so their work can be larger than the promised time.
-        let is_bounded = !exact && !rescore;
+        let is_bounded = !exact && !rescore && !simulation.get_config().is_search_cold;
         let sent_request = request.clone();
         let search = async move |node: Node| node.search(TABLE, sent_request).await;
         let response = self.call("search", snapshot, is_bounded, search).await?;

@@ -40,6 +40,9 @@ pub struct Config {
     pub roles: Vec<Vec<Role>>,
     pub table: CreateTableRequest,
     pub latency: LatencyProfile,
+    /// Caches of a few KiB on S3 latency stand for a table that is far too large for its nodes. A
+    /// search is then a long chain of reads, to which the promised response time does not apply.
+    pub is_search_cold: bool,
     /// For all machines, apart from `address` and `roles`.
     pub options: NodeOptions,
 }
@@ -58,6 +61,7 @@ impl Config {
                 ..CreateTableRequest::new(TABLE, dimension)
             },
             latency: FAST_OBJECT_STORE_LATENCY,
+            is_search_cold: false,
             options: create_small_options(dimension),
         }
     }
@@ -86,7 +90,7 @@ impl Config {
         let NodeOptions { catalog, indexer, query, .. } = &mut config.options;
         catalog.checkpoint_interval = choose(rng, &[6, 16, 40]);
         catalog.recent_snapshot_count = choose(rng, &[1, 4, 64]);
-        catalog.cache_size_bytes = choose(rng, &[4 << 10, 1 << 20]);
+
         catalog.max_inline_size_bytes = choose(rng, &[100, 400, 16 << 10]);
         catalog.min_prober_count = choose(rng, &[1, 2, 4]);
         indexer.max_delta_count = choose(rng, &[1, 3]);
@@ -96,10 +100,16 @@ impl Config {
             // The leader runs the whole build, without claims.
             indexer.build.min_task_size_bytes *= 8;
         }
-        query.memory_bytes = choose(rng, &[64 << 10, 16 << 20]);
+
         query.replica_count = choose(rng, &[1, 2]);
         query.max_broadcast_node_count = choose(rng, &[0, 8]);
-        query.max_cached_file_count = choose(rng, &[2, 1000]);
+        query.max_cached_file_count = 1000;
+        if rng.random_bool(0.5) {
+            catalog.cache_size_bytes = choose(rng, &[4 << 10, 1 << 20]);
+            query.memory_bytes = choose(rng, &[64 << 10, 16 << 20]);
+            query.max_cached_file_count = choose(rng, &[2, 1000]);
+            config.is_search_cold = config.latency == LatencyProfile::S3;
+        }
         config
     }
 }

@@ -175,6 +175,7 @@ impl Simulation {
             }
             Episode::LossyNetwork => {
                 self.world.links.lock().loss_rate = choose(rng, &[0.02, 0.2]);
+                tracing::info!("lossy network");
                 sleep(duration).await;
                 self.world.links.lock().loss_rate = 0.0;
             }

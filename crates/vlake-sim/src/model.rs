@@ -70,22 +70,18 @@ impl<'a> Model<'a> {
         // The true distance of each returned row, by write and position.
         let mut returned = BTreeMap::new();
         for result in results {
-            let candidates = decode_id(&result.id).and_then(|id| self.rows.get(&id));
-            let candidates = candidates.into_iter().flatten().filter(|row| {
-                row.position == result.row
-                    && !returned.contains_key(&(row.write_index, row.position))
-            });
-            let get_error =
-                |row: &ModelRow| (self.compute_distance(query, row.vector) - result.distance).abs();
-            let row = candidates.min_by(|a, b| get_error(a).total_cmp(&get_error(b)));
-            let row =
-                row.with_context(|| format!("{result:?} is deleted, unknown or returned twice"))?;
+            let mut versions =
+                decode_id(&result.id).and_then(|id| self.rows.get(&id)).into_iter().flatten();
+            let row = versions.find(|row| row.position == result.row);
+            let row = row.with_context(|| format!("{result:?} is deleted or unknown"))?;
             let distance = self.compute_distance(query, row.vector);
             ensure!(
-                get_error(row) <= tolerance * self.compute_scale(query, row.vector),
+                (distance - result.distance).abs()
+                    <= tolerance * self.compute_scale(query, row.vector),
                 "{result:?} has the true distance {distance}"
             );
-            returned.insert((row.write_index, row.position), distance);
+            let previous = returned.insert((row.write_index, row.position), distance);
+            ensure!(previous.is_none(), "{result:?} is returned twice");
         }
 
         let is_complete = results.len() < request.k;

@@ -48,7 +48,9 @@ pub fn simulate(config: Config, scenario: impl AsyncFnOnce(&Simulation) -> Resul
     let runtime = builder.enable_time().start_paused(true).build().expect("a runtime can be built");
     runtime.block_on(async {
         trace::start(config.is_verbose);
-        let simulation = Simulation::new(config);
+        let Config { roles, table, latency, options, .. } = &config;
+tracing::debug!(?roles, ?table, ?latency, ?options.catalog, ?options.indexer, ?options.query, "configuration");
+let simulation = Simulation::new(config);
         let run = async {
             simulation.heal();
             simulation.create_table().await;
