@@ -1,5 +1,6 @@
 //! Nodes inside the benchmark's process.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -49,8 +50,22 @@ pub async fn ingest_rows(
 ) -> Result<()> {
     let node = &start_node(environment, store, create_node_options(&[Role::Ingest])).await?;
     node.create_table(CreateTableRequest::new(TABLE, dataset.get_dimension()), None).await?;
+    append_rows(environment, node, dataset, 0..row_count, file_row_count).await?;
+    node.stop().await;
+    Ok(())
+}
+
+/// Appends those of `rows` that the data set has.
+pub async fn append_rows(
+    environment: &Environment,
+    node: &Node,
+    dataset: &Arc<Dataset>,
+    rows: Range<usize>,
+    file_row_count: usize,
+) -> Result<()> {
+    let row_end = rows.end.min(dataset.get_row_count());
     let append_file = |start: usize| async move {
-        let (dataset, rows) = (dataset.clone(), start..row_count.min(start + file_row_count));
+        let (dataset, rows) = (dataset.clone(), start..row_end.min(start + file_row_count));
         let encode_file = move || {
             let mut content = Vec::new();
             write_parquet(&*dataset, rows, FloatType::Float32, &mut content).map(|()| content)
@@ -59,14 +74,12 @@ pub async fn ingest_rows(
         node.append(TABLE, RowFormat::Parquet, content.into(), None).await?;
         anyhow::Ok(())
     };
-    let starts = (0..row_count.min(dataset.get_row_count())).step_by(file_row_count);
+    let starts = (rows.start..row_end).step_by(file_row_count);
     let concurrency = 2 * environment.compute().get_thread_count();
-    stream::iter(starts).map(append_file).buffer_unordered(concurrency).try_collect::<()>().await?;
-    node.stop().await;
-    Ok(())
+    stream::iter(starts).map(append_file).buffer_unordered(concurrency).try_collect().await
 }
 
-/// Builds the first generation of [`TABLE`], and returns the time until it is published.
+/// Builds the next generation of [`TABLE`], and returns the time until it is published.
 pub async fn build_index(environment: &Environment, store: Arc<dyn Store>) -> Result<Duration> {
     let start = Instant::now();
     // The query role calibrates the generation.
@@ -74,9 +87,10 @@ pub async fn build_index(environment: &Environment, store: Arc<dyn Store>) -> Re
     let node = start_node(environment, store, options).await?;
     // The indexer starts by itself, unless the table is so small that an exact scan is cheaper.
     let request_time = start + Duration::from_secs(2);
+    let previous_generation = node.get_table_status(TABLE).await?.generation;
     loop {
         let status = node.get_table_status(TABLE).await?;
-        if status.generation.is_some() {
+        if status.generation > previous_generation {
             break;
         }
         if status.rebuild.is_none() && Instant::now() > request_time {

@@ -9,6 +9,7 @@ mod data;
 mod embedded;
 mod generate;
 mod live;
+mod paths;
 mod static_search;
 
 use anyhow::Result;
@@ -26,6 +27,8 @@ enum Command {
     Static(static_search::Arguments),
     /// Searches a cluster over HTTP during appends, deletes and rebuilds, and checks the answers.
     Live(Box<live::Arguments>),
+    /// Times large k, batches, exact, pinned and other searches, also with little memory.
+    Paths(paths::Arguments),
     /// Appends one part of a table's rows to a running cluster.
     Load(live::load::Arguments),
     /// Measures the time, CPU and peak memory of index builds on a local cluster.
@@ -47,6 +50,7 @@ fn main() -> Result<()> {
         Command::Generate(arguments) => generate::write_dataset(&arguments),
         Command::Static(arguments) => static_search::run_benchmark(&arguments),
         Command::Live(arguments) => live::run_benchmark(&arguments),
+        Command::Paths(arguments) => paths::run_benchmark(&arguments),
         Command::Load(arguments) => live::load::load_part(&arguments),
         Command::Build(arguments) => build::run_benchmark(&arguments),
         Command::Amplification(arguments) => build::amplification::run_benchmark(&arguments),

@@ -67,6 +67,9 @@ pub struct Arguments {
     no_rebuilds: bool,
     #[arg(long, default_value_t = 0.2)]
     cross_modal_fraction: f64,
+    /// The share of in-distribution searches that are about one topic.
+    #[arg(long, default_value_t = 0.0)]
+    viral_fraction: f64,
     /// Sends vectors as JSON numbers instead of base64.
     #[arg(long)]
     json_numbers: bool,
@@ -182,6 +185,7 @@ fn create_load_options(arguments: &Arguments) -> LoadOptions {
         queries_per_second: arguments.rate.get() as f64,
         duration: Duration::from_secs(arguments.seconds.max(1)),
         cross_modal_fraction: arguments.cross_modal_fraction,
+        viral_fraction: arguments.viral_fraction,
         vector_encoding: match arguments.json_numbers {
             true => VectorEncoding::Numbers,
             false => VectorEncoding::Base64,

@@ -41,6 +41,8 @@ pub struct LoadOptions {
     pub duration: Duration,
     /// The share of searches that are cross-modal, if the data set has such queries.
     pub cross_modal_fraction: f64,
+    /// The share of in-distribution searches that repeat the most popular query, with new noise.
+    pub viral_fraction: f64,
     pub vector_encoding: VectorEncoding,
     /// Rows in the append of each second, which a delete of `K` rows follows. Zero: no writes.
     pub commit_row_count: usize,
@@ -63,6 +65,7 @@ impl Default for LoadOptions {
             queries_per_second: 2000.0,
             duration: Duration::from_secs(300),
             cross_modal_fraction: 0.2,
+            viral_fraction: 0.0,
             vector_encoding: VectorEncoding::default(),
             commit_row_count: 1000,
             rebuilds_continuously: true,
@@ -93,7 +96,8 @@ struct Run {
 
 impl LiveTable {
     pub async fn run_load(&mut self, options: &LoadOptions) -> Result<Recording> {
-        let queries = QueryMix::new(&self.dataset, options.cross_modal_fraction)?;
+        let queries =
+            QueryMix::new(&self.dataset, options.cross_modal_fraction, options.viral_fraction)?;
         let run = Arc::new(Run {
             options: options.clone(),
             target: self.target.clone(),

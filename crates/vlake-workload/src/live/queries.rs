@@ -17,10 +17,11 @@ pub struct QueryMix {
     in_distribution: Vectors,
     cross_modal: Vectors,
     cross_modal_fraction: f64,
+    viral_fraction: f64,
 }
 
 impl QueryMix {
-    pub fn new(dataset: &Dataset, cross_modal_fraction: f64) -> Result<Self> {
+    pub fn new(dataset: &Dataset, cross_modal_fraction: f64, viral_fraction: f64) -> Result<Self> {
         let in_distribution = dataset.read_queries(QueryClass::InDistribution, POOL_SIZE);
         let cross_modal = dataset.read_queries(QueryClass::CrossModal, POOL_SIZE);
         ensure!(!in_distribution.is_empty(), "the data set has no queries");
@@ -29,7 +30,7 @@ impl QueryMix {
             "cross_modal_fraction {cross_modal_fraction} is not between 0 and 1"
         );
         let cross_modal_fraction = if cross_modal.is_empty() { 0.0 } else { cross_modal_fraction };
-        Ok(Self { in_distribution, cross_modal, cross_modal_fraction })
+        Ok(Self { in_distribution, cross_modal, cross_modal_fraction, viral_fraction })
     }
 
     /// The share of searches that are of `class`.
@@ -46,7 +47,9 @@ impl QueryMix {
             false => (QueryClass::InDistribution, &self.in_distribution),
         };
         let ranks = Zipf::new(pool.nrows() as f64, ZIPF_EXPONENT).expect("the pool has queries");
-        let query = pool.row(rng.sample(ranks) as usize - 1);
+        let is_viral =
+            class == QueryClass::InDistribution && rng.random::<f64>() < self.viral_fraction;
+        let query = pool.row(if is_viral { 0 } else { rng.sample(ranks) as usize - 1 });
         let noise_scale = NOISE_NORM / (query.len() as f32).sqrt();
         let add_noise = |value: &f32| value + noise_scale * rng.sample::<f32, _>(StandardNormal);
         (class, query.iter().map(add_noise).collect())
