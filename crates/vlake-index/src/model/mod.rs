@@ -44,6 +44,7 @@ impl Default for IndexOptions {
 
 /// Which clusters share a shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum ShardMap {
     /// The clusters of a branch: a query reaches few owners.
     #[default]

@@ -10,6 +10,7 @@ use clap::{Args, ValueEnum};
 use tracing::level_filters::LevelFilter;
 use vlake_api::LatencyProfile;
 use vlake_cluster::Role;
+use vlake_index::ShardMap;
 
 use crate::{format_variant, parse_variant};
 
@@ -65,6 +66,10 @@ pub struct NodeArguments {
     /// Limit the rows a second that each index node rebuilds, to spare the store's bandwidth
     #[arg(long, env = "VLAKE_MAX_REBUILD_ROW_RATE", value_name = "ROWS")]
     pub max_rebuild_row_rate: Option<NonZero<u32>>,
+    /// Which clusters share a shard in new generations: neighboring or hashed
+    #[arg(long, env = "VLAKE_SHARD_MAP", default_value = "neighboring")]
+    #[arg(value_parser = parse_variant::<ShardMap>)]
+    pub shard_map: ShardMap,
     /// Bearer tokens that allow every call. Off loopback, a token is required
     #[arg(long = "token", env = "VLAKE_TOKEN", value_name = "TOKEN", hide_env_values = true)]
     #[arg(value_delimiter = ',', value_parser = NonEmptyStringValueParser::new())]
@@ -125,6 +130,7 @@ impl NodeArguments {
                 "VLAKE_MAX_REBUILD_ROW_RATE",
                 self.max_rebuild_row_rate.and_then(|rate| format(&rate)),
             ),
+            ("VLAKE_SHARD_MAP", format(&format_variant(self.shard_map))),
             ("VLAKE_TOKEN", join(self.tokens)),
             ("VLAKE_READ_TOKEN", join(self.read_tokens)),
             ("VLAKE_LOG_LEVEL", format(&self.log_level)),
