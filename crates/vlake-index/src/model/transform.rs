@@ -12,7 +12,7 @@ use vlake_vector::{
 };
 
 /// The share of the variance that the scan space keeps. See journal/scan-codes.md.
-const RETAINED_VARIANCE: f32 = 0.7;
+const RETAINED_VARIANCE: f32 = 0.93;
 const MIN_SCAN_DIMENSION: usize = 192;
 const MAX_SCAN_DIMENSION: usize = 512;
 /// A scan code has two bits a dimension if one would give fewer bits than this.
@@ -28,21 +28,32 @@ pub struct Transform {
     pub(crate) metric: Metric,
     center: Vec<f32>,
     scale: f64,
+    /// The median norm of the table's vectors.
+    typical_norm: f64,
     rotation: Rotation,
     /// Orthonormal axes of the scan space. Without them, it is the whole point space.
     projection: Option<CodeMatrix>,
 }
 
-/// Converts a query's scores to distances in the table's metric.
+/// Converts a query's scores to distances.
 #[derive(Clone, Copy)]
 pub(crate) struct DistanceScale {
     factor: f64,
     offset: f64,
+    /// Under dot: the typical norm of a row, and the score of such a row in the query's direction.
+    typical_row: Option<(f32, f32)>,
 }
 
 impl DistanceScale {
+    /// In the table's metric.
     pub fn get_distance(&self, score: f32) -> f64 {
         self.offset - self.factor * f64::from(score)
+    }
+
+    /// In the point space. Under dot, as if the query and the row had the typical norm.
+    pub fn get_squared_point_distance(&self, score: f32) -> f32 {
+        let (norm, max_score) = self.typical_row.unwrap_or((1.0, 0.0));
+        2.0 * norm * (max_score - score)
     }
 }
 
@@ -51,7 +62,11 @@ impl Transform {
     pub fn train(metric: Metric, dimension: usize, sample: &[f32], seed: u64) -> Self {
         let (center, scale) = measure_center_and_scale(metric, dimension, sample);
         let rotation = Rotation::new(dimension.next_multiple_of(DIMENSION_ALIGNMENT), seed);
-        let mut transform = Self { metric, center, scale, rotation, projection: None };
+        let rows = take_evenly(sample, dimension, MEDIAN_SAMPLE_ROW_COUNT);
+        let typical_norm =
+            find_median(rows.map(|row| compute_dot_f64(row, row).sqrt()).collect()).unwrap_or(1.0);
+        let mut transform =
+            Self { metric, center, scale, typical_norm, rotation, projection: None };
         transform.projection = transform.train_projection(sample, seed);
         transform
     }
@@ -93,7 +108,7 @@ impl Transform {
         assert_eq!(vector.len(), self.get_dimension());
         if self.metric != Metric::Dot {
             let factor = if self.metric == Metric::L2 { 2.0 } else { 1.0 } / self.scale.powi(2);
-            return (self.apply(vector), DistanceScale { factor, offset: 0.0 });
+            return (self.apply(vector), DistanceScale { factor, offset: 0.0, typical_row: None });
         }
         let norm = compute_dot_f64(vector, vector).sqrt().max(f64::MIN_POSITIVE);
         let mut point: Vec<f32> =
@@ -101,7 +116,9 @@ impl Transform {
         point.resize(self.get_point_dimension(), 0.0);
         self.rotation.apply(&mut point);
         let offset = -compute_dot_f64(vector, &self.center);
-        (point, DistanceScale { factor: norm / self.scale, offset })
+        let max_score = (self.typical_norm + offset / norm) * self.scale;
+        let typical_row = Some(((self.typical_norm * self.scale) as f32, max_score as f32));
+        (point, DistanceScale { factor: norm / self.scale, offset, typical_row })
     }
 
     pub(crate) fn get_scan_codec(&self) -> ScanCodec {
@@ -158,12 +175,13 @@ fn take_evenly(rows: &[f32], dimension: usize, max_count: usize) -> impl Iterato
     (0..count).map(move |index| &rows[index * row_count / count * dimension..][..dimension])
 }
 
+fn find_median(mut values: Vec<f64>) -> Option<f64> {
+    let middle = values.len() / 2;
+    (!values.is_empty()).then(|| *values.select_nth_unstable_by(middle, f64::total_cmp).1)
+}
+
 /// Uses medians, because one huge row would move a mean far from all others.
 fn measure_center_and_scale(metric: Metric, dimension: usize, sample: &[f32]) -> (Vec<f32>, f64) {
-    let find_median = |mut values: Vec<f64>| {
-        let middle = values.len() / 2;
-        (!values.is_empty()).then(|| *values.select_nth_unstable_by(middle, f64::total_cmp).1)
-    };
     let rows: Vec<Vec<f64>> = take_evenly(sample, dimension, MEDIAN_SAMPLE_ROW_COUNT)
         .map(|row| {
             let factor = get_normalization(metric, row);

@@ -7,9 +7,8 @@ pub const REFERENCE_EFFORT: f32 = 16.0;
 
 /// The promise is 0.95. The rest covers the sampling error and what the reference search misses.
 const TARGET_RECALL: f64 = 0.97;
-/// Calibration sees only queries like the stored rows. Other classes of queries keep the promise
-/// down to this effort.
-const MIN_EFFORT: f32 = 1.0;
+/// Stored rows can be easier than real queries, for example if each has near-duplicates.
+const MIN_EFFORT: f32 = 0.6;
 const MAX_EFFORT: f32 = REFERENCE_EFFORT / 2.0;
 /// The search ends when a passing and a failing effort are within this ratio.
 const RESOLUTION: f32 = 1.2;

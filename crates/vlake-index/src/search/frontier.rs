@@ -5,6 +5,8 @@
 
 use vlake_vector::{count_greater, vectorize, visit_largest};
 
+const DEFAULT_DOT_BONUS: f32 = 0.3;
+
 pub(super) struct Frontier {
     /// The score of each node's centroid.
     pub scores: Vec<f32>,
@@ -51,11 +53,13 @@ impl Frontier {
         (radius_sum > 0.0).then(|| (excess_sum / radius_sum).clamp(0.0, 1e15))
     }
 
-    /// Without a bonus, nodes are ranked by their centroids.
+    /// Without a measured bonus, nodes are ranked by their centroids; but under dot, where a wide node
+    /// has no penalty to offset, by a typical bonus.
     pub fn update_priorities(&mut self, bonus: Option<f32>) {
         self.is_visited.resize(self.scores.len(), false);
         self.priorities.clone_from(&self.scores);
-        let Some(bonus) = bonus else { return };
+        let default_bonus = (self.variance_weight == 0.0).then_some(DEFAULT_DOT_BONUS);
+        let Some(bonus) = bonus.or(default_bonus) else { return };
         let variance_weight = self.variance_weight;
         vectorize(
             #[inline(always)]

@@ -10,6 +10,7 @@ mod planner;
 mod query;
 mod refine;
 mod round;
+mod stop_rule;
 
 pub use self::calibration::{Calibration, REFERENCE_EFFORT, compute_recall};
 pub use self::planner::Search;

@@ -1,42 +1,25 @@
-//! The stop rule.
-//!
-//! The best rows found so far show how well centroids predict this query's neighbors: if they come
-//! from the first few nodes of a level, few more are hidden in later ones. So at each level the
-//! search visits a multiple of those rows' mean rank, and repeats until that target stops growing.
-//! The rule assumes nothing about the distribution of queries. See journal/stop-rule.md.
+//! Plans the rounds of one search, and collects their results.
 
 use vlake_core::Neighbor;
-use vlake_vector::QuantizedQuery;
+use vlake_vector::{QuantizedQuery, get_sort_key};
 
 use super::frontier::Frontier;
 use super::query::Query;
 use super::round::{Candidate, CellProbe, OpenedSegment, Probe, Round, RoundResult, Sample};
+use super::stop_rule::{self, BRANCH_RULE, CELL_RULE, CLUSTER_RULE, StopRule};
 use crate::ClusterId;
 
-/// A level's target is its multiplier times the mean rank to the power of its exponent.
-const CELL_MULTIPLIER: f32 = 14.0;
-const CELL_EXPONENT: f32 = 1.0;
-const CLUSTER_MULTIPLIER: f32 = 9.0;
-const CLUSTER_EXPONENT: f32 = 1.0;
-const BRANCH_MULTIPLIER: f32 = 9.0;
-/// Before any row is seen, a level's target is its factor times a power of the cluster count.
-const INITIAL_CELL_FACTOR: f32 = 4.0;
-const INITIAL_CLUSTER_FACTOR: f32 = 2.0;
-const INITIAL_EXPONENT: f32 = 0.4;
-const INITIAL_BRANCH_COUNT: f32 = 6.0;
-const BONUS_FACTOR: f32 = 1.2;
-const SAMPLE_COUNT: f32 = 32.0;
-/// A round that would add less than this share of the visited nodes is not worth its cost.
-const NEGLIGIBLE_SHARE: f32 = 0.15;
-
-/// The rule needs this many candidates, even for a smaller `k`.
+/// The stop rule needs this many candidates and samples, even for a smaller `k`.
 const MIN_CANDIDATE_COUNT: usize = 10;
+const MIN_SAMPLE_COUNT: usize = 48;
+/// A round that would add less than this share of the visited nodes is not worth its cost.
+const NEGLIGIBLE_SHARE: f32 = 0.1;
 
 /// The coordinator's state of one search:
 /// `while let Some(round) = search.plan_round(&query) { search.absorb(result of the round) }`.
 pub struct Search {
     k: usize,
-    effort: f32,
+    rule: StopRule,
     router_query: QuantizedQuery,
     branches: Frontier,
     clusters: Frontier,
@@ -47,6 +30,7 @@ pub struct Search {
     segments: Vec<OpenedSegment>,
     /// Best first.
     candidates: Vec<Candidate>,
+    /// The rows whose bound reaches the last candidate's key; the best are sorted to the front.
     samples: Vec<Sample>,
     scanned_row_count: u64,
 }
@@ -57,7 +41,7 @@ impl Search {
         let is_dot = query.half_squared_norm.is_none();
         let mut search = Self {
             k,
-            effort,
+            rule: StopRule::new(effort, query.model.get_cluster_count()),
             router_query: QuantizedQuery::new(&query.point),
             branches: Frontier::new(is_dot, query.model.root.len()),
             clusters: Frontier::new(is_dot, 512),
@@ -75,21 +59,13 @@ impl Search {
             &mut search.branches.scores,
         );
         search.branches.radii.extend_from_slice(&root.radii);
-        let cluster_count = query.model.get_cluster_count() as f32;
-        search.branches.target_count = (INITIAL_BRANCH_COUNT * effort.sqrt()).ceil() as usize;
-        search.clusters.target_count =
-            (INITIAL_CLUSTER_FACTOR * cluster_count.powf(INITIAL_EXPONENT) * effort.sqrt()).ceil()
-                as usize;
-        search.cells.target_count =
-            (INITIAL_CELL_FACTOR * cluster_count.powf(INITIAL_EXPONENT) * effort).ceil() as usize;
         search
     }
 
     /// Returns `None` when the search is complete.
     pub fn plan_round(&mut self, query: &Query<'_>) -> Option<Round> {
-        let best_samples = self.select_best_samples();
         loop {
-            let (clusters, cells) = self.find_pending_nodes(query, &best_samples);
+            let (clusters, cells) = self.find_pending_nodes(query);
             let is_short = self.candidates.len() < self.get_candidate_count();
             let is_negligible = |pending: &[u32], frontier: &Frontier| {
                 pending.len() as f32 <= NEGLIGIBLE_SHARE * frontier.get_visited_count() as f32
@@ -129,6 +105,7 @@ impl Search {
         if let Some(last) = self.candidates.get(self.get_candidate_count() - 1) {
             self.samples.retain(|sample| sample.bound >= last.key);
         }
+        self.sort_best_samples();
         self.scanned_row_count += result.scanned_row_count;
     }
 
@@ -138,6 +115,14 @@ impl Search {
 
     pub fn get_scanned_row_count(&self) -> u64 {
         self.scanned_row_count
+    }
+
+    /// If the best rows lie too close together for their codes to order them, as they do around a
+    /// deleted region, returns how many rows to search for and rescore from the data files.
+    pub fn get_rescore_count(&self, query: &Query<'_>) -> Option<usize> {
+        let samples = &self.samples[..self.get_best_sample_count()];
+        stop_rule::count_ambiguous_rows(query, samples, self.get_candidate_count())
+            .map(|count| self.k + count)
     }
 
     /// The nearest `k` live rows, or all if the index has fewer, with estimated distances.
@@ -159,40 +144,38 @@ impl Search {
         self.k.max(MIN_CANDIDATE_COUNT)
     }
 
-    /// Best first. Among equal rows, those of the earliest cells count, or a run of duplicates
-    /// would raise the target until all of it is scanned.
-    fn select_best_samples(&mut self) -> Vec<Sample> {
-        let compare = |left: &Sample, right: &Sample| {
-            right.key.total_cmp(&left.key).then(
-                (left.cell_node, left.cluster_node).cmp(&(right.cell_node, right.cluster_node)),
+    fn get_best_sample_count(&self) -> usize {
+        self.k.max(MIN_SAMPLE_COUNT).min(self.samples.len())
+    }
+
+    /// Among equal rows, those of the earliest cells come first, or a run of duplicates would raise
+    /// the targets until all of it is scanned.
+    fn sort_best_samples(&mut self) {
+        let get_key = |sample: &Sample| {
+            (
+                !get_sort_key(sample.key),
+                sample.cell_node,
+                sample.cluster_node,
+                sample.code_step.to_bits(),
             )
         };
-        let count = self.k.max(SAMPLE_COUNT as usize).min(self.samples.len());
+        let count = self.get_best_sample_count();
         if count < self.samples.len() {
-            self.samples.select_nth_unstable_by(count, compare);
+            self.samples.select_nth_unstable_by_key(count, get_key);
         }
-        self.samples[..count].sort_unstable_by(compare);
-        self.samples[..count].to_vec()
+        self.samples[..count].sort_unstable_by_key(get_key);
     }
 
     /// Updates each level's target, opens branches, and returns the clusters and cells to visit.
-    fn find_pending_nodes(
-        &mut self,
-        query: &Query<'_>,
-        samples: &[Sample],
-    ) -> (Vec<u32>, Vec<u32>) {
-        let is_dot = query.half_squared_norm.is_none();
-        let effort = self.effort;
-        let branch_rows = samples
-            .iter()
-            .map(|sample| (sample.key, self.cluster_nodes[sample.cluster_node as usize].1));
-        update_target(
-            &mut self.branches,
-            branch_rows,
-            BRANCH_MULTIPLIER * effort.sqrt(),
-            1.0,
-            is_dot,
-        );
+    fn find_pending_nodes(&mut self, query: &Query<'_>) -> (Vec<u32>, Vec<u32>) {
+        let samples = self.samples[..self.get_best_sample_count()].iter();
+        let cell_rows = samples.clone().filter_map(|sample| Some((sample.key, sample.cell_node?)));
+        let cluster_rows = samples.map(|sample| (sample.key, sample.cluster_node));
+        let branch_rows =
+            cluster_rows.clone().map(|(key, node)| (key, self.cluster_nodes[node as usize].1));
+        self.rule.measure_novelty(query, &self.cells, cell_rows.clone());
+
+        self.rule.update_target(&BRANCH_RULE, &mut self.branches, branch_rows);
         let branches = self.branches.find_pending();
         self.branches.mark_visited(&branches);
         for branch in branches {
@@ -207,16 +190,8 @@ impl Search {
                 query.model.cluster_ids[branch as usize].iter().map(|&cluster| (cluster, branch)),
             );
         }
-        let cluster_rows = samples.iter().map(|sample| (sample.key, sample.cluster_node));
-        update_target(
-            &mut self.clusters,
-            cluster_rows,
-            CLUSTER_MULTIPLIER * effort.sqrt(),
-            CLUSTER_EXPONENT,
-            is_dot,
-        );
-        let cell_rows = samples.iter().filter_map(|sample| Some((sample.key, sample.cell_node?)));
-        update_target(&mut self.cells, cell_rows, CELL_MULTIPLIER * effort, CELL_EXPONENT, is_dot);
+        self.rule.update_target(&CLUSTER_RULE, &mut self.clusters, cluster_rows);
+        self.rule.update_target(&CELL_RULE, &mut self.cells, cell_rows);
         (self.clusters.find_pending(), self.cells.find_pending())
     }
 
@@ -252,23 +227,5 @@ impl Search {
         probes.extend(clusters.iter().map(|&node| create_probe(node)));
         let best_keys = self.candidates.iter().map(|candidate| candidate.key).collect();
         Round { probes, candidate_count: self.get_candidate_count(), best_keys }
-    }
-}
-
-/// `best_rows` are (score, node), best first.
-fn update_target(
-    frontier: &mut Frontier,
-    best_rows: impl Iterator<Item = (f32, u32)> + Clone,
-    multiplier: f32,
-    exponent: f32,
-    is_dot: bool,
-) {
-    let bonus = frontier
-        .measure_bonus(best_rows.clone().take(MIN_CANDIDATE_COUNT))
-        .map(|bonus| BONUS_FACTOR * bonus);
-    frontier.update_priorities(bonus.or(is_dot.then_some(0.3)));
-    if let Some(mean_rank) = frontier.compute_mean_rank(best_rows.map(|(_, node)| node)) {
-        frontier.target_count =
-            frontier.target_count.max((multiplier * mean_rank.powf(exponent)).ceil() as usize);
     }
 }

@@ -12,7 +12,11 @@ use crate::run::MAX_CELL_ROW_COUNT;
 use crate::{Model, Overlay, RefineSection, ScanSection};
 
 /// A row's bound lies this many standard deviations above its estimate.
-const BOUND_DEVIATION_COUNT: f32 = 2.0;
+const BOUND_DEVIATION_COUNT: f32 = 2.1;
+
+/// The query's part outside the scan space meets only the little variance that rows have there, so
+/// its squared norm adds this much to a code's error, relative to the part inside.
+const OUTSIDE_ERROR_WEIGHT: f32 = 0.2;
 
 /// A segment or overlay of the cluster `round.probes[probe_index]`.
 pub struct Part<'a> {
@@ -54,6 +58,8 @@ pub struct Query<'a> {
     pub(super) half_squared_norm: Option<f32>,
     pub(super) distance_scale: DistanceScale,
     scan_query: QuantizedQuery,
+    /// Of the query's part outside the scan space.
+    outside_squared_norm: f32,
     tables: LookupTables,
     hits: Hits,
 }
@@ -76,6 +82,8 @@ impl<'a> Query<'a> {
             model,
             half_squared_norm: (model.transform.metric != Metric::Dot)
                 .then(|| compute_dot(&point, &point) / 2.0),
+            outside_squared_norm: compute_dot(&point, &point)
+                - compute_dot(&coordinates, &coordinates),
             point,
             distance_scale,
             scan_query: QuantizedQuery::new(&coordinates),
@@ -121,6 +129,12 @@ impl<'a> Query<'a> {
         result
     }
 
+    /// A code's error in a score grows with the query's distance from the point that has `score`, or
+    /// under dot with the query's norm, which is 1. Returns the square of that factor.
+    pub(super) fn get_squared_error_scale(&self, score: f32) -> f32 {
+        self.half_squared_norm.map_or(1.0, |_| (-2.0 * score).max(0.0))
+    }
+
     /// Adds the cells of the clusters that the round opens to `result`.
     fn score_cells(&self, round: &Round, parts: &[Part<'_>], result: &mut RoundResult) {
         let opened =
@@ -159,9 +173,9 @@ impl<'a> Query<'a> {
             (codec.get_relative_error(), self.tables.get_rounding_error());
         let mut plan = ScanPlan::default();
         let mut add_job = |blocks: &'p [u8], base_score: f32, source: Source| {
-            // The code's error grows with the query's distance from the centroid, which is 1 under dot.
-            let distance =
-                self.half_squared_norm.map_or(1.0, |_| (-2.0 * base_score).max(0.0).sqrt());
+            let squared_distance = self.get_squared_error_scale(base_score);
+            let outside = self.outside_squared_norm.clamp(0.0, squared_distance / 2.0);
+            let distance = (squared_distance - (1.0 - OUTSIDE_ERROR_WEIGHT) * outside).sqrt();
             let margin = BOUND_DEVIATION_COUNT * (code_error * distance + rounding_error);
             let first_index = (plan.jobs.len() * MAX_CELL_ROW_COUNT) as u32;
             plan.jobs.push(ScanJob { blocks, first_index, base_score, margin });

@@ -152,9 +152,11 @@ impl<'a> Refiner<'a> {
         }
         let score = self.compute_score(&entry);
         let key = score.min(bound);
+        let code_step = if entry.fine_code.is_empty() { entry.residual.scale } else { 0.0 };
         self.samples.push(Sample {
             key,
             bound,
+            code_step,
             cluster_node: probe.node,
             cell_node: source.cell_node,
         });

@@ -67,6 +67,8 @@ pub(super) struct Sample {
     /// bound holds only with high probability.
     pub key: f32,
     pub bound: f32,
+    /// The quantization step of the row's code; zero if it has a fine code.
+    pub code_step: f32,
     pub cluster_node: u32,
     /// `None` for a row of an overlay.
     pub cell_node: Option<u32>,
