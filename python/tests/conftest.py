@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import re
 import subprocess
 import sysconfig
 from collections.abc import Callable, Iterator
@@ -13,9 +14,14 @@ import pytest
 
 import vlake
 
+ROOT = Path(__file__).parents[2]
 BINARY = Path(sysconfig.get_path("scripts")) / "vlake"
 
 CreateTable = Callable[..., vlake.Table]
+
+
+def list_code_blocks(page: str, language: str) -> list[str]:
+    return re.findall(rf"^```{language}\n(.*?)^```", (ROOT / page).read_text(), re.M | re.S)
 
 
 @pytest.fixture(autouse=True, scope="session")

@@ -1,18 +1,15 @@
 """The examples of the manual run as they are printed."""
 
-import re
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+from conftest import ROOT, list_code_blocks
 
-ROOT = Path(__file__).parents[2]
 
-
-@pytest.mark.parametrize("page", ["docs/python.md"])
-def test_python_blocks_run_in_order(page: str, tmp_path: Path) -> None:
-    blocks = re.findall(r"^```python\n(.*?)^```", (ROOT / page).read_text(), re.M | re.S)
+def test_python_blocks_run_in_order(tmp_path: Path) -> None:
+    blocks = list_code_blocks("docs/python.md", "python")
     assert blocks
     subprocess.run([sys.executable, "-c", "\n".join(blocks)], cwd=tmp_path, check=True)
 

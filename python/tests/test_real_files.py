@@ -1,6 +1,5 @@
 """Parquet as pyarrow, pandas, Polars, DuckDB and Spark write it gives the same result."""
 
-import json
 import shutil
 import subprocess
 from collections.abc import Callable
@@ -15,7 +14,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import BINARY, CreateTable
+from conftest import BINARY, CreateTable, list_code_blocks
 
 import vlake
 
@@ -173,30 +172,22 @@ def test_bad_file_is_named_with_row_and_cause(
 
 
 def test_duckdb_reads_exactly_one_snapshot(
-    store: Path, url: str, create_table: CreateTable
+    store: Path,
+    url: str,
+    create_table: CreateTable,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
+    """Runs the SQL of docs/cli.md."""
+    (query,) = list_code_blocks("docs/cli.md", "sql")
+    monkeypatch.chdir(tmp_path)
+    Path("store").symlink_to(store)
+
     def read_snapshot(snapshot: int) -> list[tuple[int, str]]:
-        command = [
-            str(BINARY),
-            "files",
-            table.name,
-            f"--snapshot={snapshot}",
-            "--json",
-            "--url",
-            url,
-        ]
-        files = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)[
-            "files"
-        ]
-        paths = [str(store / file["path"]) for file in files]
-        query = """
-            select id, title
-            from read_parquet($paths, filename = true, file_row_number = true, union_by_name = true)
-            where not list_contains($deleted_rows[list_position($paths, filename)], file_row_number)
-            order by id
-        """
-        deleted_rows = [file["deleted_rows"] for file in files]
-        return duckdb.execute(query, {"paths": paths, "deleted_rows": deleted_rows}).fetchall()
+        command = [BINARY, "files", table.name, f"--snapshot={snapshot}", "--json", "--url", url]
+        Path("snapshot.json").write_bytes(subprocess.check_output(command))
+        with duckdb.connect() as database:
+            return database.sql(query).select("id, title").order("id").fetchall()
 
     table = create_table(DIMENSION, metric="l2")
     rows = create_rows()
