@@ -173,12 +173,17 @@ async fn search_view(
 ) -> Result<Answer> {
     let snapshot = &view.snapshot;
     validate_vector(snapshot.get_settings(), vector)?;
-    let mut answer = match &view.index {
-        Some(index) => {
-            search_index(context, table, index, vector, k, index.generation.search_effort).await?
+    let mut answer = Answer::default();
+    if let Some(index) = &view.index {
+        let search =
+            |k| search_index(context, table, index, vector, k, index.generation.search_effort);
+        answer = search(k).await?;
+        if let Some(rescore_count) = answer.rescore_count {
+            answer = Box::pin(search(rescore_count)).await?;
+            Box::pin(rescore_neighbors(context, view, vector, &mut answer.neighbors)).await?;
+            answer.neighbors.truncate(k);
         }
-        None => Answer::default(),
-    };
+    }
     let file_ids = snapshot.get_covered_end()..snapshot.get_next_file_id();
     scan_uncovered_files(context, view, file_ids, vector, k, &mut answer.neighbors).await?;
     Ok(answer)
@@ -276,7 +281,7 @@ async fn complete_answer(
     parameters: &Parameters,
     answer: Answer,
 ) -> Result<Outcome> {
-    let Answer { mut neighbors, probed_cluster_count, scanned_row_count } = answer;
+    let Answer { mut neighbors, probed_cluster_count, scanned_row_count, .. } = answer;
     let snapshot = &view.snapshot;
     if parameters.rescore && !parameters.exact {
         Box::pin(rescore_neighbors(context, view, vector, &mut neighbors)).await?;

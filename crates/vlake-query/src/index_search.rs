@@ -57,6 +57,8 @@ pub(crate) struct Answer {
     pub neighbors: Vec<Neighbor>,
     pub probed_cluster_count: u64,
     pub scanned_row_count: u64,
+    /// See [`Search::get_rescore_count`].
+    pub rescore_count: Option<usize>,
 }
 
 pub(crate) async fn search_index(
@@ -85,6 +87,7 @@ pub(crate) async fn search_index(
     Ok(Answer {
         probed_cluster_count: search.get_probed_cluster_count() as u64,
         scanned_row_count: search.get_scanned_row_count(),
+        rescore_count: search.get_rescore_count(&query),
         neighbors: search.finish(&query),
     })
 }
