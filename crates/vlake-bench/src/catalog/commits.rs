@@ -68,7 +68,7 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
             write_parquet(&*dataset, rows, FloatType::Float32, &mut content).map(|()| content)
         };
         let (content, key) =
-            (tokio::task::spawn_blocking(encode).await??, format!("append-{index}"));
+            (tokio::task::spawn_blocking(encode).await??, format!("commit-{index}"));
         let client = &clients[index % clients.len()];
         client.append(TABLE, RowFormat::Parquet, content.into(), Some(&key)).await?;
         Ok(())
@@ -86,9 +86,9 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let commit_count = (arguments.rate * duration.as_secs_f64()) as u64;
     let file_count = after.file_count - before.file_count;
     ensure!(file_count == commit_count, "{commit_count} appends added {file_count} files");
-    let problems = table.verify().await?;
-    ensure!(problems.is_empty(), "{}", problems.join("\n"));
     eprintln!("{traffic}commit latency      {latency}");
+    let problems = clients[0].verify_table(TABLE).await?.problems;
+    ensure!(problems.is_empty(), "{}", problems.join("\n"));
     let output = Output {
         commits_per_second: commit_count as f64 / seconds,
         latency,
