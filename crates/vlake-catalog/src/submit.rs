@@ -62,6 +62,8 @@ impl Table {
         let key = CommitKey::new(&objects.environment, client_key);
         let mut command = Command { key, change: Arc::new(change), side_object: None };
         let mut side_object_snapshot = 0;
+        // A committer that does not answer costs one timeout, not one in each attempt.
+        let mut may_forward = true;
         let first_snapshot = self.inner.head.get_id();
         let keys_after = if client_key.is_some() { 0 } else { first_snapshot };
         loop {
@@ -91,7 +93,9 @@ impl Table {
                 checked_snapshot: state.id,
                 command: command.clone(),
             };
-            let outcome = match self.forward_commit(&submission).await {
+            let forwarded = if may_forward { self.forward_commit(&submission).await } else { None };
+            may_forward = forwarded.is_some();
+            let outcome = match forwarded {
                 Some(outcome) => outcome,
                 None => self.commit_locally(submission).await?,
             };
