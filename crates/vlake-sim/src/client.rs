@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
-use vlake_api::{RowFormat, SearchRequest, SearchResponse};
+use vlake_api::{ErrorCode, GcResponse, RowFormat, SearchRequest, SearchResponse};
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use vlake_node::Node;
 use vlake_storage::Store;
@@ -17,7 +17,7 @@ use crate::{Machine, Simulation, TABLE, Write, trace};
 
 /// A healthy node answers within this time, whatever has happened to the others.
 const MAX_RESPONSE_TIME: Duration = Duration::from_secs(3);
-const CLIENT_TIMEOUT: Duration = Duration::from_secs(6);
+
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The largest `k`. It exceeds the simulated tables, so the answer must be every live row.
@@ -68,6 +68,10 @@ impl Machine {
             response: response.clone(),
         });
         Ok(response)
+    }
+
+    pub async fn collect_garbage(&self) -> Result<GcResponse> {
+        self.call("gc", None, false, async |node: Node| node.collect_garbage(TABLE).await).await
     }
 
     /// One attempt without an idempotency key. After an error the write's ids must not be used again.
@@ -140,7 +144,7 @@ impl Machine {
                 result = handler => result,
             }
         });
-        let result = match timeout(CLIENT_TIMEOUT, response).await {
+        let result = match timeout(simulation.get_config().client_timeout, response).await {
             Ok(response) => {
                 response.unwrap_or_else(|_| Err(Error::unavailable("connection reset")))
             }
@@ -155,7 +159,7 @@ impl Machine {
 
         let error = result.as_ref().err();
         let is_unavailable =
-            error.is_some_and(|error| vlake_api::ErrorCode::from(error.kind()).is_retryable());
+            error.is_some_and(|error| ErrorCode::from(error.kind()).is_retryable());
         let elapsed = sent_at.elapsed();
         if is_bounded && self.is_healthy_since(sent_at) {
             metrics::counter!("calls_to_healthy_nodes").increment(1);
@@ -196,22 +200,29 @@ impl Simulation {
     /// Returns its snapshot, and whether the first attempt succeeded.
     pub async fn write(&self, write: Write) -> (SnapshotId, bool) {
         let index = self.begin_write(write).await;
-        let snapshot =
-            self.retry(async |machine, key| machine.attempt_write(index, key).await).await;
+        let snapshot = self
+            .retry(
+                || self.choose_machine(),
+                async |machine, key| machine.attempt_write(index, key).await,
+            )
+            .await;
         (snapshot, !self.world.history.lock().writes[index].has_failed_attempt)
     }
 
     /// Returns the snapshot that recorded the request.
     pub async fn request_rebuild(&self) -> SnapshotId {
-        self.retry(async |machine, key| {
-            let send = async |node: Node| Ok(node.request_rebuild(TABLE, key).await?.snapshot);
-            machine.call("rebuild", None, true, send).await
-        })
+        self.retry(
+            || self.choose_machine(),
+            async |machine, key| {
+                let send = async |node: Node| Ok(node.request_rebuild(TABLE, key).await?.snapshot);
+                machine.call("rebuild", None, true, send).await
+            },
+        )
         .await
     }
 
-    pub(crate) async fn create_table(&self) {
-        let status = self.retry(async |machine, key| {
+    pub(crate) async fn create_table(&self, choose_machine: impl Fn() -> Machine) {
+        let status = self.retry(choose_machine, async |machine, key| {
             let request = self.get_config().table.clone();
             machine
                 .call("create", None, true, async |node: Node| {
@@ -224,24 +235,28 @@ impl Simulation {
     }
 
     /// Drops the table and creates an empty one of the same name.
-    pub async fn recreate_table(&self) {
+    pub async fn recreate_table(&self, choose_machine: impl Fn() -> Machine) {
         let started_at = self.get_store().get_time();
-        let response = self.retry(async |machine, key| {
+        let response = self.retry(&choose_machine, async |machine, key| {
             machine
                 .call("drop", None, true, async |node: Node| node.drop_table(TABLE, key).await)
                 .await
         });
         response.await;
-        self.create_table().await;
+        self.create_table(choose_machine).await;
         let snapshot = self.read_head().await.expect("the table exists").get_created_snapshot() - 1;
         tracing::info!(snapshot, "table was dropped");
         self.world.history.lock().drops.push((snapshot, started_at..self.get_store().get_time()));
     }
 
-    async fn retry<T>(&self, attempt: impl AsyncFn(Machine, Option<String>) -> Result<T>) -> T {
+    async fn retry<T>(
+        &self,
+        choose_machine: impl Fn() -> Machine,
+        attempt: impl AsyncFn(Machine, Option<String>) -> Result<T>,
+    ) -> T {
         let key = format!("{:x}", self.world.environment.generate_id());
         loop {
-            match attempt(self.choose_machine(), Some(key.clone())).await {
+            match attempt(choose_machine(), Some(key.clone())).await {
                 Ok(value) => return value,
                 Err(error) if error.kind() == ErrorKind::Unavailable => sleep(RETRY_DELAY).await,
                 Err(_) => sleep(10 * RETRY_DELAY).await,

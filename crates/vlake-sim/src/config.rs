@@ -40,6 +40,7 @@ pub struct Config {
     pub roles: Vec<Vec<Role>>,
     pub table: CreateTableRequest,
     pub latency: LatencyProfile,
+    pub client_timeout: Duration,
     /// Caches of a few KiB on S3 latency stand for a table that is far too large for its nodes. A
     /// search is then a long chain of reads, to which the promised response time does not apply.
     pub is_search_cold: bool,
@@ -61,6 +62,7 @@ impl Config {
                 ..CreateTableRequest::new(TABLE, dimension)
             },
             latency: FAST_OBJECT_STORE_LATENCY,
+            client_timeout: Duration::from_secs(6),
             is_search_cold: false,
             options: create_small_options(dimension),
         }

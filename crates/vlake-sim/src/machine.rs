@@ -160,7 +160,8 @@ impl Machine {
         self.lock_state().process.clone()
     }
 
-    pub(crate) fn record_disturbance(&self, duration: Duration) {
+    /// Exempts the node from the promised response time until `duration` has passed.
+    pub fn record_disturbance(&self, duration: Duration) {
         let mut state = self.lock_state();
         state.disturbed_until = state.disturbed_until.max(Some(Instant::now() + duration));
     }

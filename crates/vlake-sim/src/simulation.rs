@@ -53,7 +53,7 @@ tracing::debug!(?roles, ?table, ?latency, ?options.catalog, ?options.indexer, ?o
 let simulation = Simulation::new(config);
         let run = async {
             simulation.heal();
-            simulation.create_table().await;
+            simulation.create_table(|| simulation.choose_machine()).await;
             scenario(&simulation).await
         };
         let run =
@@ -189,6 +189,11 @@ impl Simulation {
     pub fn isolate_machine(&self, index: usize) {
         let links = (0..self.world.machines.len()).flat_map(|peer| [(index, peer), (peer, index)]);
         self.world.links.lock().cut.extend(links);
+    }
+
+    /// Loses the messages of one direction.
+    pub fn cut_link(&self, source: usize, destination: usize) {
+        self.world.links.lock().cut.insert((source, destination));
     }
 
     /// Ends every fault, and starts the machines that are down.

@@ -7,10 +7,9 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use vlake_node::Node;
 
 use crate::config::choose;
-use crate::{Query, Row, Simulation, TABLE, Write};
+use crate::{Query, Row, Simulation, Write};
 
 const IDS_PER_WRITER: i64 = 1_000_000;
 
@@ -121,11 +120,10 @@ impl Simulation {
             sleep(Duration::from_millis(rng.random_range(0..3000))).await;
             let may_drop_table = self.world.history.lock().may_drop_table;
             match rng.random_range(0..6) {
-                0 if may_drop_table => self.recreate_table().await,
+                0 if may_drop_table => self.recreate_table(|| self.choose_machine()).await,
                 0..2 => drop(self.request_rebuild().await),
                 _ => {
-                    let collect = async |node: Node| node.collect_garbage(TABLE).await;
-                    self.choose_machine().call("gc", None, false, collect).await.ok();
+                    self.choose_machine().collect_garbage().await.ok();
                 }
             }
         }

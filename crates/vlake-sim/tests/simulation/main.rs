@@ -1,0 +1,12 @@
+//! Random and scripted runs of the simulator.
+//!
+//! A scripted run forces one race and asserts that it happened. As in a random run, every answer is
+//! checked against the model, and the cluster must make progress afterwards. The races that need
+//! only the catalog are in that crate's tests.
+
+mod corruption;
+mod index_races;
+mod query_races;
+mod seeds;
+mod support;
+mod write_races;
