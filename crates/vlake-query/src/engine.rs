@@ -1,7 +1,7 @@
 //! The public interface, and the state that all queries of a node share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use vlake_api::{BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse};
 use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, Snapshot};
@@ -276,11 +276,12 @@ pub(crate) struct Context<'a> {
     pub engine: &'a Arc<Engine>,
     pub priority: Priority,
     read_count: AtomicU64,
+    first_call_at: OnceLock<Instant>,
 }
 
 impl<'a> Context<'a> {
     pub fn new(engine: &'a Arc<Engine>, priority: Priority) -> Self {
-        Self { engine, priority, read_count: AtomicU64::new(0) }
+        Self { engine, priority, read_count: AtomicU64::new(0), first_call_at: OnceLock::new() }
     }
 
     /// Counts store reads that the query waited for, on this node or another.
@@ -290,6 +291,11 @@ impl<'a> Context<'a> {
 
     pub fn get_read_count(&self) -> u64 {
         self.read_count.load(Ordering::Relaxed)
+    }
+
+    /// The time since the first call of this method, which precedes the first call to a peer.
+    pub fn measure_fan_out_time(&self) -> Duration {
+        self.first_call_at.get_or_init(Instant::now).elapsed()
     }
 
     /// Whether a scan of `value_count` vector components should run in the calling task.

@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout};
 use vlake_cluster::{Address, Role, View};
-use vlake_core::{ErrorKind, Result};
+use vlake_core::{ErrorKind, Priority, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::engine::Engine;
+use crate::engine::{Context, Engine};
 
 /// Ends calls that hang. A slow call has been hedged long before.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(600);
@@ -97,21 +97,25 @@ struct PeerLoad {
 struct Call<'a> {
     loads: &'a PeerLoads,
     peer: &'a Address,
+    priority: Priority,
     started_at: Instant,
     hedge_delay: Duration,
 }
 
 impl PeerLoads {
-    fn start_call<'a>(&'a self, peer: &'a Address) -> Call<'a> {
+    fn start_call<'a>(&'a self, peer: &'a Address, priority: Priority) -> Call<'a> {
         let mut state = self.0.lock();
         state.peers.entry(peer.clone()).or_default().call_count += 1;
         let hedge_delay = state.mean_latency * HEDGE_LATENCY_FACTOR;
-        Call { loads: self, peer, started_at: Instant::now(), hedge_delay }
+        Call { loads: self, peer, priority, started_at: Instant::now(), hedge_delay }
     }
 }
 
 impl Call<'_> {
     fn record_success(&self) {
+        if self.priority == Priority::Background {
+            return;
+        }
         let mean_latency = &mut self.loads.0.lock().mean_latency;
         let total = *mean_latency * (LATENCY_WINDOW_SIZE - 1) + self.started_at.elapsed();
         *mean_latency = total / LATENCY_WINDOW_SIZE;
@@ -154,14 +158,14 @@ type OwnedItem<'a, W> = (<W as Work>::Item, &'a [Address]);
 
 /// Returns outputs that together cover each of `items` exactly once.
 pub(crate) fn distribute_work<'a, W: Work>(
-    engine: &'a Engine,
+    context: &'a Context<'a>,
     work: &'a W,
     items: Vec<OwnedItem<'a, W>>,
     tried_peers: Vec<&'a Address>,
 ) -> BoxFuture<'a, Result<Vec<W::Output>>> {
     let mut local_items = Vec::new();
     let mut groups: Vec<(&Address, Vec<OwnedItem<'a, W>>)> = Vec::new();
-    let (state, now) = (engine.peer_loads.0.lock(), Instant::now());
+    let (state, now) = (context.engine.peer_loads.0.lock(), Instant::now());
     for (item, owners) in items {
         // A peer that gets a request anyway is preferred, which keeps the fan-out small.
         let compute_cost = |peer: &&Address| {
@@ -184,7 +188,7 @@ pub(crate) fn distribute_work<'a, W: Work>(
 
     let calls: Vec<_> = groups
         .into_iter()
-        .map(|(peer, group)| call_with_hedging(engine, work, peer, group, tried_peers.clone()))
+        .map(|(peer, group)| call_with_hedging(context, work, peer, group, tried_peers.clone()))
         .collect();
     let run_local_items = async move {
         if local_items.is_empty() {
@@ -203,19 +207,26 @@ pub(crate) fn distribute_work<'a, W: Work>(
 }
 
 async fn call_with_hedging<'a, W: Work>(
-    engine: &'a Engine,
+    context: &'a Context<'a>,
     work: &'a W,
     peer: &'a Address,
     group: Vec<OwnedItem<'a, W>>,
     mut tried_peers: Vec<&'a Address>,
 ) -> Result<Vec<W::Output>> {
-    let options = &engine.options;
+    let options = &context.engine.options;
     tried_peers.push(peer);
     let has_replica =
         group.iter().all(|(_, owners)| owners.iter().any(|owner| !tried_peers.contains(&owner)));
-    let call = engine.peer_loads.start_call(peer);
-    let min_delay = if has_replica { options.min_hedge_delay } else { options.fallback_delay };
-    let hedge_delay = call.hedge_delay.max(min_delay).min(options.fallback_delay);
+    let call = context.engine.peer_loads.start_call(peer, context.priority);
+    let hedge_delay = match context.priority {
+        Priority::Background => options.fallback_delay,
+        Priority::Foreground => {
+            // All rounds of a query share one `fallback_delay`.
+            let remaining = options.fallback_delay.saturating_sub(context.measure_fan_out_time());
+            let delay = if has_replica { call.hedge_delay.min(remaining) } else { remaining };
+            delay.max(options.min_hedge_delay)
+        }
+    };
     let items = group.iter().map(|(item, _)| *item).collect();
     let mut primary = std::pin::pin!(work.run_on_peer(peer, items));
 
@@ -230,11 +241,12 @@ async fn call_with_hedging<'a, W: Work>(
             tracing::debug!(%peer, %error, "owner failed");
             metrics::counter!("vlake_query_failovers_total").increment(1);
             call.penalize_peer(options.peer_penalty);
-            distribute_work(engine, work, group, tried_peers).await
+            distribute_work(context, work, group, tried_peers).await
         }
         Err(_late) => {
             metrics::counter!("vlake_query_hedges_total").increment(1);
-            match future::select(primary, distribute_work(engine, work, group, tried_peers)).await {
+            match future::select(primary, distribute_work(context, work, group, tried_peers)).await
+            {
                 Either::Left((Ok(output), _)) => {
                     call.record_success();
                     Ok(vec![output])

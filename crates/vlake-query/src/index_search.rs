@@ -113,7 +113,7 @@ impl RoundWork<'_> {
         };
         let probes = self.probes.iter().enumerate().map(locate_probe).collect();
         let mut merged = RoundResult::default();
-        for result in distribute_work(engine, &self, probes, Vec::new()).await? {
+        for result in distribute_work(self.context, &self, probes, Vec::new()).await? {
             merged.merge(result);
         }
         Ok(merged)

@@ -224,7 +224,7 @@ impl FileWork<'_> {
         let items =
             files.iter().zip(&owners).map(|(file, owners)| (file.id, &owners[..])).collect();
         let mut neighbors = Vec::new();
-        for others in distribute_work(engine, self, items, Vec::new()).await? {
+        for others in distribute_work(self.context, self, items, Vec::new()).await? {
             merge_neighbors(&mut neighbors, others, self.k);
         }
         Ok(neighbors)

@@ -6,7 +6,7 @@ use tokio::time::{Instant, sleep};
 use vlake_api::{SearchRequest, SearchResult};
 use vlake_cluster::{Partition, Role};
 use vlake_core::ErrorKind;
-use vlake_storage::Store;
+use vlake_storage::{Fault, Store};
 
 use crate::harness::{K, TABLE, TestCluster, measure_index_bytes};
 
@@ -52,6 +52,21 @@ async fn search_reads_the_store_when_all_owners_are_paused() {
     }
     let (max_latency, read_count) = search_remotely(&cluster, &expected).await;
     assert!(read_count > 0 && max_latency < Duration::from_secs(3), "{max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn owners_that_answer_only_pings_cost_one_fallback_delay_in_all() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let nodes = cluster.start_query_nodes(2, 16 << 10).await;
+    let expected = cluster.search_all(&cluster.writer).await;
+    for node in &nodes {
+        node.store.set_fault_hook(|request| {
+            let is_scan = request.path.ends_with(".base") || request.path.ends_with(".parquet");
+            is_scan.then(|| Fault::PauseBefore(Box::pin(std::future::pending())))
+        });
+    }
+    let (max_latency, _) = search_remotely(&cluster, &expected[..3]).await;
+    assert!((1.0..1.3).contains(&max_latency.as_secs_f64()), "{max_latency:?}");
 }
 
 #[tokio::test(start_paused = true)]
