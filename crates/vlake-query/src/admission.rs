@@ -4,6 +4,9 @@
 //! they queue in the runtime before they are counted, and most counted ones only wait for the
 //! freshness probe. The signal is therefore the queue delay itself. While work arrives at a queue,
 //! an empty job passes through it again and again, and a late one closes admission.
+//!
+//! One stall also delays a probe, but the node then catches up by itself. So refusals begin only
+//! when two probes in a row are very late, and from then on hold the delay at its limit.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -26,16 +29,29 @@ const IDLE: u64 = u64::MAX;
 /// or one long job, also delays the probe.
 const MIN_ARRIVAL_COUNT: usize = 32;
 
+/// Two probes must be this many times later than the limit before the first refusal.
+const ONSET_DELAY_FACTOR: u32 = 2;
+
+/// A node counts as overloaded for this long after a refusal.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
+
 /// A peer's query has already cost work, so it is refused later than a new one.
 const PEER_DELAY_FACTOR: u32 = 3;
 
+/// Times are in microseconds since `started_at`.
 struct DelayProbe {
     started_at: Instant,
-    /// When the current probe would complete on an idle node, since `started_at`.
+    /// When the current probe would complete on an idle node.
     due_micros: AtomicU64,
+    previous_delay_micros: AtomicU64,
+    overloaded_until_micros: AtomicU64,
     /// Since the previous probe completed.
     arrival_count: AtomicUsize,
     first_arrival: Notify,
+}
+
+fn convert_to_micros(duration: Duration) -> u64 {
+    duration.as_micros() as u64
 }
 
 impl DelayProbe {
@@ -43,6 +59,8 @@ impl DelayProbe {
         Self {
             started_at: Instant::now(),
             due_micros: AtomicU64::new(IDLE),
+            previous_delay_micros: AtomicU64::new(0),
+            overloaded_until_micros: AtomicU64::new(0),
             arrival_count: AtomicUsize::new(0),
             first_arrival: Notify::new(),
         }
@@ -54,11 +72,23 @@ impl DelayProbe {
         }
     }
 
-    fn is_later_than(&self, max_delay: Duration) -> bool {
-        self.arrival_count.load(Ordering::Relaxed) >= MIN_ARRIVAL_COUNT && {
-            let due = Duration::from_micros(self.due_micros.load(Ordering::Relaxed));
-            self.started_at.elapsed().saturating_sub(due) > max_delay
+    fn detect_overload(&self, max_delay: Duration) -> bool {
+        if self.arrival_count.load(Ordering::Relaxed) < MIN_ARRIVAL_COUNT {
+            return false;
         }
+        let now = convert_to_micros(self.started_at.elapsed());
+        let delay = now.saturating_sub(self.due_micros.load(Ordering::Relaxed));
+        let is_overloaded = if now < self.overloaded_until_micros.load(Ordering::Relaxed) {
+            delay > convert_to_micros(max_delay)
+        } else {
+            let previous_delay = self.previous_delay_micros.load(Ordering::Relaxed);
+            delay.min(previous_delay) > convert_to_micros(max_delay * ONSET_DELAY_FACTOR)
+        };
+        if is_overloaded {
+            let until = now + convert_to_micros(OVERLOAD_DURATION);
+            self.overloaded_until_micros.store(until, Ordering::Relaxed);
+        }
+        is_overloaded
     }
 
     /// The timer itself measures the runtime's queue, and `pass_queue` may add another.
@@ -66,9 +96,11 @@ impl DelayProbe {
         loop {
             self.first_arrival.notified().await;
             let due_at = Instant::now() + PROBE_INTERVAL;
-            self.due_micros.store((due_at - self.started_at).as_micros() as u64, Ordering::Relaxed);
+            self.due_micros.store(convert_to_micros(due_at - self.started_at), Ordering::Relaxed);
             sleep_until(due_at).await;
             pass_queue().await;
+            self.previous_delay_micros
+                .store(convert_to_micros(due_at.elapsed()), Ordering::Relaxed);
             self.due_micros.store(IDLE, Ordering::Relaxed);
             self.arrival_count.store(0, Ordering::Relaxed);
         }
@@ -130,7 +162,9 @@ impl Admission {
     }
 
     fn check_delay(&self, max_delay: Duration) -> Result<()> {
-        if self.runtime_probe.is_later_than(max_delay) || self.pool_probe.is_later_than(max_delay) {
+        if self.runtime_probe.detect_overload(max_delay)
+            || self.pool_probe.detect_overload(max_delay)
+        {
             let message = format!("searches wait longer than {max_delay:?} for a thread");
             return Err(self.create_refusal(message));
         }
@@ -147,4 +181,52 @@ pub(crate) async fn run_delay_probes(engine: Arc<Engine>) {
     let Admission { runtime_probe, pool_probe, .. } = &engine.admission;
     let pass_pool = || engine.environment.compute().run(Priority::Foreground, || ());
     future::join(runtime_probe.run(|| future::ready(())), pool_probe.run(pass_pool)).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const MAX_DELAY: Duration = Duration::from_millis(20);
+
+    /// Offers 100 queries a millisecond, and returns how many of them are refused.
+    async fn count_refusals(probe: &DelayProbe, duration_millis: usize) -> usize {
+        let mut refused_count = 0;
+        for _ in 0..duration_millis {
+            for _ in 0..100 {
+                match probe.detect_overload(MAX_DELAY) {
+                    true => refused_count += 1,
+                    false => probe.record_arrival(),
+                }
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+        refused_count
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_lasting_delay_causes_refusals() {
+        let (probe, queue_delay) = (DelayProbe::new(), Cell::new(Duration::ZERO));
+        let offer_queries = async {
+            queue_delay.set(10 * MAX_DELAY);
+            assert_eq!(count_refusals(&probe, 100).await, 0);
+            queue_delay.set(Duration::ZERO);
+            assert_eq!(count_refusals(&probe, 300).await, 0, "one stall caused refusals");
+
+            queue_delay.set(3 * MAX_DELAY);
+            assert!(count_refusals(&probe, 1000).await > 50_000);
+            queue_delay.set(Duration::ZERO);
+            count_refusals(&probe, 70).await;
+            assert_eq!(count_refusals(&probe, 300).await, 0, "refusals outlasted the overload");
+        };
+        tokio::select! {
+            biased;
+            () = probe.run(|| sleep(queue_delay.get())) => {}
+            () = offer_queries => {}
+        }
+    }
 }

@@ -19,7 +19,7 @@ pub struct QueryOptions {
     pub release_delay: Duration,
     /// The shortest wait for an owner before its replica gets the same request.
     pub min_hedge_delay: Duration,
-    /// The wait for the last owner before this node reads from the store instead.
+    /// How long a query waits for owners, over all its rounds, before it also reads the store.
     pub fallback_delay: Duration,
     /// How long a peer that failed or lost to a hedged request is the last choice.
     pub peer_penalty: Duration,
@@ -27,7 +27,7 @@ pub struct QueryOptions {
     pub retry_interval: Duration,
     /// The interval at which a query node looks for tables that it does not follow yet.
     pub table_discovery_interval: Duration,
-    /// New queries are refused while work waits longer than this for a thread.
+    /// Under overload, new queries are refused while work waits longer than this for a thread.
     pub max_queue_delay: Duration,
     pub max_concurrent_query_count: usize,
     /// Bounds a calibration, for which a generation's publication waits.
@@ -55,7 +55,7 @@ impl Default for QueryOptions {
             peer_penalty: Duration::from_millis(500),
             retry_interval: Duration::from_secs(1),
             table_discovery_interval: Duration::from_secs(10),
-            max_queue_delay: Duration::from_millis(30),
+            max_queue_delay: Duration::from_millis(25),
             max_concurrent_query_count: 16_384,
             calibration_timeout: Duration::from_secs(8),
             monitor_cpu_share: 0.02,
