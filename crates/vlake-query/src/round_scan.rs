@@ -148,9 +148,13 @@ impl IndexView {
         query: &mut Query<'_>,
         round: &Round,
     ) -> Option<RoundResult> {
+        let cluster_row_count = self.snapshot.get_row_count() / model.get_cluster_count() as u64;
+        let row_count = round.probes.len() as u64 * cluster_row_count;
+        if !context.is_inline(row_count * self.snapshot.get_settings().dimension as u64) {
+            return None;
+        }
         let resolved = self.resolved.load();
         let mut parts = Vec::with_capacity(2 * round.probes.len());
-        let mut row_count = 0;
         for (probe_index, &Probe { cluster, .. }) in round.probes.iter().enumerate() {
             let shard_index = model.get_shard(cluster) as usize;
             let shard = match resolved[shard_index].get() {
@@ -161,15 +165,11 @@ impl IndexView {
                 }
             };
             let (scans, refines) = (shard.scans.as_ref()?, shard.refines.as_ref()?);
-            for index in shard.directory.find_cluster(cluster) {
-                row_count += u64::from(shard.directory.get_segments()[index].row_count);
+            for index in shard.find_segments(cluster) {
                 let (scan, refine) = (&scans[index], Refine::Resident(&refines[index]));
                 parts.push(Part { probe_index, rows: Rows::Segment { scan, refine } });
             }
             parts.extend(self.create_overlay_part(&shard.overlays, cluster, probe_index));
-        }
-        if !context.is_inline(row_count * self.snapshot.get_settings().dimension as u64) {
-            return None;
         }
         self.scan_parts(query, round, &parts).ok()
     }
@@ -208,7 +208,7 @@ impl IndexView {
         let (mut segments, mut overlays, mut result) = (vec![], vec![], RoundResult::default());
         for (probe_index, probe) in round.probes.iter().enumerate() {
             let shard = &shards[shard_indexes.partition_point(|&i| i < get_shard_index(probe))];
-            let segment_indexes = shard.directory.find_cluster(probe.cluster);
+            let segment_indexes = shard.find_segments(probe.cluster);
             segments
                 .extend(segment_indexes.map(|i| locate_segment(context, shard, i, probe_index)));
             if shard.overlays.file_ids.end >= self.covered_end {

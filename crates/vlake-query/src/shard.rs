@@ -25,6 +25,8 @@ use crate::weak_map::ObjectKey;
 pub(crate) struct Shard {
     pub key: ObjectKey,
     pub directory: Arc<SegmentDirectory>,
+    /// The first segment of each of the shard's clusters, then the segment count.
+    segment_starts: Arc<[u32]>,
     /// The sizes of all sections of each kind.
     pub scan_bytes: u64,
     pub refine_bytes: u64,
@@ -32,6 +34,14 @@ pub(crate) struct Shard {
     pub scans: Option<Arc<[ScanSection]>>,
     pub refines: Option<Arc<[RefineSection]>>,
     pub overlays: Arc<Overlays>,
+}
+
+impl Shard {
+    /// Returns indexes into the directory's segments, without its binary search.
+    pub fn find_segments(&self, cluster: ClusterId) -> Range<usize> {
+        let index = (cluster - self.overlays.first_cluster) as usize;
+        self.segment_starts[index] as usize..self.segment_starts[index + 1] as usize
+    }
 }
 
 /// The shard's entries of the files `file_ids`, which start where its base run ends.
@@ -220,7 +230,9 @@ impl IndexView {
         let directory = context.engine.loader.read(&base.object.path, range, decode).await?;
         let clusters = model.get_shard_clusters(index as ShardId);
         let segments = directory.get_segments();
+        let find_start = |cluster| directory.find_cluster(cluster).start as u32;
         Ok(Shard {
+            segment_starts: (clusters.start..=clusters.end).map(find_start).collect(),
             scan_bytes: segments.iter().map(|info| get_range_size(&info.scan)).sum(),
             refine_bytes: segments.iter().map(|info| get_range_size(&info.refine)).sum(),
             key: self.create_key(&base.object.path),
