@@ -11,6 +11,7 @@ use vlake_index::{Model, Probe, Query, Round, RoundResult, Search};
 use crate::engine::{Context, Engine};
 use crate::fan_out::{CALL_TIMEOUT, Work, distribute_work};
 use crate::index_view::IndexView;
+use crate::resident_scan::DiskReaders;
 use crate::table::TableState;
 
 const SCAN_ROUND: Service<RoundRequest, Reply<RoundResult>> = Service::new("query.scan_round.v1");
@@ -74,15 +75,23 @@ pub(crate) async fn search_index(
     let mut query = Query::new(model, vector);
     let mut search = Search::new(&query, k, effort);
     while let Some(mut round) = search.plan_round(&query) {
-        let result = match index.try_scan_inline(context, model, &mut query, &round) {
-            Some(result) => result,
-            None => {
-                let probes = std::mem::take(&mut round.probes);
-                let work = RoundWork { context, index, model, vector, round, probes };
-                Box::pin(work.distribute(table)).await.inspect_err(report_error)?
-            }
-        };
-        search.absorb(result);
+        if context.is_inline(index.estimate_value_count(model, &round))
+            && let Some(result) = index.scan_resident(model, &mut query, &round, None)
+        {
+            search.absorb(result);
+            continue;
+        }
+        if index.is_round_resident(model, &round, context.engine.loader.disk.is_some()) {
+            let job = PoolJob::new(context, index, model, vector);
+            let remaining_round;
+            (remaining_round, search) =
+                context.compute(move || (job.continue_search(&mut search, round), search)).await;
+            let Some(remaining_round) = remaining_round else { break };
+            round = remaining_round;
+        }
+        let probes = std::mem::take(&mut round.probes);
+        let work = RoundWork { context, index, model, vector, round, probes };
+        search.absorb(Box::pin(work.distribute(table)).await.inspect_err(report_error)?);
     }
     Ok(Answer {
         probed_cluster_count: search.get_probed_cluster_count() as u64,
@@ -90,6 +99,43 @@ pub(crate) async fn search_index(
         rescore_count: search.get_rescore_count(&query),
         neighbors: search.finish(&query),
     })
+}
+
+/// A scan of resident sections that is too long for an I/O thread, or reads the disk cache.
+struct PoolJob {
+    index: Arc<IndexView>,
+    model: Arc<Model>,
+    vector: Vec<f32>,
+    disk: DiskReaders,
+}
+
+impl PoolJob {
+    fn new(
+        context: &Context<'_>,
+        index: &Arc<IndexView>,
+        model: &Arc<Model>,
+        vector: &[f32],
+    ) -> Self {
+        let disk = DiskReaders::new(context.engine.loader.disk.clone());
+        Self { index: index.clone(), model: model.clone(), vector: vector.to_vec(), disk }
+    }
+
+    fn scan_round(self, round: &Round) -> Option<RoundResult> {
+        let mut query = Query::new(&self.model, &self.vector);
+        self.index.scan_resident(&self.model, &mut query, round, Some(&self.disk))
+    }
+
+    /// Runs `round` and all that follow. Returns the first one that this node cannot complete.
+    fn continue_search(self, search: &mut Search, mut round: Round) -> Option<Round> {
+        let mut query = Query::new(&self.model, &self.vector);
+        while let Some(result) =
+            self.index.scan_resident(&self.model, &mut query, &round, Some(&self.disk))
+        {
+            search.absorb(result);
+            round = search.plan_round(&query)?;
+        }
+        Some(round)
+    }
 }
 
 struct RoundWork<'a> {
@@ -154,10 +200,20 @@ async fn scan_round(
     context: &Context<'_>,
     index: &Arc<IndexView>,
     vector: &[f32],
-    round: Round,
+    mut round: Round,
 ) -> Result<RoundResult> {
     let model = index.load_model(context).await?;
-    let result = index.try_scan_inline(context, model, &mut Query::new(model, vector), &round);
+    let result;
+    if context.is_inline(index.estimate_value_count(model, &round))
+        && index.is_round_resident(model, &round, false)
+    {
+        result = index.scan_resident(model, &mut Query::new(model, vector), &round, None);
+    } else if index.is_round_resident(model, &round, context.engine.loader.disk.is_some()) {
+        let job = PoolJob::new(context, index, model, vector);
+        (result, round) = context.compute(move || (job.scan_round(&round), round)).await;
+    } else {
+        result = None;
+    }
     match result {
         Some(result) => Ok(result),
         None => Box::pin(index.load_and_scan(context, vector, round)).await,

@@ -12,6 +12,7 @@
 
 mod admission;
 mod calibration;
+mod cold_scan;
 mod coordinator;
 mod data_files;
 mod engine;
@@ -23,7 +24,7 @@ mod loader;
 mod options;
 mod recall_monitor;
 mod residency;
-mod round_scan;
+mod resident_scan;
 mod shard;
 mod table;
 mod uncovered;

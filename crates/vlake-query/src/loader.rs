@@ -270,7 +270,7 @@ impl Loader {
         Ok(opened)
     }
 
-    fn is_on_disk(&self, key: &ObjectKey, range: &Range<u64>) -> bool {
+    pub fn is_on_disk(&self, key: &ObjectKey, range: &Range<u64>) -> bool {
         self.disk.as_ref().is_some_and(|disk| disk.contains(&format_disk_key(key, range)))
     }
 

@@ -226,11 +226,7 @@ fn plan_loads(engine: &Engine) -> Vec<(Demand, Level)> {
         }
     }
     if has_released {
-        let tables = engine.list_open_tables();
-        tables
-            .iter()
-            .flat_map(|table| table.list_indexes())
-            .for_each(|i| i.reset_resolved_shards());
+        reset_resolved_shards(engine);
     }
     record_metrics(usage);
 
@@ -245,6 +241,12 @@ fn plan_loads(engine: &Engine) -> Vec<(Demand, Level)> {
     // Directories first: the plan is complete only when the sizes of all sections are known.
     loads.sort_by_key(|(demand, level)| (*level > Level::Directory, !demand.is_owned));
     loads
+}
+
+fn reset_resolved_shards(engine: &Engine) {
+    for table in engine.list_open_tables() {
+        table.list_indexes().iter().for_each(|index| index.reset_resolved_shards());
+    }
 }
 
 fn record_metrics(usage: MemoryUsage) {
@@ -298,5 +300,8 @@ async fn load_level(context: &Context<'_>, demand: &Demand, level: Level) -> Res
         shard.scans = Some(scans.into());
         shard.refines = keeps_refine.then(|| refines.into());
     });
+    if shard.scans.is_some() {
+        reset_resolved_shards(engine);
+    }
     Ok(())
 }

@@ -1,19 +1,18 @@
-//! Scans the clusters of one search round on this node, whatever it has loaded of them.
+//! Scans the clusters of one search round on this node, and loads whatever is missing for that.
 
-use std::cell::OnceCell;
 use std::sync::Arc;
 
 use futures::future;
-use vlake_core::{Error, FileId, Result, RowIdRef};
+use vlake_core::{Error, Result};
 use vlake_index::{
-    ClusterId, MissingSections, Model, Part, Probe, Query, Refine, RefineSection, Round,
-    RoundResult, Rows, ScanSection, SegmentInfo,
+    MissingSections, Model, Part, Probe, Query, Refine, RefineSection, Round, RoundResult, Rows,
+    ScanSection, SegmentInfo,
 };
-use vlake_storage::DiskCache;
 
 use crate::engine::Context;
 use crate::index_view::IndexView;
-use crate::loader::{Item, format_disk_key, get_range_size, split_by_size};
+use crate::loader::{Item, get_range_size, split_by_size};
+use crate::resident_scan::DiskReaders;
 use crate::shard::{Overlays, Shard};
 
 /// A segment of a probed cluster, with the sections that are not resident in its shard.
@@ -23,8 +22,7 @@ struct ProbedSegment {
     segment_index: usize,
     scan: Option<Arc<ScanSection>>,
     refine: Option<Arc<RefineSection>>,
-    /// Set while the refine section is expected in the disk cache.
-    disk_key: Option<String>,
+    is_refine_on_disk: bool,
 }
 
 impl ProbedSegment {
@@ -45,7 +43,7 @@ impl ProbedSegment {
     /// The most that a scan of the segment may have to load.
     fn get_load_size_bytes(&self) -> u64 {
         let SegmentInfo { scan, refine, .. } = self.get_info();
-        let needs_refine = self.get_refine().is_none() && self.disk_key.is_none();
+        let needs_refine = self.get_refine().is_none() && !self.is_refine_on_disk;
         u64::from(self.get_scan().is_none()) * get_range_size(scan)
             + u64::from(needs_refine) * get_range_size(refine)
     }
@@ -64,23 +62,16 @@ struct Batch {
 
 impl Batch {
     /// The parts' indexes in an error are indexes into `segments`.
-    fn scan(&self, disk: Option<&DiskCache>) -> Result<RoundResult, MissingSections> {
+    fn scan(&self, disk: &DiskReaders) -> Result<RoundResult, MissingSections> {
         let disk_readers: Vec<_> = self
             .segments
             .iter()
-            .map(|segment| {
-                let reader = OnceCell::new();
-                move |offset: u64, output: &mut [u8]| {
-                    let reader =
-                        reader.get_or_init(|| disk?.open_reader(segment.disk_key.as_ref()?));
-                    reader.as_ref().is_some_and(|reader| reader.read_at(offset as usize, output))
-                }
-            })
+            .map(|it| disk.create_reader(&it.shard, it.segment_index))
             .collect();
         let segments = self.segments.iter().zip(&disk_readers).map(|(segment, disk_reader)| {
             let refine = match segment.get_refine() {
                 Some(refine) => Refine::Resident(refine),
-                None if segment.disk_key.is_some() => Refine::Cached(disk_reader),
+                None if segment.is_refine_on_disk => Refine::Cached(disk_reader),
                 None => Refine::Absent,
             };
             let scan = segment.get_scan().expect("the scan sections of a batch are loaded");
@@ -115,7 +106,8 @@ impl Batch {
         loop {
             let disk = loader.disk.clone();
             let result;
-            (result, self) = context.compute(move || (self.scan(disk.as_ref()), self)).await;
+            (result, self) =
+                context.compute(move || (self.scan(&DiskReaders::new(disk)), self)).await;
             let missing_indexes = match result {
                 Ok(result) => return Ok(result),
                 Err(missing) => missing.part_indexes,
@@ -139,49 +131,7 @@ impl Batch {
 }
 
 impl IndexView {
-    /// The warm path. Returns `None`, having scanned nothing, unless all probed clusters are
-    /// resident and the scan is short enough to run in the calling task.
-    pub fn try_scan_inline(
-        &self,
-        context: &Context<'_>,
-        model: &Model,
-        query: &mut Query<'_>,
-        round: &Round,
-    ) -> Option<RoundResult> {
-        let cluster_row_count = self.snapshot.get_row_count() / model.get_cluster_count() as u64;
-        let row_count = round.probes.len() as u64 * cluster_row_count;
-        if !context.is_inline(row_count * self.snapshot.get_settings().dimension as u64) {
-            return None;
-        }
-        let resolved = self.resolved.load();
-        let mut parts = Vec::with_capacity(2 * round.probes.len());
-        for (probe_index, &Probe { cluster, .. }) in round.probes.iter().enumerate() {
-            let shard_index = model.get_shard(cluster) as usize;
-            let shard = match resolved[shard_index].get() {
-                Some(shard) => shard,
-                None => {
-                    let shard = self.get_resident_shard(shard_index)?;
-                    resolved[shard_index].get_or_init(|| shard)
-                }
-            };
-            let (scans, refines) = (shard.scans.as_ref()?, shard.refines.as_ref()?);
-            for index in shard.find_segments(cluster) {
-                let (scan, refine) = (&scans[index], Refine::Resident(&refines[index]));
-                parts.push(Part { probe_index, rows: Rows::Segment { scan, refine } });
-            }
-            parts.extend(self.create_overlay_part(&shard.overlays, cluster, probe_index));
-        }
-        self.scan_parts(query, round, &parts).ok()
-    }
-
-    /// Returns the shard if a scan of it needs nothing but memory.
-    fn get_resident_shard(&self, index: usize) -> Option<Arc<Shard>> {
-        let shard = self.slots[index].get()?;
-        (shard.refines.is_some() && shard.overlays.file_ids.end >= self.covered_end)
-            .then_some(shard)
-    }
-
-    /// The general path: loads what is missing, within the read budget, and scans on the pool.
+    /// Stays within the read budget however many clusters the round has.
     pub async fn load_and_scan(
         self: &Arc<Self>,
         context: &Context<'_>,
@@ -235,26 +185,6 @@ impl IndexView {
         }
         Ok(result)
     }
-
-    fn create_overlay_part<'a>(
-        &self,
-        overlays: &'a Overlays,
-        cluster: ClusterId,
-        probe_index: usize,
-    ) -> Option<Part<'a>> {
-        let rows = Rows::Overlay { overlay: overlays.get(cluster)?, covered_end: self.covered_end };
-        Some(Part { probe_index, rows })
-    }
-
-    fn scan_parts(
-        &self,
-        query: &mut Query<'_>,
-        round: &Round,
-        parts: &[Part<'_>],
-    ) -> Result<RoundResult, MissingSections> {
-        let is_hidden = |id: RowIdRef<'_>, file_id: FileId| self.snapshot.is_hidden(id, file_id);
-        query.scan(round, parts, &is_hidden)
-    }
 }
 
 /// Looks the segment's sections up in the caches, without I/O.
@@ -267,15 +197,16 @@ fn locate_segment(
     let loader = &context.engine.loader;
     let info = &shard.directory.get_segments()[segment_index];
     let create_key = |offset| (shard.key.clone(), Item::Offset(offset));
-    let (mut scan, mut refine, mut disk_key) = (None, None, None);
-    if shard.scans.is_none() {
-        scan = loader.sections.get(&create_key(info.scan.start));
+    let scan = shard.scans.is_none().then(|| loader.sections.get(&create_key(info.scan.start)));
+    let refine =
+        shard.refines.is_none().then(|| loader.sections.get(&create_key(info.refine.start)));
+    ProbedSegment {
+        probe_index,
+        shard: shard.clone(),
+        segment_index,
+        is_refine_on_disk: matches!(refine, Some(None))
+            && loader.is_on_disk(&shard.key, &info.refine),
+        scan: scan.flatten(),
+        refine: refine.flatten(),
     }
-    if shard.refines.is_none() {
-        refine = loader.sections.get(&create_key(info.refine.start));
-        if let (None, Some(disk)) = (&refine, &loader.disk) {
-            disk_key = Some(format_disk_key(&shard.key, &info.refine)).filter(|k| disk.contains(k));
-        }
-    }
-    ProbedSegment { probe_index, shard: shard.clone(), segment_index, scan, refine, disk_key }
 }
