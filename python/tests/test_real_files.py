@@ -207,3 +207,18 @@ def test_duckdb_reads_exactly_one_snapshot(
         assert read_snapshot(snapshot) == sorted(titles.items())
         found_ids = table.search(VECTORS[0], k=1000, snapshot=snapshot)["id"].to_pylist()
         assert sorted(found_ids) == sorted(titles)
+
+
+@pytest.mark.parametrize("value_type", [np.float16, np.float32, np.float64])
+def test_other_programs_read_a_data_file(
+    store: Path, create_table: CreateTable, value_type: type
+) -> None:
+    # More than one page and one row group.
+    vectors = np.random.default_rng(1).normal(size=(6000, 768)).astype(value_type)
+    table = create_table(768)
+    table.append({"id": np.arange(6000), "vector": vectors})
+    path = store / table.search(vectors[0], k=1)["file"][0].as_py()
+    assert pq.read_schema(path).field("vector").type.value_type == pa.from_numpy_dtype(value_type)
+    for rows in [pq.read_table(path), pl.read_parquet(path), duckdb.read_parquet(str(path))]:
+        values = pa.table(rows)["vector"].combine_chunks().flatten()
+        assert np.array_equal(values, vectors.reshape(-1))

@@ -76,13 +76,7 @@ impl RowFormat {
             Self::Arrow => {
                 let size_bytes = arrow::measure_stream(&content)?.decoded_size_bytes as usize;
                 let (schema, batches) = arrow::decode_stream(content)?;
-                parquet::encode_batches(
-                    settings,
-                    options,
-                    schema,
-                    batches,
-                    size_bytes + size_bytes / 16,
-                )
+                parquet::encode_batches(settings, options, schema, batches, size_bytes)
             }
             Self::Json => {
                 let batch = json::decode_rows(settings, &content, first_row)?;

@@ -10,6 +10,7 @@ mod json;
 mod parquet;
 mod prepare;
 mod validate;
+mod vector_chunk;
 
 use std::sync::Arc;
 

@@ -1,23 +1,30 @@
 //! The encoding of the data files that vlake writes.
+//!
+//! Ids and vectors are PLAIN and uncompressed, so that any value can be read by its offset.
 
 use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
 use bytes::Bytes;
+use parquet::arrow::arrow_writer::{ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::Compression;
-use parquet::errors::ParquetError;
+use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::writer::SerializedFileWriter;
 use vlake_catalog::TableSettings;
 use vlake_core::{Error, Result};
 
+use super::vector_chunk::{encode_vector_chunk, get_flat_values};
 use crate::TableOptions;
 
-/// The writer buffers one row group.
-const ROW_GROUP_SIZE_BYTES: usize = 32 << 20;
+/// The `f32` size of a row group's vectors. One row group is buffered at a time.
+const ROW_GROUP_SIZE_BYTES: usize = 16 << 20;
 /// The unit in which the other columns of a search result are read.
 const OTHER_PAGE_SIZE_BYTES: usize = 64 << 10;
+/// Bounds the levels and the footer of a small file.
+const MIN_OVERHEAD_BYTES: usize = 16 << 10;
 
-/// Ids and vectors are PLAIN and uncompressed, so that any value can be read by its offset.
+/// `size_hint_bytes` is the size of the batches' values.
 pub(super) fn encode_batches(
     settings: &TableSettings,
     options: &TableOptions,
@@ -25,32 +32,99 @@ pub(super) fn encode_batches(
     batches: impl Iterator<Item = Result<RecordBatch>>,
     size_hint_bytes: usize,
 ) -> Result<Bytes> {
-    let mut properties = WriterProperties::builder()
-        .set_compression(Compression::SNAPPY)
-        .set_data_page_size_limit(OTHER_PAGE_SIZE_BYTES)
-        .set_dictionary_page_size_limit(OTHER_PAGE_SIZE_BYTES)
-        .set_statistics_enabled(EnabledStatistics::Chunk)
-        .set_max_row_group_bytes(Some(ROW_GROUP_SIZE_BYTES));
-    for column in ArrowSchemaConverter::new().convert(&schema).map_err(convert_error)?.columns() {
-        let (path, name) = (column.path(), &column.path().parts()[0]);
-        if *name == settings.id_column || *name == settings.vector_column {
-            properties = properties
-                .set_column_compression(path.clone(), Compression::UNCOMPRESSED)
-                .set_column_dictionary_enabled(path.clone(), false)
-                .set_column_data_page_size_limit(path.clone(), options.page_size_bytes);
-        }
-        if *name == settings.vector_column {
-            properties =
-                properties.set_column_statistics_enabled(path.clone(), EnabledStatistics::None);
-        }
-    }
-    let output = Vec::with_capacity(size_hint_bytes);
-    let mut writer =
-        ArrowWriter::try_new(output, schema, Some(properties.build())).map_err(convert_error)?;
+    let output = Vec::with_capacity(size_hint_bytes + size_hint_bytes / 16 + MIN_OVERHEAD_BYTES);
+    let mut writer = FileWriter::new(settings, options, schema, output).map_err(convert_error)?;
+    let max_row_count = ROW_GROUP_SIZE_BYTES / (settings.dimension * size_of::<f32>() + 8);
+    let (mut row_group, mut row_count) = (Vec::new(), 0);
     for batch in batches {
-        writer.write(&batch?).map_err(convert_error)?;
+        let mut batch = batch?;
+        while batch.num_rows() > 0 {
+            let count = batch.num_rows().min(max_row_count - row_count);
+            row_group.push(batch.slice(0, count));
+            batch = batch.slice(count, batch.num_rows() - count);
+            row_count = (row_count + count) % max_row_count;
+            if row_count == 0 {
+                writer.write_row_group(&std::mem::take(&mut row_group)).map_err(convert_error)?;
+            }
+        }
     }
-    Ok(writer.into_inner().map_err(convert_error)?.into())
+    if row_count > 0 {
+        writer.write_row_group(&row_group).map_err(convert_error)?;
+    }
+    Ok(writer.file.into_inner().map_err(convert_error)?.into())
+}
+
+struct FileWriter<'a> {
+    settings: &'a TableSettings,
+    page_size_bytes: usize,
+    file: SerializedFileWriter<Vec<u8>>,
+    factory: ArrowRowGroupWriterFactory,
+}
+
+impl<'a> FileWriter<'a> {
+    fn new(
+        settings: &'a TableSettings,
+        options: &TableOptions,
+        schema: SchemaRef,
+        output: Vec<u8>,
+    ) -> ParquetResult<Self> {
+        let mut properties = WriterProperties::builder()
+            .set_compression(Compression::SNAPPY)
+            .set_data_page_size_limit(OTHER_PAGE_SIZE_BYTES)
+            .set_dictionary_page_size_limit(OTHER_PAGE_SIZE_BYTES)
+            .set_statistics_enabled(EnabledStatistics::Chunk)
+            .set_offset_index_disabled(true);
+        for column in ArrowSchemaConverter::new().convert(&schema)?.columns() {
+            if column.path().parts()[0] == settings.id_column {
+                properties = properties
+                    .set_column_compression(column.path().clone(), Compression::UNCOMPRESSED)
+                    .set_column_dictionary_enabled(column.path().clone(), false)
+                    .set_column_data_page_size_limit(
+                        column.path().clone(),
+                        options.page_size_bytes,
+                    );
+            }
+        }
+        let writer = ArrowWriter::try_new(output, schema, Some(properties.build()))?;
+        let (file, factory) = writer.into_serialized_writer()?;
+        Ok(Self { settings, page_size_bytes: options.page_size_bytes, file, factory })
+    }
+
+    fn write_row_group(&mut self, batches: &[RecordBatch]) -> ParquetResult<()> {
+        let TableSettings { vector_column, dimension, .. } = self.settings;
+        let schema = self.file.schema_descr().clone();
+        let mut writers =
+            self.factory.create_column_writers(self.file.flushed_row_groups().len())?.into_iter();
+        let mut row_group = self.file.next_row_group()?;
+        for (field_index, field) in batches[0].schema_ref().fields().iter().enumerate() {
+            let is_leaf = |&leaf: &usize| schema.get_column_root_idx(leaf) == field_index;
+            let leaves: Vec<usize> = (0..schema.num_columns()).filter(is_leaf).collect();
+            let mut writers: Vec<_> = writers.by_ref().take(leaves.len()).collect();
+            let arrays = batches.iter().map(|batch| batch.column(field_index));
+            // Malformed vectors take the general path, and validation then names the bad row.
+            if field.name() == vector_column
+                && let Some(values) = arrays
+                    .clone()
+                    .map(|array| get_flat_values(array, *dimension))
+                    .collect::<Option<Vec<_>>>()
+            {
+                let column = schema.column(leaves[0]);
+                let (chunk, description) =
+                    encode_vector_chunk(column, &values, *dimension, self.page_size_bytes)?;
+                row_group.append_column(&chunk, description)?;
+                continue;
+            }
+            for array in arrays {
+                for (writer, leaf) in writers.iter_mut().zip(compute_leaves(field, array)?) {
+                    writer.write(&leaf)?;
+                }
+            }
+            for writer in writers {
+                writer.close()?.append_to_row_group(&mut row_group)?;
+            }
+        }
+        row_group.close().map(drop)
+    }
 }
 
 fn convert_error(error: ParquetError) -> Error {
