@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Map, Value};
 use vlake_catalog::DataFile;
 use vlake_core::{FileId, Neighbor, Result, RowIdRef};
+use vlake_table::Reader;
 
 use crate::engine::Context;
 use crate::table::View;
@@ -18,9 +19,6 @@ const LISTED_FILE_COUNT: FileId = 1024;
 /// Small files are bound by the latency of the store, so many are read at once.
 const CONCURRENT_FILE_COUNT: usize = 64;
 
-/// A file is streamed, so no more than this is reserved for it.
-const MAX_STREAM_SIZE_BYTES: u64 = 16 << 20;
-
 /// Keeps the `k` nearest of both lists, nearest first.
 pub(crate) fn merge_neighbors(neighbors: &mut Vec<Neighbor>, others: Vec<Neighbor>, k: usize) {
     if !others.is_empty() {
@@ -28,11 +26,6 @@ pub(crate) fn merge_neighbors(neighbors: &mut Vec<Neighbor>, others: Vec<Neighbo
         neighbors.sort_by(Neighbor::compare_distance);
         neighbors.truncate(k);
     }
-}
-
-/// The memory to reserve while `file` is read: its encoded and its decoded form.
-pub(crate) fn estimate_read_size_bytes(file: &DataFile) -> usize {
-    (2 * file.size_bytes).min(MAX_STREAM_SIZE_BYTES) as usize
 }
 
 /// Returns the `k` nearest live rows of the files `file_ids` for each vector, in one pass.
@@ -57,7 +50,8 @@ pub(crate) async fn search_files(
                 });
                 async move {
                     let budget = &context.engine.read_budget;
-                    let _reservation = budget.reserve(estimate_read_size_bytes(&file)).await;
+                    let _reservation =
+                        budget.reserve(Reader::estimate_read_memory_bytes(&file)).await;
                     context.count_reads(1);
                     view.reader.search_file(file_id, &file, vectors.clone(), k, is_hidden).await
                 }
@@ -117,7 +111,7 @@ async fn read_rows<T, Read: Future<Output = Result<Vec<T>>>>(
         .map(|(file_id, indexes)| async move {
             let file = view.snapshot.get_file(file_id).await?;
             let budget = &context.engine.read_budget;
-            let _reservation = budget.reserve(estimate_read_size_bytes(&file)).await;
+            let _reservation = budget.reserve(Reader::estimate_read_memory_bytes(&file)).await;
             context.count_reads(1);
             let values = read(file, indexes.iter().map(|&index| neighbors[index].row).collect());
             let values = values.await?;

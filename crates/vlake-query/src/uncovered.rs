@@ -17,9 +17,7 @@ use vlake_core::{Error, FileId, Neighbor, Priority, Reservation, Result};
 use vlake_table::{ExactResult, ExactSearch, LoadedFile, Reader, Residency};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::data_files::{
-    estimate_read_size_bytes, merge_neighbors, rescore_neighbors, search_files,
-};
+use crate::data_files::{merge_neighbors, rescore_neighbors, search_files};
 use crate::engine::{Context, Engine};
 use crate::fan_out::{CALL_TIMEOUT, Work, distribute_work, is_holder, select_remote_owners};
 use crate::index_search::{QueryHeader, Reply};
@@ -68,7 +66,8 @@ impl FileSlot {
                     Some((residency, budget.try_reserve(size)?))
                 })
                 .ok_or(None)?;
-            let _buffers = engine.read_budget.reserve(estimate_read_size_bytes(file)).await;
+            let _buffers =
+                engine.read_budget.reserve(Reader::estimate_read_memory_bytes(file)).await;
             let loaded = match (content, residency) {
                 (Some(content), Residency::CodesAndVectors) => {
                     reader.load_content(file, content).await?

@@ -99,6 +99,14 @@ impl ColumnLayout {
         }
     }
 
+    pub fn get_max_pages_memory_bytes(&self) -> usize {
+        let sizes = self.extents.iter().map(|extent| match &extent.content {
+            ExtentContent::Plain { .. } => 0,
+            ExtentContent::Pages { pages, .. } => pages.memory_bytes,
+        });
+        sizes.max().unwrap_or(0)
+    }
+
     /// The memory that a read of `rows` takes, before the conversion of its values.
     pub fn estimate_memory_bytes(&self, rows: &Range<u32>) -> usize {
         let value_size_bytes = self.column_type.value_type.get_size_bytes().unwrap_or(0);

@@ -17,6 +17,7 @@ use vlake_core::{Environment, FileId, Metric, Neighbor, Priority, Result, RowIdR
 use vlake_storage::Store;
 
 use crate::errors::add_file_context;
+use crate::layout::{FileLayout, LAYOUT_FORMAT};
 use crate::scan::{CodeBlock, DistanceFunction};
 use crate::{ExactSearch, LoadedFile, Residency};
 pub(crate) use file::{OpenFile, Source};
@@ -30,6 +31,8 @@ const SEARCH_BATCH_SIZE_BYTES: usize = 512 << 10;
 const MIN_QUANTIZED_QUERY_COUNT: usize = 32;
 /// The most batches of one file that are decoded at once.
 const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
+/// What reads of a file with ordinary pages hold at most.
+const MAX_STREAM_MEMORY_BYTES: u64 = 16 << 20;
 const VERIFY_READ_BLOCK_COUNT: u64 = 32;
 
 /// Tells from its id and its position in the file whether a row is hidden.
@@ -96,6 +99,16 @@ impl Reader {
     pub async fn load_content(&self, file: &DataFile, content: Bytes) -> Result<LoadedFile> {
         let file = OpenFile::new(file, Source::Memory(content))?;
         self.encode_file(file, Residency::CodesAndVectors).await
+    }
+
+    /// The buffers of one search, point read or load of `file`, apart from its result.
+    pub fn estimate_read_memory_bytes(file: &DataFile) -> usize {
+        let stream_bytes = (2 * file.size_bytes).min(MAX_STREAM_MEMORY_BYTES) as usize;
+        // The read itself reports a damaged layout.
+        let layout = LAYOUT_FORMAT.decode::<FileLayout>(&file.layout);
+        let page_bytes = layout.map_or(0, |layout| layout.vectors.get_max_pages_memory_bytes());
+        // The next pages are fetched while the last batches of these are decoded.
+        stream_bytes.max(page_bytes + page_bytes / 2)
     }
 
     /// The value of [`LoadedFile::get_size_bytes`], apart from the text of string ids.

@@ -9,7 +9,7 @@ use super::OpenFile;
 use super::window::{ColumnWindow, FetchPlan, PageCache};
 
 /// The memory that the concurrent reads of one call may take, unless one read needs more.
-pub(super) const MEMORY_LIMIT_BYTES: usize = 32 << 20;
+pub(super) const MEMORY_LIMIT_BYTES: usize = 16 << 20;
 const MAX_CONCURRENT_READ_COUNT: usize = 16;
 
 /// Returns the vector of each of `rows`.
