@@ -236,6 +236,12 @@ impl Log {
         self.apply_entry(None, &LoadedEntry { entry, commands: Vec::new() }).await
     }
 
+    /// The state of snapshot `id`, which exists and is no drop. See [`Self::load_start`] for `start`.
+    pub async fn load_state(&self, id: SnapshotId, start: Option<State>) -> Result<State> {
+        let start = self.load_start(id, start).await?;
+        self.replay_until(start.ok_or_else(|| self.create_order_error(id))?, id).await
+    }
+
     /// Replays the entries after `state`, up to the existing snapshot `id` of the same table.
     pub async fn replay_until(&self, mut state: State, id: SnapshotId) -> Result<State> {
         let mut entries = self.stream_entries(state.id + 1..=id);

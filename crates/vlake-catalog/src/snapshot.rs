@@ -6,11 +6,10 @@ use std::sync::Arc;
 
 use vlake_core::{FileId, Result, RowIdRef, SnapshotId};
 
-use crate::keys::{self, CommitKey};
 use crate::objects::Objects;
 use crate::state::State;
-use crate::{Build, DataFile, DeletionVectors, Generation, IdempotencyKey, ObjectKind, ObjectRef};
-use crate::{Receipt, TableSettings, files};
+use crate::{Build, DataFile, DeletionVectors, Generation, ObjectKind, ObjectRef};
+use crate::{TableSettings, files};
 
 /// The immutable state of a table after one log entry. Cheap to clone.
 ///
@@ -137,13 +136,6 @@ impl Snapshot {
     /// Every reader of covered data files applies both. Reads nothing for uncovered files.
     pub async fn get_deletion_vectors(&self, file_ids: Range<FileId>) -> Result<DeletionVectors> {
         files::get_deletion_vectors(self.get_objects(), self.get_state(), file_ids).await
-    }
-
-    /// The receipt of the commit that carried `key`. Fails with `IdempotencyKeyReused`.
-    pub async fn find_receipt(&self, key: &IdempotencyKey) -> Result<Option<Receipt>> {
-        let (key, state) = (CommitKey::from(key), self.get_state());
-        let records = keys::find_records(self.get_objects(), state, &[key.key], 0).await?;
-        key.get_receipt(records.get(&key.key), state)
     }
 
     /// A new path for an object that an operation will add. It carries this snapshot's id, and the

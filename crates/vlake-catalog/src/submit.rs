@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, timeout};
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
@@ -10,9 +11,10 @@ use crate::command::{Change, Command};
 use crate::committer::{Outcome, Submission};
 use crate::head::create_table_not_found_error;
 use crate::keys::{self, CommitKey, Key};
-use crate::objects::measure_encoded_size;
+use crate::log::{Body, Entry};
+use crate::objects::{Objects, REQUEST_CONCURRENCY, measure_encoded_size};
 use crate::state::State;
-use crate::{IdempotencyKey, Operation, Receipt, Snapshot, Table};
+use crate::{DataFile, IdempotencyKey, Operation, Receipt, Snapshot, Table};
 
 impl Table {
     /// Commits `operation`, which was planned on `seen`, at most once. Afterwards the cached head
@@ -42,7 +44,18 @@ impl Table {
     ) -> Result<Receipt> {
         let (name, started_at) = (change.get_name(), Instant::now());
         let duration = self.get_options().operation_timeout;
-        let attempts = Box::pin(self.submit_until_decided(seen, change, key));
+        let commit_key = CommitKey::new(self.get_environment(), key);
+        let command = Command { key: commit_key, change: Arc::new(change), side_object: None };
+        let first_snapshot = self.inner.head.get_id().max(seen.get_id());
+        let keys_after = if key.is_some() { 0 } else { first_snapshot };
+        let attempts = Box::pin(async {
+            match self.submit_until_decided(seen, command, first_snapshot, keys_after).await {
+                Err(error) if error.kind() == ErrorKind::TableNotFound => {
+                    self.search_dropped_table(&commit_key, first_snapshot).await?.ok_or(error)
+                }
+                result => result,
+            }
+        });
         let receipt = timeout(duration, attempts).await.unwrap_or_else(|_| {
             Err(Error::unavailable(format!("commit of {name} timed out after {duration:?}")))
         })?;
@@ -51,37 +64,27 @@ impl Table {
         Ok(receipt)
     }
 
+    /// The command's key can be in the key index only after snapshot `keys_after`.
     async fn submit_until_decided(
         &self,
         seen: &Snapshot,
-        change: Change,
-        client_key: Option<&IdempotencyKey>,
+        mut command: Command,
+        first_snapshot: SnapshotId,
+        keys_after: SnapshotId,
     ) -> Result<Receipt> {
         let objects = &self.inner.log.objects;
-        let is_inline = measure_encoded_size(&change) <= objects.options.max_inline_size_bytes;
-        let key = CommitKey::new(&objects.environment, client_key);
-        let mut command = Command { key, change: Arc::new(change), side_object: None };
+        let is_inline =
+            measure_encoded_size(&command.change) <= objects.options.max_inline_size_bytes;
         let mut side_object_snapshot = 0;
         // A committer that does not answer costs one timeout, not one in each attempt.
         let mut may_forward = true;
-        let first_snapshot = self.inner.head.get_id();
-        let keys_after = if client_key.is_some() { 0 } else { first_snapshot };
         loop {
-            let head = self.get_head_of(seen).await?;
-            let state = head.get_state();
-            match self.search_key_index(state, &command, keys_after).await {
-                Ok(Some(receipt)) => return Ok(receipt),
-                Ok(None) => {}
-                Err(error) if error.kind() == ErrorKind::ObjectNotFound => {
-                    // GC has deleted a run of a stale cached head.
-                    self.refresh_head().await?;
-                    if self.inner.head.get_id() == state.id {
-                        return Err(error);
-                    }
-                    continue;
-                }
-                Err(error) => return Err(error),
+            let files = command.change.get_registered_files();
+            let (head, receipt) = self.search_head(seen, &command.key, files, keys_after).await?;
+            if let Some(receipt) = receipt {
+                return Ok(receipt);
             }
+            let state = head.get_state();
             if !is_inline && side_object_snapshot < state.watermarks.fence {
                 let path = objects.stage(state, command.change.clone()).await?;
                 objects.insert(path.clone(), command.change.clone());
@@ -126,25 +129,82 @@ impl Table {
         head.ok_or_else(|| create_table_not_found_error(self.get_name()))
     }
 
-    /// Returns the receipt if `command` is committed after snapshot `after`, and fails if it
-    /// registers a path that `state` has.
-    async fn search_key_index(
+    /// The receipt of the commit that carried `key`, if `seen` or the cached head has it. Fails with
+    /// `IdempotencyKeyReused`.
+    pub async fn find_receipt(
         &self,
-        state: &State,
-        command: &Command,
-        after: SnapshotId,
+        seen: &Snapshot,
+        key: &IdempotencyKey,
     ) -> Result<Option<Receipt>> {
-        let (objects, key) = (&self.inner.log.objects, &command.key);
-        let records = keys::find_records(objects, state, &[key.key], after).await?;
-        if let Some(receipt) = key.get_receipt(records.get(&key.key), state)? {
-            return Ok(Some(receipt));
+        Ok(self.search_head(seen, &key.into(), &[], 0).await?.1)
+    }
+
+    /// Returns the snapshot that it searched, and the receipt if `key` was committed after snapshot
+    /// `after`. Otherwise fails if one of `files` is registered already.
+    async fn search_head(
+        &self,
+        seen: &Snapshot,
+        key: &CommitKey,
+        files: &[DataFile],
+        after: SnapshotId,
+    ) -> Result<(Snapshot, Option<Receipt>)> {
+        loop {
+            let head = self.get_head_of(seen).await?;
+            let search =
+                search_key_index(&self.inner.log.objects, head.get_state(), key, files, after);
+            let error = match search.await {
+                Ok(receipt) => return Ok((head, receipt)),
+                Err(error) => self.explain_read_error(&head, error).await,
+            };
+            if error.kind() != ErrorKind::SnapshotExpired {
+                return Err(error);
+            }
         }
-        let files = command.change.get_registered_files();
-        let path_keys: Vec<Key> = files.iter().map(|file| Key::for_path(&file.path)).collect();
-        let records = keys::find_records(objects, state, &path_keys, 0).await?;
-        match files.iter().zip(&path_keys).find(|(_, key)| records.contains_key(key)) {
-            Some((file, _)) => Err(create_duplicate_path_error(&file.path)),
-            None => Ok(None),
+    }
+
+    /// An attempt with an unknown outcome may have committed before the drop, and the key index has
+    /// gone with the table. So this searches the log itself, from `first_snapshot` to the drop.
+    async fn search_dropped_table(
+        &self,
+        key: &CommitKey,
+        first_snapshot: SnapshotId,
+    ) -> Result<Option<Receipt>> {
+        let log = &self.inner.log;
+        // A peer may have reported the drop.
+        self.refresh_head().await?;
+        let reads =
+            stream::iter(first_snapshot + 1..=self.inner.head.get_id()).map(|id| log.read(id));
+        let mut entries = reads.buffered(REQUEST_CONCURRENCY).boxed();
+        while let Some(Entry { snapshot, body: Body::Commands { commands, .. } }) =
+            entries.try_next().await?
+        {
+            if commands.iter().any(|command| command.key.key == key.key) {
+                let state = log.load_state(snapshot, None).await.map_err(|error| {
+                    Error::unavailable(format!("table was dropped after snapshot {snapshot}"))
+                        .with_source(error)
+                })?;
+                return key.get_receipt(state.recent_keys.get(&key.key), &state);
+            }
         }
+        Ok(None)
+    }
+}
+
+async fn search_key_index(
+    objects: &Objects,
+    state: &State,
+    key: &CommitKey,
+    files: &[DataFile],
+    after: SnapshotId,
+) -> Result<Option<Receipt>> {
+    let records = keys::find_records(objects, state, &[key.key], after).await?;
+    if let Some(receipt) = key.get_receipt(records.get(&key.key), state)? {
+        return Ok(Some(receipt));
+    }
+    let path_keys: Vec<Key> = files.iter().map(|file| Key::for_path(&file.path)).collect();
+    let records = keys::find_records(objects, state, &path_keys, 0).await?;
+    match files.iter().zip(&path_keys).find(|(_, key)| records.contains_key(key)) {
+        Some((file, _)) => Err(create_duplicate_path_error(&file.path)),
+        None => Ok(None),
     }
 }

@@ -16,7 +16,7 @@ use vlake_core::{Environment, Error, ErrorKind, Result, SnapshotId};
 
 use crate::committer::Committer;
 use crate::gc::Collector;
-use crate::head::{HeadCache, create_table_not_found_error};
+use crate::head::HeadCache;
 use crate::log::{Body, Log};
 use crate::objects::{Objects, REQUEST_CONCURRENCY};
 use crate::peers::Peers;
@@ -133,12 +133,7 @@ impl Table {
         // A replay from a cached snapshot also shares its tombstones' memory.
         let nearest = cached.filter(|(other, _)| *other < id).max_by_key(|(other, _)| *other);
         let nearest = nearest.map(|(_, snapshot)| snapshot.get_state().clone());
-        let replay = async {
-            let start = log.load_start(id, nearest).await?;
-            log.replay_until(start.ok_or_else(|| create_table_not_found_error(&log.table))?, id)
-                .await
-        };
-        match replay.await {
+        match log.load_state(id, nearest).await {
             Ok(state) => Ok(Snapshot::new(state, log.objects.clone())),
             Err(error) => Err(self.explain_missing_object(id, error).await),
         }

@@ -199,6 +199,10 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let (store, queries) =
         (create_store(), lake.dataset.read_queries(QueryClass::InDistribution, 20_000));
     let search = async |node: &Node, index: usize| {
+        // A refused search is repeated, and its wait counts as latency.
+        while node.check_search_admission().is_err() {
+            sleep(Duration::from_millis(1)).await;
+        }
         let (ids, _) = search_query(node, &queries, index % queries.nrows()).await?;
         ensure!(ids.len() == K, "a search returned {} results", ids.len());
         Ok(())

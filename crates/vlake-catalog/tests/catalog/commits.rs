@@ -115,7 +115,7 @@ async fn repeated_key_returns_the_first_receipt_until_its_retention_ends() {
         first.expire_history().await;
         let cold = fixture.start_node().await;
         assert_eq!(append(&cold, 1).await.unwrap(), receipt);
-        let found = cold.get_head().await.find_receipt(&create_key("key", 1)).await;
+        let found = cold.table.find_receipt(&cold.get_head().await, &create_key("key", 1)).await;
         assert_eq!(found.unwrap(), Some(receipt));
     }
     assert_eq!(first.read_ids().await, [1, 2]);
@@ -123,6 +123,22 @@ async fn repeated_key_returns_the_first_receipt_until_its_retention_ends() {
     sleep(key_retention).await;
     first.expire_history().await;
     assert_ne!(append(&second, 2).await.unwrap(), receipt);
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_lookup_that_pauses_across_expiry_and_gc_starts_again_on_the_head() {
+    let fixture = Fixture::new().await;
+    let (other, key) = (fixture.start_node().await, create_key("key", 1));
+    let head = other.get_head().await;
+    let receipt = other.table.commit_with_key(&head, Operation::RequestRebuild, Some(&key)).await;
+    other.force_checkpoint(&fixture.options).await;
+    let paused = fixture.start_node().await;
+    let old_chunks = fixture.list_paths(".keys").await;
+    other.force_checkpoint(&fixture.options).await;
+    other.expire_history().await;
+    assert!(!fixture.contains(&old_chunks[0]).await);
+    let old_head = paused.table.get_cached_head().unwrap();
+    assert_eq!(paused.table.find_receipt(&old_head, &key).await.unwrap(), receipt.ok());
 }
 
 #[tokio::test(start_paused = true)]

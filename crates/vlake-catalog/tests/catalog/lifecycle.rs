@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join;
 use tokio::time::sleep;
 use vlake_catalog::{Operation, TableSettings};
@@ -68,6 +69,22 @@ async fn paused_writer_cannot_commit_to_a_table_that_was_dropped_and_created_aga
         Some(ErrorKind::SnapshotExpired)
     );
     assert_eq!(writer.read_ids().await, [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_committed_just_before_a_drop_is_not_reported_as_rejected() {
+    let fixture = Fixture::new().await;
+    let (writer, other) = (fixture.start_node().await, fixture.start_node().await);
+    let lost_response = Fault::PauseAfter(futures::future::pending().boxed());
+    let mut injection = writer.inject_once(is_log_put, lost_response);
+    let replace_table = async {
+        injection.wait_until_triggered().await;
+        other.catalog.drop_table(TABLE, None).await.unwrap();
+        other.catalog.create_table(TABLE, create_settings(RETENTION), None).await.unwrap();
+    };
+    let (receipt, ()) = join(writer.append(&[1, 2]), replace_table).await;
+    assert_eq!((receipt.snapshot, receipt.row_count), (2, 2));
+    assert_eq!(writer.get_head().await.get_id(), 4);
 }
 
 #[tokio::test(start_paused = true)]

@@ -97,7 +97,7 @@ impl Writer {
         };
         let head = table.get_fresh_head().await?;
         if let Some(key) = &key
-            && let Some(receipt) = head.find_receipt(key).await?
+            && let Some(receipt) = table.find_receipt(&head, key).await?
         {
             return Ok(receipt.into());
         }
