@@ -18,6 +18,8 @@ pub struct History {
     pub file_reads: Vec<FileRead>,
     pub processes: Vec<ProcessReport>,
     pub damage: Option<Damage>,
+    /// Scans that the nodes' last processes sent to shard owners, according to their metrics.
+    pub peer_scan_count: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +94,10 @@ pub enum Request {
     Write(usize),
     Search(Search),
     Status,
+    /// One page of the newest snapshot's files.
+    ListFiles {
+        offset: usize,
+    },
     Rebuild,
     Gc,
     Verify,
@@ -105,6 +111,8 @@ pub struct Search {
     pub exact: bool,
     pub rescore: bool,
     pub reads_serial_column: bool,
+    /// Whether the query is sent to `search-batch`, between two others.
+    pub is_batched: bool,
 }
 
 impl Search {
@@ -117,6 +125,7 @@ impl Search {
             exact: false,
             rescore: false,
             reads_serial_column: false,
+            is_batched: false,
         }
     }
 }
@@ -128,6 +137,7 @@ pub enum Response {
     Commit(Commit),
     Answer(Answer),
     Status(Status),
+    Listing(Listing),
     Gc(GcRound),
     Verification {
         problems: Vec<String>,
@@ -163,6 +173,7 @@ impl Response {
             Self::Commit(commit) => Some(commit.snapshot),
             Self::Answer(answer) => Some(answer.snapshot),
             Self::Status(status) => Some(status.snapshot),
+            Self::Listing(listing) => Some(listing.snapshot),
             _ => None,
         }
     }
@@ -212,8 +223,23 @@ pub struct Status {
     pub snapshot: u64,
     pub oldest_snapshot: u64,
     pub file_count: usize,
+    /// Includes deleted rows.
+    pub row_count: usize,
     pub uncovered_file_count: usize,
     pub generation: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub snapshot: u64,
+    pub files: Vec<ListedFile>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListedFile {
+    pub path: String,
+    /// Positions in the file.
+    pub deleted_rows: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

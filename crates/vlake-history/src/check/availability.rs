@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::timeline::{TableHistory, Watermark};
 use super::{Guarantee, Report};
-use crate::history::{Call, Episode, Fault, History, Request, Response};
+use crate::history::{Call, Episode, Fault, History, Request, Response, Search};
 
 /// Checks that each error is one that the API allows for its request. All requests are valid.
 pub fn check_errors(table: &TableHistory, report: &mut Report) {
@@ -59,7 +59,7 @@ pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &
         if matches!(call.response, Response::Lost(_) | Response::Error { status: 503, .. }) {
             let problem = "the node was running and reached the store".to_owned();
             report.add_call_violation(Guarantee::NeverBlocked, call, problem);
-        } else if !matches!(call.request, Request::Gc | Request::Verify) {
+        } else if has_bounded_work(call.request) {
             let latency = call.returned_at - call.sent_at;
             report.maximum_latency = report.maximum_latency.max(latency);
             if limit.is_some_and(|limit| latency > limit) {
@@ -71,6 +71,11 @@ pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &
     for episode in &history.episodes {
         check_work_during_episode(history, episode, report);
     }
+}
+
+/// The latency limit does not apply to a request that reads the whole table.
+fn has_bounded_work(request: Request) -> bool {
+    !matches!(request, Request::Gc | Request::Verify | Request::Search(Search { exact: true, .. }))
 }
 
 /// Each available node must have completed a write and a search while the faults held.

@@ -4,21 +4,25 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use super::model::Model;
+use super::model::{Model, Visibility};
 use super::timeline::TableHistory;
 use super::{Guarantee, Report};
 use crate::history::Response;
 
+/// The path of each file that a result named, by the indexes of its write and of the file in it.
+type Paths<'a> = BTreeMap<(usize, usize), &'a str>;
+
 pub fn check_files(table: &TableHistory, model: &Model, report: &mut Report) {
     let paths = check_paths(table, model, report);
-    check_bytes(table, paths, report);
+    check_listings(table, model, &paths, report);
+    check_bytes(table, paths.into_values().collect(), report);
     if !table.table.is_recreated {
         check_file_counts(table, model, report);
     }
 }
 
 /// Checks that the rows of one written file always have one path, and returns the paths.
-fn check_paths<'a>(table: &TableHistory<'a>, model: &Model, report: &mut Report) -> Vec<&'a str> {
+fn check_paths<'a>(table: &TableHistory<'a>, model: &Model, report: &mut Report) -> Paths<'a> {
     let data_directory = format!("{}/data/", table.table.name);
     let mut paths = BTreeMap::new();
     for call in &table.calls {
@@ -39,7 +43,32 @@ fn check_paths<'a>(table: &TableHistory<'a>, model: &Model, report: &mut Report)
             }
         }
     }
-    paths.into_values().collect()
+    paths
+}
+
+/// Checks that a listing's `deleted_rows` are exactly the hidden rows.
+fn check_listings(table: &TableHistory, model: &Model, paths: &Paths, report: &mut Report) {
+    let files_by_path: FxHashMap<_, _> = paths.iter().map(|(&file, &path)| (path, file)).collect();
+    for call in &table.calls {
+        let Response::Listing(listing) = &call.response else { continue };
+        for listed in &listing.files {
+            let Some(&(write, file)) = files_by_path.get(listed.path.as_str()) else { continue };
+            report.add_count("listed files", 1);
+            let rows = model.writes[write].rows.clone().filter(|&row| model.rows[row].file == file);
+            for (position, row) in rows.enumerate() {
+                let visibility = model.get_visibility(row, listing.snapshot);
+                let guarantee = match (visibility, listed.deleted_rows.contains(&position)) {
+                    (Visibility::Live, true) => Guarantee::NoLostRow,
+                    (Visibility::HiddenBy(_), false) | (Visibility::Uncommitted, _) => {
+                        Guarantee::SnapshotIsolation
+                    }
+                    _ => continue,
+                };
+                let problem = format!("row {position} of {listed:?} is {visibility:?}");
+                report.add_call_violation(guarantee, call, problem);
+            }
+        }
+    }
 }
 
 fn check_bytes<'a>(table: &TableHistory<'a>, mut paths: Vec<&'a str>, report: &mut Report) {
@@ -69,22 +98,30 @@ fn check_bytes<'a>(table: &TableHistory<'a>, mut paths: Vec<&'a str>, report: &m
     }
 }
 
-/// A write that was committed twice shows in `file_count`, even if all its rows are hidden.
+/// A write that was committed twice shows in the status, even if all its rows are hidden.
 fn check_file_counts(table: &TableHistory, model: &Model, report: &mut Report) {
     for call in &table.calls {
         let Response::Status(status) = call.response else { continue };
-        let (mut minimum, mut maximum) = (0, 0);
+        // Files, then rows.
+        let counts = [status.file_count, status.row_count];
+        let (mut minimums, mut maximums) = ([0; 2], [0; 2]);
         for (write, model_write) in table.writes.iter().zip(&model.writes) {
             let is_committed = model_write.is_in_snapshot(status.snapshot);
-            minimum += write.write.files.len() * usize::from(is_committed == Some(true));
-            maximum += write.write.files.len() * usize::from(is_committed != Some(false));
+            for (index, count) in
+                [write.write.files.len(), model_write.rows.len()].iter().enumerate()
+            {
+                minimums[index] += count * usize::from(is_committed == Some(true));
+                maximums[index] += count * usize::from(is_committed != Some(false));
+            }
         }
-        let guarantee = match status.file_count {
-            count if count < minimum => Guarantee::NoLostRow,
-            count if count > maximum => Guarantee::Idempotency,
-            _ => continue,
+        let guarantee = if (0..2).any(|index| counts[index] < minimums[index]) {
+            Guarantee::NoLostRow
+        } else if (0..2).any(|index| counts[index] > maximums[index]) {
+            Guarantee::Idempotency
+        } else {
+            continue;
         };
-        let problem = format!("the snapshot has {minimum} to {maximum} files");
+        let problem = format!("the snapshot has {minimums:?} to {maximums:?} files and rows");
         report.add_call_violation(guarantee, call, problem);
     }
 }

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use crate::history::{Call, History, Request, Response};
+use crate::history::{Call, History, Response};
 use model::Model;
 use timeline::TableHistory;
 
@@ -91,6 +91,7 @@ pub fn check_history(history: &History, latency_limit: Option<Duration>) -> Repo
     }
     availability::check_never_blocked(history, latency_limit, &mut report);
     availability::check_processes(history, &mut report);
+    report.add_count("scans sent to peers", history.peer_scan_count);
     report
 }
 
@@ -114,17 +115,14 @@ impl Report {
 
 fn describe_call(call: &Call) -> String {
     let Call { node, table, sent_at, returned_at, request, response } = call;
-    let request = match request {
-        Request::Search(search) => format!("{search:?}"),
-        request => format!("{request:?}"),
-    };
     let response = match response {
         Response::Answer(answer) => {
             format!("snapshot {}, generation {:?}", answer.snapshot, answer.generation)
         }
+        Response::Listing(listing) => format!("snapshot {}", listing.snapshot),
         response => format!("{response:?}"),
     };
-    format!("{sent_at:.3?}..{returned_at:.3?} node {node} table {table} {request} -> {response}")
+    format!("{sent_at:.3?}..{returned_at:.3?} node {node} table {table} {request:?} -> {response}")
 }
 
 impl fmt::Display for Report {

@@ -90,7 +90,7 @@ pub fn check_repeated_searches(table: &TableHistory, report: &mut Report) {
         else {
             continue;
         };
-        let key = Search { snapshot: Some(answer.snapshot), ..search };
+        let key = Search { snapshot: Some(answer.snapshot), is_batched: false, ..search };
         let (first_call, first_answer) = *first_answers.entry(key).or_insert((call, answer));
         report.add_count("answers, repeated", usize::from(!std::ptr::eq(call, first_call)));
         let mut pairs = first_answer.results.iter().zip(&answer.results);

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use super::{Guarantee, check_history};
 use crate::history::{
-    CacheState, Damage, Direction, Episode, Fault, FileRead, GcRound, Neighbor, ProcessReport,
-    Request, Response, Search, WriteKind,
+    CacheState, Damage, Direction, Episode, Fault, FileRead, GcRound, ListedFile, Listing,
+    Neighbor, ProcessReport, Request, Response, Search, WriteKind,
 };
 use crate::vectors::Query;
 use script::{Script, create_error};
@@ -131,6 +131,7 @@ fn unacknowledged_append_may_be_absent_but_not_partial_or_undone() {
     script.history.episodes.push(script.create_episode(Fault::Pause));
     let mut absent = script.clone();
     absent.file_count -= 1;
+    absent.row_count -= 2;
     for id in [100, 101] {
         absent.forget_row(id);
         absent.add_search(create_exact_search(Query::Row(id)));
@@ -180,8 +181,29 @@ fn repeated_write_with_another_answer_or_file_is_detected() {
 }
 
 #[test]
-fn missing_file_in_the_status_is_detected() {
+fn missing_file_or_row_in_the_status_is_detected() {
     assert_detects(Guarantee::NoLostRow, &Script::new(), |script| script.file_count -= 1);
+    assert_detects(Guarantee::NoLostRow, &Script::new(), |script| script.row_count -= 1);
+}
+
+#[test]
+fn wrong_deleted_rows_in_a_listing_are_detected() {
+    let mut script = Script::new();
+    script.add_write(WriteKind::Delete, &[7]);
+    script.add_search(Search::new(Query::Row(0)));
+    let (snapshot, path) = (script.snapshot, script.get_last_answer().results[0].file.clone());
+    let create_listing = |deleted_rows| {
+        let files = vec![ListedFile { path: path.clone(), deleted_rows }];
+        Response::Listing(Listing { snapshot, files })
+    };
+    script.add_call(Request::ListFiles { offset: 0 }, create_listing(vec![7]));
+    for (guarantee, deleted_rows) in
+        [(Guarantee::NoLostRow, vec![7, 8]), (Guarantee::SnapshotIsolation, vec![])]
+    {
+        assert_detects(guarantee, &script, |script| {
+            script.get_last_call().response = create_listing(deleted_rows);
+        });
+    }
 }
 
 #[test]

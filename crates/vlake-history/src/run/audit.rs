@@ -28,10 +28,15 @@ impl Workload {
         Ok(())
     }
 
-    /// Reads every data file that exists or has been read before.
+    /// Reads every data file that exists, was registered or has been read before.
     pub async fn read_all_files(&self) -> Result<()> {
         let mut paths = self.list_data_files().await?;
-        paths.extend(self.recorder.lock_history().file_reads.iter().map(|read| read.path.clone()));
+        {
+            let history = self.recorder.lock_history();
+            let files = history.writes.iter().flat_map(|write| &write.files);
+            paths.extend(files.filter_map(|file| file.registered_path.clone()));
+            paths.extend(history.file_reads.iter().map(|read| read.path.clone()));
+        }
         self.read_files(paths).await
     }
 

@@ -55,9 +55,13 @@ pub async fn record_corruption_histories(options: &RunOptions) -> Result<Vec<His
             }
             let is_recomputable = RECOMPUTABLE_KINDS.contains(&kind.as_str());
             let description = format!("{corruption:?} in {} objects of kind {kind}", paths.len());
+            eprintln!("{:.1?}: {description}", workload.recorder.get_time());
             let damage = Some(Damage { description, paths: paths.to_vec(), is_recomputable });
-            *workload.recorder.lock_history() = History { damage, ..intact_history.clone() };
+            *workload.recorder.lock_history() =
+                History { damage, file_reads: Vec::new(), ..intact_history.clone() };
+            workload.read_all_files().await?;
             use_damaged_table(&workload, &mut nodes, &searches, is_recomputable).await?;
+            workload.read_all_files().await?;
             histories.push(finish_history(&workload, &mut nodes).await?);
         }
     }

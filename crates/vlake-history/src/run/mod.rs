@@ -124,6 +124,10 @@ async fn run_phases(
     for table in 0..workload.recorder.tables.len() {
         session.request_with_retries(table, Request::Verify).await;
     }
+    for node in 0..workload.recorder.get_node_count() {
+        let count = workload.recorder.read_counter(node, "vlake_query_peer_scans_total").await?;
+        workload.recorder.lock_history().peer_scan_count += count;
+    }
     workload.read_all_files().await
 }
 

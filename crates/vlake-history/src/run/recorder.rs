@@ -12,6 +12,7 @@ use super::encoding::{Body, decode_id, encode_json};
 use crate::history::{
     Answer, Call, History, Neighbor, Request, Response, Search, Table, Write, WriteKind,
 };
+use crate::vectors::Query;
 
 /// Only a hung call reaches this timeout, even on a slow and busy machine.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -96,9 +97,13 @@ impl Recorder {
         let (method, path, body) = match request {
             Request::Create => (Method::POST, "/v1/tables".into(), Some(encode_settings(table))),
             Request::Search(search) => {
-                (Method::POST, table_path + "/search", Some(encode_search(table, search)))
+                let suffix = if search.is_batched { "/search-batch" } else { "/search" };
+                (Method::POST, table_path + suffix, Some(encode_search(table, search)))
             }
             Request::Status => (Method::GET, table_path, None),
+            Request::ListFiles { offset } => {
+                (Method::GET, format!("{table_path}/files?offset={offset}&limit=20"), None)
+            }
             Request::Rebuild => (Method::POST, table_path + "/rebuild", None),
             Request::Gc => (Method::POST, table_path + "/gc", None),
             Request::Verify => (Method::POST, table_path + "/verify", None),
@@ -123,12 +128,24 @@ impl Recorder {
         response
     }
 
-    async fn send_message(&self, node: usize, message: &Message) -> reqwest::Result<Response> {
-        let url = format!("{}{}", self.urls[node], message.path);
-        let mut builder = self.http_client.request(message.method.clone(), url);
-        if let Some(token) = &self.token {
-            builder = builder.bearer_auth(token);
+    /// Returns the value of a counter without labels, or 0 if `node` does not export it.
+    pub async fn read_counter(&self, node: usize, name: &str) -> Result<usize> {
+        let metrics =
+            self.build_request(node, Method::GET, "/metrics").send().await?.text().await?;
+        let value = metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        Ok(value.map_or(Ok(0), str::parse)?)
+    }
+
+    fn build_request(&self, node: usize, method: Method, path: &str) -> reqwest::RequestBuilder {
+        let builder = self.http_client.request(method, format!("{}{path}", self.urls[node]));
+        match &self.token {
+            Some(token) => builder.bearer_auth(token),
+            None => builder,
         }
+    }
+
+    async fn send_message(&self, node: usize, message: &Message) -> reqwest::Result<Response> {
+        let mut builder = self.build_request(node, message.method.clone(), &message.path);
         if let Some(key) = &message.idempotency_key {
             builder = builder.header("Idempotency-Key", key);
         }
@@ -174,7 +191,12 @@ fn encode_search(table: &Table, search: Search) -> Body {
         (search.rescore, "rescore", json!(true)),
         (search.reads_serial_column, "columns", json!(["serial"])),
     ];
-    let mut body = json!({"vector": table.generate_query_vector(search.query)});
+    let mut body = if search.is_batched {
+        let queries = [Query::Similar(0), search.query, Query::CrossModal(0)];
+        json!({"vectors": queries.map(|query| table.generate_query_vector(query))})
+    } else {
+        json!({"vector": table.generate_query_vector(search.query)})
+    };
     for (_, name, value) in optional_fields.into_iter().filter(|(is_set, ..)| *is_set) {
         body[name] = value;
     }
@@ -190,7 +212,8 @@ fn decode_success(table: &Table, message: &Message, body: &[u8]) -> Result<Respo
         Request::Create | Request::Rebuild => Response::Accepted,
         Request::Write(_) if message.method == Method::DELETE => Response::Accepted,
         Request::Write(_) => Response::Commit(serde_json::from_slice(body)?),
-        Request::Search(_) => Response::Answer(decode_answer(table, body)?),
+        Request::Search(search) => Response::Answer(decode_answer(table, search, body)?),
+        Request::ListFiles { .. } => Response::Listing(serde_json::from_slice(body)?),
         Request::Status => Response::Status(serde_json::from_slice(body)?),
         Request::Gc => Response::Gc(serde_json::from_slice(body)?),
         Request::Verify => {
@@ -200,12 +223,12 @@ fn decode_success(table: &Table, message: &Message, body: &[u8]) -> Result<Respo
     })
 }
 
-fn decode_answer(table: &Table, body: &[u8]) -> Result<Answer> {
+fn decode_answer(table: &Table, search: Search, body: &[u8]) -> Result<Answer> {
     #[derive(Deserialize)]
     struct JsonAnswer {
         snapshot: u64,
         generation: Option<u64>,
-        results: Vec<JsonResult>,
+        results: Value,
     }
     #[derive(Deserialize)]
     struct JsonResult {
@@ -217,6 +240,7 @@ fn decode_answer(table: &Table, body: &[u8]) -> Result<Answer> {
         columns: Value,
     }
     let JsonAnswer { snapshot, generation, results } = serde_json::from_slice(body)?;
+    let results = Vec::deserialize(if search.is_batched { &results[1] } else { &results })?;
     let results = results.into_iter().map(|JsonResult { id, distance, file, row, columns }| {
         let id = decode_id(table, &id).with_context(|| format!("no client wrote the id {id}"))?;
         Ok(Neighbor { id, distance, file, row, serial: columns["serial"].as_u64() })

@@ -189,7 +189,9 @@ impl Workload {
             // Ages are log-uniform, so that they fall on both sides of the retention period.
             let age = (answered_searches.len() as f64).powf(rng.random()) as usize;
             let (table, search) = match answered_searches.iter().nth_back(age) {
-                Some(&answered) if rng.random_bool(0.15) => answered,
+                Some(&(table, answered)) if rng.random_bool(0.15) => {
+                    (table, Search { is_batched: search.is_batched, ..answered })
+                }
                 Some(&(table, answered)) if rng.random_bool(0.2) => {
                     let offset = rng.random_range(-2..=2);
                     let snapshot = answered.snapshot.map(|s| s.saturating_add_signed(offset));
@@ -225,21 +227,29 @@ impl Workload {
             exact: rng.random_bool(0.05),
             rescore: rng.random_bool(0.05),
             reads_serial_column: rng.random_bool(0.05),
+            is_batched: rng.random_bool(0.1),
             ..Search::new(query)
         };
         (table, search)
     }
 
-    /// Reads the status, and requests GC rounds and rebuilds.
+    /// Reads the status, lists files, and requests GC rounds and rebuilds.
     pub async fn run_operator(&self, mut session: Session) -> Result<()> {
+        let mut file_counts = vec![0; self.recorder.tables.len()];
         while self.wait_for_turn(&mut session.rng, 30).await {
+            let table = self.choose_table(&mut session.rng);
             let request = match session.rng.random_range(0..50) {
                 0 => Request::Rebuild,
                 1..10 => Request::Gc,
+                10..16 => {
+                    let offset = session.rng.random_range(0..=file_counts[table]);
+                    Request::ListFiles { offset }
+                }
                 _ => Request::Status,
             };
-            let table = self.choose_table(&mut session.rng);
-            session.request_once(table, request).await;
+            if let Some(Response::Status(status)) = session.request_once(table, request).await {
+                file_counts[table] = status.file_count;
+            }
         }
         Ok(())
     }

@@ -19,6 +19,7 @@ pub struct Script {
     pub snapshot: u64,
     pub generation: Option<u64>,
     pub file_count: usize,
+    pub row_count: usize,
     pub uncovered_file_count: usize,
     pub problems: Vec<String>,
     live_rows: Vec<Neighbor>,
@@ -47,6 +48,7 @@ impl Script {
             snapshot: 1,
             generation: Some(1),
             file_count: 0,
+            row_count: 0,
             uncovered_file_count: 0,
             problems: Vec::new(),
             live_rows: Vec::new(),
@@ -97,6 +99,7 @@ impl Script {
             }));
             self.next_serial += rows.len() as u64;
             self.file_count += 1;
+            self.row_count += rows.len();
             write.files.push(DataFile { registered_path: None, rows });
         }
         self.snapshot += 1;
@@ -137,6 +140,7 @@ impl Script {
             snapshot: self.snapshot,
             oldest_snapshot: 0,
             file_count: self.file_count,
+            row_count: self.row_count,
             uncovered_file_count: self.uncovered_file_count,
             generation: self.generation,
         };

@@ -1,0 +1,87 @@
+//! Short runs of the black-box history check. See docs/testing.md.
+
+use std::path::Path;
+
+use clap::Parser;
+use tempfile::TempDir;
+use tokio::sync::Mutex;
+use vlake_history::check::{Report, check_history};
+use vlake_history::run::{RunOptions, record_corruption_histories, record_history};
+
+/// Each run keeps two cores busy, so the runs take turns.
+static RUN_LOCK: Mutex<()> = Mutex::const_new(());
+
+/// Makes the index too large for one node, so that searches fan out to shard owners.
+const FAN_OUT_ARGUMENTS: [&str; 2] = ["--index-cache-limit", "1MiB"];
+
+fn parse_options(directory: &Path, arguments: &[&str], serve_arguments: &[&str]) -> RunOptions {
+    let binary = env!("CARGO_BIN_EXE_vlake");
+    let common = ["history", "--binary", binary, "--output-directory", directory.to_str().unwrap()];
+    let parts = [&common, arguments, &["--", "--small-thresholds"], serve_arguments];
+    RunOptions::parse_from(parts.concat())
+}
+
+/// Creates an output directory that is kept if the test fails.
+fn create_output_directory() -> TempDir {
+    let mut directory = TempDir::with_prefix("vlake-history-").unwrap();
+    directory.disable_cleanup(true);
+    println!("history and logs: {}", directory.path().display());
+    directory
+}
+
+async fn run_check(arguments: &[&str], serve_arguments: &[&str]) -> Report {
+    let _turn = RUN_LOCK.lock().await;
+    let directory = create_output_directory();
+    let options = parse_options(directory.path(), arguments, serve_arguments);
+    let report = check_history(&record_history(&options).await.unwrap(), None);
+    assert!(report.violations.is_empty(), "{report}");
+    for situation in [
+        "answers, exact",
+        "answers, pinned",
+        "answers, repeated",
+        "data files read twice",
+        "generations",
+        "listed files",
+        "searches refused as expired",
+        "writes, Delete",
+        "writes, Drop",
+        "writes, Register",
+        "writes, acknowledged repeatedly",
+        "writes, unacknowledged",
+    ] {
+        assert!(report.get_count(situation) > 0, "the run had no {situation:?}:\n{report}");
+    }
+    directory.close().unwrap();
+    report
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn guarantees_hold_under_faults_on_a_directory_with_fan_out() {
+    let report = run_check(&["--seed", "1"], &FAN_OUT_ARGUMENTS).await;
+    assert!(report.get_count("scans sent to peers") > 0, "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MinIO; run it through .ci/with-minio"]
+async fn guarantees_hold_under_faults_on_minio() {
+    let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").unwrap();
+    let store = format!("s3://lake/history-{}", std::process::id());
+    let keys = ["--s3-access-key", "testkey", "--s3-secret-key", "testsecret"];
+    let arguments = ["--seed", "2", "--store", &store, "--s3-endpoint", &endpoint];
+    run_check(&[&arguments[..], &keys].concat(), &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_objects_give_right_answers_or_clear_errors() {
+    let _turn = RUN_LOCK.lock().await;
+    let directory = create_output_directory();
+    let options = parse_options(directory.path(), &["--initial-row-count", "3000"], &[]);
+    let mut error_count = 0;
+    for history in record_corruption_histories(&options).await.unwrap() {
+        let report = check_history(&history, None);
+        assert!(report.violations.is_empty(), "{report}");
+        error_count += report.get_count("errors, 500 data_loss");
+    }
+    assert!(error_count > 0, "no damage was noticed");
+    directory.close().unwrap();
+}
