@@ -26,7 +26,7 @@ pub use principal::{compute_principal_axes, measure_axis_variances};
 pub use quantize::{QuantizedQuery, find_max_magnitude, quantize_i8, quantize_two_levels};
 pub use rotation::Rotation;
 pub use scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanCodec, ScanJob};
-pub use select::{count_greater, visit_largest};
+pub use select::{count_greater_pairs, visit_largest};
 
 /// The length of every code is a multiple of this, so that no kernel has a remainder loop.
 pub const DIMENSION_ALIGNMENT: usize = 64;

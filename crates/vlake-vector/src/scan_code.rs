@@ -222,21 +222,19 @@ impl Hits {
         self.len = kept_count;
     }
 
+    /// Appends the first `count` of the given hits.
     #[inline(always)]
-    pub(crate) fn get_slots(
+    pub(crate) fn push_prefix<const N: usize>(
         &mut self,
-    ) -> (&mut [f32; BLOCK_ROW_COUNT], &mut [u32; BLOCK_ROW_COUNT]) {
-        if self.bounds.len() < self.len + BLOCK_ROW_COUNT {
+        bounds: [f32; N],
+        indexes: [u32; N],
+        count: usize,
+    ) {
+        if self.bounds.len() < self.len + N {
             self.grow();
         }
-        let slots = self.bounds[self.len..]
-            .first_chunk_mut()
-            .zip(self.indexes[self.len..].first_chunk_mut());
-        slots.expect("the vectors have room for a block")
-    }
-
-    #[inline(always)]
-    pub(crate) fn advance(&mut self, count: usize) {
+        self.bounds[self.len..][..N].copy_from_slice(&bounds);
+        self.indexes[self.len..][..N].copy_from_slice(&indexes);
         self.len += count;
     }
 

@@ -1,13 +1,40 @@
 //! Selection of the largest values by vectorized counting. On a few thousand values it is several
 //! times faster than a quickselect, whose branches are unpredictable.
 
-use crate::{get_sort_key, vectorize};
+use std::hint::black_box;
 
-pub fn count_greater(values: &[f32], threshold: f32) -> usize {
-    vectorize(
-        #[inline(always)]
-        || values.iter().map(|&value| u32::from(value > threshold)).sum::<u32>() as usize,
-    )
+use crate::{InstructionSet, get_sort_key, vectorize};
+
+const LANE_COUNT: usize = 16;
+
+/// The number of pairs of one of `values` and one of `thresholds` in which the value is greater.
+pub fn count_greater_pairs(values: &[f32], thresholds: &[f32]) -> usize {
+    let mut count = 0;
+    for thresholds in thresholds.chunks(4 * LANE_COUNT) {
+        let thresholds = pad_chunk::<{ 4 * LANE_COUNT }>(thresholds, f32::INFINITY);
+        count += vectorize(
+            #[inline(always)]
+            || {
+                let mut counts = [0u32; 4 * LANE_COUNT];
+                for value in values {
+                    // `black_box` keeps the optimizer from vectorizing across values.
+                    let value = black_box(*value);
+                    for (count, &threshold) in counts.iter_mut().zip(&thresholds) {
+                        *count += u32::from(value > threshold);
+                    }
+                }
+                counts.iter().map(|&count| count as usize).sum::<usize>()
+            },
+        );
+    }
+    count
+}
+
+#[inline(always)]
+fn pad_chunk<const N: usize>(values: &[f32], padding: f32) -> [f32; N] {
+    let mut chunk = [padding; N];
+    chunk[..values.len()].copy_from_slice(values);
+    chunk
 }
 
 /// Calls `visit` with the indexes of the `count` largest values, in increasing order. Ties go to
@@ -18,24 +45,19 @@ pub fn visit_largest(values: &[f32], count: usize, mut visit: impl FnMut(usize))
     }
     let (threshold, greater_count) = find_threshold(values, count);
     let mut tie_count = count - greater_count;
-    vectorize(
-        #[inline(always)]
-        || {
-            for (chunk_index, chunk) in values.chunks(32).enumerate() {
-                let is_selected = |(lane, &value)| u32::from(value >= threshold) << lane;
-                let mut mask: u32 = chunk.iter().enumerate().map(is_selected).sum();
-                while mask != 0 {
-                    let lane = mask.trailing_zeros() as usize;
-                    mask &= mask - 1;
-                    if chunk[lane] == threshold {
-                        let Some(remaining_count) = tie_count.checked_sub(1) else { continue };
-                        tie_count = remaining_count;
-                    }
-                    visit(chunk_index * 32 + lane);
-                }
+    let instruction_set = InstructionSet::get_active();
+    for (chunk_index, chunk) in values.chunks(64).enumerate() {
+        let mut mask = instruction_set.mask_at_least(chunk, threshold);
+        while mask != 0 {
+            let lane = mask.trailing_zeros() as usize;
+            mask &= mask - 1;
+            if chunk[lane] == threshold {
+                let Some(remaining_count) = tie_count.checked_sub(1) else { continue };
+                tie_count = remaining_count;
             }
-        },
-    );
+            visit(chunk_index * 64 + lane);
+        }
+    }
 }
 
 /// Returns a threshold and the number of values above it. That number is `count`, or is smaller
@@ -64,7 +86,7 @@ fn find_threshold(values: &[f32], count: usize) -> (f32, usize) {
         } else {
             (low + high) / 2
         };
-        match count_greater(values, get_value(middle)) {
+        match InstructionSet::get_active().count_greater(values, get_value(middle)) {
             middle_count if middle_count > count => low = middle,
             middle_count => (high, high_count) = (middle, middle_count),
         }

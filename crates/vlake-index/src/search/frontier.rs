@@ -3,7 +3,7 @@
 //! A node's priority is the mean score of its rows plus `bonus * radius`. The bonus is how far, in
 //! radii, this query's best rows lie above the means of their nodes.
 
-use vlake_vector::{count_greater, vectorize, visit_largest};
+use vlake_vector::{count_greater_pairs, vectorize, visit_largest};
 
 const DEFAULT_DOT_BONUS: f32 = 0.3;
 
@@ -28,7 +28,7 @@ impl Frontier {
             variance_weight: if is_dot { 0.0 } else { 0.5 },
             priorities: Vec::with_capacity(capacity),
             is_visited: Vec::with_capacity(capacity),
-            visited_nodes: Vec::new(),
+            visited_nodes: Vec::with_capacity(capacity / 4),
             target_count: 0,
         }
     }
@@ -73,21 +73,23 @@ impl Frontier {
 
     /// The mean position of `nodes` among the visited nodes by priority, counted from 1.
     pub fn compute_mean_rank(&self, nodes: impl Iterator<Item = u32>) -> Option<f32> {
-        let visited: Vec<f32> =
-            self.visited_nodes.iter().map(|&node| self.priorities[node as usize]).collect();
-        let ranks = nodes.map(|node| 1 + count_greater(&visited, self.priorities[node as usize]));
-        let (rank_sum, count) = ranks.fold((0, 0), |(sum, count), rank| (sum + rank, count + 1));
-        (count > 0).then(|| rank_sum as f32 / count as f32)
+        let get_priority = |node: u32| self.priorities[node as usize];
+        let visited: Vec<f32> = self.visited_nodes.iter().copied().map(get_priority).collect();
+        let mut ranked = Vec::with_capacity(nodes.size_hint().1.unwrap_or(0));
+        ranked.extend(nodes.map(get_priority));
+        (!ranked.is_empty())
+            .then(|| 1.0 + count_greater_pairs(&visited, &ranked) as f32 / ranked.len() as f32)
     }
 
     /// The unvisited nodes among the best `target_count`, in increasing order.
     pub fn find_pending(&self) -> Vec<u32> {
-        let mut pending = Vec::with_capacity(self.target_count.min(self.scores.len()));
+        // Whether a node was visited is unpredictable, so it moves the end instead of branching.
+        let (mut pending, mut count) = (vec![0; self.target_count.min(self.scores.len())], 0);
         visit_largest(&self.priorities, self.target_count, |node| {
-            if !self.is_visited[node] {
-                pending.push(node as u32);
-            }
+            pending[count] = node as u32;
+            count += usize::from(!self.is_visited[node]);
         });
+        pending.truncate(count);
         pending
     }
 

@@ -44,12 +44,12 @@ impl Search {
             rule: StopRule::new(effort, query.model.get_cluster_count()),
             router_query: QuantizedQuery::new(&query.point),
             branches: Frontier::new(is_dot, query.model.root.len()),
-            clusters: Frontier::new(is_dot, 512),
+            clusters: Frontier::new(is_dot, 1024),
             cells: Frontier::new(is_dot, 2048),
-            cluster_nodes: Vec::with_capacity(512),
-            segments: Vec::new(),
+            cluster_nodes: Vec::with_capacity(1024),
+            segments: Vec::with_capacity(128),
             candidates: Vec::new(),
-            samples: Vec::new(),
+            samples: Vec::with_capacity(256),
             scanned_row_count: 0,
         };
         let root = &query.model.root;
@@ -71,14 +71,14 @@ impl Search {
                 pending.len() as f32 <= NEGLIGIBLE_SHARE * frontier.get_visited_count() as f32
             };
             if !(is_negligible(&clusters, &self.clusters) && is_negligible(&cells, &self.cells)) {
-                return Some(self.create_round(&clusters, &cells));
+                return Some(self.create_round(query, &clusters, &cells));
             }
             let levels = [&mut self.branches, &mut self.clusters, &mut self.cells];
             if !is_short || levels.iter().all(|level| level.is_exhausted()) {
                 return None;
             }
             if !(clusters.is_empty() && cells.is_empty()) {
-                return Some(self.create_round(&clusters, &cells));
+                return Some(self.create_round(query, &clusters, &cells));
             }
             // Too few live rows so far: the rest of the index may hold more.
             levels
@@ -152,12 +152,8 @@ impl Search {
     /// the targets until all of it is scanned.
     fn sort_best_samples(&mut self) {
         let get_key = |sample: &Sample| {
-            (
-                !get_sort_key(sample.key),
-                sample.cell_node,
-                sample.cluster_node,
-                sample.code_step.to_bits(),
-            )
+            let node = sample.cell_node.unwrap_or(!sample.cluster_node);
+            i64::from(!get_sort_key(sample.key)) << 32 | i64::from(node)
         };
         let count = self.get_best_sample_count();
         if count < self.samples.len() {
@@ -175,57 +171,67 @@ impl Search {
             cluster_rows.clone().map(|(key, node)| (key, self.cluster_nodes[node as usize].1));
         self.rule.measure_novelty(query, &self.cells, cell_rows.clone());
 
-        self.rule.update_target(&BRANCH_RULE, &mut self.branches, branch_rows);
-        let branches = self.branches.find_pending();
-        self.branches.mark_visited(&branches);
-        for branch in branches {
-            let centroids = &query.model.branches[branch as usize].clusters;
-            centroids.append_scores(
-                &self.router_query,
-                query.half_squared_norm,
-                &mut self.clusters.scores,
-            );
-            self.clusters.radii.extend_from_slice(&centroids.radii);
-            self.cluster_nodes.extend(
-                query.model.cluster_ids[branch as usize].iter().map(|&cluster| (cluster, branch)),
-            );
+        if !self.branches.is_exhausted() {
+            self.rule.update_target(&BRANCH_RULE, &mut self.branches, branch_rows);
+            let branches = self.branches.find_pending();
+            self.branches.mark_visited(&branches);
+            for branch in branches {
+                let centroids = &query.model.branches[branch as usize].clusters;
+                centroids.append_scores(
+                    &self.router_query,
+                    query.half_squared_norm,
+                    &mut self.clusters.scores,
+                );
+                self.clusters.radii.extend_from_slice(&centroids.radii);
+                self.cluster_nodes.extend(
+                    query.model.cluster_ids[branch as usize]
+                        .iter()
+                        .map(|&cluster| (cluster, branch)),
+                );
+            }
         }
         self.rule.update_target(&CLUSTER_RULE, &mut self.clusters, cluster_rows);
         self.rule.update_target(&CELL_RULE, &mut self.cells, cell_rows);
         (self.clusters.find_pending(), self.cells.find_pending())
     }
 
-    fn create_round(&mut self, clusters: &[u32], cells: &[u32]) -> Round {
+    fn create_round(&mut self, query: &Query<'_>, clusters: &[u32], cells: &[u32]) -> Round {
         self.clusters.mark_visited(clusters);
         self.cells.mark_visited(cells);
-        let create_probe = |node: u32| Probe {
-            cluster: self.cluster_nodes[node as usize].0,
-            node,
-            score: self.clusters.scores[node as usize],
-            cells: Vec::new(),
+        let create_probe = |node: u32, cells| {
+            let (cluster, score) =
+                (self.cluster_nodes[node as usize].0, self.clusters.scores[node as usize]);
+            Probe { cluster, node, score, cells }
         };
-        let mut probes: Vec<Probe> =
-            Vec::with_capacity(clusters.len() + cells.len().min(self.segments.len()));
-        let mut segment_index = 0;
-        for &node in cells {
-            while node
-                >= self.segments[segment_index].first_cell + self.segments[segment_index].cell_count
-            {
-                segment_index += 1;
+        let mut probes = Vec::with_capacity(clusters.len() + cells.len().min(self.segments.len()));
+        let mut remaining_cells = cells;
+        for segments in
+            self.segments.chunk_by(|left, right| left.cluster_node == right.cluster_node)
+        {
+            let mut cell_probes = Vec::new();
+            for segment in segments {
+                let count = remaining_cells
+                    .iter()
+                    .take_while(|&&node| node < segment.first_cell + segment.cell_count)
+                    .count();
+                let nodes = remaining_cells.split_off(..count).unwrap_or_default();
+                cell_probes.extend(nodes.iter().map(|&node| CellProbe {
+                    node,
+                    segment_ordinal: segment.ordinal,
+                    cell_index: node - segment.first_cell,
+                    score: self.cells.scores[node as usize],
+                }));
             }
-            let segment = &self.segments[segment_index];
-            if probes.last().is_none_or(|probe| probe.node != segment.cluster_node) {
-                probes.push(create_probe(segment.cluster_node));
+            if !cell_probes.is_empty() {
+                probes.push(create_probe(segments[0].cluster_node, cell_probes));
             }
-            probes.last_mut().expect("a probe was just added").cells.push(CellProbe {
-                node,
-                segment_ordinal: segment.ordinal,
-                cell_index: node - segment.first_cell,
-                score: self.cells.scores[node as usize],
-            });
         }
-        probes.extend(clusters.iter().map(|&node| create_probe(node)));
-        let best_keys = self.candidates.iter().map(|candidate| candidate.key).collect();
-        Round { probes, candidate_count: self.get_candidate_count(), best_keys }
+        probes.extend(clusters.iter().map(|&node| create_probe(node, Vec::new())));
+        Round {
+            probes,
+            candidate_count: self.get_candidate_count(),
+            deviation_count: self.rule.get_deviation_count(query.point.len()),
+            best_keys: self.candidates.iter().map(|candidate| candidate.key).collect(),
+        }
     }
 }

@@ -1,8 +1,11 @@
 //! Executes a round: scores the cells of opened clusters, and scans the requested cells.
 
+use std::cmp::Reverse;
+
 use vlake_core::{FileId, Metric, RowIdRef};
 use vlake_vector::{
-    BLOCK_ROW_COUNT, Hits, LookupTables, QuantizedQuery, ScanJob, compute_dot, prefetch,
+    BLOCK_ROW_COUNT, Hits, LookupTables, QuantizedQuery, ScanJob, compute_dot, get_sort_key,
+    prefetch,
 };
 
 use super::refine::{Refiner, Source};
@@ -11,12 +14,12 @@ use crate::model::DistanceScale;
 use crate::run::MAX_CELL_ROW_COUNT;
 use crate::{Model, Overlay, RefineSection, ScanSection};
 
-/// A row's bound lies this many standard deviations above its estimate.
-const BOUND_DEVIATION_COUNT: f32 = 2.1;
-
 /// The query's part outside the scan space meets only the little variance that rows have there, so
 /// its squared norm adds this much to a code's error, relative to the part inside.
 const OUTSIDE_ERROR_WEIGHT: f32 = 0.2;
+
+/// How many segments' cells are being fetched from RAM while one's are scored.
+const PREFETCH_SEGMENT_COUNT: usize = 2;
 
 /// A segment or overlay of the cluster `round.probes[probe_index]`.
 pub struct Part<'a> {
@@ -65,7 +68,6 @@ pub struct Query<'a> {
 }
 
 /// The cells and overlays that a round scans. Entry `i` of both lists describes the same rows.
-#[derive(Default)]
 struct ScanPlan<'a> {
     jobs: Vec<ScanJob<'a>>,
     sources: Vec<Source>,
@@ -111,7 +113,7 @@ impl<'a> Query<'a> {
         // Until there is a threshold, every row is a hit, so the nearest cells go first, alone.
         let mut batch_size = jobs.len();
         if !refiner.has_threshold() {
-            jobs.sort_unstable_by(|left, right| right.base_score.total_cmp(&left.base_score));
+            jobs.sort_unstable_by_key(|job| Reverse(get_sort_key(job.base_score)));
             batch_size = 2;
         }
         let mut remaining_jobs = jobs.as_slice();
@@ -137,18 +139,25 @@ impl<'a> Query<'a> {
 
     /// Adds the cells of the clusters that the round opens to `result`.
     fn score_cells(&self, round: &Round, parts: &[Part<'_>], result: &mut RoundResult) {
-        let opened =
-            parts.iter().filter_map(|part| match (&round.probes[part.probe_index], &part.rows) {
-                (probe, Rows::Segment { scan, .. }) if probe.cells.is_empty() => {
-                    Some((probe, *scan))
-                }
-                _ => None,
-            });
-        let mut upcoming = opened.clone();
-        upcoming.by_ref().take(1).for_each(|(_, scan)| prefetch(scan.get_cell_bytes()));
-        let (mut products, query_scale) = (Vec::new(), self.scan_query.get_scale());
-        for (probe, scan) in opened {
-            upcoming.by_ref().take(1).for_each(|(_, scan)| prefetch(scan.get_cell_bytes()));
+        let mut opened = Vec::with_capacity(parts.len());
+        let mut cell_count = 0;
+        for part in parts {
+            let probe = &round.probes[part.probe_index];
+            if let Rows::Segment { scan, .. } = part.rows
+                && probe.cells.is_empty()
+            {
+                opened.push((probe, scan));
+                cell_count += scan.get_cells().len();
+            }
+        }
+        result.segments.reserve(opened.len());
+        result.cell_scores.reserve(cell_count);
+        result.cell_radii.reserve(cell_count);
+        let mut upcoming = opened.iter().map(|(_, scan)| scan.get_cell_bytes());
+        upcoming.by_ref().take(PREFETCH_SEGMENT_COUNT).for_each(prefetch);
+        let (mut products, query_scale) = (Vec::with_capacity(256), self.scan_query.get_scale());
+        for &(probe, scan) in &opened {
+            prefetch(upcoming.next().unwrap_or_default());
             let cells = scan.get_cells();
             products.resize(cells.len(), 0);
             self.scan_query.multiply_rows(scan.get_cell_offsets(), &mut products);
@@ -171,12 +180,14 @@ impl<'a> Query<'a> {
         let block_size = codec.get_block_size_bytes();
         let (code_error, rounding_error) =
             (codec.get_relative_error(), self.tables.get_rounding_error());
-        let mut plan = ScanPlan::default();
+        let capacity = round.probes.iter().map(|probe| probe.cells.len().max(1)).sum();
+        let mut plan =
+            ScanPlan { jobs: Vec::with_capacity(capacity), sources: Vec::with_capacity(capacity) };
         let mut add_job = |blocks: &'p [u8], base_score: f32, source: Source| {
             let squared_distance = self.get_squared_error_scale(base_score);
             let outside = self.outside_squared_norm.clamp(0.0, squared_distance / 2.0);
             let distance = (squared_distance - (1.0 - OUTSIDE_ERROR_WEIGHT) * outside).sqrt();
-            let margin = BOUND_DEVIATION_COUNT * (code_error * distance + rounding_error);
+            let margin = round.deviation_count * (code_error * distance + rounding_error);
             let first_index = (plan.jobs.len() * MAX_CELL_ROW_COUNT) as u32;
             plan.jobs.push(ScanJob { blocks, first_index, base_score, margin });
             plan.sources.push(source);

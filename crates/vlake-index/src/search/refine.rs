@@ -53,8 +53,8 @@ impl<'a> Refiner<'a> {
             sources,
             is_hidden,
             best_keys: round.best_keys.clone(),
-            candidates: Vec::new(),
-            samples: Vec::new(),
+            candidates: Vec::with_capacity(64),
+            samples: Vec::with_capacity(128),
             unreadable_hits: Vec::new(),
             decoded_point: Vec::new(),
         }
@@ -72,7 +72,7 @@ impl<'a> Refiner<'a> {
     /// Works in batches of growing size: each raises the threshold for the rest, and is large enough
     /// to overlap its cache misses.
     pub fn refine_hits(&mut self, hits: &mut Hits) {
-        let (mut batch, mut buffer) = (Vec::new(), Vec::new());
+        let (mut batch, mut buffer) = (Vec::with_capacity(256), Vec::new());
         let mut batch_size = self.round.candidate_count + PREFETCH_ENTRY_COUNT;
         while hits.iter().len() > 0 {
             hits.take_largest(batch_size, &mut batch);

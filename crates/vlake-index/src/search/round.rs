@@ -17,6 +17,8 @@ pub struct Round {
     pub probes: Vec<Probe>,
     /// The number of candidates to keep.
     pub(super) candidate_count: usize,
+    /// A row's bound lies this many standard deviations above its estimate.
+    pub(super) deviation_count: f32,
     /// The keys of the best candidates of earlier rounds, best first.
     pub(super) best_keys: Vec<f32>,
 }

@@ -41,6 +41,13 @@ const NOVEL_INITIAL_FACTOR: f32 = 8.0;
 /// At full novelty, this is added to the rank's exponent.
 const NOVEL_RANK_EXPONENT: f32 = 0.2;
 
+/// A row's bound lies this many standard deviations above its estimate.
+const DEVIATION_COUNT: f32 = 2.1;
+/// A novel query has thousands of rows near its threshold. If their codes are longer than
+/// `MAX_CHEAP_REFINE_DIMENSION`, scanning more cells is a cheaper way to recall than refining them.
+const NOVEL_DEVIATION_COUNT: f32 = 1.7;
+const MAX_CHEAP_REFINE_DIMENSION: usize = 128;
+
 /// Codes may cost this much recall before a query is rescored.
 const MAX_CODE_RECALL_LOSS: f32 = 0.04;
 const MIN_DENSITY_SAMPLE_COUNT: usize = 32;
@@ -71,6 +78,11 @@ impl StopRule {
         }
         let novelty = (distance_sum / radius_sum - NOVELTY_START) / (NOVELTY_END - NOVELTY_START);
         self.novelty = if novelty > 0.0 { novelty.min(1.0) } else { 0.0 };
+    }
+
+    pub fn get_deviation_count(&self, dimension: usize) -> f32 {
+        let weight = if dimension > MAX_CHEAP_REFINE_DIMENSION { self.novelty } else { 0.0 };
+        DEVIATION_COUNT + weight * (NOVEL_DEVIATION_COUNT - DEVIATION_COUNT)
     }
 
     /// Ranks the level's nodes and raises its target. `best_rows` are (score, node), best first.

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{compact_hits, for_each_block};
+use super::{for_each_block, push_hits, scalar};
 use crate::scan_code::{Hits, LookupTables, ScanJob};
 
 pub fn is_supported() -> bool {
@@ -50,16 +50,30 @@ fn accumulate_rows<const N: usize>(query: &[[i16; 16]], codes: &[[i8; 16]]) -> [
     sums
 }
 
+#[target_feature(enable = "avx2")]
+pub fn count_greater(values: &[f32], threshold: f32) -> usize {
+    scalar::count_greater(values, threshold)
+}
+
+#[target_feature(enable = "avx2")]
+pub fn mask_at_least(values: &[f32], threshold: f32) -> u64 {
+    let (chunks, remainder) = values.as_chunks::<8>();
+    chunks.iter().rfold(scalar::mask_at_least(remainder, threshold), |mask, chunk| {
+        let is_selected = _mm256_cmp_ps::<_CMP_GE_OQ>(cast(*chunk), _mm256_set1_ps(threshold));
+        mask << 8 | _mm256_movemask_ps(is_selected) as u64
+    })
+}
+
 /// Sums are kept in 16 bits. A lane gains at most 2 * 254 a word, and a code has at most 128 words.
 #[target_feature(enable = "avx2")]
 pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {
     let nibble_mask = _mm256_set1_epi8(15);
     let scale = _mm256_set1_ps(tables.scale);
     let split_halves = cast::<[u8; 64], [__m256i; 2]>;
-    for_each_block(tables, jobs, hits, |job, block, slots| {
+    for_each_block(tables, jobs, |job, block| {
         // A lane of `pair_sums` wraps: it holds an even row's sum plus 256 times the next row's.
         let (mut pair_sums, mut odd_sums) = (_mm256_setzero_si256(), _mm256_setzero_si256());
-        for (word, [low_tables, high_tables]) in block.words.iter().zip(&tables.words) {
+        for (word, [low_tables, high_tables]) in block.words.iter().zip(block.tables) {
             for (half, codes) in split_halves(*word).into_iter().enumerate() {
                 let low = _mm256_and_si256(codes, nibble_mask);
                 let high = _mm256_and_si256(_mm256_srli_epi16::<4>(codes), nibble_mask);
@@ -91,7 +105,6 @@ pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, 
             mask |= (_mm256_movemask_ps(is_hit) as u32) << (8 * half);
             bounds
         });
-        *slots.0 = cast(bounds);
-        compact_hits(mask, block.first_index, slots)
+        push_hits(mask, cast(bounds), block.first_index, hits);
     });
 }

@@ -67,6 +67,30 @@ fn reduce_rows(sums: [__m512i; 8]) -> __m256i {
     _mm512_castsi512_si256(add_pairs(all, all))
 }
 
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,popcnt")]
+pub fn count_greater(values: &[f32], threshold: f32) -> usize {
+    let count_chunk = |chunk| compare_chunk::<_CMP_GT_OQ>(chunk, threshold).count_ones() as usize;
+    let (chunks, remainder) = values.as_chunks::<16>();
+    chunks.iter().fold(count_chunk(remainder), |count, chunk| count + count_chunk(chunk))
+}
+
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl")]
+pub fn mask_at_least(values: &[f32], threshold: f32) -> u64 {
+    let compare = |chunk| u64::from(compare_chunk::<_CMP_GE_OQ>(chunk, threshold));
+    let (chunks, remainder) = values.as_chunks::<16>();
+    chunks.iter().rfold(compare(remainder), |mask, chunk| mask << 16 | compare(chunk))
+}
+
+/// Compares at most 16 values with `threshold`.
+#[inline]
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl")]
+fn compare_chunk<const PREDICATE: i32>(values: &[f32], threshold: f32) -> u16 {
+    let mask = ((1u32 << values.len().min(16)) - 1) as u16;
+    // SAFETY: a masked load reads only the lanes of `mask`, which are elements of `values`.
+    let values = unsafe { _mm512_maskz_loadu_ps(mask, values.as_ptr()) };
+    _mm512_mask_cmp_ps_mask::<PREDICATE>(mask, values, _mm512_set1_ps(threshold))
+}
+
 /// A word has one 128-bit lane for each code byte. After the lookups, a byte permutation gathers
 /// the four values of each row into one 32-bit lane, where a dot product with ones adds them.
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,popcnt")]
@@ -75,9 +99,9 @@ pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, 
     let rows: __m512i = cast(array::from_fn::<u32, 16, _>(|row| row as u32));
     let (nibble_mask, ones) = (_mm512_set1_epi8(15), _mm512_set1_epi8(1));
     let scale = _mm512_set1_ps(tables.scale);
-    for_each_block(tables, jobs, hits, |job, block, (bound_slots, index_slots)| {
+    for_each_block(tables, jobs, |job, block| {
         let mut sums = _mm512_setzero_si512();
-        for (word, [low_tables, high_tables]) in block.words.iter().zip(&tables.words) {
+        for (word, [low_tables, high_tables]) in block.words.iter().zip(block.tables) {
             let low = _mm512_and_si512(cast(*word), nibble_mask);
             let high = _mm512_and_si512(_mm512_srli_epi16::<4>(cast(*word)), nibble_mask);
             let values = _mm512_add_epi8(
@@ -94,9 +118,13 @@ pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, 
         let bounds = _mm512_add_ps(_mm512_mul_ps(products, factors), offsets);
         let bounds = _mm512_add_ps(bounds, _mm512_set1_ps(job.base_score));
         let mask = _mm512_cmp_ps_mask::<_CMP_GE_OQ>(bounds, _mm512_set1_ps(threshold));
-        let indexes = _mm512_add_epi32(rows, _mm512_set1_epi32(block.first_index as i32));
-        *bound_slots = cast(_mm512_maskz_compress_ps(mask, bounds));
-        *index_slots = cast(_mm512_maskz_compress_epi32(mask, indexes));
-        mask.count_ones() as usize
+        if mask != 0 {
+            let indexes = _mm512_add_epi32(rows, _mm512_set1_epi32(block.first_index as i32));
+            let (bounds, indexes) = (
+                _mm512_maskz_compress_ps(mask, bounds),
+                _mm512_maskz_compress_epi32(mask, indexes),
+            );
+            hits.push_prefix::<16>(cast(bounds), cast(indexes), mask.count_ones() as usize);
+        }
     });
 }

@@ -89,6 +89,18 @@ impl InstructionSet {
         dispatch!(self, multiply_rows(query, codes, products))
     }
 
+    #[inline]
+    pub(crate) fn count_greater(self, values: &[f32], threshold: f32) -> usize {
+        dispatch!(self, count_greater(values, threshold))
+    }
+
+    /// Sets bit `i` if `values[i] >= threshold`, for at most 64 values.
+    #[inline]
+    pub(crate) fn mask_at_least(self, values: &[f32], threshold: f32) -> u64 {
+        assert!(values.len() <= 64);
+        dispatch!(self, mask_at_least(values, threshold))
+    }
+
     /// Appends the rows of `jobs` whose bound is at least `threshold`.
     pub(crate) fn scan_blocks(
         self,
@@ -129,58 +141,77 @@ fn prefetch_line(_byte: &u8) {
     }
 }
 
-/// One block of scan codes, split as the kernels read it.
+/// One block of scan codes, with the lookup tables of each of its words.
+#[derive(Clone, Copy)]
 struct Block<'a> {
     words: &'a [[u8; 64]],
+    tables: &'a [[[u8; 64]; 2]],
     factors: &'a [u8; 64],
     first_index: u32,
 }
 
-/// Room for the hits of one block: their bounds and indexes.
-type HitSlots<'a> = (&'a mut [f32; BLOCK_ROW_COUNT], &'a mut [u32; BLOCK_ROW_COUNT]);
-
-/// The scan loop of every instruction set. `scan_block` writes a block's hits and counts them.
+/// The scan loop of every instruction set.
 #[inline(always)]
 fn for_each_block(
     tables: &LookupTables,
     jobs: &[ScanJob<'_>],
-    hits: &mut Hits,
-    mut scan_block: impl FnMut(&ScanJob<'_>, Block<'_>, HitSlots<'_>) -> usize,
+    scan_block: impl FnMut(&ScanJob<'_>, Block<'_>),
 ) {
-    let line_count = tables.words.len() + 1;
-    let mut upcoming_lines = jobs.iter().flat_map(|job| job.blocks.as_chunks::<64>().0);
-    let mut prefetch_lines = |count: usize| {
-        for _ in 0..count {
-            if let Some(line) = upcoming_lines.next() {
-                prefetch_line(&line[0]);
-            }
-        }
-    };
-    prefetch_lines(PREFETCH_DISTANCE_BYTES / CACHE_LINE_SIZE_BYTES);
+    // The shortest code gets its own copy of the loop, unrolled, with the tables in registers.
+    match tables.words.as_array::<4>() {
+        Some(tables) => visit_blocks(tables, jobs, scan_block),
+        None => visit_blocks(&tables.words, jobs, scan_block),
+    }
+}
+
+#[inline(always)]
+fn visit_blocks(
+    tables: &[[[u8; 64]; 2]],
+    jobs: &[ScanJob<'_>],
+    mut scan_block: impl FnMut(&ScanJob<'_>, Block<'_>),
+) {
+    let line_count = tables.len() + 1;
+    let mut upcoming = PrefetchCursor { lines: &[], jobs: jobs.iter() };
+    for _ in 0..PREFETCH_DISTANCE_BYTES.div_ceil(line_count * CACHE_LINE_SIZE_BYTES) {
+        upcoming.prefetch_block(line_count);
+    }
     for job in jobs {
-        let mut first_index = job.first_index;
-        for lines in job.blocks.as_chunks::<64>().0.chunks_exact(line_count) {
-            prefetch_lines(line_count);
-            let (factors, words) = lines.split_last().expect("a block has a line of factors");
-            let count = scan_block(job, Block { words, factors, first_index }, hits.get_slots());
-            hits.advance(count);
+        let (mut lines, mut first_index) = (job.blocks.as_chunks::<64>().0, job.first_index);
+        while let Some(block) = lines.split_off(..line_count) {
+            upcoming.prefetch_block(line_count);
+            let (words, factors) = (&block[..tables.len()], &block[tables.len()]);
+            scan_block(job, Block { words, tables, factors, first_index });
             first_index += BLOCK_ROW_COUNT as u32;
         }
     }
 }
 
-/// Moves the rows whose bit is set in `mask` to the front of `slots`.
+/// Runs ahead of a scan, across its jobs.
+struct PrefetchCursor<'a> {
+    lines: &'a [[u8; 64]],
+    jobs: std::slice::Iter<'a, ScanJob<'a>>,
+}
+
+impl PrefetchCursor<'_> {
+    #[inline(always)]
+    fn prefetch_block(&mut self, line_count: usize) {
+        if self.lines.is_empty() {
+            self.lines = self.jobs.next().map_or(&[], |job| job.blocks.as_chunks().0);
+        }
+        if let Some(block) = self.lines.split_off(..line_count) {
+            block.iter().for_each(|line| prefetch_line(&line[0]));
+        }
+    }
+}
+
+/// Appends the rows whose bit is set in `mask`.
 #[inline(always)]
-fn compact_hits(mut mask: u32, first_index: u32, (bounds, indexes): HitSlots<'_>) -> usize {
-    let mut count = 0;
+fn push_hits(mut mask: u32, bounds: [f32; BLOCK_ROW_COUNT], first_index: u32, hits: &mut Hits) {
     while mask != 0 {
         let row = mask.trailing_zeros();
-        bounds[count] = bounds[row as usize];
-        indexes[count] = first_index + row;
-        count += 1;
+        hits.push_prefix([bounds[row as usize]], [first_index + row], 1);
         mask &= mask - 1;
     }
-    count
 }
 
 /// A matrix with its row stride and column stride.

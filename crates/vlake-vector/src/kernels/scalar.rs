@@ -1,6 +1,6 @@
 //! The portable reference kernels.
 
-use super::{compact_hits, for_each_block};
+use super::{for_each_block, push_hits};
 use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
 
 pub fn run_job<T>(job: impl FnOnce() -> T) -> T {
@@ -15,25 +15,41 @@ pub fn multiply_rows(query: &[i16], codes: &[i8], products: &mut [i32]) {
     }
 }
 
+#[inline(always)]
+pub fn count_greater(values: &[f32], threshold: f32) -> usize {
+    values.iter().map(|&value| u32::from(value > threshold)).sum::<u32>() as usize
+}
+
+#[inline(always)]
+pub fn mask_at_least(values: &[f32], threshold: f32) -> u64 {
+    values.iter().enumerate().map(|(index, &value)| u64::from(value >= threshold) << index).sum()
+}
+
 pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {
-    for_each_block(tables, jobs, hits, |job, block, slots| {
-        let mut sums = [0u32; BLOCK_ROW_COUNT];
-        for (word, [low_tables, high_tables]) in block.words.iter().zip(&tables.words) {
-            for (position, &byte) in word.iter().enumerate() {
-                let table_start = position / 16 * 16;
-                let low = low_tables[table_start + usize::from(byte & 15)];
-                let high = high_tables[table_start + usize::from(byte >> 4)];
-                sums[position % 16] += u32::from(low) + u32::from(high);
+    for_each_block(
+        tables,
+        jobs,
+        #[inline(always)]
+        |job, block| {
+            let mut sums = [0u32; BLOCK_ROW_COUNT];
+            for (word, [low_tables, high_tables]) in block.words.iter().zip(block.tables) {
+                for (position, &byte) in word.iter().enumerate() {
+                    let table_start = position / 16 * 16;
+                    let low = low_tables[table_start + usize::from(byte & 15)];
+                    let high = high_tables[table_start + usize::from(byte >> 4)];
+                    sums[position % 16] += u32::from(low) + u32::from(high);
+                }
             }
-        }
-        let mut mask = 0;
-        for (row, packed) in block.factors.as_chunks::<4>().0.iter().enumerate() {
-            let packed = u32::from_le_bytes(*packed);
-            let (factor, offset) = (f32::from_bits(packed << 16), f32::from_bits(packed & !0xffff));
-            let product = sums[row] as f32 * tables.scale + (tables.bias + job.margin);
-            slots.0[row] = product * factor + offset + job.base_score;
-            mask |= u32::from(slots.0[row] >= threshold) << row;
-        }
-        compact_hits(mask, block.first_index, slots)
-    });
+            let (mut bounds, mut mask) = ([0.0; BLOCK_ROW_COUNT], 0);
+            for (row, packed) in block.factors.as_chunks::<4>().0.iter().enumerate() {
+                let packed = u32::from_le_bytes(*packed);
+                let (factor, offset) =
+                    (f32::from_bits(packed << 16), f32::from_bits(packed & !0xffff));
+                let product = sums[row] as f32 * tables.scale + (tables.bias + job.margin);
+                bounds[row] = product * factor + offset + job.base_score;
+                mask |= u32::from(bounds[row] >= threshold) << row;
+            }
+            push_hits(mask, bounds, block.first_index, hits);
+        },
+    );
 }

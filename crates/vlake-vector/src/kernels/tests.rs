@@ -26,6 +26,20 @@ fn row_products_match_the_reference() {
 }
 
 #[test]
+fn comparisons_match_the_reference() {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(8);
+    for length in 0..=64 {
+        let values: Vec<f32> = (0..length).map(|_| rng.random_range(-3..3) as f32).collect();
+        let compare = |set: InstructionSet| {
+            (set.count_greater(&values, -1.0), set.mask_at_least(&values, -1.0))
+        };
+        for set in InstructionSet::detect_supported() {
+            assert_eq!(compare(set), compare(REFERENCE), "{set:?}, {values:?}");
+        }
+    }
+}
+
+#[test]
 fn scans_match_the_reference() {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(2);
     for (dimension, bit_count) in [(64, 1), (64, 2), (320, 1), (128, 2), (4096, 1)] {

@@ -1,0 +1,5 @@
+//! Tests of the index through its public interface, on a small index in memory.
+
+mod fixture;
+mod formats;
+mod search;

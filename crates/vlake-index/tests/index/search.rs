@@ -1,0 +1,209 @@
+use vlake_core::{FileId, Metric, Neighbor, RowId, RowIdRef};
+use vlake_index::{Part, Query, Refine, Round, RoundResult, Rows, Search, ShardMap};
+use vlake_vector::{compute_dot_f64, compute_squared_distance_f64};
+
+use crate::fixture::{FILE_ROW_COUNT, Index, encode_rows, generate_rows, train_model};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Residency {
+    Resident,
+    Cached,
+    /// Absent until a scan asks for the section.
+    OnDemand,
+}
+
+#[derive(Clone, Copy)]
+struct Request<'a> {
+    k: usize,
+    covered_end: FileId,
+    owner_count: u32,
+    residency: Residency,
+    is_hidden: &'a dyn Fn(usize) -> bool,
+}
+
+const REQUEST: Request<'_> = Request {
+    k: 10,
+    covered_end: FileId::MAX,
+    owner_count: 1,
+    residency: Residency::Resident,
+    is_hidden: &|_| false,
+};
+
+fn parse_number(id: RowIdRef<'_>) -> usize {
+    let RowIdRef::String(id) = id else { panic!("the fixture has string ids") };
+    id.parse().unwrap()
+}
+
+fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>) -> RoundResult {
+    let create_reader = |start: u64| {
+        move |offset: u64, buffer: &mut [u8]| {
+            buffer.copy_from_slice(&index.object[(start + offset) as usize..][..buffer.len()]);
+            true
+        }
+    };
+    let readers: Vec<_> =
+        index.segments.iter().map(|segment| create_reader(segment.info.refine.start)).collect();
+    let mut loaded_parts = Vec::new();
+    loop {
+        let mut parts = Vec::new();
+        for (probe_index, probe) in round.probes.iter().enumerate() {
+            for position in index.directory.find_cluster(probe.cluster) {
+                let segment = &index.segments[position];
+                let refine = match request.residency {
+                    Residency::Cached => Refine::Cached(&readers[position]),
+                    Residency::OnDemand if !loaded_parts.contains(&parts.len()) => Refine::Absent,
+                    _ => Refine::Resident(&segment.refine),
+                };
+                parts.push(Part {
+                    probe_index,
+                    rows: Rows::Segment { scan: &segment.scan, refine },
+                });
+            }
+            let overlay = &index.overlays[probe.cluster as usize];
+            parts.push(Part {
+                probe_index,
+                rows: Rows::Overlay { overlay, covered_end: request.covered_end },
+            });
+        }
+        match Query::new(&index.model, vector)
+            .scan(round, &parts, &|id, _| (request.is_hidden)(parse_number(id)))
+        {
+            Ok(result) => return result,
+            Err(missing) => {
+                assert!(
+                    loaded_parts.is_empty(),
+                    "one error names every section that the round needs"
+                );
+                loaded_parts = missing.part_indexes;
+            }
+        }
+    }
+}
+
+fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neighbor>, u64) {
+    let query = Query::new(&index.model, vector);
+    let mut search = Search::new(&query, request.k, 1.0);
+    while let Some(round) = search.plan_round(&query) {
+        let mut result = RoundResult::default();
+        for owner in (0..request.owner_count).rev() {
+            let mut part = round.clone();
+            part.probes.retain(|probe| probe.cluster % request.owner_count == owner);
+            result.merge(scan_round(index, vector, &part, request));
+        }
+        search.absorb(result);
+    }
+    let scanned_row_count = search.get_scanned_row_count();
+    (search.finish(&query), scanned_row_count)
+}
+
+fn build_index(metric: Metric, rows: &[f32], dimension: usize, base_end: FileId) -> Index {
+    let model = train_model(metric, rows, dimension, ShardMap::Hashed);
+    let entries = encode_rows(&model, rows, dimension);
+    Index::build(model, &entries, base_end)
+}
+
+fn compute_distance(metric: Metric, query: &[f32], row: &[f32]) -> f64 {
+    let dot = compute_dot_f64(query, row);
+    match metric {
+        Metric::Cosine => {
+            1.0 - dot / (compute_dot_f64(query, query) * compute_dot_f64(row, row)).sqrt()
+        }
+        Metric::L2 => compute_squared_distance_f64(query, row),
+        Metric::Dot => -dot,
+    }
+}
+
+#[test]
+fn search_finds_the_neighbors_and_estimates_their_distances() {
+    for (metric, dimension) in [(Metric::Cosine, 300), (Metric::L2, 40), (Metric::Dot, 150)] {
+        let rows = generate_rows(10_000, dimension, 1);
+        let index = build_index(metric, &rows, dimension, 90);
+        let (mut match_count, mut scanned_row_count) = (0, 0);
+        for query in generate_rows(100, dimension, 2).chunks(dimension) {
+            let distances: Vec<f64> =
+                rows.chunks(dimension).map(|row| compute_distance(metric, query, row)).collect();
+            let mut sorted = distances.clone();
+            sorted.sort_by(f64::total_cmp);
+            let (neighbors, row_count) = run_search(&index, query, REQUEST);
+            scanned_row_count += row_count;
+            for neighbor in neighbors {
+                let number = parse_number((&neighbor.id).into());
+                assert_eq!(
+                    number,
+                    neighbor.file_id as usize * FILE_ROW_COUNT + neighbor.row as usize
+                );
+                assert!(
+                    (neighbor.distance - distances[number]).abs()
+                        < 0.005 * (sorted[5000] - sorted[0])
+                );
+                match_count += usize::from(distances[number] <= sorted[9]);
+            }
+        }
+        assert!(match_count >= 950, "{metric:?}: {match_count} of 1000");
+        assert!(scanned_row_count < 100 * 5000, "{metric:?}: {scanned_row_count}");
+    }
+}
+
+#[test]
+fn answer_does_not_depend_on_owners_or_on_where_sections_are() {
+    let mut rows = generate_rows(5000, 300, 1);
+    // Duplicates add fine codes, ties, and a cluster of several segments.
+    rows.extend(rows[..300].repeat(900));
+    let index = build_index(Metric::Cosine, &rows, 300, 57);
+    assert!(index.directory.get_segments().len() > index.model.get_cluster_count());
+    for query in generate_rows(40, 300, 2).chunks(300).chain([&rows[..300]]) {
+        let request = Request { is_hidden: &|number| number % 5 == 0, ..REQUEST };
+        let expected = run_search(&index, query, request);
+        for (owner_count, residency) in
+            [(3, Residency::Resident), (1, Residency::Cached), (7, Residency::OnDemand)]
+        {
+            assert_eq!(
+                run_search(&index, query, Request { owner_count, residency, ..request }),
+                expected
+            );
+        }
+    }
+}
+
+#[test]
+fn overlay_rows_beyond_covered_end_have_no_effect() {
+    let rows = generate_rows(5000, 40, 1);
+    let index = build_index(Metric::L2, &rows, 40, 20);
+    let model = train_model(Metric::L2, &rows, 40, ShardMap::Hashed);
+    let entries = encode_rows(&model, &rows[..33 * FILE_ROW_COUNT * 40], 40);
+    let older_index = Index::build(model, &entries, 20);
+    for query in rows.chunks(40).step_by(97) {
+        let request = Request { covered_end: 33, ..REQUEST };
+        assert_eq!(run_search(&index, query, request), run_search(&older_index, query, REQUEST));
+    }
+}
+
+#[test]
+fn search_returns_every_live_row_when_there_are_fewer_than_k() {
+    let rows = generate_rows(5000, 40, 1);
+    let index = build_index(Metric::L2, &rows, 40, 45);
+    let request = Request { is_hidden: &|number| number % 700 != 699, ..REQUEST };
+    let mut ids: Vec<RowId> = run_search(&index, &rows[..40], request)
+        .0
+        .into_iter()
+        .map(|neighbor| neighbor.id)
+        .collect();
+    ids.sort();
+    assert_eq!(
+        ids,
+        ["1399", "2099", "2799", "3499", "4199", "4899", "699"].map(|id| RowId::String(id.into()))
+    );
+    assert_eq!(run_search(&index, &rows[..40], Request { is_hidden: &|_| true, ..REQUEST }).0, []);
+}
+
+#[test]
+fn search_near_identical_rows_scans_few_of_them() {
+    let mut rows = generate_rows(2000, 40, 1);
+    rows.extend(rows[..40].repeat(100_000));
+    let model = train_model(Metric::L2, &rows[..2000 * 40], 40, ShardMap::Neighboring);
+    let entries = encode_rows(&model, &rows, 40);
+    let (neighbors, scanned_row_count) =
+        run_search(&Index::build(model, &entries, FileId::MAX), &rows[..40], REQUEST);
+    assert!(neighbors.len() == 10 && neighbors.iter().all(|neighbor| neighbor.distance < 1e-6));
+    assert!(scanned_row_count < 20_000, "{scanned_row_count}");
+}
