@@ -11,7 +11,7 @@ use vlake_index::{
 
 use crate::engine::Context;
 use crate::index_view::IndexView;
-use crate::loader::{Item, get_range_size, split_by_size};
+use crate::loader::{Item, Loader, MemoryCache, get_range_size, split_by_size};
 use crate::resident_scan::DiskReaders;
 use crate::shard::{Overlays, Shard};
 
@@ -26,6 +26,19 @@ struct ProbedSegment {
 }
 
 impl ProbedSegment {
+    fn new(loader: &Loader, shard: &Arc<Shard>, segment_index: usize, probe_index: usize) -> Self {
+        let refine_range = &shard.directory.get_segments()[segment_index].refine;
+        Self {
+            probe_index,
+            shard: shard.clone(),
+            segment_index,
+            scan: None,
+            refine: None,
+            is_refine_on_disk: shard.refines.is_none()
+                && loader.is_on_disk(&shard.key, refine_range),
+        }
+    }
+
     fn get_info(&self) -> &SegmentInfo {
         &self.shard.directory.get_segments()[self.segment_index]
     }
@@ -40,12 +53,24 @@ impl ProbedSegment {
         resident.or(self.refine.as_deref())
     }
 
-    /// The most that a scan of the segment may have to load.
+    /// The most that a scan of the segment keeps in memory beyond what is resident. Cached sections
+    /// count too, because the cache may evict and replace them while the scan holds them.
     fn get_load_size_bytes(&self) -> u64 {
         let SegmentInfo { scan, refine, .. } = self.get_info();
-        let needs_refine = self.get_refine().is_none() && !self.is_refine_on_disk;
-        u64::from(self.get_scan().is_none()) * get_range_size(scan)
+        let needs_refine = self.shard.refines.is_none() && !self.is_refine_on_disk;
+        u64::from(self.shard.scans.is_none()) * get_range_size(scan)
             + u64::from(needs_refine) * get_range_size(refine)
+    }
+
+    fn find_cached_sections(&mut self, cache: &MemoryCache) {
+        let SegmentInfo { scan, refine, .. } = self.get_info().clone();
+        let create_key = |offset| (self.shard.key.clone(), Item::Offset(offset));
+        if self.shard.scans.is_none() {
+            self.scan = cache.get(&create_key(scan.start));
+        }
+        if self.shard.refines.is_none() && !self.is_refine_on_disk {
+            self.refine = cache.get(&create_key(refine.start));
+        }
     }
 }
 
@@ -93,6 +118,7 @@ impl Batch {
             0 => None,
             _ => Some(engine.read_budget.reserve(size_bytes as usize).await),
         };
+        self.segments.iter_mut().for_each(|segment| segment.find_cached_sections(&loader.sections));
         let mut scan_loads = Vec::new();
         for segment in self.segments.iter_mut().filter(|segment| segment.get_scan().is_none()) {
             scan_loads.push(async move {
@@ -159,12 +185,14 @@ impl IndexView {
         for (probe_index, probe) in round.probes.iter().enumerate() {
             let shard = &shards[shard_indexes.partition_point(|&i| i < get_shard_index(probe))];
             let segment_indexes = shard.find_segments(probe.cluster);
-            segments
-                .extend(segment_indexes.map(|i| locate_segment(context, shard, i, probe_index)));
+            segments.extend(
+                segment_indexes.map(|i| ProbedSegment::new(&engine.loader, shard, i, probe_index)),
+            );
             if shard.overlays.file_ids.end >= self.covered_end {
                 overlays.push((probe_index, shard.overlays.clone()));
             } else {
-                // One at a time, because these overlays are outside of the memory budget.
+                let size_bytes = self.estimate_overlay_size_bytes(model);
+                let _reservation = engine.read_budget.reserve(size_bytes).await;
                 let overlay = self.load_cluster_overlay(context, shard, probe.cluster).await?;
                 let batch = create_batch(vec![], vec![(probe_index, overlay)]);
                 result.merge(batch.load_and_scan(context).await?);
@@ -184,29 +212,5 @@ impl IndexView {
             result.merge(partial_result);
         }
         Ok(result)
-    }
-}
-
-/// Looks the segment's sections up in the caches, without I/O.
-fn locate_segment(
-    context: &Context<'_>,
-    shard: &Arc<Shard>,
-    segment_index: usize,
-    probe_index: usize,
-) -> ProbedSegment {
-    let loader = &context.engine.loader;
-    let info = &shard.directory.get_segments()[segment_index];
-    let create_key = |offset| (shard.key.clone(), Item::Offset(offset));
-    let scan = shard.scans.is_none().then(|| loader.sections.get(&create_key(info.scan.start)));
-    let refine =
-        shard.refines.is_none().then(|| loader.sections.get(&create_key(info.refine.start)));
-    ProbedSegment {
-        probe_index,
-        shard: shard.clone(),
-        segment_index,
-        is_refine_on_disk: matches!(refine, Some(None))
-            && loader.is_on_disk(&shard.key, &info.refine),
-        scan: scan.flatten(),
-        refine: refine.flatten(),
     }
 }

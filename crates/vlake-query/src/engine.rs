@@ -177,7 +177,7 @@ pub(crate) struct Engine {
     pub file_code_budget: MemoryBudget,
     pub overlay_budget: MemoryBudget,
     pub read_budget: MemoryBudget,
-    /// Apart from `read_budget`, so that no query waits behind the load of a shard.
+    /// Apart from `read_budget`, so that a cold probe does not wait behind the load of a shard.
     pub warm_up_budget: MemoryBudget,
     pub planner: Planner,
     pub peer_loads: PeerLoads,

@@ -13,7 +13,7 @@ pub struct QueryOptions {
     /// A scan of at most this many vector components runs in the query's task, because a handoff
     /// to the compute pool would cost a large part of it.
     pub max_inline_value_count: u64,
-    /// The size of one read while a run is loaded.
+    /// The size of one read while a run is loaded, if the memory allows it.
     pub read_size_bytes: u64,
     /// How long a superseded snapshot keeps its cached objects after its last query.
     pub release_delay: Duration,
@@ -78,6 +78,10 @@ impl QueryOptions {
             monitor_window_size: 64,
             ..self
         }
+    }
+
+    pub(crate) fn get_read_size_bytes(&self) -> u64 {
+        self.read_size_bytes.min(self.split_memory().warm_up_buffer_bytes as u64 / 2)
     }
 
     /// A delta up to this size is read whole, once for all shards.

@@ -282,11 +282,12 @@ async fn load_level(context: &Context<'_>, demand: &Demand, level: Level) -> Res
     let get_size = |info: &SegmentInfo| get_range_size(&info.scan) + get_range_size(&info.refine);
     let segments = shard.directory.get_segments();
     let mut loads = Vec::new();
-    for infos in split_by_size(segments, engine.options.read_size_bytes, get_size) {
+    for infos in split_by_size(segments, engine.options.get_read_size_bytes(), get_size) {
         let key = &shard.key;
         loads.push(async move {
             let size_bytes = infos.iter().map(get_size).sum::<u64>() as usize;
-            let _reservation = engine.warm_up_budget.reserve(size_bytes).await;
+            // The read and the copy of its sections.
+            let _reservation = engine.warm_up_budget.reserve(2 * size_bytes).await;
             engine.loader.load_segments(context, model, key, infos, keeps_refine).await
         });
     }

@@ -179,14 +179,23 @@ impl IndexView {
             }
             let blocks = object.directory.get_blocks(overlays.get_clusters());
             let block_bytes: u64 = blocks.iter().map(|block| get_range_size(&block.range)).sum();
+            // An overlay holds the entries, their scan codes and some spare capacity.
+            let size_bytes = block_bytes * 3 / 2;
             let budget = &context.engine.overlay_budget;
-            let Some(reservation) = budget.try_reserve(block_bytes as usize) else { break };
+            let Some(reservation) = budget.try_reserve(size_bytes as usize) else { break };
             let previous = Overlays::clone(&overlays);
             overlays = Arc::new(self.append_delta(context, previous, delta, &object).await?);
             slot.update(|shard| shard.overlays = overlays.clone());
             reservations.push(reservation);
         }
         Ok(slot.get().expect("the directory is loaded"))
+    }
+
+    /// What a cluster's overlay and the reads for it take, if it is twice as large as the mean.
+    pub fn estimate_overlay_size_bytes(&self, model: &Model) -> usize {
+        let deltas = self.generation.deltas.iter();
+        let delta_bytes: u64 = deltas.map(|delta| delta.object.size_bytes).sum();
+        4 * delta_bytes as usize / model.get_cluster_count()
     }
 
     /// Completes one cluster's overlay of a shard whose overlays end before `covered_end`.
@@ -288,12 +297,15 @@ impl IndexView {
         let model = self.load_model(context).await?;
         let blocks = object.directory.get_blocks(overlays.get_clusters());
         let get_size = |block: &BlockInfo| get_range_size(&block.range);
-        for group in split_by_size(blocks, engine.options.read_size_bytes, get_size) {
+        for group in split_by_size(blocks, engine.options.get_read_size_bytes(), get_size) {
+            let mut _reservation = None;
             let entries = if let Some(content) = &object.content {
                 decode_blocks(model, group, content, 0)?
             } else {
                 context.count_reads(1);
                 let span = group[0].range.start..group[group.len() - 1].range.end;
+                let size_bytes = get_range_size(&span) as usize;
+                _reservation = Some(engine.warm_up_budget.reserve(2 * size_bytes).await);
                 let offset = span.start;
                 let decode = |bytes| future::ready(decode_blocks(model, group, &bytes, offset));
                 engine.loader.read(&delta.object.path, span, decode).await?
