@@ -74,6 +74,16 @@ impl Machine {
         self.call("gc", None, false, async |node: Node| node.collect_garbage(TABLE).await).await
     }
 
+    /// Reads every object of every retained snapshot, which caches would hide from a search. A
+    /// problem is a `Corrupt` error.
+    pub async fn verify_table(&self) -> Result<()> {
+        let verify = async |node: Node| match node.verify_table(TABLE).await?.problems {
+            problems if problems.is_empty() => Ok(()),
+            problems => Err(Error::corrupt(format!("verify found {problems:?}"))),
+        };
+        self.call("verify", None, false, verify).await
+    }
+
     /// One attempt without an idempotency key. After an error the write's ids must not be used again.
     pub async fn write_once(&self, write: Write) -> Result<SnapshotId> {
         let index = self.simulation.begin_write(write).await;

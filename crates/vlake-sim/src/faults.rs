@@ -259,6 +259,10 @@ impl Simulation {
         tracing::info!(path = object.path, offset, ?duration, "damage");
         store.replace_content(&object.path, damaged.into());
         self.permit_damage_reports(duration + DAMAGE_REPORT_DELAY);
+        if object.path.contains("/log/") {
+            // No node can read past the entry, so the store is not healthy for any of them.
+            self.list_machines().for_each(|machine| machine.record_disturbance(duration));
+        }
         sleep(duration).await;
         store.replace_content(&object.path, original);
     }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tokio::time::sleep;
 use vlake_catalog::Snapshot;
-use vlake_node::Node;
 use vlake_storage::Store;
 
 use crate::client::get_registered_path;
@@ -45,10 +44,7 @@ impl Simulation {
         self.fail_power();
         self.heal();
         self.search_every_machine().await?;
-        let verify = async |node: Node| node.verify_table(TABLE).await;
-        let problems = self.choose_machine().call("verify", None, false, verify).await?.problems;
-        ensure!(problems.is_empty(), "verify found {problems:?}");
-        Ok(())
+        Ok(self.choose_machine().verify_table().await?)
     }
 
     /// Waits until the index covers every file, with no tombstone, fold or build left.

@@ -113,7 +113,7 @@ impl Simulation {
         }
     }
 
-    /// Requests rebuilds and GC rounds until `stop`, and drops the table if the run allows it.
+    /// Requests rebuilds, verifications and GC rounds until `stop`, and drops the table if the run allows it.
     pub(crate) async fn run_operator(&self, stop: &CancellationToken) {
         while !stop.is_cancelled() {
             let rng = &mut self.create_rng();
@@ -122,6 +122,7 @@ impl Simulation {
             match rng.random_range(0..6) {
                 0 if may_drop_table => self.recreate_table(|| self.choose_machine()).await,
                 0..2 => drop(self.request_rebuild().await),
+                2 => drop(self.choose_machine().verify_table().await),
                 _ => {
                     self.choose_machine().collect_garbage().await.ok();
                 }
