@@ -6,6 +6,8 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+#[cfg(target_arch = "aarch64")]
+mod neon;
 mod scalar;
 #[cfg(test)]
 mod tests;
@@ -31,6 +33,8 @@ enum Level {
     Avx2,
     #[cfg(target_arch = "x86_64")]
     Avx512,
+    #[cfg(target_arch = "aarch64")]
+    Neon,
 }
 
 /// Calls the named function of the instruction set's module.
@@ -44,6 +48,10 @@ macro_rules! dispatch {
             // SAFETY: as above.
             #[cfg(target_arch = "x86_64")]
             Level::Avx512 => unsafe { avx512::$function($($argument),*) },
+            // SAFETY: NEON is part of AArch64.
+            #[cfg(target_arch = "aarch64")]
+            #[allow(unused_unsafe)]
+            Level::Neon => unsafe { neon::$function($($argument),*) },
         }
     };
 }
@@ -67,6 +75,8 @@ impl InstructionSet {
             (Level::Avx512, avx512::is_supported()),
             #[cfg(target_arch = "x86_64")]
             (Level::Avx2, avx2::is_supported()),
+            #[cfg(target_arch = "aarch64")]
+            (Level::Neon, true),
             (Level::Portable, true),
         ];
         levels.iter().filter(|(_, is_supported)| *is_supported).map(|(set, _)| Self(*set)).collect()
@@ -79,6 +89,8 @@ impl InstructionSet {
             Level::Avx2 => "avx2",
             #[cfg(target_arch = "x86_64")]
             Level::Avx512 => "avx512",
+            #[cfg(target_arch = "aarch64")]
+            Level::Neon => "neon",
         }
     }
 

@@ -1,6 +1,6 @@
 //! The portable reference kernels.
 
-use super::{for_each_block, push_hits};
+use super::{Block, for_each_block, push_hits};
 use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
 
 pub fn run_job<T>(job: impl FnOnce() -> T) -> T {
@@ -40,16 +40,28 @@ pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, 
                     sums[position % 16] += u32::from(low) + u32::from(high);
                 }
             }
-            let (mut bounds, mut mask) = ([0.0; BLOCK_ROW_COUNT], 0);
-            for (row, packed) in block.factors.as_chunks::<4>().0.iter().enumerate() {
-                let packed = u32::from_le_bytes(*packed);
-                let (factor, offset) =
-                    (f32::from_bits(packed << 16), f32::from_bits(packed & !0xffff));
-                let product = sums[row] as f32 * tables.scale + (tables.bias + job.margin);
-                bounds[row] = product * factor + offset + job.base_score;
-                mask |= u32::from(bounds[row] >= threshold) << row;
-            }
-            push_hits(mask, bounds, block.first_index, hits);
+            push_bounds(tables, job, block, sums, threshold, hits);
         },
     );
+}
+
+/// Turns a block's sums of table entries into bounds, and appends the rows that pass.
+#[inline(always)]
+pub fn push_bounds(
+    tables: &LookupTables,
+    job: &ScanJob<'_>,
+    block: Block<'_>,
+    sums: [u32; BLOCK_ROW_COUNT],
+    threshold: f32,
+    hits: &mut Hits,
+) {
+    let (mut bounds, mut mask) = ([0.0; BLOCK_ROW_COUNT], 0);
+    for (row, packed) in block.factors.as_chunks::<4>().0.iter().enumerate() {
+        let packed = u32::from_le_bytes(*packed);
+        let (factor, offset) = (f32::from_bits(packed << 16), f32::from_bits(packed & !0xffff));
+        let product = sums[row] as f32 * tables.scale + (tables.bias + job.margin);
+        bounds[row] = product * factor + offset + job.base_score;
+        mask |= u32::from(bounds[row] >= threshold) << row;
+    }
+    push_hits(mask, bounds, block.first_index, hits);
 }

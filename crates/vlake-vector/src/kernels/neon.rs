@@ -1,0 +1,32 @@
+//! Kernels for NEON, which every AArch64 processor has. The compiler vectorizes the others.
+
+use std::arch::aarch64::*;
+
+use bytemuck::cast;
+
+pub use super::scalar::{count_greater, mask_at_least, multiply_rows, run_job};
+use super::{for_each_block, scalar};
+use crate::scan_code::{Hits, LookupTables, ScanJob};
+
+/// Sums are kept in 16 bits, each over half of the code bytes: at most 256 times 254.
+#[target_feature(enable = "neon")]
+pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {
+    let split_lanes = cast::<[u8; 64], [uint8x16_t; 4]>;
+    for_each_block(tables, jobs, |job, block| {
+        let mut sums = [[vdupq_n_u16(0); 2]; 2];
+        for (word, [low_tables, high_tables]) in block.words.iter().zip(block.tables) {
+            for (lane, codes) in split_lanes(*word).into_iter().enumerate() {
+                let values = vaddq_u8(
+                    vqtbl1q_u8(split_lanes(*low_tables)[lane], vandq_u8(codes, vdupq_n_u8(15))),
+                    vqtbl1q_u8(split_lanes(*high_tables)[lane], vshrq_n_u8::<4>(codes)),
+                );
+                let [first_rows, last_rows] = sums[lane % 2];
+                sums[lane % 2] =
+                    [vaddw_u8(first_rows, vget_low_u8(values)), vaddw_high_u8(last_rows, values)];
+            }
+        }
+        let [even, odd]: [[u16; 16]; 2] = cast(sums);
+        let sums = std::array::from_fn(|row| u32::from(even[row]) + u32::from(odd[row]));
+        scalar::push_bounds(tables, job, block, sums, threshold, hits);
+    });
+}
