@@ -37,6 +37,8 @@ const DURABLE_DIRECTORY_CACHE_SIZE: NonZeroUsize = NonZeroUsize::new(64).unwrap(
 /// A delete removes empty directories, so a put may have to create its directory again.
 const MAX_PUBLISH_ATTEMPT_COUNT: usize = 100;
 const LIST_BATCH_SIZE: usize = 1000;
+#[cfg(target_os = "linux")]
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
 pub struct DirectoryStore {
     root: Arc<Root>,
@@ -45,6 +47,9 @@ pub struct DirectoryStore {
 /// The blocking implementation.
 struct Root {
     path: PathBuf,
+    /// On tmpfs, which never blocks and does not cache absent names.
+    #[cfg(target_os = "linux")]
+    is_in_memory: bool,
     /// Directories whose ancestors this process has synced. A handle's link count shows whether
     /// the directory has been removed, and perhaps recreated, since.
     durable_directories: Mutex<LruCache<PathBuf, Arc<File>>>,
@@ -66,9 +71,15 @@ impl DirectoryStore {
             File::open(ancestor).and_then(|directory| directory.sync_all()).ok();
         }
         let durable_directories = Mutex::new(LruCache::new(DURABLE_DIRECTORY_CACHE_SIZE));
-        Ok(Self {
-            root: Arc::new(Root { path, durable_directories, cleaned_at: Mutex::default() }),
-        })
+        let root = Root {
+            #[cfg(target_os = "linux")]
+            is_in_memory: rustix::fs::statfs(&path)
+                .is_ok_and(|status| status.f_type == TMPFS_MAGIC),
+            path,
+            durable_directories,
+            cleaned_at: Mutex::default(),
+        };
+        Ok(Self { root: Arc::new(root) })
     }
 
     /// Runs `job` with the file system path of the object at `path`.
@@ -99,7 +110,9 @@ impl DirectoryStore {
     fn is_cached_as_absent(&self, path: &str) -> bool {
         use rustix::fs::{CWD, ResolveFlags, openat2};
         let (path, flags) = (self.root.path.join(path), OFlags::PATH | OFlags::CLOEXEC);
-        let result = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED);
+        let resolve =
+            if self.root.is_in_memory { ResolveFlags::empty() } else { ResolveFlags::CACHED };
+        let result = openat2(CWD, path, flags, Mode::empty(), resolve);
         matches!(result, Err(rustix::io::Errno::NOENT))
     }
 
