@@ -67,6 +67,9 @@ pub struct BuildOptions {
     pub shard_map: ShardMap,
     /// The rows that training samples for each centroid.
     pub centroid_sample_count: usize,
+    /// The sample is drawn from one of this many equal parts of each stretch of rows, and the
+    /// others are not read. See journal/rebuild-sampling.md.
+    pub max_sample_stride: u32,
     /// The stored rows that the model keeps as queries for calibration.
     pub sample_query_count: usize,
     /// The most clusters that are trained as a single branch.
@@ -120,6 +123,7 @@ impl Default for BuildOptions {
             index: IndexOptions::default(),
             shard_map: ShardMap::default(),
             centroid_sample_count: 64,
+            max_sample_stride: 4,
             sample_query_count: 256,
             max_flat_cluster_count: 256,
             min_shard_row_count: 32_768,

@@ -9,6 +9,7 @@ use roaring::RoaringBitmap;
 use vlake_catalog::{DataFile, DeletionVectors};
 use vlake_core::{FileId, Reservation, Result};
 use vlake_table::{Reader, VectorBatch};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::context::Context;
 use crate::resources::{Job, Resources};
@@ -124,6 +125,29 @@ async fn read_files(context: &Context, ids: Range<FileId>, deletes: Deletes) -> 
         .await
 }
 
+/// Reads only one of `stride` equal parts, chosen at random, of each stretch of a file's rows.
+#[derive(Clone, Copy)]
+pub struct Subsample {
+    pub stride: u32,
+    pub stretch_row_count: u32,
+    pub seed: u64,
+}
+
+impl Subsample {
+    pub const ALL_ROWS: Self = Self { stride: 1, stretch_row_count: u32::MAX, seed: 0 };
+
+    fn select_part(&self, file_id: FileId, stretch: Range<u32>) -> Option<Range<u32>> {
+        let index = hash_position(file_id, stretch.start, self.seed) % u64::from(self.stride);
+        divide_evenly(stretch, self.stride.into())
+            .nth(index as usize)
+            .filter(|rows| !rows.is_empty())
+    }
+}
+
+pub fn hash_position(file_id: FileId, row: u32, seed: u64) -> u64 {
+    xxh3_64_with_seed(&(u64::from(file_id) << 32 | u64::from(row)).to_le_bytes(), seed)
+}
+
 /// The outputs of one job at a time, with the memory that they hold.
 type Outputs<T> = BoxStream<'static, Result<(Vec<T>, Reservation)>>;
 
@@ -134,6 +158,7 @@ pub fn map_batches<T: Send + 'static>(
     resources: &Arc<Resources>,
     range: RowRange,
     deletes: Deletes,
+    subsample: Subsample,
     output_row_size_bytes: usize,
     process: impl Fn(&File, &VectorBatch) -> T + Send + Sync + 'static,
 ) -> Result<Outputs<T>> {
@@ -143,7 +168,8 @@ pub fn map_batches<T: Send + 'static>(
     let job_row_size_bytes = vector_size_bytes + output_row_size_bytes;
     let job_row_count = (resources.get_target_job_size_bytes() / job_row_size_bytes)
         .min(context.node.options.batch_size_bytes / vector_size_bytes)
-        .max(1);
+        .max(1) as u32;
+    let stretch_row_count = (job_row_count * subsample.stride).min(subsample.stretch_row_count);
 
     let files = stream_files(context.clone(), range.file_ids.clone(), deletes);
     let splitter = reader.clone();
@@ -152,8 +178,10 @@ pub fn map_batches<T: Send + 'static>(
         let start = if file.id == range.file_ids.start { range.start_row } else { 0 };
         let is_last = file.id + 1 == range.file_ids.end;
         let end = if is_last { range.end_row } else { file.record.row_count };
-        let ranges = splitter.split_rows(&file.record, start..end, job_row_count as u32)?;
-        Ok(stream::iter(ranges).map(move |rows| Ok((file.clone(), rows))))
+        let stretches = splitter.split_rows(&file.record, start..end, stretch_row_count)?;
+        let select_part =
+            move |stretch| Some(Ok((file.clone(), subsample.select_part(file.id, stretch)?)));
+        Ok(stream::iter(stretches.into_iter().filter_map(select_part)))
     });
 
     let (process, owner) = (Arc::new(process), resources.clone());

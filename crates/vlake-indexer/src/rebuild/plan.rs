@@ -14,6 +14,8 @@ use crate::run::get_max_fan_in;
 const PARAMETERS_FORMAT: Format = Format { name: "build parameters", magic: *b"VLBP", version: 1 };
 /// The transform is trained on at least this many rows, if the table has them.
 const MIN_SAMPLE_ROW_COUNT: usize = 8192;
+/// Neighboring rows are often alike, so the sample takes at most this share of those it reads.
+const MAX_READ_SAMPLE_RATE: f64 = 0.125;
 /// An upper bound on what an entry holds besides its code, with its sort key.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 /// A build of at most this many tasks is faster on one node than with claims and markers.
@@ -51,6 +53,8 @@ pub struct Plan {
     pub task_row_count: u64,
     /// The probability that a live row is sampled.
     pub sample_rate: f64,
+    /// The sample reads one row in this many.
+    pub sample_stride: u32,
     /// The probability that a live row is in the part of the sample that trains the root.
     pub root_sample_rate: f64,
     /// With one branch, the root's part is the whole sample.
@@ -89,14 +93,14 @@ impl Plan {
         let compute_rate = |count: usize| (count as f64 / row_count as f64).min(1.0);
         let root_sample_rate =
             compute_rate(root_row_count.min(sample_row_count).min(max_point_count));
+        let sample_rate =
+            if branch_count == 1 { root_sample_rate } else { compute_rate(sample_row_count) };
         Ok(Self {
+            sample_stride: ((MAX_READ_SAMPLE_RATE / sample_rate) as u32)
+                .clamp(1, options.max_sample_stride),
             is_shared: row_count > MAX_LOCAL_TASK_COUNT * min_task_row_count,
             task_row_count,
-            sample_rate: if branch_count == 1 {
-                root_sample_rate
-            } else {
-                compute_rate(sample_row_count)
-            },
+            sample_rate,
             root_sample_rate,
             branch_count,
             point_size_bytes,

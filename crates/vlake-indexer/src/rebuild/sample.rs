@@ -10,12 +10,12 @@ use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result};
 use vlake_storage::Store;
 use vlake_table::VectorBatch;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::plan::Plan;
 use super::tasks::Step;
 use super::{Phase, Rebuild};
 use crate::resources::Resources;
-use crate::rows::{Deletes, File, RowRange, map_batches};
+use crate::rows::{Deletes, File, RowRange, Subsample, hash_position, map_batches};
 
 const SECTION_FORMAT: Format = Format { name: "sample section", magic: *b"VLSM", version: 1 };
 /// The section of a task's sample that trains the root. The other one holds the rest.
@@ -83,9 +83,22 @@ impl Rebuild {
         let (rebuild, head) = (self.clone(), self.context.get_head()?);
         let sample =
             move |file: &File, batch: &VectorBatch| rebuild.sample_batch(&head, file, batch);
-        let row_size_bytes = (self.plan.sample_rate * self.plan.point_size_bytes as f64) as usize;
-        let mut jobs =
-            map_batches(&self.context, &resources, range, Deletes::Apply, row_size_bytes, sample)?;
+        let Plan { parameters, sample_rate, sample_stride, point_size_bytes, .. } = &self.plan;
+        // The gaps are about as long as a cluster, so a table that is sorted by topic loses few.
+        let stretch_row_count = 2 * parameters.options.index.cluster_row_count as u32;
+        let subsample =
+            Subsample { stride: *sample_stride, stretch_row_count, seed: !parameters.seed };
+        let row_size_bytes =
+            (sample_rate * f64::from(*sample_stride) * *point_size_bytes as f64) as usize;
+        let mut jobs = map_batches(
+            &self.context,
+            &resources,
+            range,
+            Deletes::Apply,
+            subsample,
+            row_size_bytes,
+            sample,
+        )?;
         let mut sections = vec![Vec::new(), Vec::new()];
         let mut first_vector = None;
         while let Some((batches, _reservation)) = jobs.try_next().await? {
@@ -104,9 +117,9 @@ impl Rebuild {
     fn sample_batch(&self, head: &Snapshot, file: &File, batch: &VectorBatch) -> SampledBatch {
         let mut sections = [Vec::new(), Vec::new()];
         for (row, id, vector) in batch.iter() {
-            let position = u64::from(file.id) << 32 | u64::from(row);
-            let hash = xxh3_64_with_seed(&position.to_le_bytes(), self.plan.parameters.seed);
-            let uniform = (hash >> 11) as f64 / (1u64 << 53) as f64;
+            let hash = hash_position(file.id, row, self.plan.parameters.seed);
+            // Only one row in `sample_stride` is read, so each is that much likelier to be kept.
+            let uniform = hash as f64 / u64::MAX as f64 / f64::from(self.plan.sample_stride);
             if uniform < self.plan.sample_rate
                 && !file.deleted_rows.contains(row)
                 && !head.is_hidden(id, file.id)

@@ -13,7 +13,7 @@ use super::merger::MIN_BATCH_SIZE_BYTES;
 use super::writer::write_block_run;
 use crate::context::Context;
 use crate::resources::Resources;
-use crate::rows::{Deletes, File, RowRange, map_batches};
+use crate::rows::{Deletes, File, RowRange, Subsample, map_batches};
 
 #[derive(Default)]
 pub struct EncodedRows {
@@ -52,7 +52,15 @@ pub async fn encode_rows(
     let encode = move |file: &File, batch: &VectorBatch| {
         encode_batch(&shared_model, tombstones.as_ref(), file, batch)
     };
-    let mut jobs = map_batches(context, resources, range, deletes, entry_size_bytes, encode)?;
+    let mut jobs = map_batches(
+        context,
+        resources,
+        range,
+        deletes,
+        Subsample::ALL_ROWS,
+        entry_size_bytes,
+        encode,
+    )?;
     let mut output = EncodedRows::default();
     let mut buffer = create_buffer(remaining_row_count);
     while let Some((batches, _reservation)) = jobs.try_next().await? {
