@@ -7,7 +7,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 use vlake_catalog::{ObjectRef, Operation, Snapshot, Table};
 use vlake_cluster::{Cluster, Role, View};
-use vlake_core::{Environment, Error, ErrorKind, Result};
+use vlake_core::{Environment, Error, ErrorKind, MemoryBudget, Result};
 use vlake_index::Model;
 use vlake_storage::Store;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -29,6 +29,8 @@ pub struct NodeContext {
     /// For small deltas and merges, which therefore never wait for a rebuild or a fold.
     pub foreground: Lane,
     pub background: Lane,
+    /// For the samples and spills of rebuilds that run on this node alone.
+    pub spill_budget: MemoryBudget,
 }
 
 impl NodeContext {

@@ -83,6 +83,9 @@ pub struct BuildOptions {
     /// The least work of a task, in bytes of `f32` values. The leader runs a rebuild that is no
     /// larger than four tasks by itself, without claims or markers.
     pub min_task_size_bytes: u64,
+    /// The only index node of a cluster keeps a rebuild's spills in memory if they fit, and take at
+    /// most this much for each thread. Such a rebuild takes seconds, and starts again after a crash.
+    pub local_spill_size_bytes: u64,
     /// The most spills that one task merges, if memory allows as many.
     pub max_fan_in: usize,
 }
@@ -130,6 +133,7 @@ impl Default for BuildOptions {
             max_shard_row_count: 4 << 20,
             preferred_task_count: 64,
             min_task_size_bytes: 16 << 20,
+            local_spill_size_bytes: 256 << 20,
             max_fan_in: 1024,
         }
     }
@@ -159,6 +163,7 @@ impl IndexerOptions {
                 min_shard_row_count: 4 * cluster_row_count,
                 preferred_task_count: 6,
                 min_task_size_bytes: 2 * cluster_size_bytes as u64,
+                local_spill_size_bytes: 0,
                 max_fan_in: 4,
                 ..self.build
             },

@@ -63,6 +63,14 @@ impl Lane {
 
     /// Waits for the memory of one task that reads about `input_size_bytes`.
     pub async fn reserve(&self, input_size_bytes: u64) -> Arc<Resources> {
+        self.reserve_with_spill_store(input_size_bytes, self.store.clone()).await
+    }
+
+    pub async fn reserve_with_spill_store(
+        &self,
+        input_size_bytes: u64,
+        spill_store: Arc<dyn Store>,
+    ) -> Arc<Resources> {
         let input_size_bytes = usize::try_from(input_size_bytes).unwrap_or(usize::MAX);
         let size_bytes = input_size_bytes.saturating_mul(8).saturating_add(1 << 20);
         let size_bytes = size_bytes.min(self.get_task_size_bytes());
@@ -71,6 +79,7 @@ impl Lane {
             _reservation: self.budget.reserve(size_bytes).await,
             environment: self.environment.clone(),
             store: self.store.clone(),
+            spill_store,
             priority: self.priority,
             buffer_size_bytes,
             job_budget: MemoryBudget::new(job_size_bytes.max(1)),
@@ -89,6 +98,8 @@ pub struct Resources {
     _reservation: Reservation,
     pub environment: Environment,
     pub store: Arc<dyn Store>,
+    /// Holds block runs and samples. It is `store`, unless a rebuild keeps them in memory.
+    pub spill_store: Arc<dyn Store>,
     priority: Priority,
     pub buffer_size_bytes: usize,
     job_budget: MemoryBudget,

@@ -8,7 +8,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use vlake_catalog::{Catalog, Snapshot, Table};
 use vlake_cluster::Cluster;
-use vlake_core::{Environment, ErrorKind, Priority, Result};
+use vlake_core::{Environment, ErrorKind, MemoryBudget, Priority, Result};
 use vlake_storage::Store;
 
 use crate::context::{Context, NodeContext};
@@ -17,6 +17,9 @@ use crate::{IndexObserver, IndexerOptions, delta, fold, merge, rebuild};
 
 /// The foreground lane gets one part in this many of the memory.
 const FOREGROUND_MEMORY_DIVISOR: usize = 6;
+
+/// Only the memory beyond this is partly set aside for spills.
+const MIN_BACKGROUND_SIZE_BYTES: usize = 512 << 20;
 
 /// The indexing work of one node. Dropping it stops the work.
 pub struct Indexer {
@@ -37,10 +40,13 @@ impl Indexer {
             Lane::new(environment.clone(), store.clone(), priority, size_bytes)
         };
         let foreground_size_bytes = options.memory_bytes / FOREGROUND_MEMORY_DIVISOR;
-        let background_size_bytes = options.memory_bytes - foreground_size_bytes;
+        let shared_size_bytes = options.memory_bytes - foreground_size_bytes;
+        let spill_size_bytes = shared_size_bytes.saturating_sub(MIN_BACKGROUND_SIZE_BYTES) / 4 * 3;
+        let background_size_bytes = shared_size_bytes - spill_size_bytes;
         let node = Arc::new(NodeContext {
             foreground: create_lane(Priority::Foreground, foreground_size_bytes),
             background: create_lane(Priority::Background, background_size_bytes),
+            spill_budget: MemoryBudget::new(spill_size_bytes),
             environment: environment.clone(),
             store,
             cluster,

@@ -22,7 +22,8 @@ pub use progress::{Phase, Progress, read_progress};
 use tokio::time::{Instant, sleep};
 pub use trigger::request_repair;
 use vlake_catalog::{Build, ObjectKind, Operation, Snapshot};
-use vlake_core::{Error, Result};
+use vlake_core::{Error, Reservation, Result};
+use vlake_storage::{MemoryStore, Store};
 
 use self::plan::Plan;
 use self::progress::ProgressReporter;
@@ -38,6 +39,9 @@ struct Rebuild {
     /// A head in which the build is registered. Only names objects, so it may have expired.
     snapshot: Snapshot,
     progress: ProgressReporter,
+    spill_store: Arc<dyn Store>,
+    /// Present if `spill_store` is in memory.
+    _spill_reservation: Option<Reservation>,
 }
 
 pub async fn run_rebuilds(context: Arc<Context>) {
@@ -94,12 +98,28 @@ async fn run_with_retries(context: &Arc<Context>, head: &Snapshot, build: &Build
 
 async fn run_steps(context: &Arc<Context>, head: &Snapshot, build: &Build) -> Result<()> {
     let plan = Plan::new(build, head.get_settings())?;
+    let mut spill_reservation = None;
     if !plan.is_shared {
         context.wait_until(|| context.is_leader()).await;
+        let budget = &context.node.spill_budget;
+        spill_reservation =
+            plan.spill_size_bytes.and_then(|size| budget.try_reserve(size as usize));
     }
+    let spill_store = match spill_reservation {
+        Some(_) => Arc::new(MemoryStore::new()),
+        None => context.node.store.clone(),
+    };
     let progress = ProgressReporter::start(context.clone(), head.get_scratch_directory(build.id));
     let (context, build, snapshot) = (context.clone(), build.clone(), head.clone());
-    let rebuild = Arc::new(Rebuild { context, build, plan, snapshot, progress });
+    let rebuild = Arc::new(Rebuild {
+        context,
+        build,
+        plan,
+        snapshot,
+        progress,
+        spill_store,
+        _spill_reservation: spill_reservation,
+    });
 
     let file_ids = 0..rebuild.build.file_id_end;
     let task_row_count = rebuild.plan.task_row_count;

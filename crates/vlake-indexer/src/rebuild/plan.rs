@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_catalog::{Build, TableSettings};
-use vlake_core::Result;
+use vlake_cluster::Role;
 use vlake_core::envelope::Format;
+use vlake_core::{IdType, Result};
 use vlake_vector::DIMENSION_ALIGNMENT;
 
 use crate::BuildOptions;
@@ -28,6 +29,8 @@ pub struct Parameters {
     /// The buffer of one task on that node. A node with less memory writes more spills.
     pub buffer_size_bytes: usize,
     pub max_fan_in: usize,
+    /// A build whose spills are no larger runs on the leader alone.
+    pub max_local_size_bytes: u64,
     pub options: BuildOptions,
 }
 
@@ -36,7 +39,18 @@ impl Parameters {
         let buffer_size_bytes = node.background.get_buffer_size_bytes();
         let options = node.options.build.clone();
         let max_fan_in = get_max_fan_in(buffer_size_bytes, node.options.block_size_bytes);
+        let view = node.cluster.get_view();
+        let is_alone =
+            view.members.iter().filter(|member| member.roles.contains(&Role::Index)).count() <= 1;
+        let thread_count = node.environment.compute().get_thread_count() as u64;
+        let mut max_local_size_bytes = 0;
+        if is_alone && node.options.max_rebuild_row_rate.is_none() {
+            let capacity_bytes = node.spill_budget.get_capacity_bytes() as u64;
+            max_local_size_bytes =
+                capacity_bytes.min(thread_count * options.local_spill_size_bytes);
+        }
         PARAMETERS_FORMAT.encode(&Self {
+            max_local_size_bytes,
             seed: node.environment.generate_u64(),
             buffer_size_bytes,
             max_fan_in: max_fan_in.min(options.max_fan_in),
@@ -49,6 +63,8 @@ pub struct Plan {
     pub parameters: Parameters,
     /// Whether the nodes share the tasks through the store.
     pub is_shared: bool,
+    /// A bound on the size of all samples and spills. String ids have none.
+    pub spill_size_bytes: Option<u64>,
     /// The rows of one sample or assign task.
     pub task_row_count: u64,
     /// The probability that a live row is sampled.
@@ -95,10 +111,16 @@ impl Plan {
             compute_rate(root_row_count.min(sample_row_count).min(max_point_count));
         let sample_rate =
             if branch_count == 1 { root_sample_rate } else { compute_rate(sample_row_count) };
+        // The sample is stored twice: as drawn, and by branch.
+        let spill_size_bytes =
+            row_count * entry_size_bytes as u64 + (2 * sample_row_count * point_size_bytes) as u64;
+        let spill_size_bytes = (settings.id_type == IdType::Int64).then_some(spill_size_bytes);
         Ok(Self {
             sample_stride: ((MAX_READ_SAMPLE_RATE / sample_rate) as u32)
                 .clamp(1, options.max_sample_stride),
-            is_shared: row_count > MAX_LOCAL_TASK_COUNT * min_task_row_count,
+            is_shared: row_count > MAX_LOCAL_TASK_COUNT * min_task_row_count
+                && spill_size_bytes.is_none_or(|size| size > parameters.max_local_size_bytes),
+            spill_size_bytes,
             task_row_count,
             sample_rate,
             root_sample_rate,

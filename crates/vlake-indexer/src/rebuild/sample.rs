@@ -111,7 +111,7 @@ impl Rebuild {
         if sections[ROOT_SECTION].is_empty() {
             sections[ROOT_SECTION] = first_vector.unwrap_or_default();
         }
-        Sample::write(&*resources.store, self.create_scratch_path("sample"), sections).await
+        Sample::write(&*resources.spill_store, self.create_scratch_path("sample"), sections).await
     }
 
     fn sample_batch(&self, head: &Snapshot, file: &File, batch: &VectorBatch) -> SampledBatch {

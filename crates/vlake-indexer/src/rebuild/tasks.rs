@@ -112,12 +112,12 @@ impl<'a, T: Output> StepRunner<'a, T> {
             if self.queue.is_empty() || running.len() >= node.background.get_task_concurrency() {
                 reservation = None;
             } else if reservation.is_none() {
-                let start = next_start;
+                let (start, spill_store) = (next_start, self.rebuild.spill_store.clone());
                 reservation = Some(Box::pin(async move {
                     if !start_interval.is_zero() {
                         sleep_until(start + start_interval).await;
                     }
-                    node.background.reserve(u64::MAX).await
+                    node.background.reserve_with_spill_store(u64::MAX, spill_store).await
                 }));
             }
             tokio::select! {

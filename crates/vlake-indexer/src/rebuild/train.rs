@@ -157,7 +157,7 @@ impl Rebuild {
                 let row_count = sample.get_value_count(section) / vector_dimension;
                 let (resources, root, sample) = (resources.clone(), root.clone(), sample.clone());
                 let future = async move {
-                    let vectors = sample.read_section(&*resources.store, section).await?;
+                    let vectors = sample.read_section(&*resources.spill_store, section).await?;
                     let assign = move || {
                         let points = root.transform.apply(&vectors);
                         (assign_points(&points, &root.centroids, dimension), points)
@@ -177,7 +177,7 @@ impl Rebuild {
                 sections[branch as usize].extend_from_slice(point);
             }
         }
-        Sample::write(&*resources.store, self.create_scratch_path("points"), sections).await
+        Sample::write(&*resources.spill_store, self.create_scratch_path("points"), sections).await
     }
 
     /// Branches without sampled points are left out.
@@ -269,8 +269,10 @@ async fn read_sections(
 ) -> Result<Vec<f32>> {
     let value_count: usize = samples.iter().map(|sample| sample.get_value_count(section)).sum();
     let mut vectors = Vec::with_capacity(value_count / stride + samples.len() * dimension);
-    let reads: Vec<_> =
-        samples.iter().map(|sample| sample.read_section(&*resources.store, section)).collect();
+    let reads: Vec<_> = samples
+        .iter()
+        .map(|sample| sample.read_section(&*resources.spill_store, section))
+        .collect();
     let mut reads = stream::iter(reads).buffered(SECTION_READ_CONCURRENCY);
     while let Some(values) = reads.try_next().await? {
         values

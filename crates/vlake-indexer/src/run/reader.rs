@@ -54,7 +54,8 @@ pub(super) async fn open_block_run(
     clusters: Range<ClusterId>,
     read_size_bytes: usize,
 ) -> Result<Source> {
-    let bytes = read_directory(&*resources.store, &run).await?;
+    let store = resources.spill_store.clone();
+    let bytes = read_directory(&*store, &run).await?;
     let list_blocks = move || -> Result<_> {
         let directory = BlockDirectory::decode(&bytes)?;
         Ok(directory.get_blocks(clusters).iter().map(|block| (block.range.clone(), ())).collect())
@@ -62,7 +63,7 @@ pub(super) async fn open_block_run(
     let blocks =
         resources.compute(list_blocks).await.map_err(|error| error.with_context(&run.path));
     let decode = move |(): &(), bytes| Entries::decode_block(&model, bytes);
-    Ok(stream_sections(resources, run, blocks?, read_size_bytes, decode))
+    Ok(stream_sections(resources, store, run, blocks?, read_size_bytes, decode))
 }
 
 pub(super) async fn open_base_run(
@@ -71,7 +72,8 @@ pub(super) async fn open_base_run(
     run: RunObject,
     read_size_bytes: usize,
 ) -> Result<Source> {
-    let directory = read_segment_directory(&*resources.store, &run).await?;
+    let store = resources.store.clone();
+    let directory = read_segment_directory(&*store, &run).await?;
     let segments = directory.get_segments().iter();
     let sections =
         segments.map(|segment| (segment.scan.start..segment.refine.end, segment.clone()));
@@ -83,12 +85,13 @@ pub(super) async fn open_base_run(
         RefineSection::open(&model, segment, bytes)?.iter().for_each(|entry| entries.push(entry));
         Ok(entries)
     };
-    Ok(stream_sections(resources, run, sections.collect(), read_size_bytes, decode))
+    Ok(stream_sections(resources, store, run, sections.collect(), read_size_bytes, decode))
 }
 
 /// Reads `sections`, which are in ascending order, in requests of about `read_size_bytes`.
 fn stream_sections<Info: Send + 'static>(
     resources: Arc<Resources>,
+    store: Arc<dyn Store>,
     run: RunObject,
     sections: Vec<(Range<u64>, Info)>,
     read_size_bytes: usize,
@@ -101,9 +104,10 @@ fn stream_sections<Info: Send + 'static>(
         let max_end = start + read_size_bytes as u64;
         group.extend(std::iter::from_fn(|| sections.next_if(|(range, _)| range.end <= max_end)));
         let end = group[group.len() - 1].0.end;
-        let (owner, path, decode) = (resources.clone(), run.path.clone(), decode.clone());
+        let (owner, store) = (resources.clone(), store.clone());
+        let (path, decode) = (run.path.clone(), decode.clone());
         Some(resources.environment.spawn_scoped(async move {
-            let bytes = owner.store.get_range(&path, start..end).await?;
+            let bytes = store.get_range(&path, start..end).await?;
             let decode_group = move || -> Result<_> {
                 let mut slices = Vec::new();
                 for (range, info) in group {

@@ -8,7 +8,7 @@ use futures::{Stream, TryStreamExt};
 use vlake_catalog::{DeletionVectors, RunObject, Snapshot};
 use vlake_core::{FileId, Result};
 use vlake_index::{BlockWriter, Entries, Model, Segment, SegmentDirectory};
-use vlake_storage::Upload;
+use vlake_storage::{Store, Upload};
 
 use super::{Merger, Slice};
 use crate::resources::{Job, Resources};
@@ -23,8 +23,8 @@ struct RunUpload {
 }
 
 impl RunUpload {
-    async fn start(resources: &Resources, path: Arc<str>) -> Result<Self> {
-        Ok(Self { upload: resources.store.start_upload(&path).await?, path, size_bytes: 0 })
+    async fn start(store: &dyn Store, path: Arc<str>) -> Result<Self> {
+        Ok(Self { upload: store.start_upload(&path).await?, path, size_bytes: 0 })
     }
 
     async fn write(&mut self, content: Bytes) -> Result<()> {
@@ -35,7 +35,7 @@ impl RunUpload {
     async fn finish(mut self, content: Bytes, directory_size_bytes: u64) -> Result<RunObject> {
         self.write(content).await?;
         self.upload.finish().await?;
-        metrics::counter!("vlake_indexer_written_bytes_total").increment(self.size_bytes);
+
         Ok(RunObject { path: self.path, size_bytes: self.size_bytes, directory_size_bytes })
     }
 }
@@ -48,7 +48,7 @@ pub(super) async fn write_block_run(
     path: Arc<str>,
     block_size_bytes: usize,
 ) -> Result<RunObject> {
-    let mut upload = RunUpload::start(resources, path).await?;
+    let mut upload = RunUpload::start(&*resources.spill_store, path).await?;
     let mut writer = BlockWriter::new(block_size_bytes);
     let mut batches = pin!(batches);
     while let Some(batch) = batches.try_next().await? {
@@ -96,7 +96,7 @@ pub async fn write_base_run(
     });
     let mut outputs = pin!(resources.run_jobs(jobs));
 
-    let mut upload = RunUpload::start(resources, path).await?;
+    let mut upload = RunUpload::start(&*resources.store, path).await?;
     let mut directory = SegmentDirectory::default();
     let (mut row_count, mut hidden_rows) = (0, DeletionVectors::new());
     while let Some(((segments, positions), _reservation)) = outputs.try_next().await? {
