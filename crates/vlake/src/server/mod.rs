@@ -1,5 +1,6 @@
 //! `vlake serve`: one node on a real store, real sockets and the real clock.
 
+mod allocator;
 mod arguments;
 mod http;
 mod injection;
@@ -40,6 +41,7 @@ pub fn run_server(arguments: ServeArguments) -> Result<()> {
     telemetry::install_logger(arguments.node.log_level, arguments.node.log_format);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(limits.thread_count)
+        .max_blocking_threads(limits.file_thread_count)
         .thread_name("io")
         .enable_all()
         .build()?;

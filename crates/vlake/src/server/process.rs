@@ -4,26 +4,29 @@ use std::io;
 use std::num::NonZero;
 
 use anyhow::{Context, Result, ensure};
-use bytesize::{ByteSize, GIB, MIB};
-use mimalloc::sys::mi_option_purge_delay;
+use bytesize::{ByteSize, MIB};
+
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use super::NodeArguments;
+use super::allocator::configure_allocator;
 
 pub const MIN_MEMORY_LIMIT: ByteSize = ByteSize(128 * MIB);
 /// Each thread of the three pools keeps a stack, allocator pages and scratch buffers.
 const MEMORY_PER_THREAD_BYTES: usize = 32 << 20;
 /// A connection's buffers and a small body.
 const MEMORY_PER_CONNECTION_BYTES: usize = 128 << 10;
-/// Below this limit, the allocator's slack would be a large part of it.
-const MIN_HUGE_PAGE_LIMIT_BYTES: usize = 2 * GIB as usize;
+/// Commits must find a thread while uploads wait for the disk.
+const MIN_FILE_THREAD_COUNT: usize = 16;
 
 pub struct Limits {
     pub memory_bytes: usize,
     pub thread_count: usize,
+    /// Threads for blocking file I/O. Each keeps the allocator pages of its read buffers.
+    pub file_thread_count: usize,
     pub connection_count: usize,
 }
 
@@ -40,6 +43,8 @@ impl Limits {
         Ok(Self {
             memory_bytes,
             thread_count: arguments.threads.map_or(default_thread_count, NonZero::get),
+            file_thread_count: (memory_bytes / MEMORY_PER_THREAD_BYTES)
+                .clamp(MIN_FILE_THREAD_COUNT, 512),
             connection_count: memory_bytes / MEMORY_PER_CONNECTION_BYTES,
         })
     }
@@ -48,11 +53,7 @@ impl Limits {
     pub fn configure_process(&self) {
         let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
-        if self.memory_bytes < MIN_HUGE_PAGE_LIMIT_BYTES {
-            mimalloc::option_set(mi_option_purge_delay, 0);
-            #[cfg(target_os = "linux")]
-            rustix::thread::disable_transparent_huge_pages(true).ok();
-        }
+        configure_allocator(self.memory_bytes as u64);
     }
 }
 

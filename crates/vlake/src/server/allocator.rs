@@ -1,0 +1,61 @@
+//! Keeps the allocator's free pages from taking the process over its memory limit.
+//!
+//! Returning each freed page to the kernel at once doubles the CPU time of an index build, and
+//! keeping them doubles its resident set. So they are kept only while there is room. See
+//! journal/build-memory.md.
+
+use std::time::Duration;
+
+use bytesize::GIB;
+use mimalloc::sys::mi_option_purge_delay;
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+/// Below this limit, partly used huge pages would be a large part of it.
+const MIN_HUGE_PAGE_LIMIT_BYTES: u64 = 2 * GIB;
+/// Free pages are returned at once while the resident set is closer than this to the limit.
+const MIN_HEADROOM_BYTES: u64 = 128 << 20;
+/// A bound on how fast the resident set grows, which sets the interval between measurements.
+const MAX_GROWTH_BYTES_PER_SECOND: f64 = 16e9;
+const MIN_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the pages are returned at once before the next measurement.
+const PURGE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Best effort: if the resident set cannot be measured, free pages are always returned at once.
+pub fn configure_allocator(limit_bytes: u64) {
+    if limit_bytes < MIN_HUGE_PAGE_LIMIT_BYTES {
+        #[cfg(target_os = "linux")]
+        rustix::thread::disable_transparent_huge_pages(true).ok();
+    }
+    let default_delay = mimalloc::option_get(mi_option_purge_delay);
+    mimalloc::option_set(mi_option_purge_delay, 0);
+    let threshold_bytes = limit_bytes.saturating_sub(MIN_HEADROOM_BYTES.max(limit_bytes / 8));
+    let control = move || control_purging(threshold_bytes, default_delay);
+    std::thread::Builder::new().name("allocator".to_owned()).spawn(control).ok();
+}
+
+/// Returns only if a measurement fails.
+fn control_purging(threshold_bytes: u64, default_delay: std::ffi::c_long) -> Option<()> {
+    let (process_id, mut system) = (sysinfo::get_current_pid().ok()?, System::new().ok()?);
+    let kind = ProcessRefreshKind::nothing().without_tasks().with_memory();
+    let mut measure_free_bytes = || {
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[process_id]), false, kind);
+        Some(threshold_bytes.saturating_sub(system.process(process_id)?.memory()))
+    };
+    loop {
+        let mut free_bytes = measure_free_bytes();
+        if free_bytes.unwrap_or(0) == 0 {
+            mimalloc::option_set(mi_option_purge_delay, 0);
+            mimalloc::collect(true);
+            free_bytes = measure_free_bytes();
+        }
+        let interval = match free_bytes? {
+            0 => PURGE_INTERVAL,
+            free_bytes => {
+                mimalloc::option_set(mi_option_purge_delay, default_delay);
+                Duration::from_secs_f64(free_bytes as f64 / MAX_GROWTH_BYTES_PER_SECOND)
+            }
+        };
+        std::thread::sleep(interval.clamp(MIN_INTERVAL, MAX_INTERVAL));
+    }
+}
