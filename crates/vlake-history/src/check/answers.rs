@@ -35,9 +35,10 @@ struct ScoredAnswer<'a> {
 
 pub fn check_answers(table: &TableHistory, model: &mut Model, report: &mut Report) {
     let answers = score_answers(table, model);
+    let indexed_rows = list_indexed_rows(model, &answers);
     for answer in &answers {
         check_returned_rows(table, model, answer, report);
-        check_omitted_rows(table, model, answer, report);
+        check_omitted_rows(table, model, answer, &indexed_rows, report);
         check_values(model, answer, report);
         let Search { snapshot, exact, .. } = answer.search;
         report.add_count("answers", 1);
@@ -134,13 +135,26 @@ fn check_returned_rows(
     }
 }
 
+/// Returns the snapshots and rows for which an approximate search for the row's vector found it.
+fn list_indexed_rows(model: &Model, answers: &[ScoredAnswer]) -> FxHashSet<(u64, usize)> {
+    let find_own_row = |answer: &ScoredAnswer| {
+        let mut rows = answer.results.iter().flatten().map(|&(row, _)| row);
+        let row =
+            rows.find(|&row| answer.search.query == Query::Row(model.rows[row].row.serial))?;
+        Some((answer.answer.snapshot, row))
+    };
+    answers.iter().filter(|answer| !answer.search.exact).filter_map(find_own_row).collect()
+}
+
 /// An exact search, and any search with fewer than `k` results, must return every live row within
-/// its radius. Under `cosine` and `l2`, a search for a row's own vector must return that row: mean
-/// recall would not reveal a few rows that are missing from the index.
+/// its radius. Under `cosine` and `l2`, a search for a row's own vector must return that row, unless
+/// another approximate search shows that the snapshot's index has it: mean recall would not reveal
+/// a few rows that are missing from the index.
 fn check_omitted_rows(
     table: &TableHistory,
     model: &mut Model,
     answer: &ScoredAnswer,
+    indexed_rows: &FxHashSet<(u64, usize)>,
     report: &mut Report,
 ) {
     let snapshot = answer.answer.snapshot;
@@ -150,6 +164,10 @@ fn check_omitted_rows(
         let is_query = table.table.metric != Metric::Dot
             && answer.search.query == Query::Row(model.rows[row].row.serial);
         if distance >= certain_radius || !(is_exhaustive || is_query) {
+            continue;
+        }
+        if !is_exhaustive && indexed_rows.contains(&(snapshot, row)) {
+            report.add_count("rows that only a wider search for their own vector found", 1);
             continue;
         }
         match model.get_visibility(row, snapshot) {

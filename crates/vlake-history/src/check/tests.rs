@@ -45,6 +45,24 @@ fn row_that_is_missing_from_the_index_is_detected() {
 }
 
 #[test]
+fn missed_row_is_excused_only_by_an_approximate_search_of_the_same_snapshot() {
+    let mut script = Script::new();
+    let (search, wide_search) =
+        (Search::new(Query::Row(7)), Search { k: 1000, ..Search::new(Query::Row(7)) });
+    script.add_search(Search { k: 11, ..search });
+    script.get_last_call().request = Request::Search(search);
+    script.get_last_answer().results.remove(0);
+    script.add_search(wide_search);
+    assert_detects(Guarantee::NoLostRow, &script, |script| {
+        script.get_last_call().request = Request::Search(Search { exact: true, ..wide_search });
+    });
+    assert_detects(Guarantee::NoLostRow, &script, |script| {
+        script.snapshot += 1;
+        script.get_last_answer().snapshot += 1;
+    });
+}
+
+#[test]
 fn answer_with_too_few_results_is_detected() {
     let mut script = Script::new();
     script.add_search(Search::new(Query::Similar(0)));

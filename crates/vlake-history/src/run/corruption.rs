@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream};
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
@@ -97,7 +98,7 @@ async fn build_table(
             Search { k: 100, snapshot: old_snapshot, ..search },
         ]);
     }
-    run_searches(&mut session, &searches).await;
+    run_searches(workload, &searches).await;
     Ok(searches)
 }
 
@@ -118,13 +119,14 @@ async fn write_rows(
 }
 
 /// Returns whether all searches of the newest snapshot succeeded.
-async fn run_searches(session: &mut Session, searches: &[Search]) -> bool {
-    let mut is_success = true;
-    for &search in searches {
+async fn run_searches(workload: &Workload, searches: &[Search]) -> bool {
+    let run_search = async |search: Search| {
+        let mut session = workload.create_session_on([NODE_WITHOUT_INDEXER]);
         let response = session.request_and_wait(TABLE, Request::Search(search)).await;
-        is_success &= search.snapshot.is_some() || response.is_success();
-    }
-    is_success
+        search.snapshot.is_some() || response.is_success()
+    };
+    let outcomes = stream::iter(searches.iter().copied()).map(run_search).buffer_unordered(8);
+    outcomes.collect::<Vec<bool>>().await.into_iter().all(|is_success| is_success)
 }
 
 async fn use_damaged_table(
@@ -137,7 +139,7 @@ async fn use_damaged_table(
     for node in [NODE_WITHOUT_INDEXER, NODE_WITH_INDEXER] {
         nodes[node].remove_fault(Fault::Kill(CacheState::Empty), &mut session.rng).await?;
         nodes[node].wait_until_ready().await?;
-        run_searches(&mut session, searches).await;
+        run_searches(workload, searches).await;
         write_rows(workload, &mut session, 1).await?;
     }
     // An indexer must not turn damaged input into a wrong index.
@@ -147,7 +149,7 @@ async fn use_damaged_table(
     let deadline = Instant::now() + if is_recomputable { CALL_TIMEOUT } else { Duration::ZERO };
     loop {
         sleep(Duration::from_millis(300)).await;
-        if run_searches(&mut session, searches).await || Instant::now() > deadline {
+        if run_searches(workload, searches).await || Instant::now() > deadline {
             return Ok(());
         }
     }

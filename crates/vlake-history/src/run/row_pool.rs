@@ -2,7 +2,7 @@
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::history::Row;
 
@@ -17,11 +17,19 @@ pub struct RowPool {
     /// Indexed by serial.
     rows: Vec<Row>,
     used_ids_and_positions: FxHashSet<(u64, usize)>,
+    /// For each id that a write named again, the number of rows that were generated before.
+    reuse_serials_by_id: FxHashMap<u64, u64>,
 }
 
 impl RowPool {
     pub fn get_row_count(&self) -> usize {
         self.rows.len()
+    }
+
+    /// Returns the row with this serial, and whether a later write has named its id.
+    pub fn get_row(&self, serial: u64) -> Option<(Row, bool)> {
+        let row = *self.rows.get(serial as usize)?;
+        Some((row, self.reuse_serials_by_id.get(&row.id).is_some_and(|&reuse| serial < reuse)))
     }
 
     /// Chooses a contended row, a recent row or any row, with equal probability.
@@ -38,11 +46,14 @@ impl RowPool {
         candidates.choose(rng).copied()
     }
 
-    /// Chooses up to `row_count` rows with distinct ids.
-    pub fn choose_rows(&self, row_count: usize, rng: &mut impl Rng) -> Vec<Row> {
+    /// Chooses up to `row_count` rows with distinct ids, for a write that names them again.
+    pub fn reuse_rows(&mut self, row_count: usize, rng: &mut impl Rng) -> Vec<Row> {
         let mut ids = FxHashSet::default();
         let rows = (0..row_count).filter_map(|_| self.choose_row(rng));
-        rows.filter(|row| ids.insert(row.id)).collect()
+        let rows = rows.filter(|row| ids.insert(row.id)).collect();
+        let next_serial = self.rows.len() as u64;
+        self.reuse_serials_by_id.extend(ids.into_iter().map(|id| (id, next_serial)));
+        rows
     }
 
     /// Generates the rows of a file, as many of them as possible with the ids of `reused_rows`.

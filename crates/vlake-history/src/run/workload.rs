@@ -19,7 +19,7 @@ use super::row_pool::RowPool;
 use super::session::Session;
 use super::store::Store;
 use crate::history::{DataFile, Request, Response, Row, Search, Write, WriteKind};
-use crate::vectors::Query;
+use crate::vectors::{Metric, Query};
 
 pub struct Workload {
     pub recorder: Arc<Recorder>,
@@ -95,7 +95,7 @@ impl Workload {
         };
         let (reused_rows, mut files) = {
             let mut pool = self.row_pools[table_index].lock();
-            let reused_rows = pool.choose_rows(reused_row_count, rng);
+            let reused_rows = pool.reuse_rows(reused_row_count, rng);
             let files = (0..file_count).map(|_| pool.generate_file(row_count, &reused_rows));
             let files: Vec<_> =
                 files.map(|rows| DataFile { registered_path: None, rows }).collect();
@@ -169,7 +169,7 @@ impl Workload {
             for row in write.affected_rows {
                 let exact = session.rng.random_bool(0.2);
                 let search = Search { exact, ..Search::new(Query::Row(row.serial)) };
-                session.request_once(table, Request::Search(search)).await;
+                self.run_search(&mut session, table, search).await;
             }
             if has_key && session.rng.random_bool(0.1) {
                 old_messages.push(write.message);
@@ -200,13 +200,38 @@ impl Workload {
                 }
                 _ => (table, search),
             };
-            let response = session.request_once(table, Request::Search(search)).await;
+            let response = self.run_search(&mut session, table, search).await;
             if let (Some(Response::Answer(answer)), None) = (response, search.snapshot) {
                 answered_searches
                     .push((table, Search { snapshot: Some(answer.snapshot), ..search }));
             }
         }
         Ok(())
+    }
+
+    /// If a search for a row's vector omits that row, which may be live, a much wider search of the
+    /// same snapshot follows. It tells a miss of the approximation from a row that the index lacks.
+    async fn run_search(
+        &self,
+        session: &mut Session,
+        table: usize,
+        search: Search,
+    ) -> Option<Response> {
+        let response = session.request_once(table, Request::Search(search)).await;
+        if let (Query::Row(serial), Some(Response::Answer(answer))) = (search.query, &response) {
+            let row = self.row_pools[table].lock().get_row(serial);
+            if let Some((row, is_reused)) = row
+                && (!is_reused || search.snapshot.is_some())
+                && !search.exact
+                && self.recorder.tables[table].metric != Metric::Dot
+                && answer.results.iter().all(|result| result.id != row.id)
+            {
+                let snapshot = Some(answer.snapshot);
+                let wide_search = Search { k: 1000, snapshot, ..Search::new(search.query) };
+                session.request_with_retries(table, Request::Search(wide_search)).await;
+            }
+        }
+        response
     }
 
     fn generate_search(&self, rng: &mut impl Rng) -> (usize, Search) {
