@@ -8,7 +8,7 @@ use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse, SearchResult,
     SearchStats,
 };
-use vlake_catalog::Snapshot;
+use vlake_catalog::{Generation, Snapshot};
 use vlake_core::{Error, ErrorKind, Neighbor, Priority, Result, SnapshotId};
 use vlake_table::validate_vector;
 
@@ -121,7 +121,7 @@ async fn search_fresh_head(
         let mut speculation = pin!(future::maybe_done(async {
             let view = cached_view.as_ref()?;
             let answer = search_view(context, table, view, vector, k).await;
-            Some((view.snapshot.get_next_file_id(), answer))
+            Some((&view.snapshot, answer))
         }));
         let head = future::poll_fn(|task| {
             let head = probe.poll_unpin(task);
@@ -143,25 +143,31 @@ async fn search_fresh_head(
         }
     };
     let answer = match reusable {
-        Some((scanned_end, Ok(mut answer))) => {
-            let new_files = scanned_end..view.snapshot.get_next_file_id();
+        Some((scanned, Ok(mut answer))) => {
+            let new_files = scanned.get_next_file_id()..view.snapshot.get_next_file_id();
             let scan =
                 scan_uncovered_files(context, &view, new_files, vector, k, &mut answer.neighbors);
             scan.await.map(|()| answer)
         }
-        Some((_, Err(error))) => Err(error),
-        None => Box::pin(search_view(context, table, &view, vector, k)).await,
+        Some((scanned, Err(error))) if scanned.get_id() == view.snapshot.get_id() => Err(error),
+        // An error on an older snapshot may mean only that it has expired.
+        _ => Box::pin(search_view(context, table, &view, vector, k)).await,
     };
     Ok((view, answer))
 }
 
 /// Whether the answer on `newer` is the answer on `older`, merged with a scan of the new files.
 fn differs_by_appends(older: &Snapshot, newer: &Snapshot) -> bool {
+    // A merge of deltas changes none of these.
+    fn describe_index(snapshot: &Snapshot) -> Option<impl PartialEq> {
+        let Generation { model, search_effort, bases, .. } = &**snapshot.get_generation()?;
+        Some((model, search_effort, bases, snapshot.get_covered_end()))
+    }
     older.get_id() == newer.get_id()
         || older.get_id() < newer.get_id()
             && older.get_uuid() == newer.get_uuid()
             && older.get_last_delete_snapshot() == newer.get_last_delete_snapshot()
-            && older.get_generation() == newer.get_generation()
+            && describe_index(older) == describe_index(newer)
 }
 
 async fn search_view(
