@@ -124,6 +124,15 @@ pub(crate) async fn get_file_path(objects: &Objects, state: &State, id: FileId) 
     path.ok_or_else(|| create_short_chunk_error(&chunk.paths))
 }
 
+/// Loads the newest path tables, until the cache is three quarters full.
+pub(crate) async fn prefetch_paths(objects: &Objects, state: &State) -> Result<()> {
+    let paths: Vec<_> = state.file_chunks.iter().rev().map(|chunk| chunk.paths.clone()).collect();
+    let max_size_bytes = objects.options.cache_size_bytes as u64 / 4 * 3;
+    let paths = paths.into_iter().take_while(|_| objects.get_cache_size_bytes() < max_size_bytes);
+    let load = move |path| async move { objects.load::<PathTable>(&path).await.map(drop) };
+    stream::iter(paths).map(load).buffer_unordered(REQUEST_CONCURRENCY).boxed().try_collect().await
+}
+
 fn create_short_chunk_error(path: &str) -> Error {
     Error::corrupt(format!("{path} has fewer files than its checkpoint records"))
 }

@@ -132,6 +132,11 @@ impl Snapshot {
         files::get_file_path(self.get_objects(), self.get_state(), file_id).await
     }
 
+    /// Fills the cache of [`Self::get_file_path`], which later checkpoints then keep complete.
+    pub async fn prefetch_file_paths(&self) -> Result<()> {
+        files::prefetch_paths(self.get_objects(), self.get_state()).await
+    }
+
     /// The rows of `file_ids` that are deleted although [`Self::is_hidden`] may no longer say so.
     /// Every reader of covered data files applies both. Reads nothing for uncovered files.
     pub async fn get_deletion_vectors(&self, file_ids: Range<FileId>) -> Result<DeletionVectors> {

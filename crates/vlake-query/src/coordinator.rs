@@ -297,9 +297,11 @@ async fn complete_answer(
         let read = Box::pin(read_columns(context, view, &neighbors, &parameters.columns));
         columns = read.await?.into_iter();
     }
+    let paths = neighbors.iter().map(|neighbor| snapshot.get_file_path(neighbor.file_id));
+    let paths = future::try_join_all(paths).await?;
     let mut results = Vec::with_capacity(neighbors.len());
-    for Neighbor { id, file_id, row, distance } in neighbors {
-        let file = snapshot.get_file_path(file_id).await?.into();
+    for (Neighbor { id, row, distance, .. }, path) in neighbors.into_iter().zip(paths) {
+        let file = path.into();
         results.push(SearchResult { id, distance, file, row, columns: columns.next() });
     }
     let scanned_row_count = scanned_row_count + snapshot.get_uncovered_row_count();

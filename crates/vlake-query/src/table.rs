@@ -213,6 +213,11 @@ fn is_damage(error: &Error) -> bool {
 pub(crate) async fn follow_head(engine: Arc<Engine>, table: Arc<TableState>) {
     let mut heads = table.handle.watch_head();
     let mut planned_generation = None;
+    let first_head = heads.borrow().clone().filter(|_| engine.is_query_node);
+    // After a failure, queries read the paths that they need.
+    let _prefetch = first_head.map(|head| {
+        engine.environment.spawn_scoped(async move { head.prefetch_file_paths().await.ok() })
+    });
     loop {
         let Some(head) = heads.borrow_and_update().clone() else { break };
         table.get_view(&engine, &head);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::sleep;
 use vlake_catalog::{CatalogOptions, Operation};
 use vlake_core::ErrorKind;
@@ -43,7 +44,7 @@ async fn cold_node_reads_every_snapshot_as_the_writer_saw_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn cold_start_reads_no_chunk_and_a_commit_or_a_running_node_reads_nothing() {
+async fn cold_start_reads_no_chunk_and_commits_and_warm_path_lookups_read_nothing() {
     let fixture = Fixture::new().await;
     let node = fixture.start_node().await;
     for id in 0..1500 {
@@ -54,13 +55,15 @@ async fn cold_start_reads_no_chunk_and_a_commit_or_a_running_node_reads_nothing(
     assert!(count_reads(&cold) < 25 && cold.store.get_totals(RequestKind::Head).request_count < 70);
     assert_eq!(cold.store.get_totals(RequestKind::List).request_count, 0);
 
-    let head = node.get_head().await;
-    let read_count = count_reads(&node);
+    cold.get_head().await.prefetch_file_paths().await.unwrap();
+    let heads = [node.get_head().await, cold.get_head().await];
+    let read_counts = [&node, &cold].map(count_reads);
     for file_id in 0..1500 {
-        head.get_file_path(file_id).await.unwrap();
+        let paths = join_all(heads.iter().map(|head| head.get_file_path(file_id))).await;
+        assert_eq!(paths[0].as_ref().unwrap(), paths[1].as_ref().unwrap());
     }
     node.delete(&[1]).await;
-    assert_eq!(count_reads(&node), read_count);
+    assert_eq!([&node, &cold].map(count_reads), read_counts);
 }
 
 #[tokio::test(start_paused = true)]
