@@ -13,6 +13,7 @@ import statistics
 import subprocess
 import tempfile
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -25,7 +26,6 @@ import numpy.typing as npt
 import orjson
 import pyarrow as pa
 import pyarrow.parquet as pq
-import urllib3
 
 import vlake
 
@@ -45,7 +45,7 @@ class Node:
 
     def get_busy_seconds(self) -> float:
         """Return the total duration of the calls on tables."""
-        metrics = urllib3.request("GET", f"{self.url}/metrics").data.decode()
+        metrics = urllib.request.urlopen(f"{self.url}/metrics").read().decode()
         pattern = r'^vlake_http_request_seconds_sum\{.*route="POST /v1/tables/.*\} (\S+)$'
         return sum(map(float, re.findall(pattern, metrics, re.MULTILINE)))
 
@@ -71,8 +71,7 @@ class Node:
 
     def post_body(self, path: str, content_type: str, body: bytes) -> None:
         headers = {"Content-Type": content_type}
-        response = urllib3.request("POST", self.url + path, body=body, headers=headers, timeout=60)
-        assert response.status == 200, response.data
+        urllib.request.urlopen(urllib.request.Request(self.url + path, body, headers)).read()
 
 
 @contextmanager

@@ -11,6 +11,7 @@ import urllib.request
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
+import numpy as np
 import pytest
 from conftest import CreateTable, run_node
 
@@ -58,12 +59,18 @@ def test_local_node_ends_with_a_killed_interpreter(tmp_path: Path) -> None:
 
 
 def test_token_is_sent(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    with run_node(tmp_path, "--token", "right-token") as (_, url):
+    with run_node(tmp_path, "--token=right-token", "--read-token=reading-token") as (_, url):
         with pytest.raises(vlake.VlakeError) as error:
             vlake.connect(url, token="wrong-token").list_tables()
         assert error.value.code == "unauthenticated"
+        # The node answers before the large body is sent.
+        table = vlake.connect(url, token="right-token").create_table("media", 1000)
+        with pytest.raises(vlake.VlakeError) as error:
+            reader = vlake.connect(url, token="reading-token").open_table(table.name)
+            reader.append({"id": np.arange(20_000), "vector": np.ones((20_000, 1000), np.float32)})
+        assert error.value.code == "permission_denied"
         monkeypatch.setenv("VLAKE_TOKEN", "right-token")
-        assert vlake.connect(url).list_tables() == []
+        assert vlake.connect(url).list_tables() == ["media"]
 
 
 def test_calls_fail_over_from_paused_and_killed_nodes(tmp_path: Path) -> None:
@@ -135,3 +142,20 @@ def test_forked_processes_get_their_own_responses(create_table: CreateTable) -> 
     for child in children:
         child.join()
     assert [child.exitcode for child in children] == [0, 0, 0]
+
+
+def test_tls_certificate_is_verified(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    key, certificate = tmp_path / "key.pem", tmp_path / "certificate.pem"
+    command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test"
+    command += " -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run(
+        [*command.split(), "-keyout", key, "-out", certificate], check=True, capture_output=True
+    )
+    with run_node(tmp_path / "lake", f"--tls-certificate={certificate}", f"--tls-key={key}") as (
+        _,
+        url,
+    ):
+        with pytest.raises(vlake.VlakeError, match="certificate verify failed"):
+            vlake.connect(url).list_tables()
+        monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
+        assert vlake.connect(url).list_tables() == []

@@ -1,15 +1,17 @@
 """HTTP calls with retries and failover between nodes."""
 
+import http.client
 import itertools
 import os
 import random
+import ssl
 import time
 import uuid
 from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Any
 
 import orjson
-import urllib3
 
 from vlake._errors import (
     InvalidArgumentError,
@@ -18,16 +20,15 @@ from vlake._errors import (
     VlakeError,
     create_error,
 )
+from vlake._http import ConnectionPool
 
 MAX_BODY_SIZE_BYTES = 256 << 20
 
 _RETRYABLE_STATUSES = frozenset({429, 502, 503, 504})
-_CONNECT_TIMEOUT_SECONDS = 2.0
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
 # A node that failed is tried after all others for this long.
 _AVOIDANCE_SECONDS = 10.0
-_IDLE_CONNECTION_COUNT = 64
 
 
 def encode_json(request: object) -> bytes:
@@ -38,19 +39,11 @@ def encode_json(request: object) -> bytes:
         raise InvalidArgumentError(f"the request cannot be sent as JSON: {error}") from error
 
 
+@dataclass
 class _Node:
-    """The connections to one node."""
-
-    def __init__(self, url: str, timeout: float) -> None:
-        self.url = url
-        self.path_prefix = (urllib3.util.parse_url(url).path or "").rstrip("/")
-        self.avoided_until = 0.0
-        self.pool = urllib3.connection_from_url(
-            url,
-            maxsize=_IDLE_CONNECTION_COUNT,
-            retries=False,
-            timeout=urllib3.Timeout(connect=min(timeout, _CONNECT_TIMEOUT_SECONDS), read=timeout),
-        )
+    url: str
+    pool: ConnectionPool
+    avoided_until: float = 0.0
 
 
 class Transport:
@@ -68,7 +61,7 @@ class Transport:
         self._open_nodes()
 
     def _open_nodes(self) -> None:
-        self._nodes = [_Node(url, self._timeout) for url in self._urls]
+        self._nodes = [_Node(url, ConnectionPool(url, self._timeout)) for url in self._urls]
         self._process_id = os.getpid()
 
     def close(self) -> None:
@@ -115,18 +108,16 @@ class Transport:
         while True:
             for node in self._order_nodes():
                 try:
-                    response = node.pool.urlopen(
-                        method, node.path_prefix + path, body, headers, redirect=False
-                    )
-                except urllib3.exceptions.SSLError as error:
+                    status, content = node.pool.send_request(method, path, body, headers)
+                except (ssl.SSLCertVerificationError, http.client.InvalidURL) as error:
                     raise VlakeError(f"{node.url}: {error}") from error
-                except urllib3.exceptions.HTTPError as error:
+                except (OSError, http.client.HTTPException) as error:
                     failure = f"{node.url}: {error}"
                 else:
-                    if response.status < 300:
-                        return orjson.loads(response.data) if response.data else None
-                    response_error = _parse_error(response.status, response.data)
-                    if response.status not in _RETRYABLE_STATUSES:
+                    if status < 300:
+                        return orjson.loads(content) if content else None
+                    response_error = _parse_error(status, content)
+                    if status not in _RETRYABLE_STATUSES:
                         raise response_error
                     failure = f"{node.url}: {response_error}"
                 node.avoided_until = time.monotonic() + _AVOIDANCE_SECONDS
