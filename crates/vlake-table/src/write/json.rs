@@ -22,17 +22,27 @@ use crate::inspect::{add_row_context, create_length_error, create_null_value_err
 
 const MAX_COLUMN_COUNT: usize = 1000;
 /// The memory of a sparse column's cell and of its parsed value.
-const CELL_SIZE_BYTES: usize = 48;
+const CELL_SIZE_BYTES: u16 = 48;
 /// Integers up to this magnitude are exact in a float64.
 const MAX_EXACT_INTEGER: u64 = 1 << f64::MANTISSA_DIGITS;
 
 /// The values of one column that are not null, each with its row.
 type Cells<'a> = Vec<(usize, &'a RawValue)>;
 
-/// Bounds the memory of the parsed rows and of their data file, unless columns are sparse.
+/// The memory of the parsed rows and of their data file. Each number of a vector follows a comma,
+/// each other value follows a colon, and text is stored twice.
 pub(super) fn estimate_memory_bytes(content: &[u8]) -> usize {
-    let count_bytes = |expected| content.iter().filter(|&&byte| byte == expected).count();
-    content.len() + count_bytes(b',') * 2 * size_of::<f32>() + count_bytes(b':') * CELL_SIZE_BYTES
+    let estimate_byte = |byte: u8| {
+        let is_numeric = matches!(byte, b'0'..=b'9' | b'.' | b'-' | b' ');
+        let number_bytes = if byte == b',' { 2 * size_of::<f32>() as u16 } else { 0 };
+        let cell_bytes = if byte == b':' { CELL_SIZE_BYTES } else { 0 };
+        let text_bytes = if is_numeric || byte == b',' { 0 } else { 2 };
+        number_bytes + cell_bytes + text_bytes
+    };
+    // Narrow sums vectorize.
+    let estimate_chunk =
+        |chunk: &[u8]| usize::from(chunk.iter().map(|&byte| estimate_byte(byte)).sum::<u16>());
+    content.chunks(1024).map(estimate_chunk).sum()
 }
 
 /// Messages number the rows from `first_row`.

@@ -86,12 +86,16 @@ impl Writer {
         let measure_rows =
             |residency| reader.estimate_loaded_size_bytes(file.row_count.into(), residency);
         let index_size_bytes = measure_rows(Residency::Codes);
-        let has_index = (1..=self.options.max_file_index_size_bytes).contains(&index_size_bytes);
         let needed_bytes = base_bytes
             + measure_rows(Residency::CodesAndVectors).min(BATCH_MEMORY_BYTES)
-            + if has_index { 2 * index_size_bytes } else { 0 }
             + if is_upsert { file.row_count as usize * 3 * size_of::<RowId>() } else { 0 };
-        memory.grow_to(needed_bytes).await?;
+        // The index is held both as blocks and encoded. A write is not refused for its sake.
+        let spare_bytes = self.memory_budget.get_capacity_bytes().saturating_sub(needed_bytes);
+        let max_index_size_bytes = self.options.max_file_index_size_bytes.min(spare_bytes / 2);
+        let has_index = (1..=max_index_size_bytes).contains(&index_size_bytes);
+        if has_index || is_upsert {
+            memory.grow_to(needed_bytes + if has_index { 2 * index_size_bytes } else { 0 }).await?;
+        }
 
         let open_file = OpenFile::new(&file, Source::Memory(content.clone()))?;
         let (mut replaced_ids, mut index) = (None, None);
