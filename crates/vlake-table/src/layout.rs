@@ -99,6 +99,11 @@ impl ColumnLayout {
         }
     }
 
+    pub fn is_plain(&self, rows: &Range<u32>) -> bool {
+        self.find_extents(rows)
+            .all(|(extent, _)| matches!(extent.content, ExtentContent::Plain { .. }))
+    }
+
     pub fn get_max_pages_memory_bytes(&self) -> usize {
         let sizes = self.extents.iter().map(|extent| match &extent.content {
             ExtentContent::Plain { .. } => 0,

@@ -39,10 +39,20 @@ pub(super) async fn read_columns(
     columns: &[String],
 ) -> Result<Vec<Row>> {
     let sorted_rows = sort_rows(file, rows)?;
-    let footer = file.fetch_range(file.layout.footer.clone()).await?;
+    // The other columns of a small file often lie just before its footer.
+    let Range { start, end } = file.layout.footer;
+    let tail =
+        file.fetch_range(start.saturating_sub(file.layout.block_size_bytes / 2)..end).await?;
     let create_reader = {
         let (file, rows, columns) = (file.clone(), sorted_rows.clone(), columns.to_vec());
-        move || ColumnReader::new(&file, &footer, rows, &columns)?.decode(Vec::new())
+        move || {
+            let footer = tail.find_neighbor(&(start..end)).expect("the tail holds the footer");
+            let reader = ColumnReader::new(&file, &footer, rows, &columns)?.decode(Vec::new())?;
+            match reader.missing_ranges.iter().map(|range| tail.find_neighbor(range)).collect() {
+                Some(fetched) if !reader.missing_ranges.is_empty() => reader.decode(fetched),
+                _ => Ok(reader),
+            }
+        }
     };
     let add_context = |error| file.add_context(error);
     let job = compute.run(Priority::Foreground, || catch_decoder_panic(create_reader));

@@ -138,6 +138,13 @@ impl Blocks {
 }
 
 impl FetchedRange {
+    /// Returns `range` if the blocks that were fetched for this one hold it.
+    pub fn find_neighbor(&self, range: &Range<u64>) -> Option<Self> {
+        let Blocks { offset, content, .. } = &*self.blocks;
+        let is_held = *offset <= range.start && range.end <= offset + content.len() as u64;
+        is_held.then(|| Self { blocks: self.blocks.clone(), range: range.clone() })
+    }
+
     pub fn verify(&self) -> Result<Bytes> {
         let blocks = &self.blocks;
         blocks.verification.get_or_init(|| blocks.verify()).clone()?;

@@ -51,13 +51,16 @@ async fn read_group(
     let mut fetched = file.fetch_ranges(&plan.ranges).await?.into_iter();
     let window =
         ColumnWindow::assemble(&file.layout.vectors, &row_range, &plan, &mut fetched, &mut cache);
+    let is_plain = file.layout.vectors.is_plain(&row_range);
     let read_row = move |row: u32| {
         let mut vector = Vec::new();
         let values = file.layout.vectors.get_values(&(row..row + 1));
         window.read_floats(&values, &mut vector).map_err(|error| file.add_context(error))?;
         Ok(vector)
     };
-    compute.run(Priority::Foreground, move || rows.into_iter().map(read_row).collect()).await
+    let read_rows = move || rows.into_iter().map(read_row).collect();
+    // The checksums of a few blocks take less time than a change of threads.
+    if is_plain { read_rows() } else { compute.run(Priority::Foreground, read_rows).await }
 }
 
 /// Returns the distinct `rows` in order, after checking that the file has them.

@@ -11,7 +11,7 @@ use vlake_core::{IdType, Result, RowIdRef};
 use super::file::OpenFile;
 use super::window::{ColumnWindow, FetchPlan, PageCache};
 use crate::ids::Ids;
-use crate::layout::{ColumnLayout, ExtentContent};
+use crate::layout::ColumnLayout;
 use crate::page::ValueType;
 
 /// The stored size of a window whose values are not compressed.
@@ -117,9 +117,7 @@ fn estimate_memory_bytes(columns: [&ColumnLayout; 2], rows: &Range<u32>) -> usiz
 /// Splits `rows` into the longest ranges that fit the window size, or the pages of their first row.
 fn plan_windows(columns: [&ColumnLayout; 2], mut rows: Range<u32>) -> VecDeque<Range<u32>> {
     let vectors = columns[1];
-    let is_plain = vectors
-        .find_extents(&rows)
-        .all(|(extent, _)| matches!(extent.content, ExtentContent::Plain { .. }));
+    let is_plain = vectors.is_plain(&rows);
     let target_bytes = if is_plain { WINDOW_SIZE_BYTES } else { PAGES_WINDOW_MEMORY_BYTES };
     // No stored value is smaller than a float16.
     let max_row_count = (target_bytes as u64 / 2 / vectors.values_per_row) as u32;
