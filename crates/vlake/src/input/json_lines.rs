@@ -14,6 +14,8 @@ use super::{Batch, Batches, Origin};
 const PREFIX: &[u8] = b"{\"rows\":[";
 const SUFFIX: &[u8] = b"]}";
 const SEPARATOR: &[u8] = b"\n,";
+/// How much of an invalid line a message quotes.
+const EXCERPT_SIZE_BYTES: usize = 20;
 
 pub fn read_batches(text: impl BufRead + 'static, size_bytes: usize) -> Batches<'static> {
     let mut lines = Lines { text, line: Vec::new(), line_number: 0 };
@@ -58,7 +60,8 @@ pub fn validate_lines(
         parse_line::<IgnoredAny>(line, *line_number)?;
         ensure!(line.starts_with(b"{"), "line {line_number} is not a JSON object");
         validate_rows([PREFIX, line, SUFFIX].concat().into()).map_err(|error| {
-            anyhow!("line {line_number}: {}", error.to_string().replacen("row 0: ", "", 1))
+            let message = error.to_string().replacen("row 0: ", "", 1);
+            anyhow!("line {line_number}: {}", strip_position(&message))
         })?;
     }
     result.with_context(|| format!("the rows from line {}", line_numbers[0]))
@@ -78,11 +81,22 @@ pub fn read_vectors(text: impl BufRead, vector_column: &str) -> Result<Vec<Vec<f
 }
 
 fn parse_line<T: serde::de::DeserializeOwned>(line: &[u8], line_number: u64) -> Result<T> {
-    let line = str::from_utf8(line).with_context(|| format!("line {line_number} is not UTF-8"))?;
-    serde_json::from_str(line).map_err(|error| {
-        let cause = error.to_string().replace(" line 1 column", " column");
-        anyhow!("line {line_number} is not one complete JSON value: {cause}")
+    let text = str::from_utf8(line).with_context(|| format!("line {line_number} is not UTF-8"))?;
+    serde_json::from_str(text).map_err(|error| {
+        let (column, message) = (error.column(), error.to_string());
+        let remainder = &text[text.floor_char_boundary(column.saturating_sub(1))..];
+        let excerpt = &remainder[..remainder.floor_char_boundary(EXCERPT_SIZE_BYTES)];
+        anyhow!(
+            "line {line_number} is not one complete JSON value, as JSON Lines requires: {} at \
+             column {column}, {excerpt:?}",
+            strip_position(&message)
+        )
     })
+}
+
+/// The JSON parser counts lines and columns in the text that it got, which is not the file.
+fn strip_position(message: &str) -> &str {
+    message.rsplit_once(" at line 1 column ").map_or(message, |(cause, _)| cause)
 }
 
 struct Lines<R> {

@@ -4,8 +4,10 @@ mod authorization;
 mod body;
 mod extract;
 mod listener;
+mod numbers;
 mod response;
 mod routes;
+mod search;
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -14,20 +16,21 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::MatchedPath;
 use axum::http::request::Parts;
-use axum::http::{Method, Request};
+use axum::http::{Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use hyper::body::Incoming;
+use metrics::Histogram;
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::time::Instant;
 use tower::ServiceExt;
-use vlake_core::{Compute, Error, MemoryBudget};
+use vlake_core::{Compute, Error, MemoryBudget, Result};
 use vlake_node::Node;
 
 pub use self::authorization::Tokens;
-use self::body::{RequestBody, discard_body, read_body};
+use self::body::{RequestBody, SMALL_BODY_SIZE_BYTES, discard_body, read_body};
 pub use self::listener::{Listener, load_tls_acceptor};
-use self::response::ApiResult;
+use self::response::ApiError;
 use super::injection::Injector;
 
 /// What the handlers work on.
@@ -43,41 +46,58 @@ pub struct Api {
     router: Router,
     tokens: Tokens,
     body_budget: MemoryBudget,
+    search_latency: Histogram,
 }
 
 impl Api {
     pub fn new(services: Services, tokens: Tokens, body_budget: MemoryBudget) -> Self {
         let services = Arc::new(services);
-        Self { router: routes::create_router(services.clone()), services, tokens, body_budget }
+        let router = routes::create_router(services.clone());
+        let search_latency = register_latency(search::ROUTE.to_owned(), StatusCode::OK);
+        Self { services, router, tokens, body_budget, search_latency }
     }
 
     async fn handle_request(&self, request: Request<Incoming>) -> Response {
         let started_at = Instant::now();
-        let method = request.method().clone();
-        let response = match AssertUnwindSafe(self.route_request(request)).catch_unwind().await {
-            Ok(response) => response,
-            Err(_) => Err(Error::internal("the request handler panicked").into()),
+        let (parts, body) = request.into_parts();
+        let result = AssertUnwindSafe(self.route_request(&parts, body)).catch_unwind().await;
+        let result =
+            result.unwrap_or_else(|_| Err(Error::internal("the request handler panicked")));
+        let response = result.map_err(ApiError::from).into_response();
+
+        // Labels hold route templates, never text of the request, so their number is bounded.
+        let status = response.status();
+        let latency = match response.extensions().get::<MatchedPath>() {
+            Some(path) => &register_latency(format!("{} {}", parts.method, path.as_str()), status),
+            None if search::find_table(&parts).is_none() => {
+                &register_latency("none".to_owned(), status)
+            }
+            None if status == StatusCode::OK => &self.search_latency,
+            None => &register_latency(search::ROUTE.to_owned(), status),
         };
-        let response = response.into_response();
-        record_request(&method, &response, started_at);
+        latency.record(started_at.elapsed());
         response
     }
 
-    async fn route_request(&self, request: Request<Incoming>) -> ApiResult<Response> {
-        let (parts, mut body) = request.into_parts();
-        let RequestBody { content, _reservation } = match self.admit(&parts, &mut body).await {
+    async fn route_request(&self, parts: &Parts, mut body: Incoming) -> Result<Response> {
+        let RequestBody { content, _reservation } = match self.admit(parts, &mut body).await {
             Ok(body) => body,
             Err(error) => {
                 discard_body(&parts.headers, body);
-                return Err(error.into());
+                return Err(error);
             }
         };
-        let request = Request::from_parts(parts, Body::from(content));
+        if let Some(table) = search::find_table(parts)
+            && content.len() <= SMALL_BODY_SIZE_BYTES
+        {
+            return search::search(&self.services.node, table, &content).await;
+        }
+        let request = Request::from_parts(parts.clone(), Body::from(content));
         let Ok(response) = self.router.clone().oneshot(request).await;
         Ok(response)
     }
 
-    async fn admit(&self, parts: &Parts, body: &mut Incoming) -> vlake_core::Result<RequestBody> {
+    async fn admit(&self, parts: &Parts, body: &mut Incoming) -> Result<RequestBody> {
         self.tokens.authorize(parts)?;
         if is_search(parts) {
             self.services.node.check_search_admission()?;
@@ -92,12 +112,7 @@ fn is_search(parts: &Parts) -> bool {
     parts.method == Method::POST && matches!(call, Some("search" | "search-batch"))
 }
 
-/// Labels hold route templates, never text of the request, so their number is bounded.
-fn record_request(method: &Method, response: &Response, started_at: Instant) {
-    let route = match response.extensions().get::<MatchedPath>() {
-        Some(path) => format!("{method} {}", path.as_str()),
-        None => "none".to_owned(),
-    };
-    let labels = [("route", route), ("status", response.status().as_str().to_owned())];
-    metrics::histogram!("vlake_http_request_seconds", &labels).record(started_at.elapsed());
+fn register_latency(route: String, status: StatusCode) -> Histogram {
+    let labels = [("route", route), ("status", status.as_str().to_owned())];
+    metrics::histogram!("vlake_http_request_seconds", &labels)
 }

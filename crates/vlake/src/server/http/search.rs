@@ -1,0 +1,79 @@
+//! Serves a search without the router, whose cost is a large part of a fast search.
+//!
+//! `journal/http-overhead.md` has the measurements.
+
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, Method};
+use axum::response::Response;
+use vlake_api::SearchRequest;
+use vlake_core::Result;
+use vlake_node::Node;
+
+use super::extract::parse_json;
+use super::numbers;
+
+pub const ROUTE: &str = "POST /v1/tables/{table}/search";
+/// A result without columns, and the rest of a response, are usually smaller.
+const RESULT_SIZE_BYTES: usize = 192;
+/// The fields before `vector` fit in this. It spares a scan of a base64 body.
+const MAX_HEAD_SIZE_BYTES: usize = 128;
+
+/// The table of a search whose URL needs no decoding. The router takes any other.
+pub fn find_table(request: &Parts) -> Option<&str> {
+    let table = request.uri.path().strip_prefix("/v1/tables/")?.strip_suffix("/search")?;
+    let is_plain = request.uri.query().is_none() && !table.contains(['/', '%']);
+    (is_plain && request.method == Method::POST).then_some(table)
+}
+
+pub async fn search(node: &Node, table: &str, content: &[u8]) -> Result<Response> {
+    let answer = node.search(table, parse_request(content)?).await?;
+    let mut content = Vec::with_capacity((answer.results.len() + 1) * RESULT_SIZE_BYTES);
+    serde_json::to_writer(&mut content, &answer).expect("a response serializes");
+    let mut response = Response::new(Body::from(content));
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    Ok(response)
+}
+
+fn parse_request(content: &[u8]) -> Result<SearchRequest> {
+    parse_numbers_first(content).map_or_else(|| parse_json(content), Ok)
+}
+
+/// Takes the numbers out of a body whose first array is `vector`, and leaves the rest to serde.
+fn parse_numbers_first(content: &[u8]) -> Option<SearchRequest> {
+    let bracket_index = content.iter().take(MAX_HEAD_SIZE_BYTES).position(|byte| *byte == b'[')?;
+    let (head, numbers) = content.split_at(bracket_index + 1);
+    let key = content[..bracket_index].trim_ascii_end().strip_suffix(b":")?.trim_ascii_end();
+    key.strip_suffix(b"\"vector\"")?;
+    let (values, tail) = numbers::parse_array(numbers)?;
+    let mut request: SearchRequest = serde_json::from_slice(&[head, tail].concat()).ok()?;
+    request.vector.values = values;
+    Some(request)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shortcut_changes_no_request_and_no_error() {
+        let bodies = [
+            (r#"{"k": 3, "vector" : [0.5, -1, 2e-3], "columns": ["a"]}"#, true),
+            (r#"{"columns": ["a"], "vector": [0.5]}"#, false),
+            (r#"{"columns": [0.5], "vector": []}"#, false),
+            (r#"{"vector": [0.5], "vector": [1]}"#, false),
+            (r#"{"vector": [0.5], "filter": 1}"#, false),
+            (r#"{"k": {"vector": [0.5]}, "vector": []}"#, false),
+            (r#"{"vector": [[0.5]]}"#, false),
+            (r#"{"vector": [0.5,]}"#, false),
+            (r#"{"vector": [0.5"#, false),
+        ];
+        for (body, is_shortcut) in bodies {
+            assert_eq!(parse_numbers_first(body.as_bytes()).is_some(), is_shortcut, "{body}");
+            let [actual, expected] = [parse_request, parse_json]
+                .map(|parse| parse(body.as_bytes()).map_err(|error| error.to_string()));
+            assert_eq!(actual, expected);
+        }
+    }
+}
