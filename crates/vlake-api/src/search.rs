@@ -45,7 +45,7 @@ impl SearchRequest {
     }
 }
 
-/// Up to 1,000 searches of one snapshot. The other fields are those of a single search.
+/// Searches of one snapshot. The other fields are those of a single search.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BatchSearchRequest {
@@ -66,6 +66,12 @@ pub struct BatchSearchRequest {
 }
 
 impl BatchSearchRequest {
+    /// The most `vectors` that this request may have, which bounds the size of its response.
+    pub fn get_max_vector_count(&self) -> usize {
+        let max_result_count = if self.columns.is_empty() { 100_000 } else { 4_000 };
+        (max_result_count / self.k.max(1)).clamp(1, MAX_BATCH_VECTOR_COUNT)
+    }
+
     pub fn new(vectors: impl IntoIterator<Item = impl Into<Vector>>, k: usize) -> Self {
         let vectors = vectors.into_iter().map(Into::into).collect();
         Self { vectors, k, snapshot: None, exact: false, rescore: false, columns: Vec::new() }

@@ -45,6 +45,7 @@ struct Shared {
     writer: Writer,
     query_engine: QueryEngine,
     search_counters: SearchCounters,
+    result_budget: MemoryBudget,
     is_ready: watch::Sender<bool>,
     tasks: Mutex<Option<Tasks>>,
 }
@@ -131,6 +132,7 @@ impl Node {
             writer,
             query_engine,
             search_counters: SearchCounters::register(),
+            result_budget: MemoryBudget::new(options.result_memory_bytes),
             is_ready,
             tasks,
         };

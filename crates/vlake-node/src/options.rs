@@ -22,6 +22,8 @@ pub struct NodeOptions {
     pub disk_cache: Option<DiskCache>,
     /// Bounds the decoding and encoding of all writes in flight.
     pub write_memory_bytes: usize,
+    /// Bounds the results of all batch searches in flight.
+    pub result_memory_bytes: usize,
     pub cluster: ClusterOptions,
     pub catalog: CatalogOptions,
     pub table: TableOptions,
@@ -38,6 +40,7 @@ impl NodeOptions {
             roles: Role::ALL.into_iter().filter(|role| roles.contains(role)).collect(),
             disk_cache: None,
             write_memory_bytes: plan.write_bytes,
+            result_memory_bytes: plan.result_bytes,
             cluster: ClusterOptions::default(),
             catalog: CatalogOptions { cache_size_bytes: plan.catalog_bytes, ..Default::default() },
             table: TableOptions::default(),
@@ -67,6 +70,7 @@ impl NodeOptions {
 pub struct MemoryPlan {
     pub request_body_bytes: usize,
     pub write_bytes: usize,
+    pub result_bytes: usize,
     pub catalog_bytes: usize,
     pub indexer_bytes: usize,
     pub query_bytes: usize,
@@ -79,8 +83,10 @@ impl MemoryPlan {
         let (body_divisor, write_divisor) = if is_index_only { (32, 32) } else { (6, 4) };
         let request_body_bytes = (usable_bytes / body_divisor).min(256 * MIB + usable_bytes / 64);
         let write_bytes = (usable_bytes / write_divisor).min(512 * MIB + usable_bytes / 32);
+        let result_bytes = (usable_bytes / 32).min(512 * MIB);
         let catalog_bytes = (usable_bytes / 32).min(1024 * MIB);
-        let remaining_bytes = usable_bytes - request_body_bytes - write_bytes - catalog_bytes;
+        let remaining_bytes =
+            usable_bytes - request_body_bytes - write_bytes - result_bytes - catalog_bytes;
         // Without the query role, the query engine only coordinates.
         let indexer_bytes = match (roles.contains(&Role::Index), roles.contains(&Role::Query)) {
             (false, _) => 0,
@@ -88,7 +94,14 @@ impl MemoryPlan {
             (true, true) => (remaining_bytes / 2).min(256 * MIB + remaining_bytes / 8),
         };
         let query_bytes = remaining_bytes - indexer_bytes;
-        Self { request_body_bytes, write_bytes, catalog_bytes, indexer_bytes, query_bytes }
+        Self {
+            request_body_bytes,
+            write_bytes,
+            result_bytes,
+            catalog_bytes,
+            indexer_bytes,
+            query_bytes,
+        }
     }
 }
 
@@ -106,6 +119,7 @@ mod tests {
                 let budgets = [
                     plan.request_body_bytes,
                     plan.write_bytes,
+                    plan.result_bytes,
                     plan.catalog_bytes,
                     plan.query_bytes,
                 ];

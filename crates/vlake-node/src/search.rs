@@ -4,9 +4,13 @@ use metrics::{Counter, counter};
 use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse, SearchStats,
 };
-use vlake_core::Result;
+use vlake_core::{Error, Result};
 
 use crate::Node;
+
+/// Estimates for one result of a batch, as a value and as JSON, and for each of its columns.
+const RESULT_SIZE_BYTES: usize = 320;
+const COLUMN_SIZE_BYTES: usize = 4 << 10;
 
 impl Node {
     /// Fails with `Overloaded` if a search would be refused. Cheaper than parsing one.
@@ -25,6 +29,18 @@ impl Node {
         table: &str,
         request: BatchSearchRequest,
     ) -> Result<BatchSearchResponse> {
+        let (vector_count, max_count, k) =
+            (request.vectors.len(), request.get_max_vector_count(), request.k);
+        if vector_count > max_count {
+            let columns = if request.columns.is_empty() { "" } else { " and columns" };
+            let message =
+                format!("vectors has more than the {max_count} elements that k {k}{columns} allow");
+            return Err(Error::invalid_argument(message));
+        }
+        let column_bytes = request.columns.len() * COLUMN_SIZE_BYTES;
+        let size_bytes =
+            vector_count.saturating_mul(k).saturating_mul(RESULT_SIZE_BYTES + column_bytes);
+        let _reservation = self.shared.result_budget.reserve(size_bytes).await;
         let response = self.shared.query_engine.search_batch(table, request).await?;
         self.shared.search_counters.record(response.results.len() as u64, &response.stats);
         Ok(response)

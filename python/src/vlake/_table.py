@@ -17,6 +17,8 @@ from vlake._errors import InvalidArgumentError
 from vlake._transport import Transport, encode_json
 
 _MAX_BATCH_VECTOR_COUNT = 1000
+_MAX_BATCH_RESULT_COUNT = 100_000
+_MAX_BATCH_RESULT_COUNT_WITH_COLUMNS = 4000
 _MAX_POLL_INTERVAL_SECONDS = 1.0
 
 
@@ -151,8 +153,10 @@ class Table:
             results, snapshot = [response["results"]], response["snapshot"]
         else:
             results = []
-            for start in range(0, len(matrix), _MAX_BATCH_VECTOR_COUNT):
-                batch = matrix[start : start + _MAX_BATCH_VECTOR_COUNT]
+            limit = _MAX_BATCH_RESULT_COUNT_WITH_COLUMNS if columns else _MAX_BATCH_RESULT_COUNT
+            batch_size = min(max(limit // max(k, 1), 1), _MAX_BATCH_VECTOR_COUNT)
+            for start in range(0, len(matrix), batch_size):
+                batch = matrix[start : start + batch_size]
                 request |= {"vectors": list(map(_encode_vector, batch)), "snapshot": snapshot}
                 response = self._transport.read(f"{self._path}/search-batch", request)
                 results += response["results"]

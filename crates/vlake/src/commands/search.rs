@@ -10,10 +10,6 @@ use super::Command;
 use super::output::{Output, create_progress_bar, format_table};
 use crate::input::{InputFile, format_id};
 
-/// The most vectors, and the most results, of one request.
-const BATCH_VECTOR_COUNT: usize = 250;
-const BATCH_RESULT_COUNT: usize = 25_000;
-
 #[derive(Args)]
 pub struct Search {
     table: String,
@@ -78,8 +74,7 @@ pub async fn search_all(
     let bar = create_progress_bar("search", vectors.len() as u64);
     let mut request = template.clone();
     let mut total: Option<BatchSearchResponse> = None;
-    let batch_vector_count = (BATCH_RESULT_COUNT / template.k.max(1)).clamp(1, BATCH_VECTOR_COUNT);
-    for batch in vectors.chunks(batch_vector_count) {
+    for batch in vectors.chunks(template.get_max_vector_count()) {
         request.vectors = batch.iter().map(|vector| vector[..].into()).collect();
         let response = client.search_batch(table, &request).await?;
         request.snapshot = Some(response.snapshot);

@@ -29,10 +29,8 @@ async fn start_reporters(
 ) -> Result<()> {
     tasks.retain(|_, task| !task.is_finished());
     for name in catalog.list_tables().await? {
-        if !tasks.contains_key(&name) {
-            let table = catalog.open_table(&name).await?;
-            tasks.insert(name, tokio::spawn(report_table(table)));
-        }
+        let table = catalog.open_table(&name).await?;
+        tasks.entry(name).or_insert_with(|| tokio::spawn(report_table(table)));
     }
     Ok(())
 }

@@ -145,4 +145,7 @@ fn requests_above_the_limits_get_their_error() {
     );
     let reply = server.post("/v1/tables/t/search-batch", json!({"vectors": vec![[1]; 1001]}));
     reply.expect_error(400, "invalid_argument", "1000");
+    let reply =
+        server.post("/v1/tables/t/search-batch", json!({"vectors": vec![[1]; 101], "k": 1000}));
+    reply.expect_error(400, "invalid_argument", "100 elements that k 1000");
 }
