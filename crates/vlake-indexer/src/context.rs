@@ -34,9 +34,15 @@ pub struct NodeContext {
 }
 
 impl NodeContext {
+    /// The number of runs that a background task can merge at once.
+    pub fn get_max_fan_in(&self) -> usize {
+        self.background.get_task_memory().get_max_fan_in(self.options.block_size_bytes)
+    }
+
     /// The lane for work that reads `input_size_bytes`.
     pub fn select_lane(&self, input_size_bytes: u64) -> &Lane {
-        let is_small = input_size_bytes <= self.foreground.get_buffer_size_bytes() as u64;
+        let is_small =
+            input_size_bytes <= self.foreground.get_task_memory().get_buffer_size_bytes() as u64;
         if is_small { &self.foreground } else { &self.background }
     }
 }

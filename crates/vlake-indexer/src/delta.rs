@@ -12,7 +12,7 @@ use vlake_index::Model;
 use crate::context::{Backoff, Context};
 use crate::resources::Resources;
 use crate::rows::{Boundary, Deletes, RowRange, split_rows};
-use crate::run::{encode_rows, get_max_fan_in, merge_block_runs};
+use crate::run::{encode_rows, merge_block_runs};
 
 /// Names a new delta object, given the head.
 pub trait CreatePath: Fn(&Snapshot) -> Arc<str> + Copy + Send + Sync + 'static {}
@@ -76,7 +76,7 @@ pub async fn build_deltas(
     let entry_size_bytes = model.get_entry_size_bytes() as u64;
     let backlog_size_bytes = row_count * entry_size_bytes;
     let lane = context.node.select_lane(backlog_size_bytes);
-    let max_row_count = lane.get_spill_row_count(entry_size_bytes);
+    let max_row_count = lane.get_task_memory().get_spill_row_count(entry_size_bytes);
     let ranges = split_rows(context, file_ids, max_row_count, Boundary::File).await?;
     let concurrency = lane.get_task_concurrency();
     let (context, model) = (context.clone(), model.clone());
@@ -106,7 +106,7 @@ async fn build_delta(
 
     // A delta holds whole files, so a file that exceeds the buffer needs an external sort.
     let block_size_bytes = context.node.options.block_size_bytes;
-    let max_fan_in = get_max_fan_in(resources.buffer_size_bytes, block_size_bytes);
+    let max_fan_in = resources.memory.get_max_fan_in(block_size_bytes);
     let mut runs = encoded.runs;
     while runs.len() > 1 {
         let mut merged_runs = Vec::new();

@@ -10,7 +10,7 @@ use vlake_index::ShardId;
 
 use crate::IndexerOptions;
 use crate::context::{Backoff, Context};
-use crate::run::{Merger, get_max_fan_in, write_base_run};
+use crate::run::{Merger, write_base_run};
 
 pub async fn run_folds(context: Arc<Context>) {
     let mut backoff = Backoff::new(&context, "fold");
@@ -35,8 +35,7 @@ async fn advance_fold(
     let Some(generation) = head.get_generation() else { return Ok(false) };
     let Some(round) = generation.fold_round else {
         // Merges first reduce a backlog of deltas to what one task can read at once.
-        let buffer_size_bytes = context.node.background.get_buffer_size_bytes();
-        let max_fan_in = get_max_fan_in(buffer_size_bytes, options.block_size_bytes);
+        let max_fan_in = context.node.get_max_fan_in();
         let is_ready = generation.deltas.len() <= max_fan_in.max(options.max_delta_count)
             && is_fold_due(options, &head, generation, has_old_tombstone)
             && context.is_leader();

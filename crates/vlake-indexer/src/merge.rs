@@ -9,7 +9,7 @@ use vlake_catalog::{DeltaRun, Generation, ObjectKind, Operation};
 use vlake_core::{FileId, Result};
 
 use crate::context::{Backoff, Context};
-use crate::run::{get_max_fan_in, merge_block_runs};
+use crate::run::merge_block_runs;
 
 /// The most deltas in one merge.
 const MAX_INPUT_COUNT: usize = 64;
@@ -61,9 +61,8 @@ fn plan_merge(
     if sizes.iter().flatten().count() <= node.options.max_delta_count {
         return None;
     }
-    let buffer_size_bytes = node.background.get_buffer_size_bytes();
-    let max_fan_in = get_max_fan_in(buffer_size_bytes, node.options.block_size_bytes);
-    Some(deltas[select_window(&sizes, max_fan_in.min(MAX_INPUT_COUNT))?].to_vec())
+
+    Some(deltas[select_window(&sizes, node.get_max_fan_in().min(MAX_INPUT_COUNT))?].to_vec())
 }
 
 /// Selects the contiguous runs whose merge grows its largest input by the largest factor. A row is

@@ -1,11 +1,7 @@
 //! The memory and CPU of indexing work.
 //!
 //! A task reserves its whole working set from a [`Lane`] before it starts and never reserves from
-//! a lane again, so tasks cannot deadlock. It divides the reservation as follows:
-//!
-//! ```text
-//! | buffer: a spill, or the read-ahead of a merge | jobs in flight | upload |
-//! ```
+//! a lane again, so tasks cannot deadlock.
 
 use std::sync::Arc;
 
@@ -13,14 +9,55 @@ use futures::{Stream, TryStreamExt};
 use vlake_core::{Environment, MemoryBudget, Priority, Reservation, Result};
 use vlake_storage::Store;
 
-/// What an upload to S3 buffers.
-const UPLOAD_SIZE_BYTES: usize = 24 << 20;
-/// Below this size a task's reads and spills are too small to be efficient.
-const MIN_TASK_SIZE_BYTES: usize = 80 << 20;
+/// Below this size, without its upload, a task's reads and spills are too small to be efficient.
+const MIN_TASK_SIZE_BYTES: usize = 56 << 20;
 /// Above this size a task is no faster, and a crash loses more work.
 const MAX_TASK_SIZE_BYTES: usize = 1 << 30;
 /// Store requests that one task keeps in flight.
 pub const REQUEST_CONCURRENCY: usize = 32;
+/// A merge holds one read in flight and one that it is consuming, for each of its inputs.
+pub const READS_PER_SOURCE: usize = 2;
+
+/// How a task divides the memory that its upload leaves:
+///
+/// ```text
+/// reading rows:  | buffer: 2/3            | row jobs: 1/3 |
+/// merging runs:  | read-ahead: 1/4 | cluster jobs: 3/4    |
+/// ```
+#[derive(Clone, Copy)]
+pub struct TaskMemory {
+    size_bytes: usize,
+}
+
+impl TaskMemory {
+    /// For a spill or a sample.
+    pub fn get_buffer_size_bytes(self) -> usize {
+        self.size_bytes / 3 * 2
+    }
+
+    pub fn get_row_job_size_bytes(self) -> usize {
+        self.size_bytes / 3
+    }
+
+    pub fn get_read_ahead_size_bytes(self) -> usize {
+        self.size_bytes / 4
+    }
+
+    /// For the jobs that train clusters or build their segments.
+    pub fn get_cluster_job_size_bytes(self) -> usize {
+        self.size_bytes / 4 * 3
+    }
+
+    /// The rows that fit in the buffer, with room for their sort keys and for short string ids.
+    pub fn get_spill_row_count(self, entry_size_bytes: u64) -> u64 {
+        (self.get_buffer_size_bytes() as u64 / (entry_size_bytes + 24)).max(1)
+    }
+
+    /// The number of runs that can be merged at once.
+    pub fn get_max_fan_in(self, block_size_bytes: usize) -> usize {
+        (self.get_read_ahead_size_bytes() / (READS_PER_SOURCE * block_size_bytes)).max(2)
+    }
+}
 
 /// The share of the node's budget for the work of one priority.
 pub struct Lane {
@@ -44,21 +81,23 @@ impl Lane {
     /// one overlaps with the parallel parts of the others.
     pub fn get_task_concurrency(&self) -> usize {
         let useful_count = 2 + self.environment.compute().get_thread_count() / 4;
-        (self.budget.get_capacity_bytes() / MIN_TASK_SIZE_BYTES).clamp(1, useful_count)
+        let min_size_bytes = MIN_TASK_SIZE_BYTES + self.store.get_upload_buffer_size_bytes();
+        (self.budget.get_capacity_bytes() / min_size_bytes).clamp(1, useful_count)
     }
 
     fn get_task_size_bytes(&self) -> usize {
         (self.budget.get_capacity_bytes() / self.get_task_concurrency()).min(MAX_TASK_SIZE_BYTES)
     }
 
-    /// The size of [`Resources::buffer_size_bytes`] for a task with a large input.
-    pub fn get_buffer_size_bytes(&self) -> usize {
-        divide_reservation(self.get_task_size_bytes()).0
+    /// The memory of a task with a large input.
+    pub fn get_task_memory(&self) -> TaskMemory {
+        self.subtract_upload(self.get_task_size_bytes())
     }
 
-    /// The rows that fit in one buffer, with room for their sort keys and for short string ids.
-    pub fn get_spill_row_count(&self, entry_size_bytes: u64) -> u64 {
-        (self.get_buffer_size_bytes() as u64 / (entry_size_bytes + 24)).max(1)
+    /// A small task writes too little to fill the upload's buffer.
+    fn subtract_upload(&self, size_bytes: usize) -> TaskMemory {
+        let upload_size_bytes = self.store.get_upload_buffer_size_bytes().min(size_bytes / 3);
+        TaskMemory { size_bytes: size_bytes - upload_size_bytes }
     }
 
     /// Waits for the memory of one task that reads about `input_size_bytes`.
@@ -72,25 +111,17 @@ impl Lane {
         spill_store: Arc<dyn Store>,
     ) -> Arc<Resources> {
         let input_size_bytes = usize::try_from(input_size_bytes).unwrap_or(usize::MAX);
-        let size_bytes = input_size_bytes.saturating_mul(8).saturating_add(1 << 20);
+        let size_bytes = input_size_bytes.saturating_mul(16).saturating_add(1 << 20);
         let size_bytes = size_bytes.min(self.get_task_size_bytes());
-        let (buffer_size_bytes, job_size_bytes) = divide_reservation(size_bytes);
         Arc::new(Resources {
             _reservation: self.budget.reserve(size_bytes).await,
             environment: self.environment.clone(),
             store: self.store.clone(),
             spill_store,
             priority: self.priority,
-            buffer_size_bytes,
-            job_budget: MemoryBudget::new(job_size_bytes.max(1)),
+            memory: self.subtract_upload(size_bytes),
         })
     }
-}
-
-/// Returns the sizes of the buffer and of the jobs in flight.
-fn divide_reservation(size_bytes: usize) -> (usize, usize) {
-    let available_bytes = size_bytes - UPLOAD_SIZE_BYTES.min(size_bytes / 3);
-    (available_bytes / 2, available_bytes / 2)
 }
 
 /// What one task may use. The memory returns to the lane when the task's last job has ended.
@@ -101,8 +132,7 @@ pub struct Resources {
     /// Holds block runs and samples. It is `store`, unless a rebuild keeps them in memory.
     pub spill_store: Arc<dyn Store>,
     priority: Priority,
-    pub buffer_size_bytes: usize,
-    job_budget: MemoryBudget,
+    pub memory: TaskMemory,
 }
 
 /// Work that holds at most `size_bytes`, its output included.
@@ -112,16 +142,6 @@ pub struct Job<F> {
 }
 
 impl Resources {
-    /// The largest job that stays within the reservation.
-    pub fn get_max_job_size_bytes(&self) -> usize {
-        self.job_budget.get_capacity_bytes()
-    }
-
-    /// The size of job that leaves room for four.
-    pub fn get_target_job_size_bytes(&self) -> usize {
-        self.job_budget.get_capacity_bytes() / 4
-    }
-
     pub async fn compute<T: Send + 'static>(
         self: &Arc<Self>,
         function: impl FnOnce() -> T + Send + 'static,
@@ -134,10 +154,11 @@ impl Resources {
         self.environment.compute().run(self.priority, function).await
     }
 
-    /// Runs as many of `jobs` at once as fit in memory, and yields their outputs in order. Drop
-    /// each output's reservation before polling for the next.
+    /// Runs as many of `jobs` at once as fit in `capacity_bytes`, and yields their outputs in
+    /// order. Drop each output's reservation before polling for the next.
     pub fn run_jobs<T, F, S>(
         &self,
+        capacity_bytes: usize,
         jobs: S,
     ) -> impl Stream<Item = Result<(T, Reservation)>> + Send + use<T, F, S>
     where
@@ -146,7 +167,7 @@ impl Resources {
         S: Stream<Item = Result<Job<F>>> + Send,
     {
         let concurrency = REQUEST_CONCURRENCY.max(self.environment.compute().get_thread_count());
-        let (environment, budget) = (self.environment.clone(), self.job_budget.clone());
+        let (environment, budget) = (self.environment.clone(), MemoryBudget::new(capacity_bytes));
         let started_jobs = jobs.and_then(move |job| {
             let (environment, budget) = (environment.clone(), budget.clone());
             async move {

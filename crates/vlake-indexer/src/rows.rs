@@ -18,6 +18,8 @@ use crate::resources::{Job, Resources};
 const FILE_PAGE_SIZE: usize = 1024;
 /// Decoded vectors are processed in batches of this size, which stay in the L2 cache.
 const DECODE_SIZE_BYTES: usize = 512 << 10;
+/// Jobs are small enough that this many fit in memory at once.
+const MIN_JOB_COUNT: usize = 6;
 /// Opening a file costs about as much as this many rows.
 pub const FILE_COST_ROW_COUNT: u64 = 16;
 
@@ -166,7 +168,8 @@ pub fn map_batches<T: Send + 'static>(
     let reader = Reader::new(resources.environment.clone(), resources.store.clone(), &settings);
     let vector_size_bytes = settings.dimension * size_of::<f32>();
     let job_row_size_bytes = vector_size_bytes + output_row_size_bytes;
-    let job_row_count = (resources.get_target_job_size_bytes() / job_row_size_bytes)
+    let capacity_bytes = resources.memory.get_row_job_size_bytes();
+    let job_row_count = (capacity_bytes / MIN_JOB_COUNT / job_row_size_bytes)
         .min(context.node.options.batch_size_bytes / vector_size_bytes)
         .max(1) as u32;
     let stretch_row_count = (job_row_count * subsample.stride).min(subsample.stretch_row_count);
@@ -202,5 +205,5 @@ pub fn map_batches<T: Send + 'static>(
         };
         Ok(Job { size_bytes, future })
     });
-    Ok(resources.run_jobs(jobs).boxed())
+    Ok(resources.run_jobs(capacity_bytes, jobs).boxed())
 }

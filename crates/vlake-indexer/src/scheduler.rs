@@ -16,7 +16,7 @@ use crate::resources::Lane;
 use crate::{IndexObserver, IndexerOptions, delta, fold, merge, rebuild};
 
 /// The foreground lane gets one part in this many of the memory.
-const FOREGROUND_MEMORY_DIVISOR: usize = 6;
+const FOREGROUND_MEMORY_DIVISOR: usize = 8;
 
 /// Only the memory beyond this is partly set aside for spills.
 const MIN_BACKGROUND_SIZE_BYTES: usize = 512 << 20;

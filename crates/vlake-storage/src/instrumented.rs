@@ -216,6 +216,10 @@ impl Store for InstrumentedStore {
         Ok(Box::new(InstrumentedUpload { store: self.clone(), path: path.to_owned(), inner }))
     }
 
+    fn get_upload_buffer_size_bytes(&self) -> usize {
+        self.shared.inner.get_upload_buffer_size_bytes()
+    }
+
     async fn sync(&self, path: &str) -> Result<()> {
         self.run_plain(RequestKind::Sync, path, self.shared.inner.sync(path), |()| transfer(0))
             .await

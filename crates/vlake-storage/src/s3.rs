@@ -208,6 +208,10 @@ impl Store for S3Store {
         Ok(Box::new(S3Upload { path: path.to_owned(), writer: Some(writer), size_bytes: 0 }))
     }
 
+    fn get_upload_buffer_size_bytes(&self) -> usize {
+        (CONCURRENT_PART_COUNT + 1) * PART_SIZE_BYTES
+    }
+
     async fn sync(&self, path: &str) -> Result<()> {
         validate_path(path)
     }

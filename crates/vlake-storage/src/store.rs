@@ -60,6 +60,11 @@ pub trait Store: Send + Sync + 'static {
     /// Starts a put of an object that is too large to hold in memory.
     async fn start_upload(&self, path: &str) -> Result<Box<dyn Upload>>;
 
+    /// The most memory that an [`Upload`] holds.
+    fn get_upload_buffer_size_bytes(&self) -> usize {
+        0
+    }
+
     /// Makes a visible object durable: on a directory, its writer may have died before its own
     /// fsync. Sends no request to S3. Fails with `ObjectNotFound` if it finds the object absent.
     async fn sync(&self, path: &str) -> Result<()>;
@@ -86,7 +91,7 @@ pub trait Store: Send + Sync + 'static {
 }
 
 /// An object that is written in pieces. It is invisible until [`Upload::finish`], and dropping the
-/// upload discards it. An upload to S3 buffers up to 24 MiB.
+/// upload discards it.
 #[async_trait]
 pub trait Upload: Send {
     /// Appends `content`, of any size.

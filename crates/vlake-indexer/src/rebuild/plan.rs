@@ -10,7 +10,6 @@ use vlake_vector::DIMENSION_ALIGNMENT;
 
 use crate::BuildOptions;
 use crate::context::NodeContext;
-use crate::run::get_max_fan_in;
 
 const PARAMETERS_FORMAT: Format = Format { name: "build parameters", magic: *b"VLBP", version: 1 };
 /// The transform is trained on at least this many rows, if the table has them.
@@ -36,9 +35,9 @@ pub struct Parameters {
 
 impl Parameters {
     pub fn encode_for_node(node: &NodeContext) -> Bytes {
-        let buffer_size_bytes = node.background.get_buffer_size_bytes();
+        let buffer_size_bytes = node.background.get_task_memory().get_buffer_size_bytes();
         let options = node.options.build.clone();
-        let max_fan_in = get_max_fan_in(buffer_size_bytes, node.options.block_size_bytes);
+
         let view = node.cluster.get_view();
         let is_alone =
             view.members.iter().filter(|member| member.roles.contains(&Role::Index)).count() <= 1;
@@ -53,7 +52,7 @@ impl Parameters {
             max_local_size_bytes,
             seed: node.environment.generate_u64(),
             buffer_size_bytes,
-            max_fan_in: max_fan_in.min(options.max_fan_in),
+            max_fan_in: node.get_max_fan_in().min(options.max_fan_in),
             options,
         })
     }
@@ -98,7 +97,8 @@ impl Plan {
         let cluster_count = (row_count as usize).div_ceil(options.index.cluster_row_count);
         let sample_row_count =
             (cluster_count * options.centroid_sample_count).max(MIN_SAMPLE_ROW_COUNT);
-        let max_point_count = (parameters.buffer_size_bytes / point_size_bytes).max(1);
+        // Training holds its sample up to three times, and the buffer is two thirds of a task.
+        let max_point_count = (parameters.buffer_size_bytes / 2 / point_size_bytes).max(1);
         let is_flat =
             cluster_count <= options.max_flat_cluster_count && sample_row_count <= max_point_count;
         let branch_count = if is_flat { 1 } else { cluster_count.isqrt() };

@@ -170,7 +170,8 @@ impl Rebuild {
                 }));
             }
         }
-        let mut outputs = pin!(resources.run_jobs(stream::iter(jobs)));
+        let mut outputs =
+            pin!(resources.run_jobs(resources.memory.get_row_job_size_bytes(), stream::iter(jobs)));
         let mut sections = vec![Vec::new(); root.centroids.len() / dimension];
         while let Some(((branches, points), _reservation)) = outputs.try_next().await? {
             for (branch, point) in branches.into_iter().zip(points.chunks_exact(dimension)) {
@@ -189,6 +190,7 @@ impl Rebuild {
         branches: Range<usize>,
     ) -> Result<Vec<Branch>> {
         let dimension = root.transform.get_point_dimension();
+        let capacity_bytes = resources.memory.get_cluster_job_size_bytes();
         let mut jobs = Vec::new();
         for branch in branches {
             let value_count: usize =
@@ -197,7 +199,7 @@ impl Rebuild {
                 continue;
             }
             let size_bytes = value_count * size_of::<f32>();
-            let stride = size_bytes.div_ceil(resources.get_max_job_size_bytes());
+            let stride = size_bytes.div_ceil(capacity_bytes);
             let (rebuild, resources) = (self.clone(), resources.clone());
             let (root, partitions) = (root.clone(), partitions.clone());
             let future = async move {
@@ -210,7 +212,7 @@ impl Rebuild {
             jobs.push(Ok(Job { size_bytes: size_bytes / stride, future }));
         }
         resources
-            .run_jobs(stream::iter(jobs))
+            .run_jobs(capacity_bytes, stream::iter(jobs))
             .map_ok(|(branch, _reservation)| branch)
             .try_collect()
             .await

@@ -41,9 +41,10 @@ pub async fn encode_rows(
     create_path: impl Fn() -> Arc<str>,
 ) -> Result<EncodedRows> {
     let entry_size_bytes = model.get_entry_size_bytes();
+    let buffer_size_bytes = resources.memory.get_buffer_size_bytes();
     let mut remaining_row_count = range.row_count as usize;
     let create_buffer = |row_count: usize| {
-        Entries::with_capacity((row_count * entry_size_bytes).min(resources.buffer_size_bytes))
+        Entries::with_capacity((row_count * entry_size_bytes).min(buffer_size_bytes))
     };
     let write_run = |buffer| write_buffer(context, resources, model, buffer, create_path());
 
@@ -66,7 +67,7 @@ pub async fn encode_rows(
     while let Some((batches, _reservation)) = jobs.try_next().await? {
         for EncodedBatch { entries, hidden_rows, squared_error_sum } in batches {
             let size_bytes = buffer.get_size_bytes() + entries.get_size_bytes();
-            if size_bytes > resources.buffer_size_bytes && !buffer.is_empty() {
+            if size_bytes > buffer_size_bytes && !buffer.is_empty() {
                 output.runs.push(write_run(buffer).await?);
                 buffer = create_buffer(remaining_row_count);
             }

@@ -12,19 +12,14 @@ use vlake_core::Result;
 use vlake_index::{ClusterId, Model};
 
 use super::Slice;
-use super::reader::{READS_PER_SOURCE, Source, open_base_run, open_block_run};
+use super::reader::{Source, open_base_run, open_block_run};
 use super::writer::write_block_run;
-use crate::resources::{REQUEST_CONCURRENCY, Resources};
+use crate::resources::{READS_PER_SOURCE, REQUEST_CONCURRENCY, Resources};
 
 /// Larger reads are no faster.
 const MAX_READ_SIZE_BYTES: usize = 4 << 20;
 /// Small clusters are batched up to this size, which amortizes the cost of a job.
 pub(super) const MIN_BATCH_SIZE_BYTES: usize = 512 << 10;
-
-/// The number of runs that can be merged within `buffer_size_bytes`.
-pub fn get_max_fan_in(buffer_size_bytes: usize, block_size_bytes: usize) -> usize {
-    (buffer_size_bytes / (READS_PER_SOURCE * block_size_bytes)).max(2)
-}
 
 /// Writes the union of `runs`, which are in file order, as one block run.
 pub async fn merge_block_runs(
@@ -83,7 +78,8 @@ impl Merger {
         clusters: Range<ClusterId>,
     ) -> Result<Self> {
         let source_count = (block_runs.len() + usize::from(base.is_some())).max(1);
-        let read_size_bytes = resources.buffer_size_bytes / (READS_PER_SOURCE * source_count);
+        let read_size_bytes =
+            resources.memory.get_read_ahead_size_bytes() / (READS_PER_SOURCE * source_count);
         let read_size_bytes = read_size_bytes.min(MAX_READ_SIZE_BYTES);
         let mut sources: Vec<BoxFuture<'static, Result<Source>>> = Vec::new();
         sources.extend(base.map(|run| {

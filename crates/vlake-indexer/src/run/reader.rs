@@ -14,13 +14,10 @@ use vlake_index::{
 use vlake_storage::Store;
 
 use super::Slice;
-use crate::resources::Resources;
+use crate::resources::{READS_PER_SOURCE, Resources};
 
 /// Yields the entries of one store read at a time. Each slice lies within one cluster.
 pub(super) type Source = BoxStream<'static, Result<Vec<Slice>>>;
-
-/// A source holds one read in flight, one that is being merged, and one that jobs still refer to.
-pub(super) const READS_PER_SOURCE: usize = 3;
 
 pub async fn read_model(
     environment: &Environment,
@@ -119,7 +116,7 @@ fn stream_sections<Info: Send + 'static>(
             owner.compute(decode_group).await.map_err(|error| error.with_context(&path))
         }))
     });
-    stream::iter(reads).buffered(READS_PER_SOURCE - 1).boxed()
+    stream::iter(reads).buffered(READS_PER_SOURCE).boxed()
 }
 
 fn split_by_cluster(entries: Entries, slices: &mut Vec<Slice>) {

@@ -85,7 +85,8 @@ pub async fn write_base_run(
     tombstones: Option<Snapshot>,
     path: Arc<str>,
 ) -> Result<WrittenBase> {
-    let max_segment_size_bytes = resources.get_max_job_size_bytes() / SEGMENT_MEMORY_FACTOR;
+    let capacity_bytes = resources.memory.get_cluster_job_size_bytes();
+    let max_segment_size_bytes = capacity_bytes / SEGMENT_MEMORY_FACTOR;
     let batches = merger.into_batches(model.get_max_segment_row_count(), max_segment_size_bytes);
     let jobs = batches.map_ok(|batch| {
         let size_bytes = batch.iter().map(Slice::get_size_bytes).sum::<usize>();
@@ -94,7 +95,7 @@ pub async fn write_base_run(
         let future = async move { Ok(resources.compute(build).await) };
         Job { size_bytes: SEGMENT_MEMORY_FACTOR * size_bytes, future }
     });
-    let mut outputs = pin!(resources.run_jobs(jobs));
+    let mut outputs = pin!(resources.run_jobs(capacity_bytes, jobs));
 
     let mut upload = RunUpload::start(&*resources.store, path).await?;
     let mut directory = SegmentDirectory::default();
