@@ -2,6 +2,7 @@
 //! compiler may vectorize them and every instruction set gives the same result.
 
 use std::array;
+use std::hint::black_box;
 use std::ops::Add;
 
 use crate::vectorize;
@@ -139,10 +140,10 @@ fn sum_decoded(
 /// `black_box` keeps the optimizer from narrowing the callers' loops to the width of the last steps.
 #[inline(always)]
 fn add_lanes<S: Copy + Add<Output = S>>(sums: [S; LANE_COUNT]) -> S {
-    let sums = std::hint::black_box(sums);
-    let sums: [S; 16] = array::from_fn(|lane| sums[lane] + sums[lane + 16]);
-    let sums: [S; 8] = array::from_fn(|lane| sums[lane] + sums[lane + 8]);
-    let sums: [S; 4] = array::from_fn(|lane| sums[lane] + sums[lane + 4]);
+    let sums: [S; 16] = black_box(array::from_fn(|lane| sums[lane] + sums[lane + 16]));
+    let sums: [S; 4] = black_box(array::from_fn(|lane| {
+        (sums[lane] + sums[lane + 8]) + (sums[lane + 4] + sums[lane + 12])
+    }));
     (sums[0] + sums[2]) + (sums[1] + sums[3])
 }
 
