@@ -1,0 +1,257 @@
+//! The blocking file operations of a directory store.
+//!
+//! A put writes a file in `_staging`, syncs it, moves it to its path (without replacing, for a
+//! put-if-absent), and syncs the directories above it. So a visible object is always complete, and
+//! only its name can be undurable.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind as IoErrorKind};
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use lru::LruCache;
+use parking_lot::Mutex;
+use rustix::buffer::spare_capacity;
+use rustix::fs::{Mode, OFlags};
+use tempfile::NamedTempFile;
+
+use crate::{ObjectMetadata, PutOutcome, validate_path};
+
+const STAGING_DIRECTORY: &str = "_staging";
+/// A staging file without a write for this long is removed. A live writer then fails, so any
+/// value is safe.
+const ABANDONED_FILE_AGE: Duration = Duration::from_secs(3600);
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(600);
+const DURABLE_DIRECTORY_CACHE_SIZE: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+/// A delete removes empty directories, so a put may have to create its directory again.
+const MAX_PUBLISH_ATTEMPT_COUNT: usize = 100;
+#[cfg(target_os = "linux")]
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+
+pub struct Root {
+    pub path: PathBuf,
+    /// On tmpfs, which never blocks and does not cache absent names.
+    #[cfg(target_os = "linux")]
+    is_in_memory: bool,
+    /// Directories whose ancestors this process has synced. A handle's link count shows whether
+    /// the directory has been removed, and perhaps recreated, since.
+    durable_directories: Mutex<LruCache<PathBuf, Arc<File>>>,
+    /// On the store's clock.
+    cleaned_at: Mutex<Duration>,
+}
+
+impl Root {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(path.join(STAGING_DIRECTORY))?;
+        let path = fs::canonicalize(path)?;
+        // The root may be new. An ancestor that cannot be opened was not created for it.
+        for ancestor in path.ancestors().skip(1) {
+            File::open(ancestor).and_then(|directory| sync_file(&directory)).ok();
+        }
+        Ok(Self {
+            #[cfg(target_os = "linux")]
+            is_in_memory: rustix::fs::statfs(&path)?.f_type == TMPFS_MAGIC,
+            path,
+            durable_directories: Mutex::new(LruCache::new(DURABLE_DIRECTORY_CACHE_SIZE)),
+            cleaned_at: Mutex::default(),
+        })
+    }
+
+    /// True if the kernel's name cache proves that `path` is absent. This never waits for a disk
+    /// or a server, so the freshness probe of a query needs no thread handoff.
+    #[cfg(target_os = "linux")]
+    pub fn is_cached_as_absent(&self, path: &str) -> bool {
+        use rustix::fs::{CWD, ResolveFlags, openat2};
+        let (path, flags) = (self.path.join(path), OFlags::PATH | OFlags::CLOEXEC);
+        let resolve = if self.is_in_memory { ResolveFlags::empty() } else { ResolveFlags::CACHED };
+        let result = openat2(CWD, path, flags, Mode::empty(), resolve);
+        matches!(result, Err(rustix::io::Errno::NOENT))
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn is_cached_as_absent(&self, _path: &str) -> bool {
+        false
+    }
+
+    pub fn create_staging_file(&self) -> io::Result<NamedTempFile> {
+        let file = tempfile::Builder::new()
+            .rand_bytes(16)
+            .permissions(fs::Permissions::from_mode(0o666))
+            .tempfile_in(self.path.join(STAGING_DIRECTORY))?;
+        let now = get_modification_time(&file.as_file().metadata()?);
+        let mut cleaned_at = self.cleaned_at.lock();
+        if now.abs_diff(*cleaned_at) >= CLEANUP_INTERVAL {
+            *cleaned_at = now;
+            drop(cleaned_at);
+            self.remove_abandoned_files(now)?;
+        }
+        Ok(file)
+    }
+
+    fn remove_abandoned_files(&self, now: Duration) -> io::Result<()> {
+        for entry in fs::read_dir(self.path.join(STAGING_DIRECTORY))?.flatten() {
+            let modified_at = entry.metadata().map(|metadata| get_modification_time(&metadata));
+            if modified_at.is_ok_and(|modified_at| modified_at + ABANDONED_FILE_AGE < now) {
+                // Another process may remove it first.
+                fs::remove_file(entry.path()).ok();
+            }
+        }
+        Ok(())
+    }
+
+    pub fn publish(
+        &self,
+        mut file: NamedTempFile,
+        path: &Path,
+        may_replace: bool,
+    ) -> io::Result<PutOutcome> {
+        sync_file(file.as_file())?;
+        let directory = path.parent().expect("an object is below the root");
+        for _ in 0..MAX_PUBLISH_ATTEMPT_COUNT {
+            let result =
+                if may_replace { file.persist(path) } else { file.persist_noclobber(path) };
+            let Err(failure) = result else {
+                return self.sync_directories(directory).map(|()| PutOutcome::Created);
+            };
+            file = failure.file;
+            match failure.error.kind() {
+                IoErrorKind::AlreadyExists if !may_replace => return Ok(PutOutcome::Rejected),
+                IoErrorKind::NotFound if file.path().exists() => {
+                    match fs::create_dir_all(directory) {
+                        Err(error) if error.kind() == IoErrorKind::NotFound => {}
+                        Err(error) if error.kind() == IoErrorKind::AlreadyExists => {}
+                        result => result?,
+                    }
+                }
+                _ => return Err(failure.error),
+            }
+        }
+        Err(io::Error::other(format!("cannot create the directory {directory:?}")))
+    }
+
+    /// Returns whether the object exists.
+    pub fn sync(&self, path: &Path) -> io::Result<bool> {
+        let Some((file, _)) = open_file(path)? else { return Ok(false) };
+        // A file that is registered in place was not written by this store.
+        sync_file(&file)?;
+        self.sync_directories(path.parent().expect("an object is below the root"))?;
+        Ok(true)
+    }
+
+    /// Syncs `directory`, and its ancestors too unless that was done before: their creator may
+    /// have died before it synced them.
+    fn sync_directories(&self, directory: &Path) -> io::Result<()> {
+        let cached = self.durable_directories.lock().get(directory).cloned();
+        if let Some(handle) = cached
+            && handle.metadata().is_ok_and(|metadata| metadata.nlink() > 0)
+        {
+            return sync_file(&handle);
+        }
+        let handle = File::open(directory)?;
+        sync_file(&handle)?;
+        for ancestor in
+            directory.ancestors().skip(1).take_while(|path| path.starts_with(&self.path))
+        {
+            sync_file(&File::open(ancestor)?)?;
+        }
+        self.durable_directories.lock().put(directory.to_owned(), Arc::new(handle));
+        Ok(())
+    }
+
+    pub fn remove(&self, path: &Path) -> io::Result<()> {
+        ignore_absence(fs::remove_file(path))?;
+        let staging_directory = self.path.join(STAGING_DIRECTORY);
+        for directory in path.ancestors().skip(1) {
+            if [&*self.path, &staging_directory].contains(&directory)
+                || fs::remove_dir(directory).is_err()
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn list_directories(&self, directory: &Path) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in ignore_absence(fs::read_dir(directory))?.into_iter().flatten() {
+            let entry = entry?;
+            if entry.path().is_dir() && entry.path() != self.path.join(STAGING_DIRECTORY) {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        Ok(names)
+    }
+
+    /// Skips what is no object: directories, staging files, names that are not valid paths, and
+    /// files that were deleted meanwhile.
+    pub fn describe_entry(
+        &self,
+        entry: walkdir::Result<walkdir::DirEntry>,
+    ) -> io::Result<Option<ObjectMetadata>> {
+        let described = entry.and_then(|entry| Ok((entry.metadata()?, entry.into_path())));
+        let Some((metadata, path)) = ignore_absence(described.map_err(io::Error::from))? else {
+            return Ok(None);
+        };
+        let path = path.strip_prefix(&self.path).expect("a listing stays below the root");
+        let is_object = metadata.is_file() && !path.starts_with(STAGING_DIRECTORY);
+        let path = path.to_str().filter(|path| is_object && validate_path(path).is_ok());
+        Ok(path.map(|path| describe_object(path, &metadata)))
+    }
+}
+
+fn sync_file(file: &File) -> io::Result<()> {
+    #[cfg(test)]
+    tests::record_sync(file);
+    file.sync_all()
+}
+
+/// Returns the regular file at `path` and its size.
+pub fn open_file(path: &Path) -> io::Result<Option<(File, u64)>> {
+    // Without `NONBLOCK`, opening a named pipe waits for a writer.
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
+    let opened = rustix::fs::open(path, flags, Mode::empty()).map_err(io::Error::from);
+    let Some(file) = ignore_absence(opened)?.map(File::from) else { return Ok(None) };
+    let metadata = file.metadata()?;
+    Ok(metadata.is_file().then_some((file, metadata.len())))
+}
+
+/// Reads into a buffer that is not zeroed first.
+pub fn read_range(file: &File, range: Range<u64>) -> io::Result<Bytes> {
+    let size_bytes = (range.end - range.start) as usize;
+    let mut buffer = Vec::with_capacity(size_bytes);
+    while buffer.len() < size_bytes {
+        let offset = range.start + buffer.len() as u64;
+        let read = || rustix::io::pread(file, spare_capacity(&mut buffer), offset);
+        if rustix::io::retry_on_intr(read)? == 0 {
+            return Err(IoErrorKind::UnexpectedEof.into());
+        }
+    }
+    buffer.truncate(size_bytes);
+    Ok(buffer.into())
+}
+
+pub fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    use IoErrorKind::{IsADirectory, NotADirectory, NotFound};
+    match result {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory | IsADirectory) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub fn describe_object(path: &str, metadata: &fs::Metadata) -> ObjectMetadata {
+    let modified_at = get_modification_time(metadata);
+    ObjectMetadata { path: path.to_owned(), size_bytes: metadata.len(), modified_at }
+}
+
+fn get_modification_time(metadata: &fs::Metadata) -> Duration {
+    let modified_at = metadata.modified().expect("Unix has modification times");
+    modified_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests;
