@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use vlake_core::Result;
+
+use crate::errors::create_limit_error;
+
 /// A file has about this many checksums, until its blocks have the largest size.
 const TARGET_BLOCK_COUNT: u64 = 16;
 /// The largest block size divided by the smallest.
@@ -48,6 +52,17 @@ impl TableOptions {
             read_size_bytes: 16 << 10,
             ..self
         }
+    }
+
+    pub(crate) fn check_decoded_size(&self, size_bytes: u64) -> Result<()> {
+        if size_bytes > self.max_decoded_size_bytes {
+            return Err(create_limit_error(
+                "the decoded data",
+                size_bytes,
+                self.max_decoded_size_bytes,
+            ));
+        }
+        Ok(())
     }
 
     pub(crate) fn get_block_size_bytes(&self, file_size_bytes: u64) -> usize {

@@ -46,8 +46,7 @@ pub(crate) struct Inspector {
     /// The bytes that were passed and are not yet inspected, from `buffer_offset` on.
     buffer: Bytes,
     buffer_offset: u64,
-    max_page_size_bytes: usize,
-    max_decoded_size_bytes: u64,
+    options: TableOptions,
     /// The sum of the decompressed sizes of the other columns' pages.
     other_size_bytes: u64,
 }
@@ -85,6 +84,10 @@ impl Inspector {
             let level = schema.column(vector_column.0).repeated_ancestor_def_level();
             (id_column, vector_column, level as u32)
         };
+        let value_size_bytes = vector_column.1.value_type.get_size_bytes().unwrap_or(0);
+        options.check_decoded_size(
+            u64::from(row_count) * (settings.dimension * value_size_bytes) as u64,
+        )?;
         let block_size_bytes = options.get_block_size_bytes(footer.end);
         let id_checker = RowChecker::Ids { id_type: settings.id_type, first_row };
         let vector_checker = RowChecker::for_vectors(settings, first_row, list_definition_level);
@@ -103,8 +106,7 @@ impl Inspector {
             page_maps: PageMapBuilder::new(2 * block_size_bytes as u64),
             buffer: Bytes::new(),
             buffer_offset: 0,
-            max_page_size_bytes: options.max_page_size_bytes,
-            max_decoded_size_bytes: options.max_decoded_size_bytes,
+            options: options.clone(),
             other_size_bytes: 0,
         })
     }
@@ -181,11 +183,11 @@ impl Inspector {
         header: &PageHeader,
     ) -> Result<usize> {
         let size_bytes = header.decompressed_size_bytes.max(header.stored_size_bytes);
-        if size_bytes > self.max_page_size_bytes {
+        if size_bytes > self.options.max_page_size_bytes {
             return Err(create_limit_error(
                 "a page",
                 size_bytes as u64,
-                self.max_page_size_bytes as u64,
+                self.options.max_page_size_bytes as u64,
             ));
         }
         let is_compressed = chunk.codec != Codec::Uncompressed;
@@ -197,12 +199,12 @@ impl Inspector {
         };
         Ok(header.stored_size_bytes
             + if is_compressed { header.decompressed_size_bytes } else { header.stored_size_bytes }
-            + (header.value_count * value_size_bytes).min(self.max_page_size_bytes))
+            + (header.value_count * value_size_bytes).min(self.options.max_page_size_bytes))
     }
 
     fn inspect_page(&mut self, chunk: &ColumnChunk, header: &PageHeader) -> Result<()> {
         let stored = self.buffer.slice(..header.stored_size_bytes);
-        let (offset, max_size_bytes) = (self.buffer_offset, self.max_page_size_bytes);
+        let (offset, max_size_bytes) = (self.buffer_offset, self.options.max_page_size_bytes);
         let levels = self.schema.column(chunk.column_index).as_ref().into();
         let page = header.open(&stored, chunk.codec, levels)?;
         self.page_maps.add_page(chunk, header, &page, offset)?;
@@ -213,14 +215,7 @@ impl Inspector {
         }
         let size_bytes =
             self.ids.decoded_size_bytes + self.vectors.decoded_size_bytes + self.other_size_bytes;
-        if size_bytes > self.max_decoded_size_bytes {
-            return Err(create_limit_error(
-                "the decoded data",
-                size_bytes,
-                self.max_decoded_size_bytes,
-            ));
-        }
-        Ok(())
+        self.options.check_decoded_size(size_bytes)
     }
 
     fn get_column(&mut self, chunk: &ColumnChunk) -> Option<&mut ColumnInspector> {

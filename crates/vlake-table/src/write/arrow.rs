@@ -1,9 +1,10 @@
 //! Arrow IPC streams.
 
-use arrow_array::RecordBatch;
+use arrow_array::cast::AsArray;
+use arrow_array::{Array, RecordBatch, make_array};
 use arrow_buffer::Buffer;
 use arrow_ipc::reader::BufferStreamReader;
-use arrow_schema::{ArrowError, SchemaRef};
+use arrow_schema::{ArrowError, DataType, SchemaRef};
 use bytes::Bytes;
 use vlake_core::{Error, Result};
 
@@ -59,6 +60,77 @@ pub(super) fn measure_stream(content: &[u8]) -> Result<StreamSize> {
         return Err(Error::corrupt("the body goes on after the end of the Arrow IPC stream"));
     }
     Ok(size)
+}
+
+/// Returns the size of the values that dictionaries and views refer to, of which the data file may
+/// hold every repeat. Stops counting above `limit_bytes`.
+pub(super) fn measure_references(content: Bytes, limit_bytes: u64) -> Result<u64> {
+    let (schema, batches) = decode_stream(content)?;
+    let mut has_references = false;
+    for field in schema.flattened_fields() {
+        match field.data_type() {
+            DataType::Dictionary(..) | DataType::Utf8View | DataType::BinaryView => {
+                has_references = true
+            }
+            data_type @ (DataType::ListView(_)
+            | DataType::LargeListView(_)
+            | DataType::RunEndEncoded(..)) => {
+                let name = field.name();
+                return Err(Error::invalid_argument(format!(
+                    "column {name:?} has type {data_type}, which is not supported"
+                )));
+            }
+            _ => {}
+        }
+    }
+    let mut size_bytes = 0;
+    for batch in batches.take(if has_references { usize::MAX } else { 0 }) {
+        batch?
+            .columns()
+            .iter()
+            .for_each(|array| add_referenced_size(array, &mut size_bytes, limit_bytes));
+    }
+    Ok(size_bytes)
+}
+
+fn add_referenced_size(array: &dyn Array, size_bytes: &mut u64, limit_bytes: u64) {
+    let sum_lengths =
+        |views: &[u128]| views.iter().map(|&view| u64::from(view as u32)).sum::<u64>();
+    match array.data_type() {
+        DataType::Utf8View => *size_bytes += sum_lengths(array.as_string_view().views()),
+        DataType::BinaryView => *size_bytes += sum_lengths(array.as_binary_view().views()),
+        DataType::Dictionary(..) if !array.as_any_dictionary().values().is_empty() => {
+            let dictionary = array.as_any_dictionary();
+            let mut keys = dictionary.normalized_keys();
+            keys.sort_unstable();
+            for repeats in keys.chunk_by(usize::eq) {
+                if *size_bytes > limit_bytes {
+                    return;
+                }
+                let value = dictionary.values().slice(repeats[0], 1);
+                let mut value_size_bytes = measure_value(&value);
+                add_referenced_size(&value, &mut value_size_bytes, limit_bytes);
+                *size_bytes = size_bytes
+                    .saturating_add(value_size_bytes.saturating_mul(repeats.len() as u64));
+            }
+        }
+        _ => {
+            for child in array.to_data().child_data() {
+                add_referenced_size(&make_array(child.clone()), size_bytes, limit_bytes);
+            }
+        }
+    }
+}
+
+/// The size of one dictionary value, without what it refers to.
+fn measure_value(value: &dyn Array) -> u64 {
+    match value.data_type() {
+        DataType::Utf8View | DataType::BinaryView => size_of::<u128>() as u64,
+        _ => value
+            .to_data()
+            .get_slice_memory_size()
+            .unwrap_or_else(|_| value.get_array_memory_size()) as u64,
+    }
 }
 
 pub(super) fn decode_stream(

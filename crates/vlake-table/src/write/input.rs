@@ -6,7 +6,7 @@ use vlake_core::Result;
 
 use super::{arrow, json, parquet};
 use crate::TableOptions;
-use crate::errors::{catch_decoder_panic, convert_input_error, create_limit_error};
+use crate::errors::{catch_decoder_panic, convert_input_error};
 use crate::inspect::{Inspector, locate_footer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +30,7 @@ pub fn validate_rows(
     let options = TableOptions::default();
     let validate = || {
         format.estimate_memory_bytes(&content, &options)?;
+        format.estimate_expansion_bytes(content.clone(), &options)?;
         let content = format.convert_rows(settings, &options, content, first_row)?;
         let size_bytes = content.len() as u64;
         let footer = locate_footer(&content, size_bytes)?;
@@ -53,14 +54,25 @@ impl RowFormat {
             Self::Json => Ok(json::estimate_memory_bytes(content)),
             Self::Arrow => {
                 let size = arrow::measure_stream(content)?;
-                let (size_bytes, limit_bytes) =
-                    (size.decoded_size_bytes, options.max_decoded_size_bytes);
-                if size_bytes > limit_bytes {
-                    return Err(create_limit_error("the decoded data", size_bytes, limit_bytes));
-                }
+                let size_bytes = size.decoded_size_bytes;
+                options.check_decoded_size(size_bytes)?;
                 Ok((size_bytes + size_bytes / 4 + size.max_decompressed_size_bytes) as usize)
             }
         }
+    }
+
+    /// The further memory for values that the input holds once and the data file many times.
+    /// Finding it takes the memory of [`Self::estimate_memory_bytes`].
+    pub(super) fn estimate_expansion_bytes(
+        self,
+        content: Bytes,
+        options: &TableOptions,
+    ) -> Result<usize> {
+        let limit_bytes = options.max_decoded_size_bytes;
+        let size_bytes =
+            if self == Self::Arrow { arrow::measure_references(content, limit_bytes)? } else { 0 };
+        options.check_decoded_size(size_bytes)?;
+        Ok(size_bytes as usize)
     }
 
     /// Returns a Parquet file that is not yet validated.

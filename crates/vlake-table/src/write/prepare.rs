@@ -126,6 +126,11 @@ impl Writer {
         let (input, options) = (content.clone(), self.options.clone());
         let estimate = move || format.estimate_memory_bytes(&input, &options);
         memory.grow_to(compute.run(Priority::Foreground, estimate).await?).await?;
+        let (input, options) = (content.clone(), self.options.clone());
+        let estimate =
+            move || catch_decoder_panic(|| format.estimate_expansion_bytes(input, &options));
+        let expansion_bytes = compute.run(Priority::Foreground, estimate).await?;
+        memory.grow_to(memory.get_size_bytes() + expansion_bytes).await?;
         let (settings, options) = (settings.clone(), self.options.clone());
         let convert = move || format.convert_rows(&settings, &options, content, 0);
         compute.run(Priority::Foreground, || catch_decoder_panic(convert)).await

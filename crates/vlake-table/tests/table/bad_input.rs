@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow_array::builder::StringViewBuilder;
 use arrow_array::types::Float32Type;
 use arrow_array::*;
 use arrow_ipc::CompressionType;
@@ -180,45 +181,63 @@ async fn compressed_input_past_a_limit_is_refused() {
     };
     let fixture = Fixture::with_options(TableSettings::new(1000), options, 1 << 30).await;
     let batch = create_float32_batch(&vec![1.0; 1_000_000], 1000);
-    let create_properties = |page_size_bytes, has_dictionary| {
-        WriterProperties::builder()
+    let encode_pages = |batch, page_size_bytes, has_dictionary| {
+        let properties = WriterProperties::builder()
             .set_compression(Compression::ZSTD(Default::default()))
             .set_data_page_size_limit(page_size_bytes)
-            .set_dictionary_enabled(has_dictionary)
+            .set_dictionary_enabled(has_dictionary);
+        encode_parquet(batch, properties)
     };
-    let small_pages = encode_parquet(&batch, create_properties(1 << 16, false));
-    let cases = [
-        (
-            RowFormat::Arrow,
-            encode_arrow(&batch, Some(CompressionType::ZSTD)),
-            "the decoded data takes",
-        ),
-        (RowFormat::Parquet, small_pages.clone(), "the decoded data takes"),
-        (
-            RowFormat::Parquet,
-            encode_parquet(&batch, create_properties(1 << 30, false)),
-            "a page takes",
-        ),
-        (
-            RowFormat::Parquet,
-            encode_parquet(&batch, create_properties(1 << 30, true)),
-            "page decodes to more than",
-        ),
-    ];
-    for (format, content, expected_text) in cases {
+    let add_text = |text: ArrayRef| {
+        let columns =
+            [("id", batch["id"].slice(0, 100)), ("vector", batch["vector"].slice(0, 100))];
+        RecordBatch::try_from_iter(columns.into_iter().chain([("text", text)])).unwrap()
+    };
+    let long_text = "x".repeat(20_000);
+    let texts = add_text(Arc::new(StringArray::from(vec![long_text.as_str(); 100])));
+    let dictionary = add_text(Arc::new(Int32DictionaryArray::from_iter([long_text.as_str(); 100])));
+    let mut views = StringViewBuilder::new().with_deduplicate_strings();
+    views.extend([Some(&long_text); 100]);
+    let zstd = Some(CompressionType::ZSTD);
+    for (format, content) in [
+        (RowFormat::Arrow, encode_arrow(&batch, zstd)),
+        (RowFormat::Arrow, encode_arrow(&dictionary, zstd)),
+        (RowFormat::Arrow, encode_arrow(&add_text(Arc::new(views.finish())), zstd)),
+        (RowFormat::Parquet, encode_pages(&batch, 1 << 16, false)),
+        (RowFormat::Parquet, encode_pages(&texts, 1 << 16, false)),
+    ] {
         assert!(content.len() < 50_000);
-        assert_error(
-            fixture.append(format, content).await.unwrap_err(),
-            ErrorKind::TooLarge,
-            expected_text,
-        );
+        let error = fixture.append(format, content).await.unwrap_err();
+        assert_error(error, ErrorKind::TooLarge, "the decoded data takes");
     }
-    assert_eq!(fixture.register(small_pages).await.unwrap().row_count, 1000);
+    for (has_dictionary, expected_text) in [(false, "a page takes"), (true, "page decodes to more")]
+    {
+        let error =
+            fixture.register(encode_pages(&batch, 1 << 30, has_dictionary)).await.unwrap_err();
+        assert_error(error, ErrorKind::TooLarge, expected_text);
+    }
+    assert_eq!(
+        fixture.register(encode_pages(&batch, 1 << 16, false)).await.unwrap().row_count,
+        1000
+    );
 
     let fixture =
         Fixture::with_options(TableSettings::new(1000), TableOptions::default(), 1 << 20).await;
-    let error = fixture.append(RowFormat::Arrow, encode_arrow(&batch, None)).await.unwrap_err();
-    assert_error(error, ErrorKind::TooLarge, "memory limit");
+    for batch in [&batch, &dictionary] {
+        let error = fixture.append(RowFormat::Arrow, encode_arrow(batch, None)).await.unwrap_err();
+        assert_error(error, ErrorKind::TooLarge, "memory limit");
+    }
+}
+
+#[tokio::test]
+async fn deeply_nested_schema_is_refused_before_it_is_built() {
+    // Thrift: version 1, then a schema of 100,000 groups that each have one child.
+    let mut footer = vec![0x15, 2, 0x19, 0xfc, 0xa0, 0x8d, 0x06];
+    footer.extend([0x35, 0, 0x18, 1, b'a', 0x15, 2, 0].repeat(100_000));
+    footer.push(0);
+    let content = [b"PAR1", &footer[..], &(footer.len() as u32).to_le_bytes(), b"PAR1"].concat();
+    let error = Fixture::new(TableSettings::new(1)).await.append(RowFormat::Parquet, content).await;
+    assert_error(error.unwrap_err(), ErrorKind::InvalidArgument, "nested more than 64 deep");
 }
 
 /// Whatever is accepted must be readable, and whatever is refused is the client's error.
