@@ -32,14 +32,16 @@ fn parse_decimal(text: &[u8]) -> Option<(f32, &[u8])> {
         return None;
     };
     let (mut significand, mut fraction_length) = (u64::from(digit - b'0'), 0);
-    loop {
-        let (value, digit_count) = parse_digits(*fraction[fraction_length..].first_chunk()?);
-        significand = significand.checked_mul(MULTIPLIERS[digit_count])?.checked_add(value)?;
-        fraction_length += digit_count;
-        if digit_count < 8 {
-            break;
-        }
+    // Constant steps let the CPU load the next digits before it has counted these.
+    let mut digits = parse_digits(*fraction.first_chunk()?);
+    while let (value, 8) = digits {
+        significand = significand.checked_mul(MULTIPLIERS[8])?.checked_add(value)?;
+        fraction_length += 8;
+        digits = parse_digits(*fraction[fraction_length..].first_chunk()?);
     }
+    let (value, digit_count) = digits;
+    significand = significand.checked_mul(MULTIPLIERS[digit_count])?.checked_add(value)?;
+    fraction_length += digit_count;
     let remainder = &fraction[fraction_length..];
     let magnitude = (significand as f64 / DIVISORS.get(fraction_length)?) as f32;
     let value = f32::from_bits(magnitude.to_bits() | u32::from(is_negative) << 31);
