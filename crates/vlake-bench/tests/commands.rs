@@ -50,5 +50,6 @@ fn cold_reads_grow_with_the_number_of_pieces() {
     assert_eq!(get_field(per_file, "read_count"), 40.0);
     assert_eq!(get_field(split, "read_count"), 25.0 * get_field(split, "probed_cluster_count"));
     assert_eq!(get_field(contiguous, "read_count"), get_field(contiguous, "probed_cluster_count"));
+    assert!((0..5).all(|index| get_field(index, "recall") >= 0.9), "{reports:?}");
     assert_eq!(get_field(warm_node, "read_count"), 0.0);
 }

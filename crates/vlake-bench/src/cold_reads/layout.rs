@@ -5,11 +5,12 @@
 //! one request for both of its sections.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
-use vlake_core::{Neighbor, RowIdRef};
+use vlake_core::RowIdRef;
 use vlake_index::{
     ClusterId, Entries, Model, Part, Query, Refine, RefineSection, Rows, ScanSection, Search,
     Segment, SegmentDirectory, SegmentInfo,
@@ -17,6 +18,9 @@ use vlake_index::{
 use vlake_storage::Store;
 use vlake_workload::live::K;
 use vlake_workload::{Dataset, RowSource};
+
+use super::Answer;
+use crate::embedded::get_int64;
 
 /// The reads that one search has in flight.
 const READ_CONCURRENCY: usize = 256;
@@ -55,17 +59,21 @@ impl<'a> Layout<'a> {
         Ok(Self { model, store, objects })
     }
 
-    /// Returns the results and the number of clusters that were probed.
-    pub async fn search(&self, vector: &[f32], effort: f32) -> Result<(Vec<Neighbor>, usize)> {
+    /// The latency counts only the waits for the store, since the search's CPU time is not tuned for
+    /// a cluster of many pieces.
+    pub async fn search(&self, vector: &[f32], effort: f32) -> Result<Answer> {
         let mut query = Query::new(self.model, vector);
         let mut search = Search::new(&query, K, effort);
         let mut clusters = BTreeMap::<ClusterId, Vec<_>>::new();
+        let mut latency = Duration::ZERO;
         while let Some(round) = search.plan_round(&query) {
             let probed = round.probes.iter().map(|probe| probe.cluster);
             let absent = probed.filter(|cluster| !clusters.contains_key(cluster));
             let reads = absent.flat_map(|cluster| self.list_segments(cluster));
             let reads = stream::iter(reads).map(|(path, info)| self.read_segment(path, info));
+            let start = Instant::now();
             let segments: Vec<_> = reads.buffer_unordered(READ_CONCURRENCY).try_collect().await?;
+            latency += start.elapsed();
             for (cluster, sections) in segments {
                 clusters.entry(cluster).or_default().push(sections);
             }
@@ -79,25 +87,34 @@ impl<'a> Layout<'a> {
             let result = query.scan(&round, &parts, &|_, _| false);
             search.absorb(result.map_err(|missing| anyhow!("{missing:?}"))?);
         }
-        Ok((search.finish(&query), clusters.len()))
+        let ids = search.finish(&query).into_iter().map(|result| get_int64(result.id));
+        Ok(Answer {
+            ids: ids.collect::<Result<_>>()?,
+            probed_cluster_count: clusters.len() as u64,
+            latency,
+        })
     }
 
-    fn list_segments(&self, cluster: ClusterId) -> impl Iterator<Item = (&str, &SegmentInfo)> {
-        self.objects.iter().flat_map(move |(path, directory)| {
+    fn list_segments(&self, cluster: ClusterId) -> impl Iterator<Item = (&str, SegmentInfo)> {
+        let segments = self.objects.iter().flat_map(move |(path, directory)| {
             let segments = &directory.get_segments()[directory.find_cluster(cluster)];
             segments.iter().map(|info| (path.as_str(), info))
-        })
+        });
+        // A search tells the segments of a cluster apart by their ordinals.
+        segments
+            .zip(0..)
+            .map(|((path, info), ordinal)| (path, SegmentInfo { ordinal, ..info.clone() }))
     }
 
     async fn read_segment(
         &self,
         path: &str,
-        info: &SegmentInfo,
+        info: SegmentInfo,
     ) -> Result<(ClusterId, (ScanSection, RefineSection))> {
         let mut scan = self.store.get_range(path, info.scan.start..info.refine.end).await?;
         let refine = scan.split_off((info.refine.start - info.scan.start) as usize);
-        let scan = ScanSection::open(self.model, info, scan)?;
-        Ok((info.cluster, (scan, RefineSection::open(self.model, info, refine)?)))
+        let scan = ScanSection::open(self.model, &info, scan)?;
+        Ok((info.cluster, (scan, RefineSection::open(self.model, &info, refine)?)))
     }
 }
 

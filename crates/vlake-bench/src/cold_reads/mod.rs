@@ -5,7 +5,7 @@ mod layout;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -47,6 +47,12 @@ struct Report {
     recall: f64,
     #[serde(flatten)]
     latency: LatencySummary,
+}
+
+struct Answer {
+    ids: Vec<i64>,
+    probed_cluster_count: u64,
+    latency: Duration,
 }
 
 /// The sums over the searches of one layout.
@@ -121,12 +127,7 @@ impl Benchmark {
     async fn search_layout(&self, layout: &Layout<'_>, effort: f32) -> Result<Totals> {
         let mut totals = Totals::default();
         for query in self.queries.outer_iter() {
-            let search = async {
-                let (results, cluster_count) = layout.search(&query.to_vec(), effort).await?;
-                let ids = results.into_iter().map(|result| embedded::get_int64(result.id));
-                Ok((ids.collect::<Result<_>>()?, cluster_count as u64))
-            };
-            self.measure_search(&mut totals, search).await?;
+            self.measure_search(&mut totals, layout.search(&query.to_vec(), effort)).await?;
         }
         Ok(totals)
     }
@@ -164,8 +165,13 @@ impl Benchmark {
 
     async fn search_node(&self, totals: &mut Totals, node: &Node, index: usize) -> Result<()> {
         let search = async {
+            let start = Instant::now();
             let (ids, stats) = embedded::search_query(node, &self.queries, index).await?;
-            Ok((ids, stats.probed_cluster_count))
+            Ok(Answer {
+                ids,
+                probed_cluster_count: stats.probed_cluster_count,
+                latency: start.elapsed(),
+            })
         };
         self.measure_search(totals, search).await
     }
@@ -173,11 +179,11 @@ impl Benchmark {
     async fn measure_search(
         &self,
         totals: &mut Totals,
-        search: impl Future<Output = Result<(Vec<i64>, u64)>>,
+        search: impl Future<Output = Result<Answer>>,
     ) -> Result<()> {
-        let (before, start) = (self.store.get_totals(RequestKind::Get), Instant::now());
-        let (ids, probed_cluster_count) = search.await?;
-        totals.latencies.record(start.elapsed());
+        let before = self.store.get_totals(RequestKind::Get);
+        let Answer { ids, probed_cluster_count, latency } = search.await?;
+        totals.latencies.record(latency);
         let after = self.store.get_totals(RequestKind::Get);
         totals.read_count +=
             (after.request_count - after.miss_count) - (before.request_count - before.miss_count);

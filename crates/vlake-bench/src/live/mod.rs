@@ -14,7 +14,7 @@ use anyhow::{Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use vlake_client::VectorEncoding;
-use vlake_workload::live::{LiveTable, LoadOptions, Report, Target};
+use vlake_workload::live::{LiveTable, LoadOptions, Report, SearchSummary, Target};
 
 use self::cluster::{ClusterArguments, LocalCluster, Usage};
 use self::events::Event;
@@ -56,6 +56,9 @@ pub struct Arguments {
     /// The run offers this multiple of the peak rate.
     #[arg(long, default_value_t = 1.0, requires = "find_peak")]
     peak_factor: f64,
+    /// Offers --rate for this long first, while the nodes move their shards. Not reported.
+    #[arg(long, default_value_t = 0)]
+    warmup_seconds: u64,
     /// The length of the run.
     #[arg(long, default_value_t = 300)]
     seconds: u64,
@@ -146,6 +149,11 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     };
     cluster.apply_store_latency().await?;
 
+    if arguments.warmup_seconds > 0 {
+        run_trial(arguments, &mut table, arguments.rate.get() as f64, arguments.warmup_seconds)
+            .await?;
+    }
+
     let mut options = create_load_options(arguments);
     let mut peak_qps = None;
     if let Some(max_p99_ms) = arguments.find_peak {
@@ -205,30 +213,46 @@ async fn find_peak_rate(
     table: &mut LiveTable,
     max_p99_ms: f64,
 ) -> Result<f64> {
-    let mut options = create_load_options(arguments);
-    options.duration = Duration::from_secs(arguments.trial_seconds.max(1));
-    options.recall_sample_count = 0;
-    let (mut passed_rate, mut failed_rate) = (0.0, f64::INFINITY);
+    let (mut rate, mut passed_rate, mut failed_rate) =
+        (arguments.rate.get() as f64, 0.0, f64::INFINITY);
     while failed_rate > passed_rate * PEAK_PRECISION {
-        let rate = options.queries_per_second;
         ensure!(
             rate >= 10.0,
             "no rate of 10 searches a second or more has a p99 below {max_p99_ms} ms"
         );
-        options.seed = options.seed.wrapping_add(1);
-        let recording = table.run_load(&options).await?;
-        setup::save_history(arguments, table)?;
-        let Report { searches, violations, .. } = table.check_recording(recording);
-        ensure!(violations.is_empty(), "{}", violations.join("\n"));
-        let unanswered_count = searches.refused_count + searches.failed_count;
-        eprintln!("trial at {rate:.0}/s: {}, {unanswered_count} unanswered", searches.latency);
-        match unanswered_count == 0 && searches.latency.p99_ms < max_p99_ms {
+        let searches = run_trial(arguments, table, rate, arguments.trial_seconds).await?;
+        match searches.refused_count + searches.failed_count == 0
+            && searches.latency.p99_ms < max_p99_ms
+        {
             true => passed_rate = rate,
             false => failed_rate = rate,
         }
-        options.queries_per_second = f64::min(2.0 * rate, (passed_rate + failed_rate) / 2.0);
+        rate = f64::min(2.0 * rate, (passed_rate + failed_rate) / 2.0);
     }
     Ok(passed_rate)
+}
+
+/// Checks the answers, but not their recall.
+async fn run_trial(
+    arguments: &Arguments,
+    table: &mut LiveTable,
+    rate: f64,
+    seconds: u64,
+) -> Result<SearchSummary> {
+    let options = LoadOptions {
+        seed: arguments.data.seed.wrapping_add(rate as u64),
+        queries_per_second: rate,
+        duration: Duration::from_secs(seconds.max(1)),
+        recall_sample_count: 0,
+        ..create_load_options(arguments)
+    };
+    let recording = table.run_load(&options).await?;
+    setup::save_history(arguments, table)?;
+    let Report { searches, violations, .. } = table.check_recording(recording);
+    ensure!(violations.is_empty(), "{}", violations.join("\n"));
+    let unanswered_count = searches.refused_count + searches.failed_count;
+    eprintln!("trial at {rate:.0}/s: {}, {unanswered_count} unanswered", searches.latency);
+    Ok(searches)
 }
 
 fn print_usage(usage: &[Usage], report: &Report, duration: Duration) {

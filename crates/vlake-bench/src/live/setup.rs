@@ -34,7 +34,9 @@ pub async fn prepare_table(
     let dataset = Arc::new(arguments.data.open_dataset()?);
     if let Some(history) = read_history(arguments)? {
         let table = LiveTable::open(target, dataset, history)?;
-        table.wait_until_indexed().await?;
+        if table.get_status().await?.generation.is_none() || arguments.no_rebuilds {
+            table.wait_until_indexed().await?;
+        }
         return Ok((table, SetupReport::default()));
     }
     let paths = arguments.adopt.map(|float_type| write_files(arguments, &dataset, float_type));

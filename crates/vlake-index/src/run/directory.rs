@@ -18,7 +18,7 @@ pub struct SegmentInfo {
     pub scan: Range<u64>,
     pub refine: Range<u64>,
     /// The position among the segments of the cluster.
-    pub(crate) ordinal: u32,
+    pub ordinal: u32,
 }
 
 #[derive(Default)]

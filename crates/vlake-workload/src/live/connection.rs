@@ -1,25 +1,36 @@
-//! A minimal HTTP/1.1 connection. A general client costs more CPU for each search than the server.
+//! A minimal HTTP/1.1 connection. It keeps the load generator's CPU time small beside the server's.
 
 use std::io::{Error, ErrorKind, Result};
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
+
+/// Below the time after which a server closes an idle connection.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 
 pub struct Connection {
     stream: TcpStream,
     buffer: Vec<u8>,
+    last_request_time: Instant,
 }
 
 impl Connection {
     pub async fn connect(address: &str) -> Result<Self> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
-        Ok(Self { stream, buffer: Vec::with_capacity(4096) })
+        Ok(Self { stream, buffer: Vec::with_capacity(4096), last_request_time: Instant::now() })
+    }
+
+    pub fn is_reusable(&self) -> bool {
+        self.last_request_time.elapsed() < MAX_IDLE_TIME
     }
 
     /// Returns the status code and the body. `head` ends with the name of the content length
     /// header. After an error the connection is unusable.
     pub async fn send_request(&mut self, head: &str, body: &[u8]) -> Result<(u16, &[u8])> {
+        self.last_request_time = Instant::now();
         self.buffer.clear();
         self.buffer.extend_from_slice(head.as_bytes());
         std::io::Write::write_fmt(&mut self.buffer, format_args!("{}\r\n\r\n", body.len()))?;

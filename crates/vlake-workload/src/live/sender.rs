@@ -241,7 +241,8 @@ impl Sender {
 
     async fn send_to_node(&self, node_index: usize, body: &[u8]) -> Result<Answer, Failure> {
         let (node, address) = (&self.nodes[node_index], &self.run.target.addresses[node_index]);
-        let idle_connection = node.idle_connections.borrow_mut().pop();
+        let pop_connection = || node.idle_connections.borrow_mut().pop();
+        let idle_connection = std::iter::from_fn(pop_connection).find(Connection::is_reusable);
         let mut connection = match idle_connection {
             Some(connection) => connection,
             None => Connection::connect(address).await.map_err(Failure::Connection)?,
