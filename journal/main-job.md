@@ -5,7 +5,6 @@
 A table of 4 billion 768-d embeddings grows by about 30,000 small files a day, and 2,000 top-10
 searches a second must return in under 100 ms. The index is therefore never at rest: while it is
 searched, files arrive, rows are deleted and a rebuild runs. A static benchmark hides all of that.
-Lance, for example, loses three quarters of its idle rate under those conditions.
 
 So the figure that vlake is built for is **searches a second for each serving core, at a p99 under
 100 ms and a recall@10 of at least 0.95, on a live table, with every search seeing all earlier
@@ -22,7 +21,7 @@ a row. The production target is 10,000 searches a second on 16 nodes of 16 cores
 | Writers | One, sequential | With concurrent writers, the rows of a snapshot are ambiguous. Concurrent writes are the history check's job |
 | Checks | Every answer: freshness, result count, order, duplicates, deleted and uncommitted rows, one generation a snapshot | Storing all answers takes gigabytes. The oldest and newest snapshot in which each id appeared are enough |
 | Recall | 2,000 answers of each class, against brute force on each answer's own snapshot, in one pass after the run | The server's `exact` search would let the product judge itself, and would take its cores during the run |
-| HTTP client | 60 lines on `httparse`, with a connection pool for each thread | A general client takes about as much CPU for a request as the server does for a 64-d search |
+| HTTP client | 60 lines on `httparse`, with a connection pool for each thread | A general client hides when it connects, retries and queues, and all of that is part of the measurement |
 | Choice of node | Fewest requests in flight, as a load balancer does | Round robin keeps sending to a paused node, and then measures the timeout |
 
 The client's timer has a resolution of 1 ms, and that delay counts as latency. Reported latencies

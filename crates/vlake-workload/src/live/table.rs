@@ -25,6 +25,8 @@ use crate::{Dataset, RowSource, Vectors};
 const RETENTION_SECONDS: u64 = 60;
 /// Of a call's first attempt. It doubles whenever it expires.
 const INITIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Extends the timeout of a large append.
+const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 256 << 10;
 /// How long a call that fails with a retryable error is repeated, on one node after another.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -193,7 +195,8 @@ impl LiveTable {
 
     pub(super) async fn append_rows(&self, first_id: usize, body: Bytes) -> Result<SnapshotId> {
         let (name, key) = (self.get_name(), format!("append-{first_id}"));
-        let response = self.call_any_node(|client| {
+        let upload_time = Duration::from_secs(body.len() as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
+        let response = self.call_with_timeout(INITIAL_TIMEOUT + upload_time, |client| {
             client.append(name, RowFormat::ArrowStream, body.clone(), Some(&key))
         });
         Ok(response.await?.snapshot)
@@ -207,9 +210,19 @@ impl LiveTable {
     where
         F: Future<Output = vlake_client::Result<T>>,
     {
+        self.call_with_timeout(INITIAL_TIMEOUT, call).await
+    }
+
+    async fn call_with_timeout<'a, T, F>(
+        &'a self,
+        mut attempt_timeout: Duration,
+        call: impl Fn(&'a Client) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = vlake_client::Result<T>>,
+    {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         let mut index = self.call_count.fetch_add(1, Ordering::Relaxed);
-        let mut attempt_timeout = INITIAL_TIMEOUT;
         loop {
             let client = &self.clients[index % self.clients.len()];
             match timeout(attempt_timeout, call(client)).await {
