@@ -10,43 +10,54 @@ use super::frontier::Frontier;
 use super::query::Query;
 use super::round::Sample;
 
-/// Of one level: `target = max(initial * clusters ^ size_exponent, multiplier * rank ^ 0.7)`, times
-/// `effort ^ effort_exponent`.
+/// Of one level: `target = max(initial * clusters ^ size_exponent, multiplier * rank ^ exponent)`,
+/// times `effort ^ effort_exponent`.
 pub(super) struct LevelRule {
-    initial: f32,
+    initial: ByNovelty,
     size_exponent: f32,
-    multiplier: f32,
+    multiplier: ByNovelty,
     effort_exponent: f32,
 }
 
-pub(super) const BRANCH_RULE: LevelRule =
-    LevelRule { initial: 4.0, size_exponent: 0.1, multiplier: 12.0, effort_exponent: 0.5 };
-pub(super) const CLUSTER_RULE: LevelRule =
-    LevelRule { initial: 4.0, size_exponent: 0.3, multiplier: 15.0, effort_exponent: 0.5 };
-pub(super) const CELL_RULE: LevelRule =
-    LevelRule { initial: 8.0, size_exponent: 0.35, multiplier: 22.0, effort_exponent: 1.0 };
+/// A constant's value at novelty 0 and at novelty 1.
+#[derive(Clone, Copy)]
+struct ByNovelty(f32, f32);
+
+pub(super) const BRANCH_RULE: LevelRule = LevelRule {
+    initial: ByNovelty(4.0, 25.0),
+    size_exponent: 0.1,
+    multiplier: ByNovelty(12.0, 26.0),
+    effort_exponent: 0.5,
+};
+pub(super) const CLUSTER_RULE: LevelRule = LevelRule {
+    initial: ByNovelty(4.0, 25.0),
+    size_exponent: 0.3,
+    multiplier: ByNovelty(15.0, 27.0),
+    effort_exponent: 0.5,
+};
+pub(super) const CELL_RULE: LevelRule = LevelRule {
+    initial: ByNovelty(8.0, 90.0),
+    size_exponent: 0.35,
+    multiplier: ByNovelty(22.0, 24.0),
+    effort_exponent: 1.0,
+};
 
 /// Below 1, because rows that are hard to find are worth less effort each.
-const RANK_EXPONENT: f32 = 0.7;
+const RANK_EXPONENT: ByNovelty = ByNovelty(0.7, 0.85);
 /// The rows at the end of a scan lie farther above their nodes' means than the best rows do.
-const BONUS_FACTOR: f32 = 1.25;
+const BONUS_FACTOR: f32 = 1.35;
 const BONUS_SAMPLE_COUNT: usize = 10;
 
 /// Novelty rises from 0 to 1 over this range of the best rows' squared distance, in squared radii of
 /// their cells.
 const NOVELTY_START: f32 = 1.45;
 const NOVELTY_END: f32 = 2.0;
-/// At full novelty, the effort of the initial target is multiplied by this.
-const NOVEL_INITIAL_FACTOR: f32 = 8.0;
-/// At full novelty, this is added to the rank's exponent.
-const NOVEL_RANK_EXPONENT: f32 = 0.2;
 
-/// A row's bound lies this many standard deviations above its estimate.
-const DEVIATION_COUNT: f32 = 2.1;
-/// A novel query has thousands of rows near its threshold. If their codes are longer than
-/// `MAX_CHEAP_REFINE_DIMENSION`, scanning more cells is a cheaper way to recall than refining them.
-const NOVEL_DEVIATION_COUNT: f32 = 1.7;
-const MAX_CHEAP_REFINE_DIMENSION: usize = 128;
+/// A row's bound lies this many standard deviations above its estimate. A novel query has thousands
+/// of rows near its threshold; if their codes are long, more cells are a cheaper way to recall.
+const SHORT_CODE_DEVIATION_COUNT: ByNovelty = ByNovelty(2.1, 2.4);
+const LONG_CODE_DEVIATION_COUNT: ByNovelty = ByNovelty(2.1, 1.7);
+const MAX_SHORT_CODE_DIMENSION: usize = 128;
 
 /// Codes may cost this much recall before a query is rescored.
 const MAX_CODE_RECALL_LOSS: f32 = 0.04;
@@ -81,8 +92,11 @@ impl StopRule {
     }
 
     pub fn get_deviation_count(&self, dimension: usize) -> f32 {
-        let weight = if dimension > MAX_CHEAP_REFINE_DIMENSION { self.novelty } else { 0.0 };
-        DEVIATION_COUNT + weight * (NOVEL_DEVIATION_COUNT - DEVIATION_COUNT)
+        self.interpolate(if dimension <= MAX_SHORT_CODE_DIMENSION {
+            SHORT_CODE_DEVIATION_COUNT
+        } else {
+            LONG_CODE_DEVIATION_COUNT
+        })
     }
 
     /// Ranks the level's nodes and raises its target. `best_rows` are (score, node), best first.
@@ -96,14 +110,18 @@ impl StopRule {
         frontier.update_priorities(bonus.map(|bonus| BONUS_FACTOR * bonus));
         let mean_rank = frontier.compute_mean_rank(best_rows.map(|(_, node)| node)).unwrap_or(0.0);
         let ranked_count =
-            rule.multiplier * mean_rank.powf(RANK_EXPONENT + NOVEL_RANK_EXPONENT * self.novelty);
-        let initial_factor = NOVEL_INITIAL_FACTOR.powf(self.novelty * rule.effort_exponent);
+            self.interpolate(rule.multiplier) * mean_rank.powf(self.interpolate(RANK_EXPONENT));
         let initial_count =
-            rule.initial * self.cluster_count.powf(rule.size_exponent) * initial_factor;
+            self.interpolate(rule.initial) * self.cluster_count.powf(rule.size_exponent);
         // Calibration on stored rows does not show that a novel query can do with less.
         let effort = self.effort.max(self.effort.powf(1.0 - self.novelty));
         let target_count = ranked_count.max(initial_count) * effort.powf(rule.effort_exponent);
         frontier.target_count = frontier.target_count.max(target_count.ceil() as usize);
+    }
+
+    /// Geometrically.
+    fn interpolate(&self, ByNovelty(familiar, novel): ByNovelty) -> f32 {
+        familiar * (novel / familiar).powf(self.novelty)
     }
 }
 
