@@ -25,6 +25,11 @@ const PROMISED_K: usize = 10;
 /// Fewer live queries than this say too little about the recall of their class.
 pub(crate) const MIN_CLASS_SIZE: usize = 16;
 
+/// A larger table gets a multiple of `calibration_timeout`: its searches cost more, and its
+/// rebuild takes so long that the wait matters less.
+const VALUE_COUNT_PER_TIMEOUT: u64 = 1 << 30;
+const MAX_TIMEOUT_FACTOR: u64 = 6;
+
 /// Measures recall on one index, at background priority.
 pub(crate) struct Evaluator<'a> {
     context: Context<'a>,
@@ -75,19 +80,26 @@ impl<'a> Evaluator<'a> {
         Ok(compute_recall(&self.search(trial, effort).await?, &trial.expected))
     }
 
-    /// The classes are the model's sample of stored rows, and those of `live_queries`. Returns
-    /// `None` after `calibration_timeout`, as on an index that is read from the store.
-    pub async fn find_effort(&self, live_queries: Vec<Arc<[f32]>>) -> Result<Option<f32>> {
-        let duration = self.context.engine.options.calibration_timeout;
-        let result = timeout(duration, self.run_trials(live_queries, duration / 4)).await;
-        if result.is_err() {
-            tracing::warn!(
-                table = self.table.handle.get_name(),
-                ?duration,
-                "calibration timed out"
-            );
+    /// The classes are the model's sample of stored rows, and those of `live_queries`. The result
+    /// is below `previous_effort` only if enough live queries have shown that it suffices.
+    pub async fn find_effort(
+        &self,
+        live_queries: Vec<Arc<[f32]>>,
+        previous_effort: f32,
+    ) -> Result<f32> {
+        let snapshot = &self.index.snapshot;
+        let value_count = snapshot.get_row_count() * snapshot.get_settings().dimension as u64;
+        let size_factor = (value_count / VALUE_COUNT_PER_TIMEOUT).clamp(1, MAX_TIMEOUT_FACTOR);
+        let duration = self.context.engine.options.calibration_timeout * size_factor as u32;
+        let mut effort = previous_effort;
+        match timeout(duration, self.run_trials(live_queries, duration / 4, &mut effort)).await {
+            Ok(result) => result?,
+            Err(_) => {
+                let table = snapshot.get_table_name();
+                tracing::warn!(table, ?duration, effort, "calibration timed out");
+            }
         }
-        result.ok().transpose()
+        Ok(effort)
     }
 
     /// Leaves out the queries whose reference search has not begun within `class_duration`.
@@ -108,20 +120,24 @@ impl<'a> Evaluator<'a> {
         Ok(trials.await?.into_iter().flatten().collect())
     }
 
+    /// Starts from `best_effort`, and keeps the best estimate there in case it is cancelled.
     async fn run_trials(
         &self,
         live_queries: Vec<Arc<[f32]>>,
         class_duration: Duration,
-    ) -> Result<f32> {
+        best_effort: &mut f32,
+    ) -> Result<()> {
         let model = self.index.load_model(&self.context).await?;
         let stored_rows = model.get_sample_queries().map(Arc::from).collect();
         let stored_trials = self.create_trials(stored_rows, true, class_duration).await?;
         let mut live_trials = self.create_trials(live_queries, false, class_duration).await?;
         let mut classes = split_classes(&mut live_trials, Trial::get_radius);
+        let min_effort = if classes.len() > 1 { 0.0 } else { *best_effort };
         classes.extend(Some(&stored_trials[..]).filter(|trials| !trials.is_empty()));
 
-        let mut calibration = Calibration::new(self.index.generation.search_effort);
-        while let Some(effort) = calibration.get_trial_effort() {
+        let mut calibration = Calibration::new(*best_effort);
+        while let Some(effort) = calibration.get_trial_effort().filter(|it| *it >= min_effort) {
+            *best_effort = best_effort.max(effort);
             let mut min_recall = 1.0f64;
             for class in &classes {
                 let recalls = class.iter().map(|trial| self.measure_recall(trial, effort));
@@ -130,7 +146,8 @@ impl<'a> Evaluator<'a> {
             }
             calibration.record(min_recall);
         }
-        Ok(calibration.finish())
+        *best_effort = calibration.finish();
+        Ok(())
     }
 
     async fn run_all<T>(&self, searches: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
@@ -169,8 +186,7 @@ pub(crate) fn register_service(engine: &Arc<Engine>) {
         let (table, head) = origin.load_head(&engine).await?;
         let index = Arc::new(IndexView::new(&engine, &head.snapshot, Arc::new(generation), true));
         let live_queries = table.samples.lock().list_queries(&head.snapshot);
-        let effort = Evaluator::new(&engine, &table, &index).find_effort(live_queries).await?;
-        // The replaced generation's effort is the best guess, and the monitor corrects it.
-        Ok(effort.unwrap_or(head.index.as_ref().unwrap_or(&index).generation.search_effort))
+        let previous_effort = head.index.as_ref().unwrap_or(&index).generation.search_effort;
+        Evaluator::new(&engine, &table, &index).find_effort(live_queries, previous_effort).await
     });
 }

@@ -30,9 +30,9 @@ pub struct QueryOptions {
     /// Under overload, new queries are refused while work waits longer than this for a thread.
     pub max_queue_delay: Duration,
     pub max_concurrent_query_count: usize,
-    /// Bounds a calibration, for which a generation's publication waits.
+    /// Bounds the calibration of a small table, for which a generation's publication waits.
     pub calibration_timeout: Duration,
-    /// The share of one core that the recall monitor may use. Zero disables the monitor.
+    /// The share of the node's cores that the recall monitor may use. Zero disables the monitor.
     pub monitor_cpu_share: f64,
     /// The shortest interval between two samples of the recall monitor.
     pub monitor_interval: Duration,
@@ -58,7 +58,7 @@ impl Default for QueryOptions {
             max_queue_delay: Duration::from_millis(25),
             max_concurrent_query_count: 16_384,
             calibration_timeout: Duration::from_secs(8),
-            monitor_cpu_share: 0.02,
+            monitor_cpu_share: 0.01,
             monitor_interval: Duration::from_millis(20),
             monitor_window_size: 256,
         }

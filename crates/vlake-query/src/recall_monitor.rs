@@ -18,6 +18,9 @@ use crate::table::TableState;
 /// A little above the promised 0.95, and below the target of a calibration.
 const MIN_RECALL: f64 = 0.955;
 
+/// Until a table's window is full, the monitor gets this multiple of its CPU share.
+const INITIAL_SHARE_FACTOR: f64 = 8.0;
+
 type SampledQuery = (Arc<TableState>, Arc<[f32]>);
 
 /// Hands the monitor the next query after it asks for one.
@@ -94,14 +97,19 @@ impl SampleWindow {
 }
 
 pub(crate) async fn run_monitor(engine: Arc<Engine>) {
-    let options = &engine.options;
+    let (options, thread_count) =
+        (&engine.options, engine.environment.compute().get_thread_count());
     while options.monitor_cpu_share > 0.0
         && let Some((table, vector)) = engine.sampler.take_query().await
     {
         let started_at = Instant::now();
         let result = measure_query(&engine, &table, vector).await;
         // The elapsed time is an upper bound of the CPU time.
-        let pause = started_at.elapsed().div_f64(options.monitor_cpu_share);
+        let mut core_count = options.monitor_cpu_share * thread_count as f64;
+        if table.samples.lock().samples.len() < options.monitor_window_size {
+            core_count *= INITIAL_SHARE_FACTOR;
+        }
+        let pause = started_at.elapsed().div_f64(core_count);
         let result = match result {
             Ok(true) => recalibrate(&engine, &table).await,
             other => other.map(drop),
@@ -147,10 +155,10 @@ async fn recalibrate(engine: &Arc<Engine>, table: &Arc<TableState>) -> Result<()
         return Ok(());
     };
     let queries = table.samples.lock().list_queries(&index.snapshot);
-    let effort = Evaluator::new(engine, table, &index).find_effort(queries).await?;
+    let evaluator = Evaluator::new(engine, table, &index);
+    let search_effort = evaluator.find_effort(queries, index.generation.search_effort).await?;
     let head = table.handle.get_fresh_head().await?;
-    if let Some(search_effort) = effort
-        && let Some(current) = head.get_generation()
+    if let Some(current) = head.get_generation()
         && current.model == index.generation.model
         && current.search_effort < search_effort
     {
