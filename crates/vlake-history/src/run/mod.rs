@@ -34,6 +34,8 @@ use workload::Workload;
 /// The tables that are never dropped.
 const PERMANENT_TABLES: [usize; 2] = [0, 1];
 const RECREATED_TABLE: usize = 2;
+/// Keeps a JSON body of the initial rows within what a node with 256 MiB accepts.
+const MAXIMUM_FILE_VALUE_COUNT: usize = 500_000;
 
 /// Runs the workload under faults. Returns the history, and saves it as `history.json`.
 pub async fn record_history(options: &RunOptions) -> Result<History> {
@@ -136,7 +138,9 @@ async fn load_table(workload: &Workload, table: usize, row_count: usize) -> Resu
     let response = session.request_with_retries(table, Request::Create).await;
     ensure!(matches!(response, Some(Response::Accepted)), "cannot create a table: {response:?}");
     session.request_with_retries(table, Request::Status).await;
-    let file_row_count = row_count.div_ceil(10).min(20_000);
+    let maximum_file_row_count =
+        MAXIMUM_FILE_VALUE_COUNT / workload.recorder.tables[table].dimension;
+    let file_row_count = row_count.div_ceil(10).min(maximum_file_row_count);
     for _ in 0..row_count.div_ceil(file_row_count.max(1)) {
         let (kind, rng) = (WriteKind::Append, &mut session.rng);
         let write = workload.prepare_write(table, kind, file_row_count, true, rng).await?;
