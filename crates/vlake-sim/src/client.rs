@@ -15,8 +15,10 @@ use crate::history::{Refusal, SearchRecord, WriteRecord};
 use crate::write::{encode_id, encode_json, encode_parquet};
 use crate::{Machine, Simulation, TABLE, Write, trace};
 
-/// A healthy node answers within this time, whatever has happened to the others.
+/// A healthy node succeeds within this time, whatever has happened to the others.
 const MAX_RESPONSE_TIME: Duration = Duration::from_secs(3);
+/// For a search that is a long chain of reads. It may fail, because its snapshots can expire.
+const MAX_COLD_SEARCH_TIME: Duration = Duration::from_secs(15);
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -47,11 +49,11 @@ impl Machine {
         let vector = vector.unwrap_or_else(|| simulation.generate_vector());
         let request = SearchRequest { snapshot, exact, rescore, ..SearchRequest::new(vector, k) };
         let min_snapshot = simulation.world.history.lock().newest_snapshot;
-        // These read data files, so their work can be larger than the promised time.
-        let is_bounded = !exact && !rescore && !simulation.get_config().is_search_cold;
+        let is_cold = exact || rescore || simulation.get_config().is_search_cold;
+        let time_limit = Some(if is_cold { MAX_COLD_SEARCH_TIME } else { MAX_RESPONSE_TIME });
         let sent_request = request.clone();
         let search = async move |node: Node| node.search(TABLE, sent_request).await;
-        let response = self.call("search", snapshot, is_bounded, search).await?;
+        let response = self.call("search", snapshot, time_limit, search).await?;
         let ids: Vec<_> = response.results.iter().map(|result| &result.id).collect();
         trace::record_event(
             &ids,
@@ -71,7 +73,7 @@ impl Machine {
     }
 
     pub async fn collect_garbage(&self) -> Result<GcResponse> {
-        self.call("gc", None, false, async |node: Node| node.collect_garbage(TABLE).await).await
+        self.call("gc", None, None, async |node: Node| node.collect_garbage(TABLE).await).await
     }
 
     /// Reads every object of every retained snapshot, which caches would hide from a search. A
@@ -81,7 +83,7 @@ impl Machine {
             problems if problems.is_empty() => Ok(()),
             problems => Err(Error::corrupt(format!("verify found {problems:?}"))),
         };
-        self.call("verify", None, false, verify).await
+        self.call("verify", None, None, verify).await
     }
 
     /// One attempt without an idempotency key. After an error the write's ids must not be used again.
@@ -115,7 +117,8 @@ impl Machine {
                 Ok(node.delete(TABLE, ids, key).await?.snapshot)
             }
         };
-        let result = self.call(&format!("write {index}"), None, true, send).await;
+        let result =
+            self.call(&format!("write {index}"), None, Some(MAX_RESPONSE_TIME), send).await;
         let mut history = world.history.lock();
         match result {
             Ok(snapshot) => {
@@ -128,12 +131,12 @@ impl Machine {
         result
     }
 
-    /// Sends one request. `is_bounded` says that the promise of [`MAX_RESPONSE_TIME`] applies.
+    /// Sends one request. `time_limit` applies if the node stays healthy.
     pub(crate) async fn call<T: Send + 'static, F>(
         &self,
         name: &str,
         pinned_snapshot: Option<SnapshotId>,
-        is_bounded: bool,
+        time_limit: Option<Duration>,
         send: impl FnOnce(Node) -> F,
     ) -> Result<T>
     where
@@ -154,7 +157,9 @@ impl Machine {
                 result = handler => result,
             }
         });
-        let result = match timeout(simulation.get_config().client_timeout, response).await {
+        let client_timeout =
+            simulation.get_config().client_timeout.max(time_limit.unwrap_or_default());
+        let result = match timeout(client_timeout, response).await {
             Ok(response) => {
                 response.unwrap_or_else(|_| Err(Error::unavailable("connection reset")))
             }
@@ -171,9 +176,11 @@ impl Machine {
         let is_unavailable =
             error.is_some_and(|error| ErrorCode::from(error.kind()).is_retryable());
         let elapsed = sent_at.elapsed();
-        if is_bounded && self.is_healthy_since(sent_at) {
+        if let Some(time_limit) = time_limit
+            && self.is_healthy_since(sent_at)
+        {
             metrics::counter!("calls_to_healthy_nodes").increment(1);
-            if is_unavailable || elapsed > MAX_RESPONSE_TIME {
+            if elapsed >= time_limit || (is_unavailable && time_limit == MAX_RESPONSE_TIME) {
                 trace::report_violation(format_args!(
                     "blocked: {name} on healthy machine {machine} took {elapsed:?}, error {error:?}"
                 ));
@@ -225,7 +232,7 @@ impl Simulation {
             || self.choose_machine(),
             async |machine, key| {
                 let send = async |node: Node| Ok(node.request_rebuild(TABLE, key).await?.snapshot);
-                machine.call("rebuild", None, true, send).await
+                machine.call("rebuild", None, Some(MAX_RESPONSE_TIME), send).await
             },
         )
         .await
@@ -235,7 +242,7 @@ impl Simulation {
         let status = self.retry(choose_machine, async |machine, key| {
             let request = self.get_config().table.clone();
             machine
-                .call("create", None, true, async |node: Node| {
+                .call("create", None, Some(MAX_RESPONSE_TIME), async |node: Node| {
                     node.create_table(request, key).await
                 })
                 .await
@@ -249,7 +256,9 @@ impl Simulation {
         let started_at = self.get_store().get_time();
         let response = self.retry(&choose_machine, async |machine, key| {
             machine
-                .call("drop", None, true, async |node: Node| node.drop_table(TABLE, key).await)
+                .call("drop", None, Some(MAX_RESPONSE_TIME), async |node: Node| {
+                    node.drop_table(TABLE, key).await
+                })
                 .await
         });
         response.await;

@@ -42,7 +42,7 @@ pub struct Config {
     pub latency: LatencyProfile,
     pub client_timeout: Duration,
     /// Caches of a few KiB on S3 latency stand for a table that is far too large for its nodes. A
-    /// search is then a long chain of reads, to which the promised response time does not apply.
+    /// search is then a long chain of reads, which gets a longer time limit.
     pub is_search_cold: bool,
     /// For all machines, apart from `address` and `roles`.
     pub options: NodeOptions,
