@@ -1,6 +1,7 @@
 //! When rebuilds start, and what they publish.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -8,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use vlake_catalog::{BaseRun, DeltaRun, Generation, Snapshot, TableSettings};
 use vlake_core::Metric;
 use vlake_indexer::{IndexObserver, IndexerOptions, Phase, read_progress};
-use vlake_storage::LatencyProfile;
+use vlake_storage::{LatencyProfile, RequestKind};
 use vlake_workload::Stream;
 
 use crate::contents::read_model;
@@ -187,4 +188,41 @@ async fn publication_takes_the_calibration_and_the_files_that_arrived_meanwhile(
     assert_eq!((head.get_covered_end(), harness.get_generation().search_effort), (2, 2.5));
     harness.wait_until(|head| head.get_generation().unwrap().deltas.is_empty()).await;
     harness.check_index().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lone_node_spills_to_the_store_only_if_memory_is_short() {
+    for (memory_bytes, is_spill_expected) in [(1 << 30, false), (64 << 20, true)] {
+        let mut harness = Harness::new(9).await;
+        let mut options = IndexerOptions { memory_bytes, ..create_manual_options() };
+        options.build.local_spill_size_bytes = 16 << 20;
+        let node = harness.start_node(options).await;
+        let has_spilled = Arc::new(AtomicBool::new(false));
+        let flag = has_spilled.clone();
+        node.store.set_fault_hook(move |request| {
+            flag.fetch_or(request.path.contains("/spills/"), Ordering::Relaxed);
+            None
+        });
+        harness.append(1000).await;
+        harness.wait_for_generation(1).await;
+        assert_eq!(has_spilled.load(Ordering::Relaxed), is_spill_expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn strided_sample_skips_rows_and_keeps_the_cluster_count() {
+    let mut harness = Harness::new(10).await;
+    harness.append_files(10, 15_000).await;
+    let mut options = IndexerOptions::default();
+    options.build.index.cluster_row_count = 3000;
+    options.build.centroid_sample_count = 32;
+    let node = harness.start_node(options).await;
+    harness.wait_for_generation(1).await;
+    let cluster_count = read_model(&*harness.store, &harness.get_head()).await.get_cluster_count();
+    assert!((45..=55).contains(&cluster_count), "{cluster_count}");
+    let files = harness.get_head().get_files(0..10).await.unwrap();
+    let data_size_bytes: u64 = files.iter().map(|file| file.size_bytes).sum();
+    let pass_count =
+        node.store.get_totals(RequestKind::Get).size_bytes as f64 / data_size_bytes as f64;
+    assert!(pass_count < 1.95, "{pass_count}");
 }
