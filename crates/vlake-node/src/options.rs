@@ -9,6 +9,11 @@ use vlake_table::TableOptions;
 
 const MIB: usize = 1 << 20;
 
+/// A search that waits for the store holds its candidates, outside every budget. This keeps all
+/// of them within a small part of the limit.
+const MEMORY_PER_SEARCH_BYTES: usize = 2 * MIB;
+const MAX_CONCURRENT_SEARCH_COUNT: usize = 16_384;
+
 /// The size of table for which [`NodeOptions::with_small_thresholds`] is made.
 const SMALL_TABLE_ROW_COUNT: u64 = 16_000;
 const SMALL_TABLE_DIMENSION: usize = 32;
@@ -22,7 +27,7 @@ pub struct NodeOptions {
     pub disk_cache: Option<DiskCache>,
     /// Bounds the decoding and encoding of all writes in flight.
     pub write_memory_bytes: usize,
-    /// Bounds the results of all batch searches in flight.
+    /// Bounds the results of all large searches in flight.
     pub result_memory_bytes: usize,
     pub cluster: ClusterOptions,
     pub catalog: CatalogOptions,
@@ -45,7 +50,12 @@ impl NodeOptions {
             catalog: CatalogOptions { cache_size_bytes: plan.catalog_bytes, ..Default::default() },
             table: TableOptions::default(),
             indexer: IndexerOptions { memory_bytes: plan.indexer_bytes, ..Default::default() },
-            query: QueryOptions { memory_bytes: plan.query_bytes, ..Default::default() },
+            query: QueryOptions {
+                memory_bytes: plan.query_bytes,
+                max_concurrent_query_count: (memory_limit_bytes / MEMORY_PER_SEARCH_BYTES)
+                    .clamp(1, MAX_CONCURRENT_SEARCH_COUNT),
+                ..Default::default()
+            },
         }
     }
 

@@ -2,15 +2,17 @@
 
 use metrics::{Counter, counter};
 use vlake_api::{
-    BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse, SearchStats,
+    BatchSearchRequest, BatchSearchResponse, MAX_K, SearchRequest, SearchResponse, SearchStats,
 };
-use vlake_core::{Error, Result};
+use vlake_core::{Error, Reservation, Result};
 
 use crate::Node;
 
-/// Estimates for one result of a batch, as a value and as JSON, and for each of its columns.
-const RESULT_SIZE_BYTES: usize = 320;
+/// Estimates for one result, with its candidates and its JSON, and for each of its columns.
+const RESULT_SIZE_BYTES: usize = 1 << 10;
 const COLUMN_SIZE_BYTES: usize = 4 << 10;
+/// Smaller searches never wait behind a large one. The limit on their number bounds their memory.
+const MIN_RESERVATION_BYTES: usize = 128 << 10;
 
 impl Node {
     /// Fails with `Overloaded` if a search would be refused. Cheaper than parsing one.
@@ -19,6 +21,7 @@ impl Node {
     }
 
     pub async fn search(&self, table: &str, request: SearchRequest) -> Result<SearchResponse> {
+        let _reservation = self.reserve_results(1, request.k, &request.columns).await;
         let response = self.shared.query_engine.search(table, request).await?;
         self.shared.search_counters.record(1, &response.stats);
         Ok(response)
@@ -37,13 +40,24 @@ impl Node {
                 format!("vectors has more than the {max_count} elements that k {k}{columns} allow");
             return Err(Error::invalid_argument(message));
         }
-        let column_bytes = request.columns.len() * COLUMN_SIZE_BYTES;
-        let size_bytes =
-            vector_count.saturating_mul(k).saturating_mul(RESULT_SIZE_BYTES + column_bytes);
-        let _reservation = self.shared.result_budget.reserve(size_bytes).await;
+        let _reservation = self.reserve_results(vector_count, k, &request.columns).await;
         let response = self.shared.query_engine.search_batch(table, request).await?;
         self.shared.search_counters.record(response.results.len() as u64, &response.stats);
         Ok(response)
+    }
+
+    async fn reserve_results(
+        &self,
+        vector_count: usize,
+        k: usize,
+        columns: &[String],
+    ) -> Option<Reservation> {
+        let result_size_bytes = RESULT_SIZE_BYTES + columns.len() * COLUMN_SIZE_BYTES;
+        let size_bytes = vector_count * k.min(MAX_K) * result_size_bytes;
+        if size_bytes < MIN_RESERVATION_BYTES {
+            return None;
+        }
+        Some(self.shared.result_budget.reserve(size_bytes).await)
     }
 }
 
