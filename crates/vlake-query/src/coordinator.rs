@@ -242,7 +242,10 @@ async fn search_vectors(
     let mut exact_results = Vec::new().into_iter();
     if parameters.exact && !vectors.is_empty() {
         let file_ids = 0..snapshot.get_next_file_id();
-        let results = search_files(&context, view, file_ids, vectors, parameters.k).await?;
+        // Brute force takes as long as the table is large, so other searches go first.
+        let background = Context::new(engine, Priority::Background);
+        let results = search_files(&background, view, file_ids, vectors, parameters.k).await?;
+        context.count_reads(background.get_read_count());
         exact_results = results.into_iter();
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Map, Value};
 use vlake_catalog::DataFile;
-use vlake_core::{FileId, Neighbor, Result, RowIdRef};
+use vlake_core::{FileId, Neighbor, Priority, Result, RowIdRef};
 use vlake_table::Reader;
 
 use crate::engine::Context;
@@ -49,11 +49,18 @@ pub(crate) async fn search_files(
                     deleted_rows.contains(row) || snapshot.is_hidden(id, file_id)
                 });
                 async move {
-                    let budget = &context.engine.read_budget;
-                    let _reservation =
-                        budget.reserve(Reader::estimate_read_memory_bytes(&file)).await;
+                    let (engine, size_bytes) =
+                        (context.engine, Reader::estimate_read_memory_bytes(&file));
+                    let _limit = match context.priority {
+                        Priority::Background => {
+                            Some(engine.exact_read_limit.reserve(size_bytes).await)
+                        }
+                        Priority::Foreground => None,
+                    };
+                    let _reservation = engine.read_budget.reserve(size_bytes).await;
                     context.count_reads(1);
-                    view.reader.search_file(file_id, &file, vectors.clone(), k, is_hidden).await
+                    let reader = view.reader.clone().with_priority(context.priority);
+                    reader.search_file(file_id, &file, vectors.clone(), k, is_hidden).await
                 }
             })
             .buffer_unordered(CONCURRENT_FILE_COUNT);

@@ -64,6 +64,7 @@ impl QueryEngine {
             overlay_budget: MemoryBudget::new(memory.max_overlay_bytes),
             warm_up_budget: MemoryBudget::new(memory.warm_up_buffer_bytes),
             read_budget: MemoryBudget::new(memory.read_buffer_bytes),
+            exact_read_limit: MemoryBudget::new(memory.read_buffer_bytes / 2),
             planner: Planner::default(),
             peer_loads: PeerLoads::default(),
             admission: Admission::new(&options),
@@ -177,6 +178,8 @@ pub(crate) struct Engine {
     pub file_code_budget: MemoryBudget,
     pub overlay_budget: MemoryBudget,
     pub read_budget: MemoryBudget,
+    /// The part of `read_budget` that `exact` searches may hold or wait for.
+    pub exact_read_limit: MemoryBudget,
     /// Apart from `read_budget`, so that a cold probe does not wait behind the load of a shard.
     pub warm_up_budget: MemoryBudget,
     pub planner: Planner,

@@ -45,11 +45,19 @@ pub struct Reader {
     store: Arc<dyn Store>,
     metric: Metric,
     dimension: usize,
+    /// Of the jobs that decode a whole file.
+    priority: Priority,
 }
 
 impl Reader {
     pub fn new(environment: Environment, store: Arc<dyn Store>, settings: &TableSettings) -> Self {
-        Self { environment, store, metric: settings.metric, dimension: settings.dimension }
+        let TableSettings { metric, dimension, .. } = *settings;
+        Self { environment, store, metric, dimension, priority: Priority::Foreground }
+    }
+
+    /// Sets the priority of loads and of [`Self::search_file`], which is `Foreground` by default.
+    pub fn with_priority(self, priority: Priority) -> Self {
+        Self { priority, ..self }
     }
 
     /// Streams any range of rows in batches of at most `batch_size_bytes` of `f32` values. Only
@@ -202,7 +210,7 @@ impl Reader {
     async fn load_index(&self, index: &ObjectRef, row_count: u32) -> Result<LoadedFile> {
         let (content, dimension) = (self.store.get(&index.path).await?, self.dimension);
         let decode = move || LoadedFile::decode_index(&content, dimension, row_count);
-        let loaded = self.environment.compute().run(Priority::Foreground, decode).await;
+        let loaded = self.environment.compute().run(self.priority, decode).await;
         loaded.map_err(|error| add_file_context(error, &index.path))
     }
 
@@ -232,11 +240,12 @@ impl Reader {
             Ok(stream.fetch_next().await?.map(|batch| (batch, stream)))
         });
         let (compute, map) = (self.environment.compute().clone(), Arc::new(map));
+        let priority = self.priority;
         // One more than the threads, so that a fetch overlaps the decoding.
         let concurrency = (compute.get_thread_count() + 1).min(MAX_CONCURRENT_BATCH_COUNT);
         let jobs = batches.map_ok(move |batch: EncodedBatch| {
             let (compute, map) = (compute.clone(), map.clone());
-            async move { compute.run(Priority::Foreground, move || batch.decode().map(&*map)).await }
+            async move { compute.run(priority, move || batch.decode().map(&*map)).await }
         });
         Ok(jobs.try_buffered(concurrency))
     }
