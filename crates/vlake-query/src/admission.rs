@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future;
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use vlake_core::{Error, ErrorKind, Priority, Result};
@@ -54,6 +55,14 @@ fn convert_to_micros(duration: Duration) -> u64 {
     duration.as_micros() as u64
 }
 
+/// A worker's own queue holds 256 tasks, and the rest of a backlog waits in the runtime's global
+/// queue. The probe's timer overtakes those.
+fn has_overflowed_task_queue() -> bool {
+    const MAX_GLOBAL_TASK_COUNT: usize = 32;
+    Handle::try_current()
+        .is_ok_and(|runtime| runtime.metrics().global_queue_depth() > MAX_GLOBAL_TASK_COUNT)
+}
+
 impl DelayProbe {
     fn new() -> Self {
         Self {
@@ -73,13 +82,13 @@ impl DelayProbe {
     }
 
     fn detect_overload(&self, max_delay: Duration) -> bool {
-        if self.arrival_count.load(Ordering::Relaxed) < MIN_ARRIVAL_COUNT {
-            return false;
-        }
         let now = convert_to_micros(self.started_at.elapsed());
-        let delay = now.saturating_sub(self.due_micros.load(Ordering::Relaxed));
+        let delay = match self.arrival_count.load(Ordering::Relaxed) {
+            ..MIN_ARRIVAL_COUNT => 0,
+            _ => now.saturating_sub(self.due_micros.load(Ordering::Relaxed)),
+        };
         let is_overloaded = if now < self.overloaded_until_micros.load(Ordering::Relaxed) {
-            delay > convert_to_micros(max_delay)
+            delay > convert_to_micros(max_delay) || has_overflowed_task_queue()
         } else {
             let previous_delay = self.previous_delay_micros.load(Ordering::Relaxed);
             delay.min(previous_delay) > convert_to_micros(max_delay * ONSET_DELAY_FACTOR)
