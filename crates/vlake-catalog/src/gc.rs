@@ -190,9 +190,9 @@ impl Table {
                 _ => {}
             }
         }
-        let ranges = file_objects.values().map(|seen| *seen..seen + 1);
-        if let Some(range) = ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)) {
-            let mut chunks = reachability.stream_file_objects(Some(range));
+        if !file_objects.is_empty() {
+            let staged_snapshots = file_objects.values().copied().collect();
+            let mut chunks = reachability.stream_file_objects(Some(&staged_snapshots));
             while let Some(chunk) = chunks.try_next().await? {
                 for (object, is_retained) in chunk {
                     let listed = file_objects.remove_entry(&*object.path);

@@ -1,7 +1,6 @@
 //! Which objects a table needs. GC deletes by this, and `verify` checks by it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
@@ -93,15 +92,15 @@ impl Reachability {
     }
 
     /// The data files and file indexes of the head, which has those of all earlier snapshots. With
-    /// `staged_snapshots`, only chunks that may hold an object staged in that range are read.
+    /// `staged_snapshots`, only chunks that may hold an object staged under one of them are read.
     pub fn stream_file_objects(
         &self,
-        staged_snapshots: Option<Range<SnapshotId>>,
+        staged_snapshots: Option<&BTreeSet<SnapshotId>>,
     ) -> BoxStream<'_, Result<Vec<FileObject>>> {
         let state = self.head.get_state();
         let is_selected = |chunk: &&FileChunk| {
-            let Range { start, end } = chunk.staged_snapshots;
-            staged_snapshots.as_ref().is_none_or(|range| range.start < end && start < range.end)
+            let range = chunk.staged_snapshots.clone();
+            staged_snapshots.is_none_or(|snapshots| snapshots.range(range).next().is_some())
         };
         let chunks: Vec<FileChunk> =
             state.file_chunks.iter().filter(is_selected).cloned().collect();

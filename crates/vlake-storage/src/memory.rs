@@ -160,15 +160,21 @@ impl Store for MemoryStore {
     }
 
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
-        let mut names: Vec<String> = self
-            .list_sorted(prefix)?
-            .iter()
-            .filter_map(|object| {
-                object.path[prefix.len()..].trim_start_matches('/').split_once('/')
-            })
-            .map(|(name, _)| name.to_owned())
-            .collect();
-        names.dedup();
+        validate_prefix(prefix)?;
+        let parent = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
+        let (objects, mut names, mut start) = (self.objects.lock(), Vec::new(), parent.clone());
+        while let Some((path, _)) = objects.range(start..).next()
+            && let Some(relative_path) = path.strip_prefix(&parent)
+        {
+            start = match relative_path.split_once('/') {
+                Some((name, _)) => {
+                    names.push(name.to_owned());
+                    // `0` follows `/`, so this skips the directory's objects.
+                    format!("{parent}{name}0")
+                }
+                None => format!("{path}\0"),
+            };
+        }
         Ok(names)
     }
 }

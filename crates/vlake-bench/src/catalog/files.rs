@@ -22,7 +22,7 @@ use vlake_workload::{Dataset, QueryClass};
 
 use super::measure_open_loop;
 use crate::data::{FloatType, write_parquet};
-use crate::embedded::{TABLE, search_query};
+use crate::embedded::{TABLE, create_runtime, search_query};
 
 const MAX_ROW_FILE_COUNT: usize = 10_000;
 const FILES_PER_COMMIT: usize = 10;
@@ -157,8 +157,10 @@ impl Lake {
         while node.get_table_status(TABLE).await?.uncovered_file_count > 0 {
             sleep(Duration::from_millis(200)).await;
         }
-        sleep(RETENTION + Duration::from_secs(3)).await;
-        node.collect_garbage(TABLE).await?;
+        let covered_snapshot = node.get_table_status(TABLE).await?.snapshot;
+        while node.collect_garbage(TABLE).await?.oldest_snapshot < covered_snapshot {
+            sleep(Duration::from_secs(1)).await;
+        }
         node.stop().await;
         Ok(())
     }
@@ -181,17 +183,22 @@ async fn measure_cost<T>(
     Ok((value, cost))
 }
 
-#[tokio::main(worker_threads = 4)]
-pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
-    let lake = Lake {
-        environment: Environment::for_system(arguments.threads),
-        store: Arc::new(MemoryStore::new()),
-        network: LocalNetwork::new(),
-        dataset: Dataset::generate(0, 64),
-    };
+pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
+    // The load is a chain of small commits, which is fastest without any thread handoff.
+    let loading_runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (store, dataset) = (Arc::new(MemoryStore::new()), Dataset::generate(0, 64));
+    let environment = Environment::for_test(0);
+    let lake = Lake { environment, store, network: LocalNetwork::new(), dataset };
     let start = Instant::now();
-    lake.fill_table(arguments).await?;
+    loading_runtime.block_on(lake.fill_table(arguments))?;
+    drop(loading_runtime);
     eprintln!("loaded after {:.1?}", start.elapsed());
+    let lake = Lake { environment: Environment::for_system(arguments.threads), ..lake };
+    create_runtime(arguments.threads)?.block_on(measure_table(&lake, arguments))
+}
+
+async fn measure_table(lake: &Lake, arguments: &Arguments) -> Result<()> {
+    let start = Instant::now();
     lake.build_index().await?;
     eprintln!("indexed and collected after {:.1?}", start.elapsed());
 
