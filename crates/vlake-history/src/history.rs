@@ -226,6 +226,7 @@ pub struct Status {
     /// Includes deleted rows.
     pub row_count: usize,
     pub uncovered_file_count: usize,
+    pub tombstone_count: usize,
     pub generation: Option<u64>,
 }
 

@@ -42,6 +42,7 @@ async fn run_check(arguments: &[&str], serve_arguments: &[&str]) -> Report {
         "data files read twice",
         "generations",
         "listed files",
+        "objects deleted by requested GC rounds",
         "searches refused as expired",
         "writes, Delete",
         "writes, Drop",

@@ -119,6 +119,9 @@ pub fn check_progress(table: &TableHistory, report: &mut Report) {
     if status.uncovered_file_count > 0 {
         add_problem(format!("files stay uncovered: {status:?}"));
     }
+    if status.tombstone_count > 0 {
+        add_problem(format!("tombstones do not retire: {status:?}"));
+    }
     let snapshot = table.newest_snapshot.get_before(table.history.faults_ended_at).unwrap_or(0);
     if status.oldest_snapshot < snapshot {
         add_problem(format!("snapshots before {snapshot} do not expire: {status:?}"));

@@ -391,6 +391,7 @@ fn missing_progress_is_detected() {
     script.generation = Some(2);
     assert_detects(Guarantee::Progress, &script, |script| script.generation = Some(1));
     assert_detects(Guarantee::Progress, &script, |script| script.uncovered_file_count = 1);
+    assert_detects(Guarantee::Progress, &script, |script| script.tombstone_count = 1);
     assert_detects(Guarantee::Progress, &script, |script| script.problems.push("missing".into()));
     assert_detects(Guarantee::Progress, &script, |script| {
         script.history.faults_ended_at = script.time;

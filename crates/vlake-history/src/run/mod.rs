@@ -22,7 +22,7 @@ use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
 use tokio::task::JoinSet;
 
-use crate::history::{Episode, Fault, History, Request, Response, Table, WriteKind};
+use crate::history::{Episode, Fault, History, Request, Response, Status, Table, WriteKind};
 use crate::vectors::Metric;
 pub use corruption::record_corruption_histories;
 use node::Node;
@@ -200,5 +200,9 @@ async fn audit_table(workload: &Workload, table: usize) {
     workload.wait_for_requested_rebuilds(table).await;
     workload.wait_for_status(table, |status| status.uncovered_file_count == 0).await;
     workload.search_all_rows(table).await;
-    workload.wait_for_status(table, |status| status.oldest_snapshot >= last_snapshot).await;
+    // A few tombstones would otherwise wait for their maximum age.
+    rebuild_table(workload, table).await;
+    let is_clean =
+        |status: &Status| status.oldest_snapshot >= last_snapshot && status.tombstone_count == 0;
+    workload.wait_for_status(table, is_clean).await;
 }

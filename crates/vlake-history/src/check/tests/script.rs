@@ -21,6 +21,7 @@ pub struct Script {
     pub file_count: usize,
     pub row_count: usize,
     pub uncovered_file_count: usize,
+    pub tombstone_count: usize,
     pub problems: Vec<String>,
     live_rows: Vec<Neighbor>,
     next_serial: u64,
@@ -50,6 +51,7 @@ impl Script {
             file_count: 0,
             row_count: 0,
             uncovered_file_count: 0,
+            tombstone_count: 0,
             problems: Vec::new(),
             live_rows: Vec::new(),
             next_serial: 0,
@@ -142,6 +144,7 @@ impl Script {
             file_count: self.file_count,
             row_count: self.row_count,
             uncovered_file_count: self.uncovered_file_count,
+            tombstone_count: self.tombstone_count,
             generation: self.generation,
         };
         self.add_call(Request::Status, Response::Status(status));

@@ -1,0 +1,89 @@
+# The black-box history check
+
+## Problem
+
+The simulator runs the real node code, but not HTTP, TCP, the file system, an S3 server or the allocator, and it was
+written with knowledge of the design. The guarantees also needed a check that knows only the documented API and runs on
+real processes. It was written by a model that wrote no product code. [docs/testing.md](../docs/testing.md) describes it.
+
+## Design choices
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| How to order writes | Every response names its snapshot, so each answer is compared with brute force on a model of that snapshot. | A linearizability search, which is exponential in the pending writes, and cannot use approximate answers. |
+| Which row is a result, if ids repeat | The workload never uses one id twice at one position of a file, so `(id, row)` names the write. | Asking for a marker column on every search: the default search path would then never run. |
+| Writes with an unknown outcome | Each has two bounds on its commit snapshot. Answers narrow them, and a partial or undone write contradicts them. | Retrying every write until it is acknowledged: atomicity would go untested. |
+| "Never blocked" without timing | A fault is held until every available node has completed a write and a search. The 3 s limit is an option for quiet machines. | A latency limit in CI. On a machine at load 130, healthy calls took 5 to 12 s. |
+| Clients of a paused node | They move on after 300 ms, and the late response is still recorded. | A client timeout, which discards exactly the answers that may be stale. |
+| Rows missing from the index | A search for a row's own vector must return it, and a final sweep searches for every row. | Mean recall, which hides the loss of 1% of the rows; `exact`, which does not read the index. |
+
+## Findings
+
+No run returned a deleted, duplicate or stale row, or lost an acknowledged one.
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| A committed write answered 404 | The reply to a forwarded write was lost, and the table was dropped within the sender's 1 s timeout. Searches had returned the rows. 2 writes in 200 s with seed 12; 132 results with seed 16 and 8 clients. | Fixed: the writer looks for its operation before it reports the drop. Both seeds pass. |
+| A false `data_loss` | A node lost the store for 12 s during a write with an idempotency key. GC meanwhile deleted the key object of its old snapshot. Seen once, on separate machines. | Fixed: the lookup restarts on the newest snapshot. |
+| Searches waited 1 s in every round for owners that had lost the store | 3.0 to 3.7 s on healthy nodes in a one-way partition | Fixed: one fallback delay a search. The slowest call of the repeated run took 2.8 s. |
+| Calibration delayed a publication when the index exceeded the caches | A build of 4,000 rows took 67 s, and one of 300,000 rows 124 s, on an overloaded machine | Fixed: calibration has a time limit. |
+| `exact` searches delayed default ones on the same node | 2 million rows, 2 threads: 1.6 to 3.8 s with 2 to 4 exact searches running, and 1.8 s on another, small table | Changed: exact searches run in the background, within half of the read buffers. This run was not repeated. |
+| Cold searches with `k` = 1,000 are slow with S3 latency | 4.1 s on an older generation of 50,000 rows; 3.1 s with `rescore` | Open. docs/guarantees.md exempts searches that no cache serves. |
+| An index node's memory grew during the soak | See below | Fixed: fewer blocking threads, each of which kept allocator pages. |
+| Searches of the load generator failed with an unexpected end of file | 9 of 720,045 in the soak, on healthy nodes | Open. Probably a pooled connection that the server had closed as idle; not confirmed. |
+| The disk cache keeps superseded generations until it is full | 2.8 GB for an index of 220 MB after a dozen rebuilds | By design; set `--cache-size` on a small disk. |
+| A node whose clock is a day off cannot sign S3 requests | It answered 503 until the clock was right | A property of S3. |
+| A forward jump of the store's clock expires snapshots early | A directory store, one hour back and then forward: snapshots expired after 0.7 s of 2 s. Answers stayed right. | A stated assumption. |
+
+About 250 requests with edge cases and bad input, and a bit flip in every byte of a Parquet and an Arrow body, each gave
+a right answer or a clear error. Of 237 cases of damage to stored objects (15 or more kinds, 5 seeds), none gave a wrong
+answer, and every damaged index was rebuilt. One damaged checkpoint or log entry that a cold node must replay makes the
+table answer `data_loss` until the object is restored.
+
+## Separate machines
+
+Six nodes on 2-core virtual machines used MinIO on a seventh, with the clients on an eighth. Three more nodes shared a
+directory on one machine. Each run lasted 200 to 230 s.
+
+| Store | Faults | Answers | Result |
+| --- | --- | --- | --- |
+| MinIO | Partitions between nodes and from the store, both ways and one way; power loss and a pause of nodes; clocks a day ahead; a full cache disk | 15,633 | The false `data_loss` and the slow searches above |
+| MinIO | The same after the fixes, with healthy nodes 10 minutes ahead | 14,738 | No violation |
+| MinIO | The server killed, paused for 35 s, with 15% packet loss, with a full disk, cut off one way, and without power | 12,763 | No violation |
+| Directory | 23 power losses in three runs, one of them with a full disk; a full disk in each run | 125,588 | No acknowledged row lost |
+
+The power loss drops unsynced file contents, but any `fsync` on that machine saves all earlier creates and renames. So
+these runs cannot reveal a missing sync of a directory; the simulator and the store's own tests cover that.
+
+## Corrections of the check
+
+A second reader approved the first two.
+
+- The latency limit applied to `exact` searches, which the guarantee exempts. One reads each of 800 files from S3.
+- About one in 100,000 searches for a row's own vector omitted the row, which mean recall allows. Such a miss now passes
+  only if a search with `k` = 1,000 on the same snapshot returns the row, so a row that the index lacks still fails.
+- The first run on separate machines counted the node with the wrong clock as one that reaches the store.
+- The first corruption run reported every data file as deleted, because it never read them.
+
+## Soak
+
+`vlake-bench live --rows 500000 --commit-rows 100 --rate 200 --seed 77` ran against three query nodes and an index node
+(`--threads 2 --memory-limit 2GiB`) on a directory in tmpfs, with a retention of 60 s and rebuilds back to back. Builds
+shared the machine, whose load varied from 7 to 250. Resident sets are means over the preceding 7 or 10 minutes.
+
+| | First run, 60 minutes | After the memory fix, 42 minutes |
+| --- | --- | --- |
+| Rows at the end; rebuilds | 860,000; 734 | 752,000; 671 |
+| Answers; wrong; refused; failed | 720,036; 0; 0; 9 | 503,403; 0; 323; 5 |
+| Recall@10; cross-modal | 0.972; 0.965 | 0.967; 0.978 |
+| Latency p50; p99 | 3.4 ms; 31 ms | 3.2 ms; 189 ms |
+| Index node, MiB | 472, 798, 911, 1,011, 960, 886 | 470, 617, 602, 562, 538 |
+| First query node, MiB | 354, 416, 414, 415, 478, 587 | 338, 449, 515, 504, 477 |
+| Open files of a query node | 37 to 59 | 39 to 50, and 87 at the highest load |
+| Stored bytes a row | 1,020 to 3,140 | 1,130 to 3,940 |
+| `vlake verify` | No problem | No problem |
+
+- Latency followed the machine's load, not the time. In the first run, the median of each second's p50 was 2.6 ms in the
+  first ten minutes, 6.2 ms at load 170, and 2.9 ms in the last ten.
+- Stored bytes followed the rate of rebuilds, because each generation of the last 60 s is retained. They had no trend.
+- Open files grow by two for each 1,000 snapshots: the directory store keeps handles of synced directories, at most 64.
