@@ -29,6 +29,11 @@ A wrong first plan was one directory for all objects of a build. Because of boun
 spills would then have stayed for the whole retention: the replay has not reached the publication, and so
 cannot tell them from published runs. Scratch objects have their own directory, which `apply` refuses.
 
+Two more mistakes showed at 10 million files. A round selected chunks by the range between its oldest and newest
+candidate, so one old file index made it read them all; it now selects by the set of candidates. And the in-memory
+store listed directories by visiting every object, under its lock, which distorted the benchmark itself. With both
+fixed, a round makes 618 reads at 10 million files and 507 at 1,000. Their gains were not measured apart.
+
 ## The age of a snapshot
 
 An entry's timestamp can be older than its commit, so it cannot start the retention of its predecessor. A

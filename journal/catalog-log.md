@@ -64,3 +64,8 @@ below its watermark when it wrote a chunk, to save space. GC then found those ob
 them for orphans, and deleted them while an older retained snapshot still referenced them. The named
 tests had all passed: it takes a checkpoint between a file's coverage and the expiry of the snapshot
 before it.
+
+The history check on real processes found two more. A write whose response was lost could commit just before its
+table was dropped, and then report 404, which promises that nothing was applied. Replacing the search of the log by
+the key index had missed that the index goes with the table, so that one case searches the log again. And a key
+lookup on a snapshot that expired meanwhile reported data loss instead of starting again on the head.
