@@ -3,7 +3,7 @@
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use vlake_catalog::{CatalogOptions, Operation, Snapshot};
-use vlake_sim::{Config, Simulation, StoreCondition, TABLE, Write};
+use vlake_sim::{Config, CrashMode, Simulation, StoreCondition, TABLE, Write};
 use vlake_storage::{LatencyProfile, Request};
 
 use crate::support::*;
@@ -19,6 +19,8 @@ fn remove_second_indexer(config: &mut Config) {
 fn disable_fence_and_side_objects(config: &mut Config) {
     config.options.catalog.staging_grace = 30 * SECOND;
     config.options.catalog.max_inline_size_bytes = usize::MAX;
+    // A client that waits for the paused node must not outlast that node's commit timeout.
+    config.client_timeout = 3 * SECOND;
 }
 
 /// Makes machine 2 the only indexer, and makes it commit directly.
@@ -142,6 +144,23 @@ fn builder_that_wakes_after_it_was_abandoned_and_replaced_cannot_publish() {
         );
         Ok(())
     });
+}
+
+#[test]
+fn task_marker_that_a_later_step_depends_on_survives_a_power_failure() {
+    run_scenario(
+        |_| {},
+        async |simulation| {
+            let crash =
+                simulation.set_crash_trap(match_put("/tasks/model/", ".done"), CrashMode::Unsynced);
+            let next_step = simulation.set_trap(match_put("/tasks/assign/", ".done"), |_, _| None);
+            simulation.request_rebuild().await;
+            let (_, marker_path) = crash.wait_for_hit().await?;
+            next_step.wait_for_hit().await?;
+            assert!(!simulation.fail_power().contains(&marker_path));
+            Ok(())
+        },
+    );
 }
 
 #[test]
