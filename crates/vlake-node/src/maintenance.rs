@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream};
 use vlake_api::{GcResponse, RebuildResponse, VerifyResponse};
 use vlake_catalog::{Operation, Table};
-use vlake_core::{ErrorKind, FileId, Result};
+use vlake_core::{Error, ErrorKind, FileId, Result};
 use vlake_indexer::verify_index;
 
 use crate::files::READ_CONCURRENCY;
@@ -34,6 +34,16 @@ impl Node {
 
     /// Checks that the objects of all retained snapshots exist, and reads those of the newest.
     pub async fn verify_table(&self, table: &str) -> Result<VerifyResponse> {
+        // The caller named no snapshot, so an expiry under the check is a reason to retry.
+        self.verify_head(table).await.map_err(|error| match error.kind() {
+            ErrorKind::SnapshotExpired => {
+                Error::unavailable("verify outlasted the retention").with_source(error)
+            }
+            _ => error,
+        })
+    }
+
+    async fn verify_head(&self, table: &str) -> Result<VerifyResponse> {
         let (table, head) = self.open_snapshot(table, None).await?;
         let report = table.verify().await?;
         let mut problems = report.problems;
