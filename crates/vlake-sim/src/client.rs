@@ -263,7 +263,10 @@ impl Simulation {
         });
         response.await;
         self.create_table(choose_machine).await;
-        let snapshot = self.read_head().await.expect("the table exists").get_created_snapshot() - 1;
+        // The head may be damaged for a while.
+        let head =
+            self.wait_until("the head is readable", async || Ok(self.read_head().await.ok()));
+        let snapshot = head.await.expect("damage is temporary").get_created_snapshot() - 1;
         tracing::info!(snapshot, "table was dropped");
         self.world.history.lock().drops.push((snapshot, started_at..self.get_store().get_time()));
     }
