@@ -148,6 +148,9 @@ impl FetchedRange {
     pub fn verify(&self) -> Result<Bytes> {
         let blocks = &self.blocks;
         blocks.verification.get_or_init(|| blocks.verify()).clone()?;
+        if self.range.start > self.range.end {
+            return Err(Error::corrupt(format!("byte range {:?} is reversed", self.range)));
+        }
         let range = self.range.start - blocks.offset..self.range.end - blocks.offset;
         if range.end > blocks.content.len() as u64 {
             return Err(Error::corrupt("an offset is past the end of the file"));
