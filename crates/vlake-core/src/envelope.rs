@@ -42,7 +42,10 @@ impl Format {
         };
         let fields = trailer.as_chunks::<4>().0;
         let (magic, version, checksum) = (fields[0], fields[1], fields[2]);
-        if crc32fast::hash(&sealed[..sealed.len() - 4]) != u32::from_le_bytes(checksum) {
+        // A fuzzer cannot guess checksums, and would never get past this check.
+        let is_intact =
+            crc32fast::hash(&sealed[..sealed.len() - 4]) == u32::from_le_bytes(checksum);
+        if !is_intact && !cfg!(fuzzing) {
             return Err(Error::corrupt(format!("{name} does not match its checksum")));
         }
         if magic != self.magic {
