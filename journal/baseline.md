@@ -53,3 +53,11 @@ of every file, and every file that existed before the run had the same hash.
   search, three cores were saturated. The table shows the rerun on two cores each.
 - **The load generator** reused connections that the server had closed as idle, which failed one
   search in each of three runs. It now discards them.
+
+## Reads with a cold cache
+
+`vlake-bench cold-reads --rows 1000000 --seed 105`, on commit `8ad65cd`: the baseline's version of
+this command gave all pieces of a cluster the same segment ordinal, and so searched the wrong cells.
+For one search, with S3 latency, an index for each file took 1,000 reads, clusters in 25 pieces 900,
+clusters in one piece 41, a vlake node that had just started 70, and a warm node none.
+`docs/performance.md` has the table.

@@ -56,3 +56,12 @@ constants, and were not measured again. No real data checks the generator above 
 The Rust version differs in three ways. Its rotation is a product of Givens rotations, because a QR
 decomposition is cubic in the dimension. Its cosine is a polynomial. And a near-duplicate's source
 lies within 1,000 rows instead of 16,384.
+
+## What the first runs taught
+
+- A peak search whose first trial fails never rises above that rate. Nodes report ready while
+  shards are still moving, so the first trial at 100M rows always failed. Hence `--warmup-seconds`.
+- The in-process benchmark got 429 from its own node. Its loops never yielded, which probably made
+  the admission probe late. It now yields after each search, and retries a refusal.
+- On many machines, one S3 endpoint limited a node to the 60 MB/s of one link. A name that resolves
+  to several MinIO nodes made sampling 3.4 times faster.

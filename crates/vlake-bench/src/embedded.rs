@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::{Builder, Runtime};
 use vlake_client::{CreateTableRequest, RowFormat, RowId, SearchRequest, SearchStats};
 use vlake_cluster::{LocalNetwork, Role};
-use vlake_core::{Environment, Priority};
+use vlake_core::{Environment, ErrorKind, Priority};
 use vlake_node::{Node, NodeOptions};
 use vlake_storage::Store;
 use vlake_workload::live::K;
@@ -109,7 +109,15 @@ pub async fn search_query(
     queries: &Vectors,
     index: usize,
 ) -> Result<(Vec<i64>, SearchStats)> {
-    let response = node.search(TABLE, SearchRequest::new(queries.row(index).to_vec(), K)).await?;
+    let response = loop {
+        match node.search(TABLE, SearchRequest::new(queries.row(index).to_vec(), K)).await {
+            // A stall of the machine can cause a refusal. The wait counts as search time.
+            Err(error) if error.kind() == ErrorKind::Overloaded => {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            result => break result?,
+        }
+    };
     let ids = response.results.into_iter().map(|result| get_int64(result.id));
     Ok((ids.collect::<Result<_>>()?, response.stats))
 }

@@ -198,6 +198,8 @@ async fn measure_qps(arguments: &Arguments, node: &Node, queries: &Arc<Vectors>)
                         return anyhow::Ok(());
                     }
                     search_query(&node, &queries, index).await?;
+                    // A warm search never waits, and would starve the node's timers.
+                    tokio::task::yield_now().await;
                 }
             })
         };
