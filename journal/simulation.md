@@ -1,0 +1,104 @@
+# Deterministic simulation
+
+## Making one seed reproduce one run
+
+The first version ran the nodes as tasks of a paused single-thread tokio runtime, with seeded randomness and biased
+`select!`. I expected that to be deterministic. Two runs of 60 seeds failed on different seeds. Tokio's `watch` channel
+spreads its waiters over eight lists with an unseeded generator, so it wakes them in a random order.
+
+| Option | Verdict |
+| --- | --- |
+| `Builder::rng_seed` | Needs `--cfg tokio_unstable` for the whole build |
+| A watch channel of our own | Changes product code for a test |
+| A scheduler that takes the set of woken tasks and polls it in a seeded order | Chosen. It also explores interleavings, which tokio's FIFO queue does not. |
+
+With it, 100 seeds that each ran twice had equal digests. Several waiters of one channel inside one `FuturesUnordered`
+could still differ; `--check-determinism` would show that.
+
+A run took 0.45 s of CPU in a release build. With 8 calibration queries in place of 256 it takes about 0.2 s, and the
+profile is flat.
+
+## The model
+
+Each writer has its own ids and sends one write at a time, so the order of an id's writes is known without reading the
+log. A write with an unknown outcome makes its rows optional, and one of them in an answer makes all of them required.
+Half of the searches ask for more rows than exist, which turns an approximate index into an exact test of "each row once".
+
+Matching a result to a row by id, position and nearest distance gave a false alarm when two versions were equally far
+away. The workload now never gives an id the same position twice.
+
+## Results
+
+100,000 seeds need about six CPU-hours, which the shared machine did not have. What ran:
+
+| Runs | Commit | Wrong answers, lost writes, missing progress | Other failures |
+| --- | --- | --- | --- |
+| Seeds 1,000 to 8,999: 446,000 searches, 524,000 writes | shortly before `5856640` | 0 | 1 search over 3 s |
+| Seeds 100,000 to 106,999 | `2bd7a6c` | 0 | 4 slow searches, and 3 failures from the last two fixed items below |
+| A crash at each of the 320 store writes of seed 1, in four ways | `2bd7a6c` with the last two fixes below | 0 | 0 |
+
+| Found | State |
+| --- | --- |
+| A calibration that outlived its publication scanned a pending fold of the same model, and panicked | Fixed |
+| An owner that answered pings but not scans cost 1 s in every round of a query (1% of seeds) | Fixed |
+| A commit waited for a silent committer again after each checkpoint, up to 4.7 s | Fixed |
+| `verify` answered `snapshot_expired` when it outlasted the retention | Fixed |
+| The simulator panicked if the log was damaged just after a drop | Fixed |
+| With 64 KiB of query memory, a search reads the deltas cluster by cluster, one read after another. About 1 seed in 1,500 exceeds its time limit. Seeds 6864 and 100717 were examined, and both had that memory. | **Open** |
+
+Three limits were changed after their first failures, and a second reader checked each. Searches with caches of a few KiB
+on S3 latency get 15 s. No node counts as healthy while a log entry is corrupt. The test with a ten times slower builder
+has a retention of 10 s: at 2 s, that node could never load a snapshot before GC had deleted its checkpoint, which is a
+real limit and is in the guarantees.
+
+## The checks can fail
+
+A temporary patch put each safety rule behind an environment variable. With each rule off in turn, the catalog's tests,
+the scripted races and some random seeds ran. The last column counts the seeds that failed for another reason than a slow
+search; a dash means that the batch did not finish.
+
+| Rule removed | A test that fails | Seeds |
+| --- | --- | --- |
+| Fence in `apply` | `indexer_that_pauses_across_the_fence_and_a_gc_round_is_fenced` | 1 of 160 |
+| Operation id | `paused_committer_does_not_replay_a_delete_over_a_newer_row` | 32 of 160 |
+| Search of the key index after a checkpoint | `ambiguous_put_is_resolved_after_its_key_has_moved_into_a_checkpoint` | 17 of 160 |
+| Table uuid | `writer_that_pauses_while_its_table_is_dropped_and_created_again_commits_nothing` | 2 of 160 |
+| A rejected put is not a commit | `commit_on_a_stale_head_keeps_the_appends_that_won` | - |
+| No retirement during a build | `rows_deleted_during_a_rebuild_stay_deleted_although_the_old_generation_folded_them` | 33 of 160 |
+| Retirement needs the tombstone's files folded | `row_deleted_in_an_uncovered_file_stays_deleted_after_a_fold_and_a_rebuild` | 10 of 160 |
+| Retirement needs every shard to have applied it | `tombstone_stays_while_a_shard_has_not_applied_it` | 65 of 160 |
+| A delta starts at `covered_end` | `second_of_two_indexers_that_publish_one_interval_is_rejected` | 28 of 160 |
+| A run's generation is current | `delta_of_the_old_generation_is_rejected_after_the_swap` | 12 of 160 |
+| A merge replaces exactly its inputs | `merge_whose_inputs_a_fold_has_taken_is_rejected` | 1 of 40 |
+| A merge does not cross a fold's cut | `merge_replaces_exactly_its_inputs_and_never_crosses_a_fold_cut` | 0 of 40 |
+| A folded shard ignores the deltas below the cut | the same | 0 of 40 |
+| A fold belongs to its round | `shard_folds_once_and_only_in_its_own_round` | 1 of 40 |
+| Only the registered build publishes | `builder_that_wakes_after_it_was_abandoned_and_replaced_cannot_publish` | 0 of 40 |
+| A checkpoint's parent is the latest | `second_of_two_concurrent_checkpoints_is_rejected` | 7 of 40 |
+| Freshness probe | 36 tests | 40 of 40 |
+| The probe starts after the query arrives | `few_nodes_of_a_large_cluster_probe_the_store_and_all_stay_fresh` | 3 of 40 |
+| Sync of another writer's log entry | `retry_that_is_acknowledged_from_an_unsynced_entry_survives_a_power_failure` | - |
+| Sync of another writer's task marker | **None at first.** Now `task_marker_that_a_later_step_depends_on_survives_a_power_failure` | 0 of 40 |
+| GC waits for the fence (index objects) | `collector_that_pauses_before_its_deletes_harms_nothing` | - |
+| GC waits for the fence (data files) | `slow_upload_commits_within_the_staging_grace_whatever_the_retention` | - |
+| GC keeps a registered build's objects | `builder_that_pauses_across_the_fence_and_a_gc_round_still_publishes` | 29 of 40 |
+| GC keeps what old snapshots reference | `every_retained_snapshot_can_be_replayed_after_each_round` | 19 of 40 |
+| The full retention (halved) | `wrong_clocks_neither_shorten_nor_extend_the_retention` | 3 of 40 |
+| Ages on the store's clock | the same | 1 of 40 |
+| A missing object is explained by expiry | `pinned_query_whose_snapshot_expires_under_it_is_refused` | 2 of 40 |
+| Tombstones in the index scan | `owner_that_is_behind_the_coordinator_catches_up_before_it_answers` | 39 of 40 |
+| A speculative search is redone after a delete | the same | 9 of 40 |
+| Tombstones in uncovered files | `row_deleted_in_an_uncovered_file_stays_deleted_after_a_fold_and_a_rebuild` | 16 of 40 |
+| Deletion vectors in an exact search | `deletes_of_one_file_that_several_shards_fold_all_apply_to_exact_search` | 38 of 40 |
+| Deletion vectors in a rebuild | `table_whose_rows_were_all_deleted_finds_the_rows_appended_later` | 38 of 40 |
+| An overlay ends at the snapshot's `covered_end` | `promises_hold_under_random_faults` | 33 of 40 |
+| Checksum | `damage_to_any_object_gives_a_cold_node_an_error_or_the_right_answer` | 0 of 40 |
+
+Random faults are weakest on the fence and on stale builders, which need a long pause at one request. That is what the
+scripted races are for. The directory store's own `fsync` calls are invisible to the simulator; a unit test lists them.
+
+## Fuzzing
+
+One short run of each target, without a sanitizer. `request_body` ran 406,000 inputs in 200 s with no failure.
+`stored_object` runs about 40 inputs a second, and panicked after 1,816: a data file's layout with a valid checksum and a
+reversed byte range. That range is now an error. The target has not had a long run since.
