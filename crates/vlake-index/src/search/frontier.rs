@@ -71,12 +71,21 @@ impl Frontier {
         );
     }
 
-    /// The mean position of `nodes` among the visited nodes by priority, counted from 1.
-    pub fn compute_mean_rank(&self, nodes: impl Iterator<Item = u32>) -> Option<f32> {
+    /// The mean position of the nodes of `rows` among the visited nodes by priority, counted from 1.
+    /// `rows` are (score, node), best first. Rows with one score count once, at their best position,
+    /// or a run of duplicates would raise the target until all of it is scanned.
+    pub fn compute_mean_rank(&self, rows: impl Iterator<Item = (f32, u32)>) -> Option<f32> {
         let get_priority = |node: u32| self.priorities[node as usize];
         let visited: Vec<f32> = self.visited_nodes.iter().copied().map(get_priority).collect();
-        let mut ranked = Vec::with_capacity(nodes.size_hint().1.unwrap_or(0));
-        ranked.extend(nodes.map(get_priority));
+        let mut ranked: Vec<f32> = Vec::with_capacity(rows.size_hint().1.unwrap_or(0));
+        let mut previous_score = f32::NAN;
+        for (score, node) in rows {
+            match ranked.last_mut() {
+                Some(best) if score == previous_score => *best = best.max(get_priority(node)),
+                _ => ranked.push(get_priority(node)),
+            }
+            previous_score = score;
+        }
         (!ranked.is_empty())
             .then(|| 1.0 + count_greater_pairs(&visited, &ranked) as f32 / ranked.len() as f32)
     }

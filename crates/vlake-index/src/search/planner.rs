@@ -148,8 +148,7 @@ impl Search {
         self.k.max(MIN_SAMPLE_COUNT).min(self.samples.len())
     }
 
-    /// Among equal rows, those of the earliest cells come first, or a run of duplicates would raise
-    /// the targets until all of it is scanned.
+    /// Equal rows are ordered by their nodes, so the order does not depend on who scanned them.
     fn sort_best_samples(&mut self) {
         let get_key = |sample: &Sample| {
             let node = sample.cell_node.unwrap_or(!sample.cluster_node);
@@ -164,9 +163,12 @@ impl Search {
 
     /// Updates each level's target, opens branches, and returns the clusters and cells to visit.
     fn find_pending_nodes(&mut self, query: &Query<'_>) -> (Vec<u32>, Vec<u32>) {
-        let samples = self.samples[..self.get_best_sample_count()].iter();
-        let cell_rows = samples.clone().filter_map(|sample| Some((sample.key, sample.cell_node?)));
-        let cluster_rows = samples.map(|sample| (sample.key, sample.cluster_node));
+        let (samples, other_samples) = self.samples.split_at(self.get_best_sample_count());
+        let get_cell_row = |sample: &Sample| Some((sample.key, sample.cell_node?));
+        let cell_rows = samples.iter().filter_map(get_cell_row);
+        let last_key = samples.last().map(|sample| sample.key);
+        let tied_samples = other_samples.iter().filter(|sample| Some(sample.key) == last_key);
+        let cluster_rows = samples.iter().map(|sample| (sample.key, sample.cluster_node));
         let branch_rows =
             cluster_rows.clone().map(|(key, node)| (key, self.cluster_nodes[node as usize].1));
         self.rule.measure_novelty(query, &self.cells, cell_rows.clone());
@@ -191,6 +193,7 @@ impl Search {
             }
         }
         self.rule.update_target(&CLUSTER_RULE, &mut self.clusters, cluster_rows);
+        let cell_rows = cell_rows.chain(tied_samples.filter_map(get_cell_row));
         self.rule.update_target(&CELL_RULE, &mut self.cells, cell_rows);
         (self.clusters.find_pending(), self.cells.find_pending())
     }

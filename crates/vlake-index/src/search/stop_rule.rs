@@ -108,7 +108,7 @@ impl StopRule {
     ) {
         let bonus = frontier.measure_bonus(best_rows.clone().take(BONUS_SAMPLE_COUNT));
         frontier.update_priorities(bonus.map(|bonus| BONUS_FACTOR * bonus));
-        let mean_rank = frontier.compute_mean_rank(best_rows.map(|(_, node)| node)).unwrap_or(0.0);
+        let mean_rank = frontier.compute_mean_rank(best_rows).unwrap_or(0.0);
         let ranked_count =
             self.interpolate(rule.multiplier) * mean_rank.powf(self.interpolate(RANK_EXPONENT));
         let initial_count =
