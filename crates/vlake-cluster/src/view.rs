@@ -78,16 +78,21 @@ impl View {
         owners
     }
 
-    /// The members that should have `key` loaded: its owners, and those that become owners when
-    /// a member finishes warming or draining.
+    /// The members that own `key` once all have finished warming or draining. Only these load it,
+    /// so a member's share is the same whether the others started before it or with it.
+    pub fn select_assignees(&self, role: Role, key: u64, replica_count: usize) -> Vec<&Member> {
+        let mut assignees = self.rank_members(role, key);
+        assignees.retain(|member| member.state != MemberState::Draining);
+        assignees.truncate(replica_count);
+        assignees
+    }
+
+    /// The owners of `key`, then its other assignees.
     pub fn select_holders(&self, role: Role, key: u64, replica_count: usize) -> Vec<&Member> {
-        let mut holders = self.rank_members(role, key);
-        let mut ready_count = 0;
-        holders.retain(|member| {
-            let is_holder = ready_count < replica_count;
-            ready_count += usize::from(member.state == MemberState::Ready);
-            is_holder
-        });
+        let mut holders = self.select_owners(role, key, replica_count);
+        let mut assignees = self.select_assignees(role, key, replica_count);
+        assignees.retain(|assignee| !holders.contains(assignee));
+        holders.append(&mut assignees);
         holders
     }
 

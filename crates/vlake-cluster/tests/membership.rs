@@ -217,13 +217,26 @@ fn keys_spread_evenly_and_only_move_to_a_new_member() {
 fn holders_include_the_owners_before_and_after_each_transition() {
     use MemberState::{Draining, Ready, Warming};
     let view = create_view(&[Ready, Ready, Ready, Warming, Draining]);
-    let later_views =
-        [&[Ready, Ready, Ready, Ready, Draining][..], &[Ready; 3], &[Ready; 4]].map(create_view);
+    let later_views = [&[Ready, Ready, Ready, Ready, Draining][..], &[Ready; 4]].map(create_view);
     for key in 0..200 {
         assert!(!list_owners(&view, key).contains(&"host:3".to_owned()));
         let holders = view.select_holders(Role::Query, key, 2);
         for owner in later_views.iter().chain([&view]).flat_map(|view| list_owners(view, key)) {
             assert!(holders.iter().any(|holder| *holder.address == owner));
+        }
+    }
+}
+
+#[test]
+fn assignees_do_not_depend_on_which_members_have_finished_warming() {
+    use MemberState::{Ready, Warming};
+    let ready_view = create_view(&[Ready; 5]);
+    for states in [[Warming; 5], [Ready, Warming, Warming, Ready, Warming]] {
+        let view = create_view(&states);
+        for key in 0..200 {
+            let assignees = view.select_assignees(Role::Query, key, 2);
+            let addresses: Vec<_> = assignees.iter().map(|it| it.address.to_string()).collect();
+            assert_eq!(addresses, list_owners(&ready_view, key));
         }
     }
 }

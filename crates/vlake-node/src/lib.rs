@@ -17,6 +17,7 @@ use std::time::Duration;
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::timeout;
 use vlake_api::{ClusterStatus, NodeStatus};
 use vlake_catalog::{Catalog, Snapshot, Table};
 use vlake_cluster::{Cluster, Member, MemberState, Role, Transport};
@@ -206,8 +207,11 @@ impl Node {
 }
 
 async fn warm_up(query_engine: QueryEngine, cluster: Cluster, is_ready: watch::Sender<bool>) {
-    query_engine.wait_until_warm().await;
+    /// Without its optional shards a node calls their owners, which costs more CPU time.
+    const OPTIONAL_SHARD_TIMEOUT: Duration = Duration::from_secs(30);
+    query_engine.wait_for_own_shards().await;
     cluster.set_state(MemberState::Ready).await;
+    timeout(OPTIONAL_SHARD_TIMEOUT, query_engine.wait_until_warm()).await.ok();
     is_ready.send_replace(true);
 }
 

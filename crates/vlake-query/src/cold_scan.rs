@@ -1,8 +1,10 @@
 //! Scans the clusters of one search round on this node, and loads whatever is missing for that.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future;
+use tokio::sync::OnceCell;
 use vlake_core::{Error, Result};
 use vlake_index::{
     MissingSections, Model, Part, Probe, Query, Refine, RefineSection, Round, RoundResult, Rows,
@@ -14,6 +16,7 @@ use crate::index_view::IndexView;
 use crate::loader::{Item, Loader, MemoryCache, get_range_size, split_by_size};
 use crate::resident_scan::DiskReaders;
 use crate::shard::{Overlays, Shard};
+use crate::weak_map::ObjectKey;
 
 /// A segment of a probed cluster, with the sections that are not resident in its shard.
 struct ProbedSegment {
@@ -62,14 +65,30 @@ impl ProbedSegment {
             + u64::from(needs_refine) * get_range_size(refine)
     }
 
+    fn create_cache_key(&self, range: &Range<u64>) -> (ObjectKey, Item) {
+        (self.shard.key.clone(), Item::Offset(range.start))
+    }
+
+    fn is_scan_on_disk(&self, loader: &Loader) -> bool {
+        loader.is_on_disk(&self.shard.key, &self.get_info().scan)
+    }
+
+    fn needs_store_for_scan(&self, loader: &Loader) -> bool {
+        self.shard.scans.is_none()
+            && !self.is_scan_on_disk(loader)
+            && loader
+                .sections
+                .get::<ScanSection>(&self.create_cache_key(&self.get_info().scan))
+                .is_none()
+    }
+
     fn find_cached_sections(&mut self, cache: &MemoryCache) {
         let SegmentInfo { scan, refine, .. } = self.get_info().clone();
-        let create_key = |offset| (self.shard.key.clone(), Item::Offset(offset));
         if self.shard.scans.is_none() {
-            self.scan = cache.get(&create_key(scan.start));
+            self.scan = cache.get(&self.create_cache_key(&scan));
         }
         if self.shard.refines.is_none() && !self.is_refine_on_disk {
-            self.refine = cache.get(&create_key(refine.start));
+            self.refine = cache.get(&self.create_cache_key(&refine));
         }
     }
 }
@@ -110,6 +129,15 @@ impl Batch {
         self.index.scan_parts(&mut Query::new(&self.model, &self.vector), &self.round, &parts)
     }
 
+    /// Blocks. Returns whether all scan sections are loaded.
+    fn read_disk_scans(&mut self, loader: &Loader) -> bool {
+        self.segments.iter_mut().filter(|segment| segment.get_scan().is_none()).all(|segment| {
+            segment.scan =
+                loader.read_disk_section(&self.model, &segment.shard.key, segment.get_info());
+            segment.scan.is_some()
+        })
+    }
+
     async fn load_and_scan(mut self, context: &Context<'_>) -> Result<RoundResult> {
         let (engine, model) = (context.engine, self.model.clone());
         let (loader, model) = (&engine.loader, &*model);
@@ -119,24 +147,34 @@ impl Batch {
             _ => Some(engine.read_budget.reserve(size_bytes as usize).await),
         };
         self.segments.iter_mut().for_each(|segment| segment.find_cached_sections(&loader.sections));
-        let mut scan_loads = Vec::new();
-        for segment in self.segments.iter_mut().filter(|segment| segment.get_scan().is_none()) {
-            scan_loads.push(async move {
-                let load =
-                    loader.load_section(context, model, &segment.shard.key, segment.get_info());
-                segment.scan = Some(load.await?);
-                Result::<_>::Ok(())
-            });
-        }
-        future::try_join_all(scan_loads).await?;
+        // The scan's own job reads the disk cache, which saves a thread handoff for each section.
+        let mut trusts_disk = true;
         loop {
-            let disk = loader.disk.clone();
+            let mut scan_loads = Vec::new();
+            for segment in self.segments.iter_mut().filter(|segment| {
+                segment.get_scan().is_none() && !(trusts_disk && segment.is_scan_on_disk(loader))
+            }) {
+                scan_loads.push(async move {
+                    let (key, info) = (&segment.shard.key, segment.get_info());
+                    segment.scan = Some(loader.load_section(context, model, key, info).await?);
+                    Result::<_>::Ok(())
+                });
+            }
+            future::try_join_all(scan_loads).await?;
+            let engine = engine.clone();
+            let scan = move || {
+                let disk = DiskReaders::new(engine.loader.disk.clone());
+                (self.read_disk_scans(&engine.loader).then(|| self.scan(&disk)), self)
+            };
             let result;
-            (result, self) =
-                context.compute(move || (self.scan(&DiskReaders::new(disk)), self)).await;
+            (result, self) = context.compute(scan).await;
             let missing_indexes = match result {
-                Ok(result) => return Ok(result),
-                Err(missing) => missing.part_indexes,
+                Some(Ok(result)) => return Ok(result),
+                Some(Err(missing)) => missing.part_indexes,
+                None => {
+                    trusts_disk = false;
+                    continue;
+                }
             };
             let mut refine_loads = Vec::new();
             for (index, segment) in self.segments.iter_mut().enumerate() {
@@ -181,7 +219,7 @@ impl IndexView {
             segments,
             overlays,
         };
-        let (mut segments, mut overlays, mut result) = (vec![], vec![], RoundResult::default());
+        let (mut segments, mut overlays, mut incomplete_overlays) = (vec![], vec![], vec![]);
         for (probe_index, probe) in round.probes.iter().enumerate() {
             let shard = &shards[shard_indexes.partition_point(|&i| i < get_shard_index(probe))];
             let segment_indexes = shard.find_segments(probe.cluster);
@@ -191,26 +229,45 @@ impl IndexView {
             if shard.overlays.file_ids.end >= self.covered_end {
                 overlays.push((probe_index, shard.overlays.clone()));
             } else {
-                let size_bytes = self.estimate_overlay_size_bytes(model);
-                let _reservation = engine.read_budget.reserve(size_bytes).await;
-                let overlay = self.load_cluster_overlay(context, shard, probe.cluster).await?;
-                let batch = create_batch(vec![], vec![(probe_index, overlay)]);
-                result.merge(batch.load_and_scan(context).await?);
+                incomplete_overlays.push((probe_index, shard));
             }
         }
 
+        // In separate batches, the reads of refine sections overlap those of scan sections.
+        let (absent_segments, present_segments): (Vec<_>, Vec<_>) =
+            segments.into_iter().partition(|segment| segment.needs_store_for_scan(&engine.loader));
         let max_batch_bytes = engine.read_budget.get_capacity_bytes() as u64 / 4;
-        let groups = split_by_size(&segments, max_batch_bytes, ProbedSegment::get_load_size_bytes);
-        let group_sizes: Vec<usize> = groups.iter().map(|group| group.len()).collect();
-        let mut scans = Vec::new();
-        for size in group_sizes.into_iter().skip(1).rev() {
-            let group = segments.split_off(segments.len() - size);
-            scans.push(create_batch(group, vec![]).load_and_scan(context));
+        let mut batches = Vec::new();
+        for mut segments in [present_segments, absent_segments] {
+            let groups =
+                split_by_size(&segments, max_batch_bytes, ProbedSegment::get_load_size_bytes);
+            let group_sizes: Vec<usize> = groups.iter().map(|group| group.len()).collect();
+            for size in group_sizes {
+                let group = segments.drain(..size).collect();
+                batches.push(create_batch(group, std::mem::take(&mut overlays)));
+            }
         }
-        scans.push(create_batch(segments, overlays).load_and_scan(context));
-        for partial_result in future::try_join_all(scans).await? {
-            result.merge(partial_result);
+        if !overlays.is_empty() {
+            batches.push(create_batch(vec![], overlays));
         }
-        Ok(result)
+        let scans = batches.into_iter().map(|batch| batch.load_and_scan(context));
+
+        // All clusters of the round share one read of each delta's directory.
+        let deltas = OnceCell::new();
+        let mut overlay_scans = Vec::new();
+        for (probe_index, shard) in incomplete_overlays {
+            let (cluster, deltas) = (round.probes[probe_index].cluster, &deltas);
+            overlay_scans.push(async move {
+                let size_bytes = self.estimate_overlay_size_bytes(model);
+                let _reservation = engine.read_budget.reserve(size_bytes).await;
+                let overlay = self.load_cluster_overlay(context, shard, cluster, deltas).await?;
+                create_batch(vec![], vec![(probe_index, overlay)]).load_and_scan(context).await
+            });
+        }
+        let scans = future::try_join_all(scans.collect::<Vec<_>>());
+        let results = future::try_join(scans, future::try_join_all(overlay_scans)).await?;
+        let mut merged = RoundResult::default();
+        results.0.into_iter().chain(results.1).for_each(|result| merged.merge(result));
+        Ok(merged)
     }
 }

@@ -14,7 +14,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use vlake_api::{BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse};
 use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, Snapshot};
 use vlake_cluster::{Cluster, Role, Service};
-use vlake_core::{Environment, FileId, MemoryBudget, Priority, Result};
+use vlake_core::{Environment, ErrorKind, FileId, MemoryBudget, Priority, Result};
 use vlake_storage::{DiskCache, Store};
 
 use crate::admission::Admission;
@@ -22,14 +22,15 @@ use crate::fan_out::PeerLoads;
 use crate::hints::Change;
 use crate::index_view::ModelSlot;
 use crate::loader::Loader;
+use crate::pacer::ReadPacer;
 use crate::recall_monitor::Sampler;
-use crate::residency::{MemoryUsage, Planner};
+use crate::residency::{MemoryUsage, Need, Planner};
 use crate::shard::ShardSlot;
 use crate::table::TableState;
 use crate::uncovered::FileSlot;
 use crate::weak_map::{ObjectKey, WeakMap};
 use crate::{
-    QueryOptions, admission, calibration, coordinator, hints, index_search, recall_monitor,
+    QueryOptions, admission, calibration, coordinator, hints, recall_monitor, remote_round,
     residency, table, uncovered,
 };
 
@@ -66,6 +67,7 @@ impl QueryEngine {
             read_budget: MemoryBudget::new(memory.read_buffer_bytes),
             exact_read_limit: MemoryBudget::new(memory.read_buffer_bytes / 2),
             planner: Planner::default(),
+            pacer: ReadPacer::new(),
             peer_loads: PeerLoads::default(),
             admission: Admission::new(&options),
             sampler: Sampler::default(),
@@ -79,10 +81,11 @@ impl QueryEngine {
         engine.spawn_background(recall_monitor::run_monitor(engine.clone()));
         engine.spawn_background(residency::run_planner(engine.clone()));
         if engine.is_query_node {
-            index_search::register_service(&engine);
+            remote_round::register_service(&engine);
             uncovered::register_service(&engine);
             hints::register_services(&engine);
             calibration::register_service(&engine);
+            engine.spawn_background(engine.clone().run_pacer());
             engine.spawn_background(engine.clone().run_table_discovery());
         }
         Self { _shutdown_guard: Arc::new(engine.shutdown.clone().drop_guard()), engine }
@@ -113,8 +116,13 @@ impl QueryEngine {
 
     /// Returns when this node has loaded its share of every table, as far as its memory allows.
     /// Queries are answered meanwhile. Does not return while the store is unavailable.
+    pub async fn wait_for_own_shards(&self) {
+        self.engine.wait_until_warm(Need::Owned).await;
+    }
+
+    /// As [`Self::wait_for_own_shards`], and also for all other shards if the whole index fits.
     pub async fn wait_until_warm(&self) {
-        self.engine.wait_until_warm().await;
+        self.engine.wait_until_warm(Need::Optional).await;
     }
 
     /// Returns when the other query nodes have loaded their shares, or after `timeout`. A node
@@ -183,6 +191,7 @@ pub(crate) struct Engine {
     /// Apart from `read_budget`, so that a cold probe does not wait behind the load of a shard.
     pub warm_up_budget: MemoryBudget,
     pub planner: Planner,
+    pub pacer: ReadPacer,
     pub peer_loads: PeerLoads,
     pub admission: Admission,
     pub sampler: Sampler,
@@ -240,7 +249,7 @@ impl Engine {
         self.tables.load().values().cloned().collect()
     }
 
-    pub async fn wait_until_warm(self: &Arc<Self>) {
+    pub async fn wait_until_warm(self: &Arc<Self>, need: Need) {
         if !self.is_query_node {
             return;
         }
@@ -248,10 +257,14 @@ impl Engine {
             tracing::warn!(%error, "could not list the tables to warm");
             sleep(self.options.retry_interval).await;
         }
-        self.planner.wait_until_loaded().await;
+        self.planner.wait_until_loaded(need).await;
         for table in self.list_open_tables() {
             table.load_head(self).await;
         }
+    }
+
+    async fn run_pacer(self: Arc<Self>) {
+        self.pacer.run_sampling(&**self.loader.get_store()).await;
     }
 
     async fn run_table_discovery(self: Arc<Self>) {
@@ -264,12 +277,15 @@ impl Engine {
     }
 
     async fn open_all_tables(self: &Arc<Self>) -> Result<()> {
+        let mut is_complete = true;
         for name in self.catalog.list_tables().await? {
             // One table that is damaged or was dropped meanwhile must not keep the others cold.
             if let Err(error) = self.open_table(&name).await {
                 tracing::warn!(table = name, %error, "could not open a table");
+                is_complete &= error.kind() != ErrorKind::Unavailable;
             }
         }
+        self.planner.record_table_listing(is_complete);
         Ok(())
     }
 }

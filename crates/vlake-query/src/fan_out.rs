@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use futures::FutureExt;
 use futures::future::{self, BoxFuture, Either};
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout};
-use vlake_cluster::{Address, Role, View};
+use vlake_cluster::{Address, Member, Role, View};
 use vlake_core::{ErrorKind, Priority, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -28,7 +28,7 @@ const HEDGE_LATENCY_FACTOR: u32 = 4;
 const LATENCY_WINDOW_SIZE: u32 = 128;
 
 /// The same in every generation, so that a swap moves no shard to another node.
-pub(crate) fn compute_shard_key(table_uuid: u128, shard: usize) -> u64 {
+fn compute_shard_key(table_uuid: u128, shard: usize) -> u64 {
     xxh3_64_with_seed(&table_uuid.to_le_bytes(), shard as u64)
 }
 
@@ -40,21 +40,45 @@ pub(crate) fn is_holder(engine: &Engine, members: &View, key: u64) -> bool {
 
 /// The reachable owners of `key`, or none if this node is an owner itself.
 pub(crate) fn select_remote_owners(engine: &Engine, members: &View, key: u64) -> Vec<Address> {
-    let owners = members.select_owners(Role::Query, key, engine.options.replica_count);
-    if owners.iter().any(|member| member.address == *engine.cluster.get_address()) {
-        return Vec::new();
-    }
-    owners.iter().filter(|member| member.is_reachable).map(|peer| peer.address.clone()).collect()
+    let placement = Placement::new(engine, members, key);
+    if placement.is_owner { Vec::new() } else { placement.remote_owners }
 }
 
-/// Caches [`select_remote_owners`] for the shards of one table.
+/// Where a shard or file is, as seen from this node.
+pub(crate) struct Placement {
+    /// Only the reachable ones.
+    pub remote_owners: Vec<Address>,
+    /// Whether other nodes send their scans here.
+    pub is_owner: bool,
+    /// Whether this node should load it.
+    pub is_assignee: bool,
+}
+
+impl Placement {
+    fn new(engine: &Engine, members: &View, key: u64) -> Self {
+        let replica_count = engine.options.replica_count;
+        let is_local = |member: &&Member| member.address == *engine.cluster.get_address();
+        let owners = members.select_owners(Role::Query, key, replica_count);
+        let remote_owners = owners.iter().filter(|owner| owner.is_reachable && !is_local(owner));
+        Self {
+            remote_owners: remote_owners.map(|owner| owner.address.clone()).collect(),
+            is_owner: owners.iter().any(is_local),
+            is_assignee: members
+                .select_assignees(Role::Query, key, replica_count)
+                .iter()
+                .any(is_local),
+        }
+    }
+}
+
+/// Caches the placements of the shards of one table.
 #[derive(Default)]
 pub(crate) struct ShardOwners(ArcSwapOption<OwnerTable>);
 
 pub(crate) struct OwnerTable {
     view_version: u64,
     table_uuid: u128,
-    pub owners: Vec<Vec<Address>>,
+    pub placements: Vec<Placement>,
 }
 
 impl ShardOwners {
@@ -62,16 +86,14 @@ impl ShardOwners {
         let members = engine.cluster.get_view();
         if let Some(table) = self.0.load_full()
             && (table.view_version, table.table_uuid) == (members.version, table_uuid)
-            && table.owners.len() >= shard_count
+            && table.placements.len() >= shard_count
         {
             return table;
         }
-        let owners = (0..shard_count)
-            .map(|shard| {
-                select_remote_owners(engine, &members, compute_shard_key(table_uuid, shard))
-            })
+        let placements = (0..shard_count)
+            .map(|shard| Placement::new(engine, &members, compute_shard_key(table_uuid, shard)))
             .collect();
-        let table = Arc::new(OwnerTable { view_version: members.version, table_uuid, owners });
+        let table = Arc::new(OwnerTable { view_version: members.version, table_uuid, placements });
         self.0.store(Some(table.clone()));
         table
     }
@@ -138,7 +160,7 @@ impl Drop for Call<'_> {
 
 /// Work that any node can do for any subset of its items.
 pub(crate) trait Work: Sync {
-    type Item: Copy + Send + Sync;
+    type Item: Copy + PartialEq + Send + Sync;
     type Output: Send;
 
     fn run_locally(
@@ -151,6 +173,16 @@ pub(crate) trait Work: Sync {
         peer: &Address,
         items: Vec<Self::Item>,
     ) -> impl Future<Output = Result<Self::Output>> + Send;
+
+    /// As [`Self::run_on_peer`], for items that have another owner. The peer may decline those that
+    /// it has not loaded yet, which are returned beside the output for the others.
+    fn offer_to_peer(
+        &self,
+        peer: &Address,
+        items: Vec<Self::Item>,
+    ) -> impl Future<Output = Result<(Self::Output, Vec<Self::Item>)>> + Send {
+        self.run_on_peer(peer, items).map_ok(|output| (output, Vec::new()))
+    }
 }
 
 /// An item with the peers that own it.
@@ -228,30 +260,41 @@ async fn call_with_hedging<'a, W: Work>(
         }
     };
     let items = group.iter().map(|(item, _)| *item).collect();
-    let mut primary = std::pin::pin!(work.run_on_peer(peer, items));
+    let mut primary = std::pin::pin!(async {
+        let (output, declined_items) = match has_replica {
+            true => work.offer_to_peer(peer, items).await?,
+            false => (work.run_on_peer(peer, items).await?, Vec::new()),
+        };
+        call.record_success();
+        if declined_items.is_empty() {
+            return Ok(vec![output]);
+        }
+        let declined_group = group.iter().filter(|(item, _)| declined_items.contains(item));
+        let declined_group = declined_group.copied().collect();
+        let mut outputs =
+            distribute_work(context, work, declined_group, tried_peers.clone()).await?;
+        outputs.push(output);
+        Result::<_>::Ok(outputs)
+    });
+    let call_next_owners = || distribute_work(context, work, group.clone(), tried_peers.clone());
 
     match timeout(hedge_delay, &mut primary).await {
-        Ok(Ok(output)) => {
-            call.record_success();
-            Ok(vec![output])
-        }
+        Ok(Ok(outputs)) => Ok(outputs),
         // Reading the store instead would add load to a cluster that has too much.
         Ok(Err(error)) if error.kind() == ErrorKind::Overloaded && !has_replica => Err(error),
         Ok(Err(error)) => {
             tracing::debug!(%peer, %error, "owner failed");
             metrics::counter!("vlake_query_failovers_total").increment(1);
             call.penalize_peer(options.peer_penalty);
-            distribute_work(context, work, group, tried_peers).await
+            call_next_owners().await
         }
         Err(_late) => {
             metrics::counter!("vlake_query_hedges_total").increment(1);
-            match future::select(primary, distribute_work(context, work, group, tried_peers)).await
-            {
-                Either::Left((Ok(output), _)) => {
-                    call.record_success();
-                    Ok(vec![output])
-                }
+            match future::select(primary, call_next_owners()).await {
+                Either::Left((Ok(outputs), _)) => Ok(outputs),
                 Either::Left((Err(_), hedge)) => hedge.await,
+                // A replica that refuses or fails says nothing about the first owner.
+                Either::Right((Err(error), primary)) if has_replica => primary.await.or(Err(error)),
                 Either::Right((outputs, _)) => {
                     call.penalize_peer(options.peer_penalty);
                     outputs

@@ -15,6 +15,7 @@ use vlake_core::{Error, Priority, Result, SnapshotId};
 use crate::engine::{Context, Engine};
 use crate::fan_out::CALL_TIMEOUT;
 use crate::index_view::IndexView;
+use crate::residency::Need;
 use crate::table::{self, TableState};
 use crate::uncovered::{compute_file_key, get_file_slot, is_broadcast};
 
@@ -76,7 +77,7 @@ pub(crate) fn register_services(engine: &Arc<Engine>) {
     engine.register_handler(&WARM_FILE, receive_file);
     engine.register_handler(&WARM_INDEX, receive_change);
     engine.register_handler(&WAIT_UNTIL_WARM, |engine, ()| async move {
-        engine.wait_until_warm().await;
+        engine.wait_until_warm(Need::Owned).await;
         Ok(())
     });
 }
@@ -191,7 +192,7 @@ async fn receive_change(engine: Arc<Engine>, (origin, change): (Origin, Change))
                 Result::<_>::Ok(create_pending_index(generation))
             };
             table.retain_pending_index(Some(shard), apply_fold()?);
-            engine.planner.wait_until_loaded().await;
+            engine.planner.wait_until_loaded(Need::Optional).await;
             // Again, with the deltas that were published during the load.
             apply_fold()?.load_held_shards(&context, None).await
         }
@@ -200,7 +201,7 @@ async fn receive_change(engine: Arc<Engine>, (origin, change): (Origin, Change))
             table.retain_pending_index(None, index.clone());
             // Every node routes, whether or not it holds a shard.
             index.load_model(&context).await?;
-            engine.planner.wait_until_loaded().await;
+            engine.planner.wait_until_loaded(Need::Optional).await;
             Ok(())
         }
     }

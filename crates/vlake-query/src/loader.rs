@@ -12,7 +12,7 @@ use rustc_hash::FxBuildHasher;
 use vlake_catalog::RunObject;
 use vlake_core::{ErrorKind, FileId, Result};
 use vlake_index::{ClusterId, Model, RefineSection, ScanSection, SegmentInfo};
-use vlake_storage::{DiskCache, Store};
+use vlake_storage::{CacheKey, DiskCache, Store};
 
 use crate::QueryOptions;
 use crate::engine::Context;
@@ -127,6 +127,10 @@ impl MemoryCache {
         self.0.get(key)?.value.downcast().ok()
     }
 
+    fn insert<T: Any + Send + Sync>(&self, key: (ObjectKey, Item), value: Arc<T>, size_bytes: u64) {
+        self.0.insert(key, CacheEntry { value, size_bytes, read_count: 0 });
+    }
+
     /// `load` returns the value and its size. Its reads count for every query that waits for it.
     pub async fn get_or_load<'a, T: Any + Send + Sync, Load>(
         &self,
@@ -216,6 +220,21 @@ impl Loader {
             .await
     }
 
+    /// Blocks. Returns `None` unless the disk cache has the section intact.
+    pub fn read_disk_section<S: Section>(
+        &self,
+        model: &Model,
+        key: &ObjectKey,
+        info: &SegmentInfo,
+    ) -> Option<Arc<S>> {
+        let range = S::get_range(info);
+        let bytes = self.disk.as_ref()?.read_value(&format_disk_key(key, &range))?;
+        let section = Arc::new(S::open(model, info, bytes).ok()?);
+        let cache_key = (key.clone(), Item::Offset(range.start));
+        self.sections.insert(cache_key, section.clone(), get_range_size(&range));
+        Some(section)
+    }
+
     /// Loads adjacent segments with one read, for residency, and leaves them in the disk cache.
     /// The second list is empty unless `keeps_refine` is set.
     pub async fn load_segments(
@@ -285,8 +304,8 @@ impl Loader {
     }
 }
 
-pub(crate) fn format_disk_key(key: &ObjectKey, range: &Range<u64>) -> String {
-    format!("{:x}/{}@{}", key.table_uuid, key.path, range.start)
+pub(crate) fn format_disk_key(key: &ObjectKey, range: &Range<u64>) -> CacheKey {
+    CacheKey::new(key.table_uuid, &key.path, range.start)
 }
 
 fn open_sections<S: Section>(

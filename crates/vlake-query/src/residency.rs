@@ -2,16 +2,21 @@
 //!
 //! Memory is granted in this order, in each step to current base runs before pending ones:
 //!
-//! 1. the scan sections of the shards that this node owns or is about to own;
+//! 1. the scan sections of the shards that are assigned to this node, and of those that it has
+//!    loaded and serves until their assignees are ready;
 //! 2. their refine sections, which otherwise come from the disk cache;
 //! 3. all other shards, if every table's whole index fits, so that no query needs a peer;
 //! 4. what is loaded already for superseded snapshots that are still in use.
 //!
-//! The section cache gets the rest, and serves whatever is not resident.
+//! The section cache gets the rest, and serves whatever is not resident. Assigned shards are loaded
+//! first, and all loads are paced (`pacer`).
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::future::{AbortHandle, abortable};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -19,17 +24,29 @@ use vlake_core::{Priority, Result};
 use vlake_index::SegmentInfo;
 
 use crate::engine::{Context, Engine};
-use crate::fan_out::{compute_shard_key, is_holder};
 use crate::index_view::IndexView;
-use crate::loader::{CONCURRENT_READ_COUNT, get_range_size, split_by_size};
+use crate::loader::{CONCURRENT_READ_COUNT, format_disk_key, get_range_size, split_by_size};
 use crate::shard::{Shard, ShardSlot};
 use crate::table::TableState;
+use crate::weak_map::ObjectKey;
+
+/// Why a node holds a shard, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Need {
+    /// Other nodes depend on it.
+    Owned,
+    /// It only saves calls to its owners.
+    Optional,
+}
 
 /// Requests for a plan are numbered, so that a caller can wait for one that began after its own.
 #[derive(Default)]
 pub(crate) struct Planner {
     requested: watch::Sender<u64>,
-    completed: watch::Sender<u64>,
+    /// By [`Need`].
+    completed: [watch::Sender<u64>; 2],
+    /// Until all tables are open, the disk cache may hold objects that no view refers to yet.
+    knows_all_tables: AtomicBool,
 }
 
 impl Planner {
@@ -37,11 +54,16 @@ impl Planner {
         self.requested.send_modify(|number| *number += 1);
     }
 
-    /// Returns when nothing is left to load, apart from what has just failed.
-    pub async fn wait_until_loaded(&self) {
+    /// Returns when nothing as urgent as `need` is left to load, apart from what has just failed.
+    pub async fn wait_until_loaded(&self, need: Need) {
         self.request_plan();
         let requested = *self.requested.borrow();
-        drop(self.completed.subscribe().wait_for(|completed| *completed >= requested).await);
+        let mut completions = self.completed[need as usize].subscribe();
+        drop(completions.wait_for(|completed| *completed >= requested).await);
+    }
+
+    pub fn record_table_listing(&self, is_complete: bool) {
+        self.knows_all_tables.store(is_complete, Ordering::Relaxed);
     }
 }
 
@@ -94,12 +116,20 @@ impl Level {
     }
 }
 
+impl ShardSlot {
+    fn get_level(&self) -> Level {
+        self.get().map_or(Level::Directory, |shard| Level::get_current(&shard))
+    }
+}
+
 /// A shard that this node should hold.
 struct Demand {
     table: Arc<TableState>,
     index: Arc<IndexView>,
     shard: usize,
-    is_owned: bool,
+    need: Need,
+    /// False if the node only keeps what it has loaded.
+    is_loadable: bool,
 }
 
 impl Demand {
@@ -117,29 +147,70 @@ pub(crate) async fn run_planner(engine: Arc<Engine>) {
     let mut requests = engine.planner.requested.subscribe();
     let mut members = engine.cluster.watch_view();
     let context = Context::new(&engine, Priority::Background);
+    let retry_interval = engine.options.retry_interval;
+    let mut running_loads = FuturesUnordered::new();
+    let mut abort_handles: Vec<(usize, AbortHandle)> = Vec::new();
+    let mut cached_objects = None;
     loop {
         let request_number = *requests.borrow_and_update();
         members.mark_unchanged();
         let mut loads = plan_loads(&engine);
+        remove_superseded_objects(&engine, &mut cached_objects);
         let missing_count = loads.len();
-        let retry_interval = engine.options.retry_interval;
         loads.retain(|(demand, _)| {
             demand.get_slot().failed_at.lock().is_none_or(|time| time.elapsed() >= retry_interval)
         });
-        if !loads.is_empty() {
-            // Only a few, so that a more urgent demand does not wait for a whole generation.
-            loads.truncate(CONCURRENT_READ_COUNT);
-            future::join_all(loads.into_iter().map(|load| run_load(&context, load))).await;
-            continue;
+        let has_failed_loads = loads.len() < missing_count;
+        let first_need = loads.iter().map(|(demand, _)| demand.need).min();
+        for need in [Need::Owned, Need::Optional] {
+            if first_need.is_none_or(|first_need| first_need > need) {
+                engine.planner.completed[need as usize].send_replace(request_number);
+            }
         }
-        engine.planner.completed.send_replace(request_number);
+        loads.retain(|(demand, _)| Some(demand.need) == first_need);
+        // A member that joins takes shards away, perhaps while they are being loaded.
+        abort_handles.retain(|(slot_id, handle)| {
+            let is_planned = loads.iter().any(|(it, _)| get_slot_id(it.get_slot()) == *slot_id);
+            if !is_planned {
+                handle.abort();
+            }
+            is_planned
+        });
+        for load in loads {
+            let slot_id = get_slot_id(load.0.get_slot());
+            if abort_handles.len() < CONCURRENT_READ_COUNT
+                && abort_handles.iter().all(|(running_id, _)| *running_id != slot_id)
+            {
+                let (load, handle) = abortable(run_load(&context, load));
+                running_loads.push(load);
+                abort_handles.push((slot_id, handle));
+            }
+        }
         tokio::select! {
             biased;
+            Some(outcome) = running_loads.next() => {
+                abort_handles.retain(|(slot_id, _)| Ok(*slot_id) != outcome);
+            }
             _ = requests.changed() => {}
             _ = members.changed() => {}
-            () = sleep(retry_interval), if missing_count > 0 => {}
+            () = sleep(retry_interval), if has_failed_loads => {}
         }
     }
+}
+
+/// Removes the base runs that no view refers to from the disk cache. `cached_objects` holds those
+/// that were in use at the previous call.
+fn remove_superseded_objects(engine: &Engine, cached_objects: &mut Option<FxHashSet<ObjectKey>>) {
+    let Some(disk) = &engine.loader.disk else { return };
+    if !engine.planner.knows_all_tables.load(Ordering::Relaxed) {
+        return;
+    }
+    let objects: FxHashSet<_> = engine.shards.list_keys().into_iter().map(|(key, _)| key).collect();
+    if cached_objects.as_ref().is_none_or(|previous| !previous.is_subset(&objects)) {
+        let keys: Vec<_> = objects.iter().map(|key| format_disk_key(key, &(0..0))).collect();
+        engine.spawn_background(disk.retain_objects(&keys));
+    }
+    *cached_objects = Some(objects);
 }
 
 /// Current base runs come before pending ones.
@@ -155,23 +226,20 @@ fn list_demands(engine: &Engine, capacity_bytes: u64) -> Vec<Demand> {
         index.generation.bases.iter().map(|base| base.object.size_bytes).sum::<u64>()
     };
     let current_bytes: u64 = current.iter().map(measure_index).sum();
-    let members = engine.cluster.get_view();
     let (mut demands, mut listed_slots) = (Vec::new(), FxHashSet::default());
     for entry in current.iter().chain(&pending) {
         let holds_all = current_bytes.max(measure_index(entry)) <= capacity_bytes;
         let (table, index) = entry;
-        for (shard, slot) in index.slots.iter().enumerate() {
-            if !listed_slots.insert(get_slot_id(slot)) {
-                continue;
-            }
-            let key = compute_shard_key(index.snapshot.get_uuid(), shard);
-            let is_owned = is_holder(engine, &members, key);
-            if is_owned || holds_all {
+        let owners = table.shard_owners.get(engine, index.snapshot.get_uuid(), index.slots.len());
+        for (shard, (slot, placement)) in index.slots.iter().zip(&owners.placements).enumerate() {
+            let is_owned = placement.is_assignee || placement.is_owner && slot.is_warm();
+            if listed_slots.insert(get_slot_id(slot)) && (is_owned || holds_all) {
                 demands.push(Demand {
                     table: table.clone(),
                     index: index.clone(),
                     shard,
-                    is_owned,
+                    need: if is_owned { Need::Owned } else { Need::Optional },
+                    is_loadable: placement.is_assignee || holds_all,
                 });
             }
         }
@@ -202,22 +270,25 @@ fn plan_loads(engine: &Engine) -> Vec<(Demand, Level)> {
             *granted = level;
         }
     };
-    for (is_owned, level) in
-        [(true, Level::Scan), (true, Level::ScanAndRefine), (false, Level::ScanAndRefine)]
-    {
-        for demand in demands.iter().filter(|demand| demand.is_owned == is_owned) {
-            grant_level(demand.get_slot(), level);
+    for (need, level) in [
+        (Need::Owned, Level::Scan),
+        (Need::Owned, Level::ScanAndRefine),
+        (Need::Optional, Level::ScanAndRefine),
+    ] {
+        for demand in demands.iter().filter(|demand| demand.need == need) {
+            let slot = demand.get_slot();
+            grant_level(slot, if demand.is_loadable { level } else { level.min(slot.get_level()) });
         }
     }
     for slot in slots.iter().filter(|slot| !slot.is_held()) {
-        grant_level(slot, slot.get().map_or(Level::Directory, |shard| Level::get_current(&shard)));
+        grant_level(slot, slot.get_level());
     }
     engine.loader.sections.set_capacity(shares.min_section_cache_bytes as u64 + free_bytes);
 
     let mut has_released = false;
     for slot in &slots {
         let Some(&level) = levels.get(&get_slot_id(slot)) else { continue };
-        if slot.get().is_some_and(|shard| Level::get_current(&shard) > level) {
+        if slot.get_level() > level {
             has_released = true;
             slot.update(|shard| {
                 shard.refines = None;
@@ -230,16 +301,17 @@ fn plan_loads(engine: &Engine) -> Vec<(Demand, Level)> {
     }
     record_metrics(usage);
 
-    let mut loads: Vec<_> = demands
-        .into_iter()
-        .map(|demand| (levels[&get_slot_id(demand.get_slot())], demand))
-        .filter(|(level, demand)| {
-            demand.get_slot().get().is_none_or(|shard| Level::get_current(&shard) < *level)
-        })
-        .map(|(level, demand)| (demand, level))
-        .collect();
+    let mut loads = Vec::new();
+    for demand in demands {
+        let (slot, level) = (demand.get_slot(), levels[&get_slot_id(demand.get_slot())]);
+        if slot.get().is_none() || slot.get_level() < level {
+            loads.push((demand, level));
+        } else {
+            slot.mark_warm();
+        }
+    }
     // Directories first: the plan is complete only when the sizes of all sections are known.
-    loads.sort_by_key(|(demand, level)| (*level > Level::Directory, !demand.is_owned));
+    loads.sort_by_key(|(_, level)| *level > Level::Directory);
     loads
 }
 
@@ -260,13 +332,15 @@ fn record_metrics(usage: MemoryUsage) {
     }
 }
 
-async fn run_load(context: &Context<'_>, (demand, level): (Demand, Level)) {
+/// Returns the id of the demand's slot.
+async fn run_load(context: &Context<'_>, (demand, level): (Demand, Level)) -> usize {
     if let Err(error) = load_level(context, &demand, level).await {
         let (table, shard) = (demand.table.handle.get_name(), demand.shard);
         tracing::warn!(table, shard, %error, "could not load a shard");
         *demand.get_slot().failed_at.lock() = Some(Instant::now());
         demand.table.report_index_error(context.engine, &demand.index, &error);
     }
+    get_slot_id(demand.get_slot())
 }
 
 async fn load_level(context: &Context<'_>, demand: &Demand, level: Level) -> Result<()> {
@@ -286,6 +360,7 @@ async fn load_level(context: &Context<'_>, demand: &Demand, level: Level) -> Res
         let key = &shard.key;
         loads.push(async move {
             let size_bytes = infos.iter().map(get_size).sum::<u64>() as usize;
+            let _permit = engine.pacer.acquire_permit(demand.need == Need::Optional).await;
             // The read and the copy of its sections.
             let _reservation = engine.warm_up_budget.reserve(2 * size_bytes).await;
             engine.loader.load_segments(context, model, key, infos, keeps_refine).await

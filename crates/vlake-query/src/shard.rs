@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use futures::future;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 use vlake_catalog::DeltaRun;
 use vlake_core::{FileId, Reservation, Result};
@@ -99,6 +100,7 @@ pub(crate) struct ShardSlot {
     /// Held while the directory or a delta is loaded. Guards the overlays' reservations.
     load_lock: tokio::sync::Mutex<Vec<Reservation>>,
     is_held: AtomicBool,
+    is_warm: AtomicBool,
     /// When the planner last failed to load the shard.
     pub failed_at: Mutex<Option<Instant>>,
 }
@@ -127,13 +129,43 @@ impl ShardSlot {
 
     pub fn set_held(&self, is_held: bool) {
         self.is_held.store(is_held, Ordering::Relaxed);
+        self.is_warm.fetch_and(is_held, Ordering::Relaxed);
+    }
+
+    /// Whether the shard is held, and the planner has loaded what the memory allows.
+    pub fn is_warm(&self) -> bool {
+        self.is_warm.load(Ordering::Relaxed)
+    }
+
+    pub fn mark_warm(&self) {
+        self.is_warm.store(true, Ordering::Relaxed);
     }
 }
 
-struct DeltaObject {
+pub(crate) struct DeltaObject {
     directory: BlockDirectory,
     /// The verified content of an object that one read returns.
     content: Option<Bytes>,
+}
+
+impl DeltaObject {
+    /// `blocks` are adjacent, and take at most one read.
+    async fn read_blocks(
+        &self,
+        context: &Context<'_>,
+        model: &Model,
+        delta: &DeltaRun,
+        blocks: &[BlockInfo],
+    ) -> Result<Vec<Entries>> {
+        let Some((first, last)) = blocks.first().zip(blocks.last()) else { return Ok(Vec::new()) };
+        if let Some(content) = &self.content {
+            return decode_blocks(model, blocks, content, 0);
+        }
+        context.count_reads(1);
+        let decode = |bytes| future::ready(decode_blocks(model, blocks, &bytes, first.range.start));
+        let span = first.range.start..last.range.end;
+        context.engine.loader.read(&delta.object.path, span, decode).await
+    }
 }
 
 impl IndexView {
@@ -171,8 +203,7 @@ impl IndexView {
             }
         };
         let first = deltas.partition_point(|delta| delta.file_ids.end <= overlays.file_ids.end);
-        let objects = deltas[first..].iter().map(|delta| self.load_delta(context, delta));
-        let objects = future::try_join_all(objects.collect::<Vec<_>>()).await?;
+        let objects = self.load_deltas(context, &deltas[first..]).await?;
         for (delta, object) in deltas[first..].iter().zip(objects) {
             if !delta.file_ids.contains(&overlays.file_ids.end) {
                 break;
@@ -198,32 +229,55 @@ impl IndexView {
         4 * delta_bytes as usize / model.get_cluster_count()
     }
 
-    /// Completes one cluster's overlay of a shard whose overlays end before `covered_end`.
+    /// Completes one cluster's overlay of a shard whose overlays end before `covered_end`. `objects`
+    /// gets the generation's deltas, for the next cluster. The caller reserves
+    /// [`Self::estimate_overlay_size_bytes`].
     pub async fn load_cluster_overlay(
         &self,
         context: &Context<'_>,
         shard: &Shard,
         cluster: ClusterId,
+        objects: &OnceCell<Vec<Arc<DeltaObject>>>,
     ) -> Result<Arc<Overlays>> {
-        let loaded = &shard.overlays;
+        let (loaded, deltas) = (&shard.overlays, &self.generation.deltas);
         let item = Item::Overlay(cluster, loaded.file_ids.start..self.covered_end);
         let sections = &context.engine.loader.sections;
         sections
             .get_or_load(context, (shard.key.clone(), item), |context| async move {
+                let model = self.load_model(&context).await?.clone();
+                let objects =
+                    objects.get_or_try_init(|| self.load_deltas(&context, deltas)).await?;
+                let mut reads = Vec::new();
+                for (delta, object) in deltas.iter().zip(objects) {
+                    if delta.file_ids.end > loaded.file_ids.end {
+                        let blocks = object.directory.get_blocks(cluster..cluster + 1);
+                        reads.push(object.read_blocks(&context, &model, delta, blocks));
+                    }
+                }
+                let entries = future::try_join_all(reads).await?;
                 let mut overlays = Overlays::new(cluster..cluster + 1, loaded.file_ids.start);
                 overlays.clusters[0] =
                     loaded.clusters[(cluster - loaded.first_cluster) as usize].clone();
                 overlays.file_ids.end = loaded.file_ids.end;
-                for delta in &self.generation.deltas {
-                    if delta.file_ids.end > overlays.file_ids.end {
-                        let object = self.load_delta(&context, delta).await?;
-                        overlays = self.append_delta(&context, overlays, delta, &object).await?;
-                    }
-                }
-                let size_bytes = overlays.size_bytes;
-                Ok((overlays, size_bytes))
+                let covered_end = self.covered_end;
+                let append = move || {
+                    entries.iter().for_each(|blocks| overlays.append_blocks(&model, blocks));
+                    overlays.file_ids.end = covered_end;
+                    let size_bytes = overlays.size_bytes;
+                    (overlays, size_bytes)
+                };
+                Ok(context.compute(append).await)
             })
             .await
+    }
+
+    async fn load_deltas(
+        &self,
+        context: &Context<'_>,
+        deltas: &[DeltaRun],
+    ) -> Result<Vec<Arc<DeltaObject>>> {
+        let loads: Vec<_> = deltas.iter().map(|delta| self.load_delta(context, delta)).collect();
+        future::try_join_all(loads).await
     }
 
     async fn read_directory(
@@ -299,17 +353,11 @@ impl IndexView {
         let get_size = |block: &BlockInfo| get_range_size(&block.range);
         for group in split_by_size(blocks, engine.options.get_read_size_bytes(), get_size) {
             let mut _reservation = None;
-            let entries = if let Some(content) = &object.content {
-                decode_blocks(model, group, content, 0)?
-            } else {
-                context.count_reads(1);
-                let span = group[0].range.start..group[group.len() - 1].range.end;
-                let size_bytes = get_range_size(&span) as usize;
+            if object.content.is_none() {
+                let size_bytes = group.iter().map(get_size).sum::<u64>() as usize;
                 _reservation = Some(engine.warm_up_budget.reserve(2 * size_bytes).await);
-                let offset = span.start;
-                let decode = |bytes| future::ready(decode_blocks(model, group, &bytes, offset));
-                engine.loader.read(&delta.object.path, span, decode).await?
-            };
+            }
+            let entries = object.read_blocks(context, model, delta, group).await?;
             let model = model.clone();
             let append = move || {
                 overlays.append_blocks(&model, &entries);

@@ -132,13 +132,16 @@ impl TableState {
 
     /// Drops the views that have gone unused, and the pending changes that were published or can
     /// no longer be.
-    fn release_unused(&self, engine: &Engine) {
+    fn release_unused(&self, engine: &Arc<Engine>) {
         let delay = engine.options.release_delay;
         // Read under the lock: an older head could predate the build of a pending generation.
         let mut retained = self.retained.lock();
         let Some(head) = self.head.load_full() else { return };
         let head = &head.snapshot;
-        retained.views.retain(|id, (_, used_at)| *id == head.get_id() || used_at.elapsed() < delay);
+        let is_unused = |id: &SnapshotId, (_, used_at): &mut (_, Instant)| {
+            *id != head.get_id() && used_at.elapsed() >= delay
+        };
+        let views: Vec<_> = retained.views.extract_if(.., is_unused).collect();
         retained.pushed_files.retain(|(_, pushed_at)| pushed_at.elapsed() < delay);
         retained.pending.retain(|shard, index| match *shard {
             None => head.get_build().map(|build| build.id) == index.get_build_id(),
@@ -148,6 +151,19 @@ impl TableState {
                     && current.bases[shard] != index.generation.bases[shard]
             }),
         });
+        drop(retained);
+        // Freeing a generation takes long, so it must not hold the lock or an I/O thread.
+        let is_replaced = |view: &View| {
+            view.snapshot.get_generation().map(|generation| &generation.bases)
+                != head.get_generation().map(|generation| &generation.bases)
+        };
+        if views.iter().any(|(_, (view, _))| is_replaced(view)) {
+            let task_engine = engine.clone();
+            engine.spawn_background(async move {
+                task_engine.environment.compute().run(Priority::Background, || drop(views)).await;
+                task_engine.planner.request_plan();
+            });
+        }
     }
 
     /// Loads what a commit has added: uncovered files, and the deltas of the held shards.

@@ -20,8 +20,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::data_files::{merge_neighbors, rescore_neighbors, search_files};
 use crate::engine::{Context, Engine};
 use crate::fan_out::{CALL_TIMEOUT, Work, distribute_work, is_holder, select_remote_owners};
-use crate::index_search::{QueryHeader, Reply};
 use crate::loader::{CONCURRENT_READ_COUNT, split_by_size};
+use crate::remote_round::{QueryHeader, Reply};
 use crate::table::View;
 use crate::weak_map::ObjectKey;
 

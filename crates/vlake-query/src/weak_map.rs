@@ -37,6 +37,17 @@ impl<K: Eq + std::hash::Hash, V: Default> WeakMap<K, V> {
         })
     }
 
+    pub fn list_keys(&self) -> Vec<K>
+    where
+        K: Clone,
+    {
+        let map = self.0.lock();
+        map.iter()
+            .filter(|(_, value)| value.strong_count() > 0)
+            .map(|(key, _)| key.clone())
+            .collect()
+    }
+
     pub fn list_values(&self) -> Vec<Arc<V>> {
         self.0.lock().values().filter_map(Weak::upgrade).collect()
     }

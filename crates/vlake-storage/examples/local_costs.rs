@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use tokio::time::Instant;
 use vlake_core::{Environment, Result};
-use vlake_storage::{DiskCache, S3Options, open_store};
+use vlake_storage::{CacheKey, DiskCache, S3Options, open_store};
 
 const VALUE_SIZE_BYTES: usize = 4 << 20;
 
@@ -37,11 +37,14 @@ async fn main() -> Result<()> {
     time_calls("sync", async |_| store.sync("table/log/0/0").await).await;
 
     let cache = DiskCache::open(directory.path(), 64 << 20)?;
-    time_calls("4 MiB cache put", async |index| cache.put(&index.to_string(), value.clone()).await)
-        .await;
-    cache.put("key", value).await;
-    time_calls("cache reader", async |_| cache.open_reader("key")).await;
-    let reader = cache.open_reader("key").expect("the value fits");
+    time_calls("4 MiB cache put", async |index| {
+        cache.put(&CacheKey::new(0, &index.to_string(), 0), value.clone()).await
+    })
+    .await;
+    let key = CacheKey::new(0, "key", 0);
+    cache.put(&key, value).await;
+    time_calls("cache reader", async |_| cache.open_reader(&key)).await;
+    let reader = cache.open_reader(&key).expect("the value fits");
     let (mut rng, mut row) = (Environment::for_test(0).create_rng(), [0; 700]);
     time_calls("700 B cache read", async |_| {
         assert!(reader.read_at(rng.random_range(0..VALUE_SIZE_BYTES - row.len()), &mut row));

@@ -8,6 +8,7 @@
 //!
 //! Nothing is synced. Every read verifies its blocks, so a torn, stale or misplaced block is a miss.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
@@ -18,7 +19,7 @@ use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
 use vlake_core::{Error, Result};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::run_blocking;
 
@@ -31,8 +32,24 @@ const PAYLOAD_SIZE_BYTES: usize = BLOCK_SIZE_BYTES - CHECKSUM_SIZE_BYTES;
 const PAGE_SIZE_BYTES: u64 = 4096;
 const IO_BUFFER_SIZE_BYTES: usize = 256 << 10;
 
-/// A key must name the same bytes forever and in every store, so include the table's uuid. The
-/// least recently used values are evicted. Cheap to clone.
+/// Names the part of an immutable object that starts at an offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CacheKey(u128);
+
+impl CacheKey {
+    /// `namespace` separates objects that have the same path in different stores or tables.
+    pub fn new(namespace: u128, path: &str, offset: u64) -> Self {
+        let seed = xxh3_64(&namespace.to_le_bytes());
+        let hash_path = |seed| u128::from(xxh3_64_with_seed(path.as_bytes(), seed));
+        Self(hash_path(seed) << 64 | hash_path(!seed ^ offset))
+    }
+
+    fn get_object_hash(self) -> u64 {
+        (self.0 >> 64) as u64
+    }
+}
+
+/// The least recently used values are evicted. Cheap to clone.
 #[derive(Clone)]
 pub struct DiskCache {
     shared: Arc<Shared>,
@@ -108,37 +125,54 @@ impl DiskCache {
     }
 
     /// Does no I/O, so a read may still find the value damaged. Counts as a use.
-    pub fn contains(&self, key: &str) -> bool {
+    pub fn contains(&self, key: &CacheKey) -> bool {
         self.shared.find(key).is_some()
     }
 
     /// Returns whether the value is now cached. It is not if the disk is full or failing.
-    pub async fn put(&self, key: &str, value: Bytes) -> bool {
+    pub async fn put(&self, key: &CacheKey, value: Bytes) -> bool {
         if self.contains(key) {
             return true;
         }
-        let entry = Entry { key_hash: xxh3_128(key.as_bytes()), size_bytes: value.len() as u64 };
+        let entry = Entry { key_hash: key.0, size_bytes: value.len() as u64 };
         let shared = self.shared.clone();
         run_blocking(move || shared.insert(entry, &value)).await
     }
 
-    pub async fn get(&self, key: &str) -> Option<Bytes> {
-        let (cache, entry) = (self.clone(), self.shared.find(key)?);
-        run_blocking(move || {
-            let mut value = vec![0; entry.size_bytes as usize];
-            cache.open_entry(entry)?.read_at(0, &mut value).then(|| value.into())
-        })
-        .await
+    pub async fn get(&self, key: &CacheKey) -> Option<Bytes> {
+        let (cache, key) = (self.clone(), *key);
+        self.shared.find(&key)?;
+        run_blocking(move || cache.read_value(&key)).await
+    }
+
+    /// Blocks.
+    pub fn read_value(&self, key: &CacheKey) -> Option<Bytes> {
+        let reader = self.open_reader(key)?;
+        let mut value = vec![0; reader.entry.size_bytes as usize];
+        reader.read_at(0, &mut value).then(|| value.into())
     }
 
     /// Blocks. The reader holds a file descriptor, so keep it for one batch of reads only.
-    pub fn open_reader(&self, key: &str) -> Option<CacheReader> {
+    pub fn open_reader(&self, key: &CacheKey) -> Option<CacheReader> {
         self.open_entry(self.shared.find(key)?)
     }
 
     /// Blocks.
-    pub fn remove(&self, key: &str) {
-        self.shared.remove(xxh3_128(key.as_bytes()));
+    pub fn remove(&self, key: &CacheKey) {
+        self.shared.remove(key.0);
+    }
+
+    /// Removes every value that is not in the same object as one of `kept_keys`. A value that is
+    /// put after this call stays, even if the future has not completed.
+    pub fn retain_objects(&self, kept_keys: &[CacheKey]) -> impl Future<Output = ()> + use<> {
+        let kept_objects: HashSet<u64> =
+            kept_keys.iter().map(|key| key.get_object_hash()).collect();
+        let mut key_hashes: Vec<u128> =
+            self.shared.index.lock().sizes.iter().map(|(key_hash, _)| *key_hash).collect();
+        key_hashes
+            .retain(|&key_hash| !kept_objects.contains(&CacheKey(key_hash).get_object_hash()));
+        let shared = self.shared.clone();
+        run_blocking(move || key_hashes.into_iter().for_each(|key_hash| shared.remove(key_hash)))
     }
 
     fn open_entry(&self, entry: Entry) -> Option<CacheReader> {
@@ -180,8 +214,8 @@ impl Shared {
         self.directory.join(entry.get_file_name())
     }
 
-    fn find(&self, key: &str) -> Option<Entry> {
-        let key_hash = xxh3_128(key.as_bytes());
+    fn find(&self, key: &CacheKey) -> Option<Entry> {
+        let key_hash = key.0;
         Some(Entry { key_hash, size_bytes: *self.index.lock().sizes.get(&key_hash)? })
     }
 
@@ -190,6 +224,7 @@ impl Shared {
         let Some(size_bytes) = index.sizes.pop(&key_hash) else { return };
         let entry = Entry { key_hash, size_bytes };
         index.used_bytes -= entry.get_disk_usage_bytes();
+        metrics::gauge!("vlake_disk_cache_bytes").set(index.used_bytes as f64);
         drop(index);
         fs::remove_file(self.get_path(entry)).ok();
     }

@@ -14,7 +14,7 @@ mod request;
 mod s3;
 mod store;
 
-pub use disk_cache::{CacheReader, DiskCache};
+pub use disk_cache::{CacheKey, CacheReader, DiskCache};
 pub use fault::{Fault, Latency, LatencyProfile};
 pub use instrumented::InstrumentedStore;
 pub use memory::MemoryStore;

@@ -6,9 +6,13 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use rand::RngExt;
 use vlake_core::Environment;
-use vlake_storage::DiskCache;
+use vlake_storage::{CacheKey, DiskCache};
 
 const CAPACITY_BYTES: u64 = 1 << 20;
+
+fn create_key(path: impl ToString) -> CacheKey {
+    CacheKey::new(0, &path.to_string(), 0)
+}
 
 fn create_value(seed: u64, size_bytes: usize) -> Bytes {
     Environment::for_test(seed).create_rng().random_iter::<u8>().take(size_bytes).collect()
@@ -26,7 +30,7 @@ async fn any_range_reads_back_after_a_restart() {
     let sizes = [0, 1, 507, 508, 509, 1016, 600_000];
     let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
     for size in sizes {
-        assert!(cache.put(&size.to_string(), create_value(size as u64, size)).await);
+        assert!(cache.put(&create_key(size), create_value(size as u64, size)).await);
     }
     assert!(DiskCache::open(directory.path(), CAPACITY_BYTES).is_err(), "the directory is locked");
     let used_bytes = cache.get_used_bytes();
@@ -36,7 +40,7 @@ async fn any_range_reads_back_after_a_restart() {
     assert_eq!(cache.get_used_bytes(), used_bytes);
     let mut rng = Environment::for_test(0).create_rng();
     for size in sizes {
-        let (key, value) = (size.to_string(), create_value(size as u64, size));
+        let (key, value) = (create_key(size), create_value(size as u64, size));
         assert_eq!(cache.get(&key).await.unwrap(), value);
         let reader = cache.open_reader(&key).unwrap();
         for _ in 0..200 {
@@ -57,18 +61,18 @@ async fn least_recently_used_values_leave_and_the_size_stays_bounded() {
         list_files(directory.path()).iter().map(|path| fs::metadata(path).unwrap().len()).sum()
     };
     for index in 0..30 {
-        let key = index.to_string();
+        let key = create_key(index);
         let value = create_value(index, 100_000);
         assert_eq!(
             tokio::join!(cache.put(&key, value.clone()), cache.put(&key, value)),
             (true, true)
         );
-        assert!(cache.get("0").await.is_some());
+        assert!(cache.get(&create_key("0")).await.is_some());
         assert!(get_disk_usage() <= CAPACITY_BYTES);
     }
-    assert!(!cache.contains("1"));
-    assert!(!cache.put("too large", create_value(0, CAPACITY_BYTES as usize)).await);
-    assert!(cache.contains("29"));
+    assert!(!cache.contains(&create_key("1")));
+    assert!(!cache.put(&create_key("too large"), create_value(0, CAPACITY_BYTES as usize)).await);
+    assert!(cache.contains(&create_key("29")));
     assert_eq!(cache.get_used_bytes(), list_files(directory.path()).len() as u64 * 102_400);
 
     drop(cache);
@@ -81,10 +85,10 @@ async fn damaged_file_is_a_miss_and_can_be_put_again() {
     let directory = tempfile::tempdir().unwrap();
     let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
     let value = create_value(1, 1100);
-    cache.put("other key", create_value(2, 1100)).await;
+    cache.put(&create_key("other key"), create_value(2, 1100)).await;
     let other_file = fs::read(&list_files(directory.path())[0]).unwrap();
-    cache.remove("other key");
-    cache.put("key", value.clone()).await;
+    cache.remove(&create_key("other key"));
+    cache.put(&create_key("key"), value.clone()).await;
     let path = list_files(directory.path()).remove(0);
     let file = fs::read(&path).unwrap();
 
@@ -97,11 +101,11 @@ async fn damaged_file_is_a_miss_and_can_be_put_again() {
     }
     for damaged_file in damaged_files {
         fs::write(&path, damaged_file).unwrap();
-        assert_eq!(cache.get("key").await, None);
+        assert_eq!(cache.get(&create_key("key")).await, None);
         assert_eq!(cache.get_used_bytes(), 0);
-        assert!(cache.put("key", value.clone()).await);
+        assert!(cache.put(&create_key("key"), value.clone()).await);
     }
-    assert_eq!(cache.get("key").await, Some(value));
+    assert_eq!(cache.get(&create_key("key")).await, Some(value));
 }
 
 #[tokio::test]
@@ -110,17 +114,17 @@ async fn cache_recovers_from_a_failing_or_wiped_directory() {
     let cache_directory = directory.path().join("cache");
     let cache = DiskCache::open(&cache_directory, CAPACITY_BYTES).unwrap();
     let value = create_value(0, 10);
-    assert!(cache.put("key", value.clone()).await);
+    assert!(cache.put(&create_key("key"), value.clone()).await);
 
     fs::remove_dir_all(&cache_directory).unwrap();
     fs::write(&cache_directory, "a file in place of the directory").unwrap();
-    assert_eq!(cache.get("key").await, None);
-    assert!(!cache.put("key", value.clone()).await);
+    assert_eq!(cache.get(&create_key("key")).await, None);
+    assert!(!cache.put(&create_key("key"), value.clone()).await);
     assert_eq!(cache.get_used_bytes(), 0);
 
     fs::remove_file(&cache_directory).unwrap();
-    assert!(cache.put("key", value.clone()).await);
-    assert_eq!(cache.get("key").await, Some(value));
+    assert!(cache.put(&create_key("key"), value.clone()).await);
+    assert_eq!(cache.get(&create_key("key")).await, Some(value));
 }
 
 #[tokio::test]
@@ -128,7 +132,7 @@ async fn restart_removes_unfinished_files_and_keeps_foreign_ones() {
     let directory = tempfile::tempdir().unwrap();
     DiskCache::open(directory.path(), CAPACITY_BYTES)
         .unwrap()
-        .put("key", create_value(0, 10))
+        .put(&create_key("key"), create_value(0, 10))
         .await;
     let cached_path = list_files(directory.path()).remove(0);
     fs::write(&cached_path, "torn").unwrap();
@@ -136,6 +140,22 @@ async fn restart_removes_unfinished_files_and_keeps_foreign_ones() {
     let foreign_path = directory.path().join("notes.txt");
     fs::write(&foreign_path, "").unwrap();
 
-    assert!(!DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap().contains("key"));
+    assert!(
+        !DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap().contains(&create_key("key"))
+    );
     assert_eq!(list_files(directory.path()), [foreign_path]);
+}
+
+#[tokio::test]
+async fn retain_objects_keeps_all_parts_of_the_named_objects_only() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
+    let keys = [(1, "a", 0), (1, "a", 64), (1, "b", 0), (2, "a", 0)]
+        .map(|(namespace, path, offset)| CacheKey::new(namespace, path, offset));
+    for key in &keys {
+        assert!(cache.put(key, create_value(0, 10)).await);
+    }
+    cache.retain_objects(&keys[..1]).await;
+    assert_eq!(keys.map(|key| cache.contains(&key)), [true, true, false, false]);
+    assert_eq!(list_files(directory.path()).len(), 2);
 }

@@ -1,12 +1,15 @@
 //! What a search reads from the store, and what a node keeps in memory.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::sleep;
 use vlake_cluster::Role;
-use vlake_storage::{DiskCache, LatencyProfile, RequestKind};
+use vlake_node::NodeOptions;
+use vlake_storage::{DiskCache, Fault, InstrumentedStore, LatencyProfile, RequestKind};
 
 use crate::harness::{BASE_ROW_COUNT, TestCluster, TestNode, measure_index_bytes};
 
@@ -92,6 +95,44 @@ async fn nodes_with_less_memory_share_the_shards() {
     for node in &nodes {
         assert_eq!(cluster.count_reads(node).await, 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_start_together_read_only_their_shares() {
+    let (cluster, indexer) = TestCluster::create_indexed().await;
+    indexer.node.stop().await;
+    let head = cluster.get_head().await;
+    let load_count = Arc::new(AtomicUsize::new(0));
+    let count_loaded_shards = |store: &InstrumentedStore| {
+        store.set_latency(Some(LatencyProfile::S3));
+        let (load_count, paths) = (load_count.clone(), Arc::new(Mutex::new(BTreeSet::new())));
+        store.set_fault_hook(move |request| {
+            let (load_count, paths) = (load_count.clone(), paths.clone());
+            let path = Some(request.path.to_string()).filter(|path| path.ends_with(".base"))?;
+            Some(Fault::PauseBefore(Box::pin(async move {
+                sleep(Duration::from_secs(1)).await;
+                load_count.fetch_add(paths.lock().insert(path).into(), Ordering::Relaxed);
+            })))
+        });
+    };
+    let memory_bytes = measure_index_bytes(&head) as usize * 4 / 3;
+    cluster.start_query_nodes_together(8, memory_bytes, count_loaded_shards).await;
+    assert_eq!(load_count.load(Ordering::Relaxed), 2 * head.get_generation().unwrap().bases.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_cache_drops_a_replaced_generation() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let directory = tempfile::tempdir().unwrap();
+    let disk_cache = DiskCache::open(directory.path(), 1 << 30).unwrap();
+    let configure = |options: &mut NodeOptions| options.disk_cache = Some(disk_cache.clone());
+    let _node = cluster.start_node("query", Role::Query, configure).await;
+    let generation_bytes = disk_cache.get_used_bytes();
+    cluster.rebuild_index().await;
+    assert!(disk_cache.get_used_bytes() > generation_bytes * 3 / 2);
+    sleep(Duration::from_secs(10)).await;
+    let used_bytes = disk_cache.get_used_bytes();
+    assert!(used_bytes.abs_diff(generation_bytes) < generation_bytes / 4, "{used_bytes}");
 }
 
 #[tokio::test(start_paused = true)]

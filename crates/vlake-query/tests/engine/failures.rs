@@ -110,6 +110,26 @@ async fn shards_move_without_a_cold_read_when_nodes_join_and_drain() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replica_serves_a_shard_until_the_successor_of_a_dead_owner_has_loaded_it() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let memory_bytes = measure_index_bytes(&cluster.get_head().await) as usize * 4 / 3;
+    let nodes = cluster.start_query_nodes(5, memory_bytes).await;
+    let expected = cluster.search_all(&cluster.writer).await;
+    sleep(Duration::from_secs(10)).await;
+    for node in &nodes {
+        node.store.set_fault_hook(|request| {
+            let is_base = request.path.ends_with(".base");
+            is_base.then(|| Fault::PauseBefore(Box::pin(std::future::pending())))
+        });
+    }
+    let dead_node = nodes.iter().max_by_key(|node| node.get_resident_bytes()).unwrap();
+    dead_node.node.get_cluster().set_partition(PAUSED);
+    sleep(Duration::from_secs(15)).await;
+    assert_eq!(cluster.writer.node.get_cluster_status().nodes.len(), 6);
+    assert_eq!(search_remotely(&cluster, &expected).await, (Duration::ZERO, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn damaged_index_gives_an_error_and_is_rebuilt() {
     for damaged_kind in ["model", "base", "delta", "missing base"] {
         let mut cluster = TestCluster::create_mixed().await;

@@ -60,7 +60,8 @@ pub struct TestCluster {
 impl TestCluster {
     pub async fn create_empty(retention_seconds: u64) -> Self {
         let (store, network) = (Arc::new(MemoryStore::new()), LocalNetwork::new());
-        let writer = start_node(&store, &network, 0, create_options("writer", Role::Ingest)).await;
+        let writer =
+            start_node(&store, &network, 0, create_options("writer", Role::Ingest), |_| {}).await;
         let request =
             CreateTableRequest { retention_seconds, ..CreateTableRequest::new(TABLE, DIMENSION) };
         writer.node.create_table(request, None).await.unwrap();
@@ -113,7 +114,7 @@ impl TestCluster {
         let mut options = create_options(address, role);
         configure(&mut options);
         self.started_count += 1;
-        start_node(&self.store, &self.network, self.started_count, options).await
+        start_node(&self.store, &self.network, self.started_count, options, |_| {}).await
     }
 
     pub async fn start_query_nodes(&mut self, count: usize, memory_bytes: usize) -> Vec<TestNode> {
@@ -123,6 +124,20 @@ impl TestCluster {
             nodes.push(self.start_node(&format!("query-{index}"), Role::Query, configure).await);
         }
         nodes
+    }
+
+    pub async fn start_query_nodes_together(
+        &self,
+        count: u64,
+        memory_bytes: usize,
+        configure_store: impl Fn(&InstrumentedStore),
+    ) {
+        let nodes = (0..count).map(async |index| {
+            let mut options = create_options(&format!("query-{index}"), Role::Query);
+            options.query.memory_bytes = memory_bytes;
+            start_node(&self.store, &self.network, 1000 + index, options, &configure_store).await
+        });
+        futures::future::join_all(nodes).await;
     }
 
     pub async fn append_rows(&mut self, rows: Range<usize>) {
@@ -229,9 +244,11 @@ async fn start_node(
     network: &LocalNetwork,
     seed: u64,
     options: NodeOptions,
+    configure_store: impl Fn(&InstrumentedStore),
 ) -> TestNode {
     let environment = Environment::for_test(seed);
     let store = Arc::new(InstrumentedStore::new(store.clone(), environment.clone()));
+    configure_store(&store);
     let transport = network.create_transport(&environment, &options.address);
     let node = Node::start(environment, store.clone(), transport, options).await.unwrap();
     node.get_query_engine().wait_until_warm().await;

@@ -1,0 +1,154 @@
+//! Limits the reads that load shards to the bandwidth that the store and the network have to spare.
+//!
+//! Freshness probes and commits wait in the same queues as those reads. So while reads are in
+//! flight, the pacer times a request like a probe. A late one halves the number of concurrent reads,
+//! and a prompt one adds a read. Nodes that load at the same time thereby share the bandwidth.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+use vlake_storage::Store;
+
+const INITIAL_READ_LIMIT: usize = 4;
+/// About 1 GB/s from S3. It leaves a part of the warm-up buffers to deltas.
+const MAX_READ_LIMIT: usize = 12;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// A request is late if it takes this much longer than on an idle store.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(40);
+/// Added to the idle latency with each sample, in case the store has become slower for good.
+const IDLE_LATENCY_DRIFT: Duration = Duration::from_micros(200);
+/// No such object exists.
+const SAMPLE_PATH: &str = "_cluster/latency-sample";
+
+pub(crate) struct ReadPacer {
+    state: Mutex<State>,
+    /// Admits reads in the order of their arrival. Its holder waits for `has_changed`.
+    queue: tokio::sync::Mutex<()>,
+    has_changed: Notify,
+    first_read: Notify,
+}
+
+struct State {
+    /// Includes the reads that wait.
+    permit_count: usize,
+    read_count: usize,
+    /// Zero stops optional reads. Others always get one.
+    read_limit: usize,
+}
+
+/// Counts as a read until it is dropped.
+pub(crate) struct ReadPermit<'a> {
+    pacer: &'a ReadPacer,
+    is_admitted: bool,
+}
+
+impl Drop for ReadPermit<'_> {
+    fn drop(&mut self) {
+        let mut state = self.pacer.state.lock();
+        state.permit_count -= 1;
+        state.read_count -= usize::from(self.is_admitted);
+        self.pacer.has_changed.notify_one();
+    }
+}
+
+impl ReadPacer {
+    pub fn new() -> Self {
+        Self {
+            state: Mutex::new(State {
+                permit_count: 0,
+                read_count: 0,
+                read_limit: INITIAL_READ_LIMIT,
+            }),
+            queue: Default::default(),
+            has_changed: Notify::new(),
+            first_read: Notify::new(),
+        }
+    }
+
+    pub async fn acquire_permit(&self, is_optional: bool) -> ReadPermit<'_> {
+        self.state.lock().permit_count += 1;
+        let mut permit = ReadPermit { pacer: self, is_admitted: false };
+        self.first_read.notify_one();
+        let _turn = self.queue.lock().await;
+        loop {
+            {
+                let mut state = self.state.lock();
+                if state.read_count < state.read_limit.max(usize::from(!is_optional)) {
+                    state.read_count += 1;
+                    permit.is_admitted = true;
+                    return permit;
+                }
+            }
+            self.has_changed.notified().await;
+        }
+    }
+
+    pub async fn run_sampling(&self, store: &dyn Store) {
+        let mut idle_latency = MAX_QUEUE_DELAY;
+        loop {
+            self.first_read.notified().await;
+            sleep(SAMPLE_INTERVAL).await;
+            while self.state.lock().permit_count > 0 {
+                let started_at = Instant::now();
+                let response =
+                    timeout(idle_latency + MAX_QUEUE_DELAY, store.head(SAMPLE_PATH)).await;
+                idle_latency += IDLE_LATENCY_DRIFT;
+                if let Ok(Ok(_)) = response {
+                    idle_latency = idle_latency.min(started_at.elapsed());
+                }
+                self.adjust_read_limit(response.is_err());
+                sleep(SAMPLE_INTERVAL).await;
+            }
+        }
+    }
+
+    fn adjust_read_limit(&self, is_late: bool) {
+        let limit = &mut self.state.lock().read_limit;
+        *limit = if is_late { *limit / 2 } else { MAX_READ_LIMIT.min(*limit + 1) };
+        metrics::gauge!("vlake_query_warm_up_read_limit").set(*limit as f64);
+        self.has_changed.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use futures::FutureExt;
+    use vlake_core::Environment;
+    use vlake_storage::{Fault, InstrumentedStore, MemoryStore};
+
+    use super::*;
+
+    /// Returns the permits that are free now.
+    fn acquire_all(pacer: &ReadPacer, is_optional: bool) -> Vec<ReadPermit<'_>> {
+        std::iter::from_fn(|| pacer.acquire_permit(is_optional).now_or_never()).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_store_leaves_one_read_for_owned_shards_and_none_for_optional_ones() {
+        let store = InstrumentedStore::new(Arc::new(MemoryStore::new()), Environment::for_test(0));
+        let pacer = ReadPacer::new();
+        let count_permits_after_loading = async || {
+            let permit = pacer.acquire_permit(false).await;
+            sleep(20 * SAMPLE_INTERVAL).await;
+            drop(permit);
+            [false, true].map(|is_optional| acquire_all(&pacer, is_optional).len())
+        };
+        let change_latency = async {
+            assert_eq!(count_permits_after_loading().await, [MAX_READ_LIMIT; 2]);
+            store
+                .set_fault_hook(|_| Some(Fault::PauseBefore(Box::pin(sleep(2 * MAX_QUEUE_DELAY)))));
+            assert_eq!(count_permits_after_loading().await, [1, 0]);
+            store.set_fault_hook(|_| None);
+            assert_eq!(count_permits_after_loading().await, [MAX_READ_LIMIT; 2]);
+        };
+        tokio::select! {
+            biased;
+            () = pacer.run_sampling(&store) => {}
+            () = change_latency => {}
+        }
+    }
+}

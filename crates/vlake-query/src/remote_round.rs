@@ -1,0 +1,180 @@
+//! Splits a search round among the owners of its shards, and serves other coordinators' rounds.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vlake_cluster::{Address, Service};
+use vlake_core::{Error, Priority, Result, SnapshotId};
+use vlake_index::{Model, Probe, Round, RoundResult, ShardId};
+
+use crate::engine::{Context, Engine};
+use crate::fan_out::{CALL_TIMEOUT, Work, distribute_work};
+use crate::index_search::scan_round;
+use crate::index_view::IndexView;
+use crate::table::TableState;
+
+const SCAN_ROUND: Service<RoundRequest, Reply<RoundOutput>> = Service::new("query.scan_round.v2");
+
+/// What every request to an owner names. The owner answers for exactly this snapshot.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct QueryHeader {
+    pub table: Arc<str>,
+    pub snapshot: SnapshotId,
+    /// Little-endian `f32` values.
+    vector: Bytes,
+}
+
+impl QueryHeader {
+    pub fn new(table: &str, snapshot: SnapshotId, vector: &[f32]) -> Self {
+        let bytes: Vec<_> = vector.iter().map(|value| value.to_le_bytes()).collect();
+        Self { table: table.into(), snapshot, vector: bytes.into_flattened().into() }
+    }
+
+    pub fn decode_vector(&self) -> Vec<f32> {
+        self.vector.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes)).collect()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reply<T> {
+    pub output: T,
+    pub read_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RoundRequest {
+    header: QueryHeader,
+    /// Selects an unpublished generation, for its calibration, in place of the snapshot's own.
+    /// The owner uses its last hint of it, which is close enough to measure recall.
+    pending_model: Option<Arc<str>>,
+    is_background: bool,
+    /// Lets the owner skip the shards that it has not loaded yet.
+    is_declinable: bool,
+    round: Round,
+}
+
+/// With the shards that the owner has declined.
+type RoundOutput = (RoundResult, Vec<ShardId>);
+
+pub(crate) async fn distribute_round(
+    context: &Context<'_>,
+    table: &TableState,
+    index: &Arc<IndexView>,
+    model: &Model,
+    vector: &[f32],
+    mut round: Round,
+) -> Result<RoundResult> {
+    let probes = std::mem::take(&mut round.probes);
+    let owners =
+        table.shard_owners.get(context.engine, index.snapshot.get_uuid(), index.slots.len());
+    let mut shards: Vec<ShardId> = probes.iter().map(|it| model.get_shard(it.cluster)).collect();
+    shards.sort_unstable();
+    shards.dedup();
+    let locate_shard = |shard: ShardId| {
+        let (slot, placement) = (&index.slots[shard as usize], &owners.placements[shard as usize]);
+        let is_local = placement.is_owner && slot.is_warm() || slot.is_resident();
+        (shard, if is_local { &[] } else { &placement.remote_owners[..] })
+    };
+    let shards = shards.into_iter().map(locate_shard).collect();
+    let work = RoundWork { context, index, model, vector, round, probes };
+    let mut results = distribute_work(context, &work, shards, Vec::new()).await?.into_iter();
+    let mut merged = results.next().unwrap_or_default();
+    results.for_each(|result| merged.merge(result));
+    Ok(merged)
+}
+
+struct RoundWork<'a> {
+    context: &'a Context<'a>,
+    index: &'a Arc<IndexView>,
+    model: &'a Model,
+    vector: &'a [f32],
+    /// Without its `probes`.
+    round: Round,
+    probes: Vec<Probe>,
+}
+
+impl RoundWork<'_> {
+    fn create_round(&self, shards: &[ShardId]) -> Round {
+        let is_selected = |probe: &&Probe| shards.contains(&self.model.get_shard(probe.cluster));
+        let mut round = self.round.clone();
+        round.probes = self.probes.iter().filter(is_selected).cloned().collect();
+        round
+    }
+
+    async fn call_owner(
+        &self,
+        peer: &Address,
+        shards: &[ShardId],
+        is_declinable: bool,
+    ) -> Result<RoundOutput> {
+        let IndexView { snapshot, generation, is_pending, .. } = &**self.index;
+        let request = RoundRequest {
+            header: QueryHeader::new(snapshot.get_table_name(), snapshot.get_id(), self.vector),
+            pending_model: is_pending.then(|| generation.model.path.clone()),
+            is_background: self.context.priority == Priority::Background,
+            is_declinable,
+            round: self.create_round(shards),
+        };
+        let cluster = &self.context.engine.cluster;
+        let reply = cluster.call(peer, &SCAN_ROUND, &request, CALL_TIMEOUT).await?;
+        self.context.count_reads(reply.read_count);
+        Ok(reply.output)
+    }
+}
+
+impl Work for RoundWork<'_> {
+    type Item = ShardId;
+    type Output = RoundResult;
+
+    async fn run_locally(&self, shards: Vec<ShardId>) -> Result<RoundResult> {
+        scan_round(self.context, self.index, self.vector, self.create_round(&shards)).await
+    }
+
+    async fn run_on_peer(&self, peer: &Address, shards: Vec<ShardId>) -> Result<RoundResult> {
+        Ok(self.call_owner(peer, &shards, false).await?.0)
+    }
+
+    async fn offer_to_peer(&self, peer: &Address, shards: Vec<ShardId>) -> Result<RoundOutput> {
+        self.call_owner(peer, &shards, true).await
+    }
+}
+
+pub(crate) fn register_service(engine: &Arc<Engine>) {
+    engine.register_handler(&SCAN_ROUND, serve_round);
+}
+
+async fn serve_round(engine: Arc<Engine>, request: RoundRequest) -> Result<Reply<RoundOutput>> {
+    let RoundRequest { header, pending_model, is_background, is_declinable, mut round } = request;
+    engine.admission.admit_peer_request()?;
+    let table = engine.open_table(&header.table).await?;
+    let index = match pending_model {
+        None => table.load_view(&engine, header.snapshot).await?.index.clone(),
+        Some(path) => {
+            table.get_pending_generation().filter(|index| index.generation.model.path == path)
+        }
+    };
+    let index = index.ok_or_else(|| {
+        Error::unavailable(format!("node has no such generation for snapshot {}", header.snapshot))
+    })?;
+    let priority = if is_background { Priority::Background } else { Priority::Foreground };
+    let context = Context::new(&engine, priority);
+    let mut declined_shards = Vec::new();
+    let scan = async {
+        if is_declinable {
+            let model = index.load_model(&context).await?;
+            let is_loaded = |shard: ShardId| {
+                let slot = &index.slots[shard as usize];
+                slot.is_warm() || slot.is_resident()
+            };
+            let declined =
+                round.probes.extract_if(.., |it| !is_loaded(model.get_shard(it.cluster)));
+            declined_shards.extend(declined.map(|probe| model.get_shard(probe.cluster)));
+        }
+        scan_round(&context, &index, &header.decode_vector(), round).await
+    };
+    let result =
+        scan.await.inspect_err(|error| table.report_index_error(&engine, &index, error))?;
+    metrics::counter!("vlake_query_peer_scans_total").increment(1);
+    Ok(Reply { output: (result, declined_shards), read_count: context.get_read_count() })
+}
