@@ -7,8 +7,8 @@ use std::sync::Arc;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use roaring::RoaringBitmap;
 use vlake_catalog::{DataFile, DeletionVectors};
-use vlake_core::{FileId, Reservation, Result};
-use vlake_table::{Reader, VectorBatch};
+use vlake_core::{FileId, Reservation, Result, RowIdRef};
+use vlake_table::{EncodedBatch, Reader, RowStream, VectorBatch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::context::Context;
@@ -16,8 +16,12 @@ use crate::resources::{Job, Resources};
 
 /// The file list is read from the catalog in pages of this many files.
 const FILE_PAGE_SIZE: usize = 1024;
-/// Decoded vectors are processed in batches of this size, which stay in the L2 cache.
-const DECODE_SIZE_BYTES: usize = 512 << 10;
+/// The pieces of files that one job fetches at once.
+const PIECE_CONCURRENCY: usize = 4;
+/// What a job holds for each piece besides its bytes: the file's record, its layout and a stream.
+const PIECE_OVERHEAD_BYTES: usize = 2 << 10;
+/// The text of an id is decoded, and then copied to the output.
+const ID_COPY_COUNT: usize = 2;
 /// Jobs are small enough that this many fit in memory at once.
 const MIN_JOB_COUNT: usize = 6;
 /// Opening a file costs about as much as this many rows.
@@ -150,60 +154,152 @@ pub fn hash_position(file_id: FileId, row: u32, seed: u64) -> u64 {
     xxh3_64_with_seed(&(u64::from(file_id) << 32 | u64::from(row)).to_le_bytes(), seed)
 }
 
+/// Decoded rows of one file.
+pub type FileRows = (Arc<File>, VectorBatch);
+
+/// Yields each row's file, and its position there, id and vector.
+pub fn iterate_rows(
+    batch: &[FileRows],
+) -> impl Iterator<Item = (&File, (u32, RowIdRef<'_>, &[f32]))> {
+    batch.iter().flat_map(|(file, rows)| rows.iter().map(move |row| (&**file, row)))
+}
+
+/// What the function that [`map_batches`] calls needs.
+#[derive(Clone, Copy)]
+pub struct BatchSizes {
+    /// The preferred number of rows of one call.
+    pub row_count: usize,
+    /// For each row, during the call.
+    pub scratch_row_size_bytes: usize,
+    /// For each row, without the text of its id.
+    pub output_row_size_bytes: usize,
+}
+
+/// Consecutive rows of one file.
+struct Piece {
+    file: Arc<File>,
+    stream: RowStream,
+    row_count: usize,
+    /// Of the fetched rows and their outputs.
+    size_bytes: usize,
+}
+
 /// The outputs of one job at a time, with the memory that they hold.
 type Outputs<T> = BoxStream<'static, Result<(Vec<T>, Reservation)>>;
 
-/// Calls `process` on every batch of `range`, in parallel, and yields its outputs in row order. An
-/// output may take `output_row_size_bytes` for each row.
+/// Calls `process` on all rows of `range`, in parallel, and yields its outputs in row order. Small
+/// files share a job and a call, because each change of threads costs as much as tens of rows.
 pub fn map_batches<T: Send + 'static>(
     context: &Arc<Context>,
     resources: &Arc<Resources>,
     range: RowRange,
     deletes: Deletes,
     subsample: Subsample,
-    output_row_size_bytes: usize,
-    process: impl Fn(&File, &VectorBatch) -> T + Send + Sync + 'static,
+    sizes: BatchSizes,
+    process: impl Fn(&[FileRows]) -> T + Send + Sync + 'static,
 ) -> Result<Outputs<T>> {
     let settings = context.get_head()?.get_settings().clone();
     let reader = Reader::new(resources.environment.clone(), resources.store.clone(), &settings);
     let vector_size_bytes = settings.dimension * size_of::<f32>();
-    let job_row_size_bytes = vector_size_bytes + output_row_size_bytes;
     let capacity_bytes = resources.memory.get_row_job_size_bytes();
-    let job_row_count = (capacity_bytes / MIN_JOB_COUNT / job_row_size_bytes)
-        .min(context.node.options.batch_size_bytes / vector_size_bytes)
-        .max(1) as u32;
-    let stretch_row_count = (job_row_count * subsample.stride).min(subsample.stretch_row_count);
+    let max_job_size_bytes = capacity_bytes / MIN_JOB_COUNT;
+    let scratch_row_size_bytes = vector_size_bytes + sizes.scratch_row_size_bytes;
+    let batch_row_count =
+        sizes.row_count.min(max_job_size_bytes / 2 / scratch_row_size_bytes).max(1);
+    let scratch_size_bytes = batch_row_count * scratch_row_size_bytes;
+    let max_input_size_bytes = max_job_size_bytes.saturating_sub(scratch_size_bytes);
+    let job_row_count = (context.node.options.batch_size_bytes / vector_size_bytes)
+        .max(batch_row_count)
+        .min(max_input_size_bytes / (vector_size_bytes + sizes.output_row_size_bytes))
+        .max(1);
+    let stretch_row_count =
+        (job_row_count as u32 * subsample.stride).min(subsample.stretch_row_count);
 
     let files = stream_files(context.clone(), range.file_ids.clone(), deletes);
-    let splitter = reader.clone();
     let pieces = files.map(move |file: Result<File>| -> Result<_> {
-        let file = Arc::new(file?);
+        let (file, reader) = (Arc::new(file?), reader.clone());
         let start = if file.id == range.file_ids.start { range.start_row } else { 0 };
         let is_last = file.id + 1 == range.file_ids.end;
         let end = if is_last { range.end_row } else { file.record.row_count };
-        let stretches = splitter.split_rows(&file.record, start..end, stretch_row_count)?;
-        let select_part =
-            move |stretch| Some(Ok((file.clone(), subsample.select_part(file.id, stretch)?)));
-        Ok(stream::iter(stretches.into_iter().filter_map(select_part)))
+        let max_id_size_bytes = max_input_size_bytes / (1 + ID_COPY_COUNT);
+        let stretches =
+            reader.split_rows(&file.record, start..end, stretch_row_count, max_id_size_bytes)?;
+        let file_id = file.id;
+        let parts =
+            stretches.into_iter().filter_map(move |rows| subsample.select_part(file_id, rows));
+        Ok(stream::iter(parts).map(move |rows| -> Result<Piece> {
+            let row_count = rows.len();
+            let stream =
+                reader.stream_rows(&file.record, rows, batch_row_count * vector_size_bytes)?;
+            let size_bytes = PIECE_OVERHEAD_BYTES
+                + stream.estimate_memory_bytes()
+                + ID_COPY_COUNT * stream.estimate_id_size_bytes()
+                + row_count * sizes.output_row_size_bytes;
+            Ok(Piece { file: file.clone(), stream, row_count, size_bytes })
+        }))
     });
 
     let (process, owner) = (Arc::new(process), resources.clone());
-    let jobs = pieces.try_flatten().map(move |piece: Result<(Arc<File>, Range<u32>)>| {
-        let (file, rows) = piece?;
-        let row_count = rows.len();
-        let mut batches = reader.stream_rows(&file.record, rows, DECODE_SIZE_BYTES)?;
-        let size_bytes = batches.estimate_memory_bytes() + row_count * output_row_size_bytes;
+    let groups = group_pieces(pieces.try_flatten().boxed(), job_row_count, max_input_size_bytes);
+    let jobs = groups.map_ok(move |pieces| {
+        let input_size_bytes: usize = pieces.iter().map(|piece| piece.size_bytes).sum();
         let (process, resources) = (process.clone(), owner.clone());
         let future = async move {
-            let mut outputs = Vec::new();
-            while let Some(batch) = batches.fetch_next().await? {
-                let (process, file) = (process.clone(), file.clone());
-                let process_batch = move || batch.decode().map(|batch| process(&file, &batch));
-                outputs.push(resources.compute(process_batch).await?);
-            }
-            Ok(outputs)
+            let fetches = stream::iter(pieces).map(fetch_piece).buffered(PIECE_CONCURRENCY);
+            let batches = fetches.boxed().try_concat().await?;
+            resources.compute(move || process_batches(batches, batch_row_count, &*process)).await
         };
-        Ok(Job { size_bytes, future })
+        Job { size_bytes: input_size_bytes + scratch_size_bytes, future }
     });
     Ok(resources.run_jobs(capacity_bytes, jobs).boxed())
+}
+
+/// Only a group of one piece exceeds a limit.
+fn group_pieces(
+    pieces: BoxStream<'static, Result<Piece>>,
+    max_row_count: usize,
+    max_size_bytes: usize,
+) -> impl Stream<Item = Result<Vec<Piece>>> + Send {
+    stream::try_unfold((pieces.fuse(), Vec::new()), move |(mut pieces, mut group)| async move {
+        let measure =
+            |piece: &Piece| (piece.row_count.max(FILE_COST_ROW_COUNT as usize), piece.size_bytes);
+        let (mut row_count, mut size_bytes) = group.first().map_or((0, 0), measure);
+        while let Some(piece) = pieces.try_next().await? {
+            let (added_row_count, added_size_bytes) = measure(&piece);
+            (row_count, size_bytes) = (row_count + added_row_count, size_bytes + added_size_bytes);
+            if !group.is_empty() && (row_count > max_row_count || size_bytes > max_size_bytes) {
+                return Ok(Some((group, (pieces, vec![piece]))));
+            }
+            group.push(piece);
+        }
+        Ok((!group.is_empty()).then_some((group, (pieces, Vec::new()))))
+    })
+}
+
+async fn fetch_piece(mut piece: Piece) -> Result<Vec<(Arc<File>, EncodedBatch)>> {
+    let mut batches = Vec::new();
+    while let Some(batch) = piece.stream.fetch_next().await? {
+        batches.push((piece.file.clone(), batch));
+    }
+    Ok(batches)
+}
+
+fn process_batches<T>(
+    batches: Vec<(Arc<File>, EncodedBatch)>,
+    max_row_count: usize,
+    process: &impl Fn(&[FileRows]) -> T,
+) -> Result<Vec<T>> {
+    let (mut outputs, mut decoded, mut row_count) = (Vec::new(), Vec::new(), 0);
+    let mut batches = batches.into_iter().peekable();
+    while let Some((file, batch)) = batches.next() {
+        row_count += batch.get_rows().len();
+        decoded.push((file, batch.decode()?));
+        if batches.peek().is_none_or(|(_, next)| row_count + next.get_rows().len() > max_row_count)
+        {
+            outputs.push(process(&decoded));
+            decoded.clear();
+            row_count = 0;
+        }
+    }
+    Ok(outputs)
 }

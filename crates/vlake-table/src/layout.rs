@@ -9,7 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 
-use crate::page::{Codec, ColumnType};
+use crate::page::{Codec, ColumnType, ValueType};
 
 pub(crate) const LAYOUT_FORMAT: Format =
     Format { name: "file layout", magic: *b"VLFL", version: 1 };
@@ -110,6 +110,12 @@ impl ColumnLayout {
             ExtentContent::Pages { pages, .. } => pages.memory_bytes,
         });
         sizes.max().unwrap_or(0)
+    }
+
+    /// An upper bound on the text of `rows`. Zero unless the column holds strings.
+    pub fn estimate_string_size_bytes(&self, rows: &Range<u32>) -> usize {
+        let is_string = self.column_type.value_type == ValueType::String;
+        if is_string { self.estimate_memory_bytes(rows) } else { 0 }
     }
 
     /// The memory that a read of `rows` takes, before the conversion of its values.

@@ -28,6 +28,14 @@ impl ScaledCode<'_> {
         );
     }
 
+    pub fn compute_squared_norm(&self) -> f32 {
+        let sum: i32 = vectorize(
+            #[inline(always)]
+            || self.code.iter().map(|&value| i32::from(value) * i32::from(value)).sum(),
+        );
+        sum as f32 * self.scale * self.scale
+    }
+
     pub fn negate(self) -> Self {
         Self { scale: -self.scale, ..self }
     }

@@ -1,16 +1,15 @@
 //! Lloyd's k-means, which moves the centroids of small clusters into large ones.
+//!
+//! Distances are computed from 8-bit forms of the points and centroids, which is how the index stores
+//! its centroids. So points must be spread around the origin, not far from it.
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use crate::matrix::multiply_row_pairs;
-use crate::{compute_dot, compute_mean, get_sort_key, vectorize};
+use crate::{CodeMatrix, Panels, compute_dot, compute_mean, get_sort_key, vectorize};
 
 /// A cluster is dissolved to split another when that one is this many times larger.
 const MAX_SIZE_RATIO: usize = 4;
-
-/// The products of one batch of points with all centroids stay in the L2 cache.
-const BATCH_PRODUCT_COUNT: usize = 1 << 16;
 
 /// At most the requested number of clusters, none of them empty.
 pub struct Clustering {
@@ -33,14 +32,15 @@ pub fn train_kmeans(
     let get_point = |index: usize| &points[index * dimension..][..dimension];
     let initial_indexes = rand::seq::index::sample(&mut rng, point_count, cluster_count);
     let mut centroids: Vec<f32> = initial_indexes.iter().flat_map(get_point).copied().collect();
-    let mut assignments = assign_points(points, &centroids, dimension);
+    let panels = Panels::quantize(points, dimension);
+    let mut assignments = assign_panels(&panels, &centroids, dimension);
     let mut sizes = update_centroids(points, &assignments, &mut centroids, dimension);
     for remaining_count in (1..iteration_count).rev() {
         // The last iterations only let the split clusters settle.
         if remaining_count > 2 {
             split_large_clusters(points, &assignments, &sizes, &mut centroids, &mut rng);
         }
-        assignments = assign_points(points, &centroids, dimension);
+        assignments = assign_panels(&panels, &centroids, dimension);
         sizes = update_centroids(points, &assignments, &mut centroids, dimension);
     }
     remove_empty_clusters(&centroids, assignments, &sizes)
@@ -48,39 +48,13 @@ pub fn train_kmeans(
 
 /// Returns the index of the nearest centroid for each point.
 pub fn assign_points(points: &[f32], centroids: &[f32], dimension: usize) -> Vec<u32> {
-    // Centering keeps the products precise for points that lie far from the origin.
-    let mean = compute_mean(centroids, dimension);
-    let mut centered = centroids.to_vec();
-    let mut biases = Vec::new();
-    for centroid in centered.chunks_exact_mut(dimension) {
-        centroid.iter_mut().zip(&mean).for_each(|(value, mean)| *value -= mean);
-        biases.push(compute_dot(centroid, &mean) + compute_dot(centroid, centroid) / 2.0);
-    }
-    let mut assignments = vec![0; points.len() / dimension];
-    let batch_size = (BATCH_PRODUCT_COUNT / biases.len()).clamp(128, 1024);
-    for (batch, nearest) in
-        points.chunks(batch_size * dimension).zip(assignments.chunks_mut(batch_size))
-    {
-        let products = multiply_row_pairs(&centered, batch, dimension);
-        let mut best_scores = vec![f32::NEG_INFINITY; nearest.len()];
-        vectorize(
-            #[inline(always)]
-            || {
-                for ((cluster, bias), products) in
-                    (0..).zip(&biases).zip(products.chunks_exact(nearest.len()))
-                {
-                    for ((best, nearest), product) in
-                        best_scores.iter_mut().zip(&mut *nearest).zip(products)
-                    {
-                        let score = product - bias;
-                        (*best, *nearest) =
-                            if score > *best { (score, cluster) } else { (*best, *nearest) };
-                    }
-                }
-            },
-        );
-    }
-    assignments
+    assign_panels(&Panels::quantize(points, dimension), centroids, dimension)
+}
+
+fn assign_panels(points: &Panels, centroids: &[f32], dimension: usize) -> Vec<u32> {
+    let (codes, mut matches) = (CodeMatrix::quantize(centroids, dimension), Vec::new());
+    points.find_nearest(&codes, &codes.compute_half_squared_norms(), &mut matches);
+    matches.iter().map(|[nearest]| nearest.index).collect()
 }
 
 /// Moves each centroid to the mean of its points, and returns the cluster sizes.
@@ -190,7 +164,8 @@ mod tests {
     }
 
     #[test]
-    fn assignment_is_precise_far_from_the_origin() {
-        assert_eq!(assign_points(&[1000.01, 1000.09, 1000.04], &[1000.0, 1000.1], 1), [0, 1, 0]);
+    fn huge_point_does_not_disturb_the_assignment_of_the_others() {
+        let assignments = assign_points(&[0.01, 1e12, 0.09, 0.04], &[0.0, 0.1, 1e12], 1);
+        assert_eq!(assignments, [0, 2, 1, 0]);
     }
 }

@@ -9,6 +9,7 @@ mod float;
 mod kernels;
 mod kmeans;
 mod matrix;
+mod panel;
 mod principal;
 mod quantize;
 mod rotation;
@@ -22,6 +23,7 @@ pub use float::{
 pub use kernels::{InstructionSet, prefetch, vectorize};
 pub use kmeans::{Clustering, assign_points, train_kmeans};
 pub use matrix::{CodeMatrix, compute_mean};
+pub use panel::{Match, Panels};
 pub use principal::{compute_principal_axes, measure_axis_variances};
 pub use quantize::{QuantizedQuery, find_max_magnitude, quantize_i8, quantize_two_levels};
 pub use rotation::Rotation;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{QuantizedQuery, ScaledCode, kernels, quantize_i8, vectorize};
+use crate::{DIMENSION_ALIGNMENT, QuantizedQuery, ScaledCode, kernels, quantize_i8, vectorize};
 
 /// Rows of 8-bit codes, each with its own scale.
 #[derive(Clone, Serialize, Deserialize)]
@@ -10,14 +10,64 @@ pub struct CodeMatrix {
     dimension: usize,
     scales: Vec<f32>,
     codes: Vec<i8>,
+    /// The sum of each code, for instructions that multiply unsigned by signed bytes.
+    sums: Vec<i32>,
+}
+
+/// Consecutive rows of a [`CodeMatrix`].
+pub(crate) struct Tile<'a> {
+    pub first_row: usize,
+    pub scales: &'a [f32],
+    pub codes: &'a [i8],
+    pub sums: &'a [i32],
 }
 
 impl CodeMatrix {
+    /// Codes will have `dimension` values, padded to the alignment.
+    pub fn new(dimension: usize) -> Self {
+        let dimension = dimension.next_multiple_of(DIMENSION_ALIGNMENT);
+        Self { dimension, scales: Vec::new(), codes: Vec::new(), sums: Vec::new() }
+    }
+
     pub fn quantize(rows: &[f32], dimension: usize) -> Self {
-        let mut codes = vec![0; rows.len()];
-        let pairs = rows.chunks_exact(dimension).zip(codes.chunks_exact_mut(dimension));
+        let (row_count, padded_dimension) =
+            (rows.len() / dimension, dimension.next_multiple_of(DIMENSION_ALIGNMENT));
+        let mut codes = vec![0; row_count * padded_dimension];
+        let pairs = rows.chunks_exact(dimension).zip(codes.chunks_exact_mut(padded_dimension));
         let scales = pairs.map(|(row, code)| quantize_i8(row, code)).collect();
-        Self { dimension, scales, codes }
+        let sums = codes.chunks_exact(padded_dimension).map(sum_code).collect();
+        Self { dimension: padded_dimension, scales, codes, sums }
+    }
+
+    pub fn push(&mut self, row: ScaledCode<'_>) {
+        assert_eq!(row.code.len(), self.dimension);
+        self.scales.push(row.scale);
+        self.codes.extend_from_slice(row.code);
+        self.sums.push(sum_code(row.code));
+    }
+
+    pub fn clear(&mut self) {
+        self.scales.clear();
+        self.codes.clear();
+        self.sums.clear();
+    }
+
+    pub fn compute_half_squared_norms(&self) -> Vec<f32> {
+        (0..self.get_row_count())
+            .map(|row| self.get_row(row).compute_squared_norm() / 2.0)
+            .collect()
+    }
+
+    pub(crate) fn iterate_tiles(&self, max_row_count: usize) -> impl Iterator<Item = Tile<'_>> {
+        (0..self.get_row_count()).step_by(max_row_count).map(move |start| {
+            let end = self.get_row_count().min(start + max_row_count);
+            Tile {
+                first_row: start,
+                scales: &self.scales[start..end],
+                codes: &self.codes[start * self.dimension..end * self.dimension],
+                sums: &self.sums[start..end],
+            }
+        })
     }
 
     pub fn get_row_count(&self) -> usize {
@@ -25,9 +75,10 @@ impl CodeMatrix {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.codes.len() + size_of_val(self.scales.as_slice())
+        self.codes.len() + size_of_val(self.scales.as_slice()) + size_of_val(self.sums.as_slice())
     }
 
+    #[inline]
     pub fn get_row(&self, row: usize) -> ScaledCode<'_> {
         let code = &self.codes[row * self.dimension..][..self.dimension];
         ScaledCode { scale: self.scales[row], code }
@@ -46,6 +97,17 @@ impl CodeMatrix {
             },
         );
     }
+}
+
+fn sum_code(code: &[i8]) -> i32 {
+    // A sum of unsigned bytes vectorizes to one instruction for 64 of them.
+    let sum_chunk = |chunk: &[i8; 64]| -> i32 {
+        chunk.iter().map(|&value| i32::from(value as u8 ^ 0x80)).sum::<i32>() - 64 * 0x80
+    };
+    vectorize(
+        #[inline(always)]
+        || code.as_chunks().0.iter().map(sum_chunk).sum(),
+    )
 }
 
 /// The mean of the rows, accumulated in `f64`. There must be at least one.

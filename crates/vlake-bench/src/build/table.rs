@@ -12,7 +12,8 @@ use vlake_catalog::{Catalog, CatalogOptions, Snapshot, Table, TableSettings};
 use vlake_core::{Environment, ErrorKind, MemoryBudget};
 use vlake_storage::Store;
 use vlake_table::{RowFormat, TableOptions, Write, Writer};
-use vlake_workload::RowSource;
+use vlake_workload::ndarray::s;
+use vlake_workload::{CHUNK_ROW_COUNT, RowSource, Vectors};
 
 use crate::data::{FloatType, write_parquet};
 use crate::embedded::TABLE;
@@ -86,18 +87,55 @@ impl DirectTable {
         float_type: FloatType,
     ) -> Result<()> {
         fs::create_dir_all(directory.join("import"))?;
-        let write_file = |start: usize| {
-            let path = format!("import/{start:012}.parquet");
-            let file = File::create(directory.join(&path))?;
-            write_parquet(source, start..rows.end.min(start + file_row_count), float_type, file)?;
-            Ok(path)
+        // Rows are generated a chunk at a time, so files that share chunks are written together.
+        let group_row_count = CHUNK_ROW_COUNT.next_multiple_of(file_row_count);
+        let write_group = |group_start: usize| -> Result<Vec<String>> {
+            let group = group_start..rows.end.min(group_start + group_row_count);
+            let source = CachedRows::new(source, &group, file_row_count);
+            let write_file = |start: usize| {
+                let path = format!("import/{start:012}.parquet");
+                let file = File::create(directory.join(&path))?;
+                write_parquet(
+                    &source,
+                    start..group.end.min(start + file_row_count),
+                    float_type,
+                    file,
+                )?;
+                Ok(path)
+            };
+            group.clone().step_by(file_row_count).map(write_file).collect()
         };
-        let starts = rows.clone().into_par_iter().step_by(file_row_count);
-        let paths: Vec<String> = starts.map(write_file).collect::<Result<_>>()?;
+        let starts = rows.clone().into_par_iter().step_by(group_row_count);
+        let paths = starts.map(write_group).collect::<Result<Vec<_>>>()?.concat();
         for paths in paths.chunks(REGISTRATION_FILE_COUNT) {
             self.writer.write(&self.table, Write::AddFiles { paths: paths.to_vec() }, None).await?;
         }
         Ok(())
+    }
+}
+
+/// Reads the rows of several small files at once.
+struct CachedRows<'a, S> {
+    source: &'a S,
+    start: usize,
+    vectors: Option<Vectors>,
+}
+
+impl<'a, S: RowSource> CachedRows<'a, S> {
+    fn new(source: &'a S, rows: &Range<usize>, file_row_count: usize) -> Self {
+        let vectors = (rows.len() > file_row_count).then(|| source.read_rows(rows.clone()));
+        Self { source, start: rows.start, vectors }
+    }
+}
+
+impl<S: RowSource> RowSource for CachedRows<'_, S> {
+    fn get_row_count(&self) -> usize {
+        self.source.get_row_count()
+    }
+
+    fn read_rows(&self, rows: Range<usize>) -> Vectors {
+        let Some(vectors) = &self.vectors else { return self.source.read_rows(rows) };
+        vectors.slice(s![rows.start - self.start..rows.end - self.start, ..]).to_owned()
     }
 }
 

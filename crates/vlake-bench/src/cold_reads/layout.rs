@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use vlake_core::RowIdRef;
 use vlake_index::{
     ClusterId, Entries, Model, Part, Query, Refine, RefineSection, Rows, ScanSection, Search,
-    Segment, SegmentDirectory, SegmentInfo,
+    Segment, SegmentDirectory, SegmentInfo, SourceRow,
 };
 use vlake_storage::Store;
 use vlake_workload::live::K;
@@ -42,10 +42,18 @@ impl<'a> Layout<'a> {
     ) -> Result<Self> {
         let encode_range = |index: usize| {
             let rows = index * row_count / object_count..(index + 1) * row_count / object_count;
+            let vectors = dataset.read_rows(rows.clone());
+            let values = vectors.as_slice().expect("rows are row-major");
+            let create_row = |(row, vector): (usize, _)| SourceRow {
+                id: RowIdRef::Int64(row as i64),
+                file_id: 0,
+                row: row as u32,
+                vector,
+            };
+            let rows: Vec<_> = rows.zip(values.chunks(vectors.ncols())).map(create_row).collect();
             let mut entries = Entries::default();
-            for (row, vector) in rows.clone().zip(dataset.read_rows(rows).outer_iter()) {
-                let vector = vector.as_slice().expect("rows are row-major");
-                model.encode_row(RowIdRef::Int64(row as i64), 0, row as u32, vector, &mut entries);
+            for batch in rows.chunks(model.get_batch_row_count()) {
+                model.encode_rows(batch, &mut entries);
             }
             encode_object(model, entries)
         };

@@ -1,5 +1,6 @@
 //! Everything that a generation fixes at training time.
 
+mod encode;
 mod transform;
 mod tree;
 
@@ -11,20 +12,19 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use vlake_core::Result;
 use vlake_core::envelope::Format;
-use vlake_core::{FileId, Result, RowIdRef};
-use vlake_vector::{QuantizedQuery, ScaledCode, compute_dot, quantize_two_levels, visit_largest};
+use vlake_vector::ScaledCode;
 
+pub use self::encode::SourceRow;
 pub(crate) use self::transform::DistanceScale;
 pub use self::transform::Transform;
 pub use self::tree::Branch;
 pub(crate) use self::tree::Centroids;
-use crate::{ClusterId, Entries, Entry, ShardId};
+use crate::{ClusterId, Entries, ShardId};
 
 const FORMAT: Format = Format { name: "index model", magic: *b"VLMD", version: 1 };
 
-/// A row is assigned to the nearest cluster of this many nearest branches.
-const ASSIGNMENT_BEAM_WIDTH: usize = 4;
 const MAX_SEGMENT_ROW_COUNT: usize = 16_384;
 const MAX_SEGMENT_ENTRY_BYTES: usize = 16 << 20;
 
@@ -167,53 +167,8 @@ impl Model {
             / point_count as f64
     }
 
-    /// Assigns `vector` to a cluster and appends its entry. Returns the squared distance to the
-    /// centroid; a mean above [`Self::get_training_error`] indicates drift.
-    pub fn encode_row(
-        &self,
-        id: RowIdRef<'_>,
-        file_id: FileId,
-        row: u32,
-        vector: &[f32],
-        entries: &mut Entries,
-    ) -> f32 {
-        let mut residual = self.transform.apply(vector);
-        let cluster = self.assign_cluster(&residual);
-        self.get_centroid(cluster).negate().add_to(&mut residual);
-        let mut codes = vec![0; 2 * residual.len()];
-        let (code, fine_code) = codes.split_at_mut(residual.len());
-        let scale = quantize_two_levels(&residual, code, fine_code);
-        entries.push(Entry {
-            cluster,
-            file_id,
-            row,
-            id,
-            residual: ScaledCode { scale, code },
-            fine_code,
-        });
-        compute_dot(&residual, &residual)
-    }
-
     pub(crate) fn get_centroid(&self, cluster: ClusterId) -> ScaledCode<'_> {
         let (branch, child) = self.locations[cluster as usize];
         self.branches[branch as usize].clusters.codes.get_row(child as usize)
-    }
-
-    /// Rows are clustered by Euclidean distance under every metric.
-    fn assign_cluster(&self, point: &[f32]) -> ClusterId {
-        let query = QuantizedQuery::new(point);
-        let (mut branch_scores, mut scores) = (Vec::new(), Vec::new());
-        self.root.append_scores(&query, Some(0.0), &mut branch_scores);
-        let mut nearest = (f32::NEG_INFINITY, 0);
-        visit_largest(&branch_scores, ASSIGNMENT_BEAM_WIDTH, |branch| {
-            scores.clear();
-            self.branches[branch].clusters.append_scores(&query, Some(0.0), &mut scores);
-            visit_largest(&scores, 1, |child| {
-                if scores[child] > nearest.0 {
-                    nearest = (scores[child], self.cluster_ids[branch][child]);
-                }
-            });
-        });
-        nearest.1
     }
 }

@@ -7,8 +7,9 @@
 use serde::{Deserialize, Serialize};
 use vlake_core::Metric;
 use vlake_vector::{
-    CodeMatrix, DIMENSION_ALIGNMENT, QuantizedQuery, Rotation, ScanCodec, compute_dot,
-    compute_dot_f64, compute_principal_axes, measure_axis_variances, train_kmeans, vectorize,
+    CodeMatrix, DIMENSION_ALIGNMENT, Panels, QuantizedQuery, Rotation, ScaledCode, ScanCodec,
+    compute_dot, compute_dot_f64, compute_principal_axes, measure_axis_variances, train_kmeans,
+    vectorize,
 };
 
 /// The share of the variance that the scan space keeps. See journal/scan-codes.md.
@@ -19,6 +20,7 @@ const MAX_SCAN_DIMENSION: usize = 512;
 const MIN_SCAN_BIT_COUNT: usize = 192;
 /// Fewer rows do not determine a subspace; more add nothing.
 const PROJECTION_SAMPLE_ROW_COUNTS: std::ops::Range<usize> = 1024..8192;
+const PROJECTION_BATCH_ROW_COUNT: usize = 32;
 const MEDIAN_SAMPLE_ROW_COUNT: usize = 255;
 /// Larger coordinates are clamped, so that squares stay finite in `f32`.
 const MAX_COORDINATE: f64 = 1e12;
@@ -81,11 +83,16 @@ impl Transform {
 
     /// Returns row-major points, the input of k-means.
     pub fn apply(&self, vectors: &[f32]) -> Vec<f32> {
-        let (dimension, point_dimension) = (self.get_dimension(), self.get_point_dimension());
-        let mut points = vec![0.0; vectors.len() / dimension * point_dimension];
-        for (vector, point) in
-            vectors.chunks_exact(dimension).zip(points.chunks_exact_mut(point_dimension))
-        {
+        self.apply_to_rows(vectors.chunks_exact(self.get_dimension()))
+    }
+
+    pub(super) fn apply_to_rows<'a>(
+        &self,
+        vectors: impl ExactSizeIterator<Item = &'a [f32]>,
+    ) -> Vec<f32> {
+        let point_dimension = self.get_point_dimension();
+        let mut points = vec![0.0; vectors.len() * point_dimension];
+        for (vector, point) in vectors.zip(points.chunks_exact_mut(point_dimension)) {
             let factor = get_normalization(self.metric, vector);
             vectorize(
                 #[inline(always)]
@@ -133,6 +140,29 @@ impl Transform {
             Some(projection) => projection.multiply(&QuantizedQuery::new(point), coordinates),
             None => coordinates.copy_from_slice(point),
         }
+    }
+
+    /// Returns the row-major coordinates of `points` in the scan space.
+    pub(crate) fn project_codes<'a>(
+        &self,
+        points: impl ExactSizeIterator<Item = ScaledCode<'a>>,
+    ) -> Vec<f32> {
+        let scan_dimension = self.get_scan_codec().get_dimension();
+        let mut coordinates = vec![0.0; points.len() * scan_dimension];
+        let Some(projection) = &self.projection else {
+            let rows = coordinates.chunks_exact_mut(scan_dimension);
+            points.zip(rows).for_each(|(point, row)| point.add_to(row));
+            return coordinates;
+        };
+        let mut axes = Panels::new(self.get_point_dimension());
+        (0..scan_dimension).for_each(|axis| axes.push(projection.get_row(axis)));
+        let (mut points, mut batch) = (points, CodeMatrix::new(self.get_point_dimension()));
+        for rows in coordinates.chunks_mut(PROJECTION_BATCH_ROW_COUNT * scan_dimension) {
+            batch.clear();
+            points.by_ref().take(PROJECTION_BATCH_ROW_COUNT).for_each(|point| batch.push(point));
+            axes.add_products(&batch, rows);
+        }
+        coordinates
     }
 
     /// Fits axes on three quarters of the sample, and counts on the rest how many are needed.

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use vlake_vector::{
-    CodeMatrix, QuantizedQuery, compute_dot, compute_mean, compute_squared_distance, train_kmeans,
-    vectorize,
+    CodeMatrix, Match, Panels, QuantizedQuery, compute_mean, compute_squared_distance,
+    train_kmeans, vectorize,
 };
 
 use super::Transform;
@@ -22,17 +22,19 @@ pub(crate) struct Centroids {
 impl Centroids {
     pub(super) fn new(centroids: &[f32], radii: Vec<f32>) -> Self {
         let codes = CodeMatrix::quantize(centroids, centroids.len() / radii.len());
-        let half_squared_norms = (0..radii.len())
-            .map(|child| {
-                let centroid = codes.get_row(child).decode();
-                compute_dot(&centroid, &centroid) / 2.0
-            })
-            .collect();
-        Self { codes, half_squared_norms, radii }
+        Self { half_squared_norms: codes.compute_half_squared_norms(), codes, radii }
     }
 
     pub fn len(&self) -> usize {
         self.radii.len()
+    }
+
+    pub(super) fn find_nearest<const N: usize>(
+        &self,
+        points: &Panels,
+        matches: &mut Vec<[Match; N]>,
+    ) {
+        points.find_nearest(&self.codes, &self.half_squared_norms, matches);
     }
 
     /// Appends each centroid's score. `half_squared_norm` is the query's, or `None` under dot.

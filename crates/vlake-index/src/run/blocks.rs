@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vlake_core::envelope::Format;
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result};
 
 use crate::{ClusterId, Entries, Entry, Model};
@@ -42,6 +42,9 @@ impl BlockWriter {
         let mut sealed = None;
         if cluster >= self.shard_end || self.payload.len() >= self.block_size_bytes {
             sealed = self.seal_block();
+            // Room for the entry that completes the block, and for the trailer.
+            let margin_bytes = model.get_entry_size_bytes() + TRAILER_SIZE_BYTES;
+            self.payload.reserve_exact(self.block_size_bytes + margin_bytes);
             self.shard_end = model.get_shard_clusters(model.get_shard(cluster)).end;
             let start = self.blocks.last().map_or(0, |block| block.range.end);
             self.blocks.push(BlockInfo {

@@ -50,8 +50,15 @@ impl<'a> CellEncoder<'a> {
     pub fn project_entry(&mut self, entry: &Entry<'_>, coordinates: &mut [f32]) -> f32 {
         entry.decode_residual(&mut self.residual);
         self.model.transform.project(&self.residual, coordinates);
-        (compute_dot(&self.residual, &self.residual) - compute_dot(coordinates, coordinates))
-            .max(0.0)
+        self.measure_outside(compute_dot(&self.residual, &self.residual), coordinates)
+    }
+
+    /// The squared norm outside the scan space of a vector with `squared_norm` and `coordinates`.
+    pub fn measure_outside(&self, squared_norm: f32, coordinates: &[f32]) -> f32 {
+        if coordinates.len() == self.residual.len() {
+            return 0.0;
+        }
+        (squared_norm - compute_dot(coordinates, coordinates)).max(0.0)
     }
 
     /// The score of a cell's centroid is the cluster's, plus `query . cell_offset`, plus this.

@@ -8,13 +8,15 @@ use std::mem::size_of;
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use vlake_core::{FileId, RowIdRef};
-use vlake_vector::ScaledCode;
+use vlake_vector::{ScaledCode, prefetch};
 
 use crate::ClusterId;
 
 const STRING_ID_FLAG: u16 = 1 << 15;
 /// A step of the code is this many steps of the fine code.
 const FINE_STEP_COUNT: f32 = 254.0;
+/// The processor itself prefetches the rest of a longer entry.
+const MAX_PREFETCH_SIZE_BYTES: usize = 256;
 const PREFIX_SIZE_BYTES: usize = size_of::<ClusterId>() + size_of::<Header>();
 
 /// One indexed row, borrowed from its container.
@@ -173,6 +175,30 @@ impl Entries {
         entry.write(&mut self.bytes);
     }
 
+    pub fn append(&mut self, other: &Self) {
+        self.dimension = self.dimension.max(other.dimension);
+        let start = self.bytes.len();
+        self.offsets.extend(other.offsets.iter().map(|offset| start + offset));
+        self.bytes.extend_from_slice(&other.bytes);
+    }
+
+    /// Reads only the entry's first bytes.
+    #[inline]
+    pub fn get_cluster(&self, index: usize) -> ClusterId {
+        let bytes = self.bytes[self.offsets[index]..].first_chunk();
+        ClusterId::from_le_bytes(*bytes.expect("entries are validated when added"))
+    }
+
+    /// Starts to load an entry into the processor's cache, if `index` exists.
+    #[inline]
+    pub fn prefetch(&self, index: usize) {
+        if let Some(&offset) = self.offsets.get(index) {
+            let size_bytes =
+                Self::get_entry_size_bytes(self.dimension).min(MAX_PREFETCH_SIZE_BYTES);
+            prefetch(&self.bytes[offset..self.bytes.len().min(offset + size_bytes)]);
+        }
+    }
+
     #[inline]
     pub fn get(&self, index: usize) -> Entry<'_> {
         let parsed = Entry::parse(&self.bytes[self.offsets[index]..], self.dimension);
@@ -200,11 +226,11 @@ impl Entries {
         self.bytes.len() + size_of_val(self.offsets.as_slice())
     }
 
-    /// Sorts by (cluster, file_id, row), without moving the bytes.
+    /// Sorts by cluster, without moving the bytes. Entries of a cluster keep their order.
     pub fn sort(&mut self) {
-        self.offsets.sort_by_cached_key(|&offset| {
-            let (entry, _) = Entry::parse(&self.bytes[offset..], self.dimension)?;
-            Some((entry.cluster, entry.file_id, entry.row))
-        });
+        let create_key = |index| u64::from(self.get_cluster(index)) << 32 | index as u64;
+        let mut keys: Vec<u64> = (0..self.len()).map(create_key).collect();
+        keys.sort_unstable();
+        self.offsets = keys.into_iter().map(|key| self.offsets[key as u32 as usize]).collect();
     }
 }

@@ -22,11 +22,10 @@ pub struct Segment {
     pub refine: Bytes,
 }
 
-/// An entry with its position in the scan space.
+/// An entry with the position of its 8-bit code in the scan space.
 struct Row<'a> {
     entry: Entry<'a>,
     coordinates: &'a [f32],
-    outside_squared_norm: f32,
     cell: u32,
 }
 
@@ -38,12 +37,8 @@ impl Segment {
         let cluster = entries.get(0).cluster;
         let mut encoder = CellEncoder::new(model, cluster);
         let dimension = encoder.codec.get_dimension();
-        let mut coordinates = vec![0.0; entries.len() * dimension];
-        let outside_squared_norms: Vec<f32> = entries
-            .iter()
-            .zip(coordinates.chunks_exact_mut(dimension))
-            .map(|(entry, coordinates)| encoder.project_entry(&entry, coordinates))
-            .collect();
+        let residuals = entries.iter().map(|entry| entry.residual);
+        let coordinates = model.transform.project_codes(residuals);
         let cell_count = entries.len().div_ceil(model.options.cell_row_count);
         let clustering = train_kmeans(
             &coordinates,
@@ -52,21 +47,27 @@ impl Segment {
             KMEANS_ITERATION_COUNT,
             cluster.into(),
         );
-        let mut rows: Vec<Row<'_>> = (0..entries.len())
-            .map(|index| Row {
-                entry: entries.get(index),
-                coordinates: &coordinates[index * dimension..][..dimension],
-                outside_squared_norm: outside_squared_norms[index],
-                cell: clustering.assignments[index],
+        let get_coordinates = |index: usize| &coordinates[index * dimension..][..dimension];
+        // The order along one axis brings near-duplicates together.
+        let mut keys: Vec<u64> = (clustering.assignments.iter().enumerate())
+            .map(|(index, &cell)| {
+                let position = get_sort_key(get_coordinates(index)[0]) as u32 ^ 1 << 31;
+                u64::from(cell) << 48 | u64::from(position) << 16 | index as u64
             })
             .collect();
-        // The order along one axis brings near-duplicates together.
-        rows.sort_by_cached_key(|row| (row.cell, get_sort_key(row.coordinates[0])));
+        keys.sort_unstable();
+        let create_row = |key: u64| {
+            let (cell, index) = ((key >> 48) as u32, usize::from(key as u16));
+            Row { entry: entries.get(index), coordinates: get_coordinates(index), cell }
+        };
+        let mut rows: Vec<Row<'_>> = keys.into_iter().map(create_row).collect();
+        drop_unneeded_fine_codes(&mut rows);
+        let sorted_entries: Vec<Entry<'_>> = rows.iter().map(|row| row.entry).collect();
         Self {
             cluster,
             row_count: rows.len() as u32,
             scan: encode_cells(&mut encoder, &rows, &clustering.centroids),
-            refine: RefineSection::encode(&drop_unneeded_fine_codes(&rows)),
+            refine: RefineSection::encode(&sorted_entries),
         }
     }
 }
@@ -75,6 +76,7 @@ fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>], centroids: &[f3
     let dimension = encoder.codec.get_dimension();
     let (mut blocks, mut cell_offsets, mut cells) = (Vec::new(), Vec::new(), Vec::new());
     let (mut code, mut first_row) = (vec![0; dimension], 0);
+    let mut fine_coordinates = vec![0.0; dimension];
     let groups = rows.chunk_by(|left, right| left.cell == right.cell);
     for cell_rows in groups.flat_map(|group| group.chunks(MAX_CELL_ROW_COUNT)) {
         let scale = quantize_i8(
@@ -85,13 +87,15 @@ fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>], centroids: &[f3
         let first_block = (blocks.len() / encoder.codec.get_block_size_bytes()) as u16;
         let mut squared_norm_sum = 0.0;
         for (index, row) in cell_rows.iter().enumerate() {
-            squared_norm_sum += encoder.push_row(
-                &mut blocks,
-                index,
-                &offset,
-                row.coordinates,
-                row.outside_squared_norm,
-            );
+            let (coordinates, outside_squared_norm) = if row.entry.fine_code.is_empty() {
+                let squared_norm = row.entry.residual.compute_squared_norm();
+                (row.coordinates, encoder.measure_outside(squared_norm, row.coordinates))
+            } else {
+                let outside_squared_norm = encoder.project_entry(&row.entry, &mut fine_coordinates);
+                (&fine_coordinates[..], outside_squared_norm)
+            };
+            squared_norm_sum +=
+                encoder.push_row(&mut blocks, index, &offset, coordinates, outside_squared_norm);
         }
         let row_count = cell_rows.len() as u16;
         let (bias, radius) =
@@ -104,7 +108,7 @@ fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>], centroids: &[f3
 }
 
 /// Keeps the fine code only where 8 bits could not order a row and its neighbors in `rows`.
-fn drop_unneeded_fine_codes<'a>(rows: &[Row<'a>]) -> Vec<Entry<'a>> {
+fn drop_unneeded_fine_codes(rows: &mut [Row<'_>]) {
     let mut inverse_distance_sums = vec![0.0; rows.len()];
     for step in [1, 2] {
         for (index, (row, other)) in rows.iter().zip(rows.iter().skip(step)).enumerate() {
@@ -114,12 +118,13 @@ fn drop_unneeded_fine_codes<'a>(rows: &[Row<'a>]) -> Vec<Entry<'a>> {
             inverse_distance_sums[index + step] += inverse_distance;
         }
     }
-    let select_codes = |(row, inverse_distance_sum): (&Row<'a>, f32)| {
+    for (row, inverse_distance_sum) in rows.iter_mut().zip(inverse_distance_sums) {
         let ScaledCode { scale, code } = row.entry.residual;
         let code_error = scale * (code.len() as f32 / 12.0).sqrt();
         let is_near_duplicate =
             NEAR_DUPLICATE_ERROR_RATIO * code_error * inverse_distance_sum > 1.0;
-        if is_near_duplicate { row.entry } else { Entry { fine_code: &[], ..row.entry } }
-    };
-    rows.iter().zip(inverse_distance_sums).map(select_codes).collect()
+        if !is_near_duplicate {
+            row.entry.fine_code = &[];
+        }
+    }
 }

@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng};
 use vlake_core::{FileId, Metric, RowIdRef};
 use vlake_index::{
     Branch, Entries, IndexOptions, Model, Overlay, RefineSection, ScanSection, Segment,
-    SegmentDirectory, SegmentInfo, ShardMap, Transform,
+    SegmentDirectory, SegmentInfo, ShardMap, SourceRow, Transform,
 };
 use vlake_vector::train_kmeans;
 
@@ -54,12 +54,16 @@ pub fn train_model(metric: Metric, rows: &[f32], dimension: usize, shard_map: Sh
 
 /// A row's id is its number as a string. The entries are sorted.
 pub fn encode_rows(model: &Model, rows: &[f32], dimension: usize) -> Entries {
+    let ids: Vec<String> = (0..rows.len() / dimension).map(|number| number.to_string()).collect();
+    let create_row = |(number, vector): (usize, _)| SourceRow {
+        id: RowIdRef::String(&ids[number]),
+        file_id: (number / FILE_ROW_COUNT) as FileId,
+        row: (number % FILE_ROW_COUNT) as u32,
+        vector,
+    };
+    let rows: Vec<_> = rows.chunks(dimension).enumerate().map(create_row).collect();
     let mut entries = Entries::default();
-    for (number, vector) in rows.chunks(dimension).enumerate() {
-        let (file_id, row) =
-            ((number / FILE_ROW_COUNT) as FileId, (number % FILE_ROW_COUNT) as u32);
-        model.encode_row(RowIdRef::String(&number.to_string()), file_id, row, vector, &mut entries);
-    }
+    model.encode_rows(&rows, &mut entries);
     entries.sort();
     entries
 }

@@ -9,18 +9,21 @@ use vlake_catalog::Snapshot;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result};
 use vlake_storage::Store;
-use vlake_table::VectorBatch;
 
 use super::plan::Plan;
 use super::tasks::Step;
 use super::{Phase, Rebuild};
 use crate::resources::Resources;
-use crate::rows::{Deletes, File, RowRange, Subsample, hash_position, map_batches};
+use crate::rows::{
+    BatchSizes, Deletes, FileRows, RowRange, Subsample, hash_position, iterate_rows, map_batches,
+};
 
 const SECTION_FORMAT: Format = Format { name: "sample section", magic: *b"VLSM", version: 1 };
 /// The section of a task's sample that trains the root. The other one holds the rest.
 pub(super) const ROOT_SECTION: usize = 0;
 const BRANCH_SECTION: usize = 1;
+/// Decoded rows of this size stay in the L2 cache.
+const BATCH_SIZE_BYTES: usize = 256 << 10;
 
 /// An object of checksummed sections of row-major `f32` vectors.
 #[derive(Clone, Serialize, Deserialize)]
@@ -81,22 +84,25 @@ impl Rebuild {
         range: RowRange,
     ) -> Result<Sample> {
         let (rebuild, head) = (self.clone(), self.context.get_head()?);
-        let sample =
-            move |file: &File, batch: &VectorBatch| rebuild.sample_batch(&head, file, batch);
+        let sample = move |batch: &[FileRows]| rebuild.sample_batch(&head, batch);
         let Plan { parameters, sample_rate, sample_stride, point_size_bytes, .. } = &self.plan;
         // The gaps are about as long as a cluster, so a table that is sorted by topic loses few.
         let stretch_row_count = 2 * parameters.options.index.cluster_row_count as u32;
         let subsample =
             Subsample { stride: *sample_stride, stretch_row_count, seed: !parameters.seed };
-        let row_size_bytes =
-            (sample_rate * f64::from(*sample_stride) * *point_size_bytes as f64) as usize;
+        let kept_share = sample_rate * f64::from(*sample_stride);
+        let sizes = BatchSizes {
+            row_count: BATCH_SIZE_BYTES.div_ceil(*point_size_bytes),
+            scratch_row_size_bytes: 0,
+            output_row_size_bytes: (kept_share * *point_size_bytes as f64) as usize,
+        };
         let mut jobs = map_batches(
             &self.context,
             &resources,
             range,
             Deletes::Apply,
             subsample,
-            row_size_bytes,
+            sizes,
             sample,
         )?;
         let mut sections = vec![Vec::new(), Vec::new()];
@@ -114,9 +120,9 @@ impl Rebuild {
         Sample::write(&*resources.spill_store, self.create_scratch_path("sample"), sections).await
     }
 
-    fn sample_batch(&self, head: &Snapshot, file: &File, batch: &VectorBatch) -> SampledBatch {
+    fn sample_batch(&self, head: &Snapshot, batch: &[FileRows]) -> SampledBatch {
         let mut sections = [Vec::new(), Vec::new()];
-        for (row, id, vector) in batch.iter() {
+        for (file, (row, id, vector)) in iterate_rows(batch) {
             let hash = hash_position(file.id, row, self.plan.parameters.seed);
             // Only one row in `sample_stride` is read, so each is that much likelier to be kept.
             let uniform = hash as f64 / u64::MAX as f64 / f64::from(self.plan.sample_stride);
@@ -128,7 +134,7 @@ impl Rebuild {
                 sections[if is_root { ROOT_SECTION } else { BRANCH_SECTION }].extend(vector);
             }
         }
-        let first_vector = batch.iter().next().map(|(_, _, vector)| vector.to_vec());
+        let first_vector = iterate_rows(batch).next().map(|(_, (_, _, vector))| vector.to_vec());
         SampledBatch { sections, first_vector: first_vector.unwrap_or_default() }
     }
 }

@@ -4,16 +4,14 @@ use std::sync::Arc;
 
 use futures::stream::{self, TryStreamExt};
 use vlake_catalog::{DeletionVectors, RunObject, Snapshot};
-use vlake_core::Result;
-use vlake_index::{Entries, Model};
-use vlake_table::VectorBatch;
+use vlake_core::{IdType, Result, RowIdRef};
+use vlake_index::{Entries, Model, SourceRow};
 
 use super::Slice;
-use super::merger::MIN_BATCH_SIZE_BYTES;
 use super::writer::write_block_run;
 use crate::context::Context;
 use crate::resources::Resources;
-use crate::rows::{Deletes, File, RowRange, Subsample, map_batches};
+use crate::rows::{BatchSizes, Deletes, FileRows, RowRange, Subsample, iterate_rows, map_batches};
 
 #[derive(Default)]
 pub struct EncodedRows {
@@ -43,25 +41,25 @@ pub async fn encode_rows(
     let entry_size_bytes = model.get_entry_size_bytes();
     let buffer_size_bytes = resources.memory.get_buffer_size_bytes();
     let mut remaining_row_count = range.row_count as usize;
+    let head = context.get_head()?;
+    let has_string_ids = head.get_settings().id_type == IdType::String;
+    // A buffer must never grow, because it would take up to three times its size while it moves.
     let create_buffer = |row_count: usize| {
-        Entries::with_capacity((row_count * entry_size_bytes).min(buffer_size_bytes))
+        let size_bytes = if has_string_ids { usize::MAX } else { row_count * entry_size_bytes };
+        Entries::with_capacity(size_bytes.min(buffer_size_bytes))
     };
     let write_run = |buffer| write_buffer(context, resources, model, buffer, create_path());
 
-    let tombstones = (deletes == Deletes::Apply).then_some(context.get_head()?);
+    let tombstones = (deletes == Deletes::Apply).then_some(head);
     let shared_model = model.clone();
-    let encode = move |file: &File, batch: &VectorBatch| {
-        encode_batch(&shared_model, tombstones.as_ref(), file, batch)
+    let encode = move |batch: &[FileRows]| encode_batch(&shared_model, tombstones.as_ref(), batch);
+    let sizes = BatchSizes {
+        row_count: model.get_batch_row_count(),
+        scratch_row_size_bytes: model.get_encoding_size_bytes(),
+        output_row_size_bytes: entry_size_bytes + size_of::<usize>(),
     };
-    let mut jobs = map_batches(
-        context,
-        resources,
-        range,
-        deletes,
-        Subsample::ALL_ROWS,
-        entry_size_bytes,
-        encode,
-    )?;
+    let mut jobs =
+        map_batches(context, resources, range, deletes, Subsample::ALL_ROWS, sizes, encode)?;
     let mut output = EncodedRows::default();
     let mut buffer = create_buffer(remaining_row_count);
     while let Some((batches, _reservation)) = jobs.try_next().await? {
@@ -72,7 +70,7 @@ pub async fn encode_rows(
                 buffer = create_buffer(remaining_row_count);
             }
             remaining_row_count -= entries.len();
-            entries.iter().for_each(|entry| buffer.push(entry));
+            buffer.append(&entries);
             output.squared_error_sum += squared_error_sum;
             for (file_id, rows) in hidden_rows {
                 *output.hidden_rows.entry(file_id).or_default() |= rows;
@@ -83,26 +81,27 @@ pub async fn encode_rows(
     Ok(output)
 }
 
-fn encode_batch(
-    model: &Model,
-    tombstones: Option<&Snapshot>,
-    file: &File,
-    batch: &VectorBatch,
-) -> EncodedBatch {
-    let entries = Entries::with_capacity(batch.get_rows().len() * model.get_entry_size_bytes());
-    let mut output = EncodedBatch { entries, ..EncodedBatch::default() };
-    for (row, id, vector) in batch.iter() {
+fn encode_batch(model: &Model, tombstones: Option<&Snapshot>, batch: &[FileRows]) -> EncodedBatch {
+    let mut hidden_rows = DeletionVectors::new();
+    let mut rows = Vec::with_capacity(batch.iter().map(|(_, rows)| rows.get_rows().len()).sum());
+    let mut size_bytes = 0;
+    for (file, (row, id, vector)) in iterate_rows(batch) {
         if file.deleted_rows.contains(row) {
             continue;
         }
         if tombstones.is_some_and(|snapshot| snapshot.is_hidden(id, file.id)) {
-            output.hidden_rows.entry(file.id).or_default().insert(row);
+            hidden_rows.entry(file.id).or_default().insert(row);
             continue;
         }
-        let squared_error = model.encode_row(id, file.id, row, vector, &mut output.entries);
-        output.squared_error_sum += f64::from(squared_error);
+        rows.push(SourceRow { id, file_id: file.id, row, vector });
+        size_bytes += model.get_entry_size_bytes();
+        if let RowIdRef::String(text) = id {
+            size_bytes += text.len();
+        }
     }
-    output
+    let mut entries = Entries::with_capacity(size_bytes);
+    let squared_error_sum = model.encode_rows(&rows, &mut entries);
+    EncodedBatch { entries, hidden_rows, squared_error_sum }
 }
 
 async fn write_buffer(
@@ -117,10 +116,7 @@ async fn write_buffer(
         Arc::new(buffer)
     };
     let buffer = resources.compute(sort).await;
-    let batch_row_count = 2 * MIN_BATCH_SIZE_BYTES.div_ceil(model.get_entry_size_bytes());
-    let batches = (0..buffer.len()).step_by(batch_row_count).map(move |start| {
-        Ok(vec![Slice::new(&buffer, start..buffer.len().min(start + batch_row_count))])
-    });
+    let batch = (!buffer.is_empty()).then(|| Ok(vec![Slice::new(&buffer, 0..buffer.len())]));
     let block_size_bytes = context.node.options.block_size_bytes;
-    write_block_run(resources, model, stream::iter(batches), path, block_size_bytes).await
+    write_block_run(resources, model, stream::iter(batch), path, block_size_bytes).await
 }

@@ -19,7 +19,7 @@ use crate::resources::{READS_PER_SOURCE, REQUEST_CONCURRENCY, Resources};
 /// Larger reads are no faster.
 const MAX_READ_SIZE_BYTES: usize = 4 << 20;
 /// Small clusters are batched up to this size, which amortizes the cost of a job.
-pub(super) const MIN_BATCH_SIZE_BYTES: usize = 512 << 10;
+const MIN_BATCH_SIZE_BYTES: usize = 512 << 10;
 
 /// Writes the union of `runs`, which are in file order, as one block run.
 pub async fn merge_block_runs(

@@ -29,7 +29,7 @@ struct Slice {
 
 impl Slice {
     fn new(entries: &Arc<Entries>, range: Range<usize>) -> Self {
-        Self { first_cluster: entries.get(range.start).cluster, entries: entries.clone(), range }
+        Self { first_cluster: entries.get_cluster(range.start), entries: entries.clone(), range }
     }
 
     fn iter(&self) -> impl Iterator<Item = Entry<'_>> {

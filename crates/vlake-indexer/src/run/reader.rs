@@ -123,7 +123,7 @@ fn split_by_cluster(entries: Entries, slices: &mut Vec<Slice>) {
     let entries = Arc::new(entries);
     let mut start = 0;
     for end in 1..=entries.len() {
-        if end == entries.len() || entries.get(end).cluster != entries.get(start).cluster {
+        if end == entries.len() || entries.get_cluster(end) != entries.get_cluster(start) {
             slices.push(Slice::new(&entries, start..end));
             start = end;
         }

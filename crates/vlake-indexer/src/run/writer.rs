@@ -1,5 +1,6 @@
 //! Streams entries into run objects.
 
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -15,6 +16,10 @@ use crate::resources::{Job, Resources};
 
 /// Building a segment takes this many times the size of its entries.
 const SEGMENT_MEMORY_FACTOR: usize = 3;
+/// Each write to a directory store changes threads, so blocks are written together.
+const WRITE_SIZE_BYTES: usize = 1 << 20;
+/// The entries of a sorted buffer are scattered, so they are loaded this many entries ahead.
+const PREFETCH_DISTANCE: usize = 8;
 
 struct RunUpload {
     upload: Box<dyn Upload>,
@@ -52,22 +57,41 @@ pub(super) async fn write_block_run(
     let mut writer = BlockWriter::new(block_size_bytes);
     let mut batches = pin!(batches);
     while let Some(batch) = batches.try_next().await? {
-        let model = model.clone();
-        let encode_blocks = move || {
-            let entries = batch.iter().flat_map(Slice::iter);
-            let blocks: Vec<Bytes> =
-                entries.filter_map(|entry| writer.push(&model, entry)).collect();
-            // One write for all, because each write to a directory store changes threads.
-            (writer, blocks.concat())
-        };
-        let content;
-        (writer, content) = resources.compute(encode_blocks).await;
-        if !content.is_empty() {
-            upload.write(content.into()).await?;
+        let mut slices = VecDeque::from(batch);
+        while !slices.is_empty() {
+            let model = model.clone();
+            let encode = move || {
+                let content = encode_blocks(&model, &mut writer, &mut slices);
+                (writer, slices, content)
+            };
+            let content;
+            (writer, slices, content) = resources.compute(encode).await;
+            if !content.is_empty() {
+                upload.write(content).await?;
+            }
         }
     }
     let (content, directory_size_bytes) = writer.finish();
     upload.finish(content, directory_size_bytes).await
+}
+
+/// Removes entries from `slices` until their blocks are large enough for one write.
+fn encode_blocks(model: &Model, writer: &mut BlockWriter, slices: &mut VecDeque<Slice>) -> Bytes {
+    let (mut blocks, mut size_bytes) = (Vec::new(), 0);
+    while size_bytes < WRITE_SIZE_BYTES
+        && let Some(Slice { entries, range, .. }) = slices.front_mut()
+    {
+        let Some(index) = range.next() else {
+            slices.pop_front();
+            continue;
+        };
+        entries.prefetch(index + PREFETCH_DISTANCE);
+        if let Some(block) = writer.push(model, entries.get(index)) {
+            size_bytes += block.len();
+            blocks.push(block);
+        }
+    }
+    blocks.concat().into()
 }
 
 pub struct WrittenBase {

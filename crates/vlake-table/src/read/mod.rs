@@ -73,18 +73,24 @@ impl Reader {
 
     /// Splits `rows` into ranges of about `row_count` rows, to be streamed in parallel. A range is
     /// longer where its end would cut a compressed page, which both streams would have to decode.
+    /// It is shorter where its ids would take over `max_id_size_bytes` besides their first pages.
     pub fn split_rows(
         &self,
         file: &DataFile,
         rows: Range<u32>,
         row_count: u32,
+        max_id_size_bytes: usize,
     ) -> Result<Vec<Range<u32>>> {
-        let column = &self.open_file(file)?.layout.vectors;
+        let FileLayout { ids, vectors, .. } = &self.open_file(file)?.layout;
         let (mut ranges, mut start) = (Vec::new(), rows.start);
         while start < rows.end {
             let remaining_count = rows.end - start;
             let min_end = start + remaining_count / remaining_count.div_ceil(row_count.max(1));
-            let end = column.find_split_row(min_end).min(rows.end);
+            let mut end = vectors.find_split_row(min_end).min(rows.end);
+            let estimate_ids = |end| ids.estimate_string_size_bytes(&(start..end));
+            while estimate_ids(end) > estimate_ids(start + 1) + max_id_size_bytes {
+                end -= (end - start) / 2;
+            }
             ranges.push(start..end);
             start = end;
         }

@@ -28,6 +28,7 @@ pub struct RowStream {
     page_cache: PageCache,
     batch_row_count: u32,
     memory_bytes: usize,
+    id_size_bytes: usize,
 }
 
 struct Window {
@@ -59,11 +60,11 @@ impl RowStream {
         let columns = [&file.layout.ids, &file.layout.vectors];
         let row_size_bytes = file.layout.vectors.values_per_row as usize * size_of::<f32>() + 8;
         let batch_row_count = (batch_size_bytes / row_size_bytes).min(rows.len()).max(1);
+        let id_size_bytes = file.layout.ids.estimate_string_size_bytes(&rows);
         let window_rows = plan_windows(columns, rows);
         let window_sizes = window_rows.iter().map(|rows| estimate_memory_bytes(columns, rows));
         let alignment_bytes = (4 * file.layout.block_size_bytes).min(file.size_bytes) as usize;
-        let memory_bytes =
-            window_sizes.max().unwrap_or(0) + alignment_bytes + batch_row_count * row_size_bytes;
+        let memory_bytes = window_sizes.sum::<usize>() + window_rows.len() * alignment_bytes;
         Ok(Self {
             file,
             window_rows,
@@ -71,12 +72,18 @@ impl RowStream {
             page_cache: PageCache::new(),
             batch_row_count: batch_row_count as u32,
             memory_bytes,
+            id_size_bytes,
         })
     }
 
-    /// The most memory that the stream and one decoded batch hold together.
+    /// The memory of all batches of the stream together, before they are decoded.
     pub fn estimate_memory_bytes(&self) -> usize {
         self.memory_bytes
+    }
+
+    /// An upper bound on the text of all string ids of the stream.
+    pub fn estimate_id_size_bytes(&self) -> usize {
+        self.id_size_bytes
     }
 
     /// Does the I/O of the next batch, and no CPU work. After an error it can be called again.

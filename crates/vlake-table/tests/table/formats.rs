@@ -309,7 +309,7 @@ async fn split_does_not_cut_compressed_pages() {
             .set_dictionary_enabled(false)
             .set_compression(codec);
         let file = fixture.register(encode_parquet(&batch, properties)).await.unwrap();
-        fixture.reader.split_rows(&file, 100..580, 140).unwrap()
+        fixture.reader.split_rows(&file, 100..580, 140, 1 << 20).unwrap()
     };
     assert_eq!(
         split_file(Compression::UNCOMPRESSED).await,

@@ -5,6 +5,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::{for_each_block, push_hits, scalar};
+use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{Hits, LookupTables, ScanJob};
 
 pub fn is_supported() -> bool {
@@ -107,4 +108,64 @@ pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, 
         });
         push_hits(mask, cast(bounds), block.first_index, hits);
     });
+}
+
+/// Four rows at a time share each load of the panel.
+#[target_feature(enable = "avx2")]
+pub fn multiply_panel(panel: &[Line], codes: &[[i8; 4]], _: &[i32], products: &mut [[i32; 16]]) {
+    let (groups, remainder) = products.as_chunks_mut::<4>();
+    let (group_codes, remainder_codes) = codes.split_at(groups.len() * 4 * panel.len());
+    for (group, codes) in groups.iter_mut().zip(group_codes.chunks_exact(4 * panel.len())) {
+        *group = multiply_tile(panel, codes);
+    }
+    for (product, code) in remainder.iter_mut().zip(remainder_codes.chunks_exact(panel.len())) {
+        [*product] = multiply_tile(panel, code);
+    }
+}
+
+/// The instruction takes one unsigned operand, so the panel's signs move to the other one. Two
+/// products of at most 127 * 127 do not saturate its 16 bits.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn multiply_tile<const N: usize>(panel: &[Line], codes: &[[i8; 4]]) -> [[i32; 16]; N] {
+    let rows: [_; N] = std::array::from_fn(|row| &codes[row * panel.len()..][..panel.len()]);
+    let mut totals = [[_mm256_setzero_si256(); 2]; N];
+    for (index, line) in panel.iter().enumerate() {
+        let halves: [__m256i; 2] = cast(line.0);
+        for (totals, row) in totals.iter_mut().zip(rows) {
+            let code = _mm256_set1_epi32(cast(row[index]));
+            for (total, values) in totals.iter_mut().zip(halves) {
+                let pairs =
+                    _mm256_maddubs_epi16(_mm256_abs_epi8(values), _mm256_sign_epi8(code, values));
+                *total = _mm256_add_epi32(*total, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+            }
+        }
+    }
+    totals.map(cast)
+}
+
+#[target_feature(enable = "avx2")]
+pub fn update_nearest<const N: usize>(tile: &ScoredTile<'_>, nearest: &mut NearestLanes<N>) {
+    let mut scores: [[__m256; 2]; N] = nearest.scores.map(cast);
+    let mut indexes: [[__m256; 2]; N] = nearest.indexes.map(cast);
+    let point_scales: [__m256; 2] = cast(*tile.point_scales);
+    for (index, products, scale, bias) in tile.iter() {
+        for (half, products) in cast::<_, [__m256i; 2]>(*products).into_iter().enumerate() {
+            let scales = _mm256_mul_ps(point_scales[half], _mm256_set1_ps(scale));
+            let score = _mm256_mul_ps(_mm256_cvtepi32_ps(products), scales);
+            let score = _mm256_sub_ps(score, _mm256_set1_ps(bias));
+            for rank in (0..N).rev() {
+                let (old_score, old_index) = (scores[rank][half], indexes[rank][half]);
+                let is_higher = _mm256_cmp_ps::<_CMP_GT_OQ>(score, old_score);
+                if rank + 1 < N {
+                    scores[rank + 1][half] = _mm256_min_ps(scores[rank + 1][half], old_score);
+                    indexes[rank + 1][half] =
+                        _mm256_blendv_ps(indexes[rank + 1][half], old_index, is_higher);
+                }
+                scores[rank][half] = _mm256_max_ps(score, old_score);
+                indexes[rank][half] = _mm256_blendv_ps(old_index, cast([index; 8]), is_higher);
+            }
+        }
+    }
+    *nearest = NearestLanes { scores: scores.map(cast), indexes: indexes.map(cast) };
 }

@@ -6,6 +6,7 @@ use std::array;
 use bytemuck::cast;
 
 use super::for_each_block;
+use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{Hits, LookupTables, ScanJob};
 
 pub fn is_supported() -> bool {
@@ -127,4 +128,72 @@ pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, 
             hits.push_prefix::<16>(cast(bounds), cast(indexes), mask.count_ones() as usize);
         }
     });
+}
+
+/// Eight rows at a time share each load of the panel, and hide the latency of the sums.
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vnni")]
+pub fn multiply_panel(panel: &[Line], codes: &[[i8; 4]], sums: &[i32], products: &mut [[i32; 16]]) {
+    let mut row = 0;
+    while row < products.len() {
+        let (codes, sums, products) =
+            (&codes[row * panel.len()..], &sums[row..], &mut products[row..]);
+        row += match products.len() {
+            8.. => multiply_tile::<8>(panel, codes, sums, products),
+            4.. => multiply_tile::<4>(panel, codes, sums, products),
+            2.. => multiply_tile::<2>(panel, codes, sums, products),
+            _ => multiply_tile::<1>(panel, codes, sums, products),
+        };
+    }
+}
+
+/// Multiplies the first `N` rows, and returns `N`. The instruction takes one unsigned operand, so
+/// 128 is added to the panel's values, and 128 times each row's sum is subtracted.
+#[inline]
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vnni")]
+fn multiply_tile<const N: usize>(
+    panel: &[Line],
+    codes: &[[i8; 4]],
+    sums: &[i32],
+    products: &mut [[i32; 16]],
+) -> usize {
+    assert!(codes.len() >= N * panel.len());
+    let mut totals = [_mm512_setzero_si512(); N];
+    for (total, sum) in totals.iter_mut().zip(&sums[..N]) {
+        *total = _mm512_set1_epi32(sum.wrapping_mul(-128));
+    }
+    for (index, line) in panel.iter().enumerate() {
+        let values = _mm512_xor_si512(cast(line.0), _mm512_set1_epi8(-128));
+        for (row, total) in totals.iter_mut().enumerate() {
+            // SAFETY: row < N and index < panel.len(), and the assertion above holds.
+            let code = unsafe { *codes.get_unchecked(row * panel.len() + index) };
+            *total = _mm512_dpbusd_epi32(*total, values, _mm512_set1_epi32(cast(code)));
+        }
+    }
+    for (product, total) in products[..N].iter_mut().zip(totals) {
+        *product = cast(total);
+    }
+    N
+}
+
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl")]
+pub fn update_nearest<const N: usize>(tile: &ScoredTile<'_>, nearest: &mut NearestLanes<N>) {
+    let mut scores: [__m512; N] = nearest.scores.map(cast);
+    let mut indexes: [__m512i; N] = nearest.indexes.map(cast);
+    let point_scales: __m512 = cast(*tile.point_scales);
+    for (index, products, scale, bias) in tile.iter() {
+        let scales = _mm512_mul_ps(point_scales, _mm512_set1_ps(scale));
+        let score = _mm512_mul_ps(_mm512_cvtepi32_ps(cast(*products)), scales);
+        let score = _mm512_sub_ps(score, _mm512_set1_ps(bias));
+        for rank in (0..N).rev() {
+            let is_higher = _mm512_cmp_ps_mask::<_CMP_GT_OQ>(score, scores[rank]);
+            if rank + 1 < N {
+                scores[rank + 1] = _mm512_min_ps(scores[rank + 1], scores[rank]);
+                indexes[rank + 1] =
+                    _mm512_mask_mov_epi32(indexes[rank + 1], is_higher, indexes[rank]);
+            }
+            scores[rank] = _mm512_max_ps(score, scores[rank]);
+            indexes[rank] = _mm512_mask_set1_epi32(indexes[rank], is_higher, index as i32);
+        }
+    }
+    *nearest = NearestLanes { scores: scores.map(cast), indexes: indexes.map(cast) };
 }

@@ -15,6 +15,7 @@ mod tests;
 use std::sync::LazyLock;
 
 use crate::DIMENSION_ALIGNMENT;
+use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
 
 const CACHE_LINE_SIZE_BYTES: usize = 64;
@@ -99,6 +100,28 @@ impl InstructionSet {
         assert!(!query.is_empty() && query.len().is_multiple_of(DIMENSION_ALIGNMENT));
         assert_eq!(codes.len(), query.len() * products.len());
         dispatch!(self, multiply_rows(query, codes, products))
+    }
+
+    /// Writes the products of each row of `codes` with the 16 rows of `panel`. `sums` holds the sum
+    /// of each row of `codes`. No value may be -128.
+    pub(crate) fn multiply_panel(
+        self,
+        panel: &[Line],
+        codes: &[i8],
+        sums: &[i32],
+        products: &mut [[i32; 16]],
+    ) {
+        assert!(codes.len() == 4 * panel.len() * products.len() && sums.len() == products.len());
+        dispatch!(self, multiply_panel(panel, codes.as_chunks().0, sums, products))
+    }
+
+    /// Inserts the score of each centroid of `tile` into `nearest`, after any equal one.
+    pub(crate) fn update_nearest<const N: usize>(
+        self,
+        tile: &ScoredTile<'_>,
+        nearest: &mut NearestLanes<N>,
+    ) {
+        dispatch!(self, update_nearest(tile, nearest))
     }
 
     #[inline]

@@ -4,8 +4,9 @@ use std::arch::aarch64::*;
 
 use bytemuck::cast;
 
-pub use super::scalar::{count_greater, mask_at_least, multiply_rows, run_job};
+pub use super::scalar::{count_greater, mask_at_least, multiply_rows, run_job, update_nearest};
 use super::{for_each_block, scalar};
+use crate::panel::Line;
 use crate::scan_code::{Hits, LookupTables, ScanJob};
 
 /// Sums are kept in 16 bits, each over half of the code bytes: at most 256 times 254.
@@ -29,4 +30,19 @@ pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, 
         let sums = std::array::from_fn(|row| u32::from(even[row]) + u32::from(odd[row]));
         scalar::push_bounds(tables, job, block, sums, threshold, hits);
     });
+}
+
+/// Each sum holds two lanes of the panel, each as two partial sums.
+#[target_feature(enable = "neon")]
+pub fn multiply_panel(panel: &[Line], codes: &[[i8; 4]], _: &[i32], products: &mut [[i32; 16]]) {
+    for (row, products) in codes.chunks_exact(panel.len()).zip(products) {
+        let mut totals = [vdupq_n_s32(0); 8];
+        for (line, &code) in panel.iter().zip(row) {
+            let code: int8x8_t = cast([code; 2]);
+            for (total, values) in totals.iter_mut().zip(cast::<_, [int8x8_t; 8]>(line.0)) {
+                *total = vpadalq_s16(*total, vmull_s8(values, code));
+            }
+        }
+        *products = cast::<_, [[i32; 2]; 16]>(totals).map(|[first, second]| first + second);
+    }
 }

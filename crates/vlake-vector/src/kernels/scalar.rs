@@ -1,6 +1,7 @@
 //! The portable reference kernels.
 
 use super::{Block, for_each_block, push_hits};
+use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
 
 pub fn run_job<T>(job: impl FnOnce() -> T) -> T {
@@ -12,6 +13,38 @@ pub fn multiply_rows(query: &[i16], codes: &[i8], products: &mut [i32]) {
         let terms =
             query.iter().zip(code).map(|(&left, &right)| i32::from(left) * i32::from(right));
         *product = terms.fold(0, i32::wrapping_add);
+    }
+}
+
+pub fn multiply_panel(panel: &[Line], codes: &[[i8; 4]], _: &[i32], products: &mut [[i32; 16]]) {
+    for (row, products) in codes.chunks_exact(panel.len()).zip(products) {
+        *products = [0; 16];
+        for (line, code) in panel.iter().zip(row) {
+            for (product, values) in products.iter_mut().zip(&line.0) {
+                let terms = values.iter().zip(code);
+                *product +=
+                    terms.map(|(&left, &right)| i32::from(left) * i32::from(right)).sum::<i32>();
+            }
+        }
+    }
+}
+
+pub fn update_nearest<const N: usize>(tile: &ScoredTile<'_>, nearest: &mut NearestLanes<N>) {
+    for (index, products, scale, bias) in tile.iter() {
+        for (lane, (&product, point_scale)) in products.iter().zip(tile.point_scales).enumerate() {
+            let score = product as f32 * (point_scale * scale) - bias;
+            for rank in (0..N).rev() {
+                if score > nearest.scores[rank][lane] {
+                    if rank + 1 < N {
+                        nearest.scores[rank + 1][lane] = nearest.scores[rank][lane];
+                        nearest.indexes[rank + 1][lane] = nearest.indexes[rank][lane];
+                    }
+                    (nearest.scores[rank][lane], nearest.indexes[rank][lane]) = (score, index);
+                } else {
+                    break;
+                }
+            }
+        }
     }
 }
 

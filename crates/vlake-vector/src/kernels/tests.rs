@@ -79,3 +79,54 @@ fn scans_match_the_reference() {
         }
     }
 }
+
+#[test]
+fn panel_products_match_the_reference() {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(9);
+    for (dimension, row_count) in [(64, 0), (64, 1), (64, 31), (192, 8), (768, 14), (4096, 5)] {
+        let mut generate_value =
+            || [-127, 127, rng.random_range(-127..=127)][rng.random_range(0..3)];
+        let panel: Vec<Line> = (0..dimension / 4)
+            .map(|_| Line([(); 16].map(|()| [(); 4].map(|()| generate_value()))))
+            .collect();
+        let codes: Vec<i8> = (0..dimension * row_count).map(|_| generate_value()).collect();
+        let sums: Vec<i32> =
+            codes.chunks(dimension).map(|row| row.iter().copied().map(i32::from).sum()).collect();
+        let multiply = |set: InstructionSet| {
+            let mut products = vec![[0; 16]; row_count];
+            set.multiply_panel(&panel, &codes, &sums, &mut products);
+            products
+        };
+        for set in InstructionSet::detect_supported() {
+            assert_eq!(multiply(set), multiply(REFERENCE), "{set:?}, dimension {dimension}");
+        }
+    }
+}
+
+#[test]
+fn nearest_lanes_match_the_reference() {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(10);
+    for centroid_count in [0, 1, 3, 32] {
+        // Few distinct values, so that there are ties.
+        let products: Vec<[i32; 16]> =
+            (0..centroid_count).map(|_| [(); 16].map(|()| rng.random_range(-4..4))).collect();
+        let mut generate_terms = || [(); 32].map(|()| rng.random_range(1..3) as f32 * 0.3);
+        let (centroid_scales, half_squared_norms) = (&generate_terms(), &generate_terms());
+        let point_scales = &std::array::from_fn(|lane| 0.1 + lane as f32);
+        let tile = ScoredTile {
+            first_index: 7,
+            products: &products,
+            point_scales,
+            centroid_scales,
+            half_squared_norms,
+        };
+        let update = |set: InstructionSet| {
+            let mut nearest = NearestLanes::<4>::EMPTY;
+            set.update_nearest(&tile, &mut nearest);
+            nearest
+        };
+        for set in InstructionSet::detect_supported() {
+            assert_eq!(update(set), update(REFERENCE), "{set:?}, {centroid_count} centroids");
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Turns rows into entries, a batch at a time, so that rows share the loads of the centroids.
+
+use vlake_core::{FileId, RowIdRef};
+use vlake_vector::{CodeMatrix, Match, Panels, ScaledCode, compute_dot, quantize_two_levels};
+
+use super::Model;
+use crate::{ClusterId, Entries, Entry};
+
+/// A row is assigned to the nearest cluster of this many nearest branches.
+const BEAM_WIDTH: usize = 4;
+/// The points of a batch of this size stay in the L2 cache.
+const BATCH_SIZE_BYTES: usize = 256 << 10;
+/// With this many rows for each branch, the rows that visit a branch fill most lanes of a panel.
+const MIN_BRANCH_ROW_COUNT: usize = 16 / BEAM_WIDTH;
+
+/// A row of a data file.
+#[derive(Clone, Copy)]
+pub struct SourceRow<'a> {
+    pub id: RowIdRef<'a>,
+    pub file_id: FileId,
+    pub row: u32,
+    pub vector: &'a [f32],
+}
+
+impl Model {
+    /// The number of rows for which [`Self::encode_rows`] is fastest.
+    pub fn get_batch_row_count(&self) -> usize {
+        let point_size_bytes = self.transform.get_point_dimension() * size_of::<f32>();
+        (BATCH_SIZE_BYTES / point_size_bytes).max(MIN_BRANCH_ROW_COUNT * self.branches.len())
+    }
+
+    /// The memory that [`Self::encode_rows`] needs for each row, besides its entry.
+    pub fn get_encoding_size_bytes(&self) -> usize {
+        self.transform.get_point_dimension() * (size_of::<f32>() + 2) + 32 * BEAM_WIDTH
+    }
+
+    /// Assigns each of `rows` to a cluster and appends its entry. Returns the sum of the squared
+    /// distances to the centroids; a mean above [`Self::get_training_error`] indicates drift.
+    pub fn encode_rows(&self, rows: &[SourceRow<'_>], entries: &mut Entries) -> f64 {
+        let dimension = self.transform.get_point_dimension();
+        let mut points = self.transform.apply_to_rows(rows.iter().map(|row| row.vector));
+        let clusters = self.assign_clusters(&points);
+        let mut codes = vec![0; 2 * dimension];
+        let (code, fine_code) = codes.split_at_mut(dimension);
+        let mut squared_error_sum = 0.0;
+        for ((&SourceRow { id, file_id, row, .. }, cluster), residual) in
+            rows.iter().zip(clusters).zip(points.chunks_exact_mut(dimension))
+        {
+            self.get_centroid(cluster).negate().add_to(residual);
+            let scale = quantize_two_levels(residual, code, fine_code);
+            squared_error_sum += f64::from(compute_dot(residual, residual));
+            let residual = ScaledCode { scale, code };
+            entries.push(Entry { cluster, file_id, row, id, residual, fine_code });
+        }
+        squared_error_sum
+    }
+
+    /// Rows are clustered by Euclidean distance under every metric.
+    fn assign_clusters(&self, points: &[f32]) -> Vec<ClusterId> {
+        let dimension = self.transform.get_point_dimension();
+        let codes = CodeMatrix::quantize(points, dimension);
+        let mut panels = Panels::new(dimension);
+        (0..codes.get_row_count()).for_each(|row| panels.push(codes.get_row(row)));
+        let mut beams: Vec<[Match; BEAM_WIDTH]> = Vec::new();
+        self.root.find_nearest(&panels, &mut beams);
+
+        let mut nearest = vec![(f32::NEG_INFINITY, 0); beams.len()];
+        let mut matches = Vec::new();
+        let visits = sort_visits(&beams, self.branches.len());
+        for visits in visits.chunk_by(|left, right| left.0 == right.0) {
+            let branch = visits[0].0 as usize;
+            panels.clear();
+            visits.iter().for_each(|&(_, row)| panels.push(codes.get_row(row as usize)));
+            self.branches[branch].clusters.find_nearest(&panels, &mut matches);
+            for (&(_, row), &[Match { index, score }]) in visits.iter().zip(&matches) {
+                let (current, candidate) =
+                    (nearest[row as usize], (score, self.cluster_ids[branch][index as usize]));
+                nearest[row as usize] =
+                    std::hint::select_unpredictable(score > current.0, candidate, current);
+            }
+        }
+        nearest.into_iter().map(|(_, cluster)| cluster).collect()
+    }
+}
+
+/// Returns a `(branch, row)` for each branch of each row's beam, in order, by a counting sort.
+fn sort_visits(beams: &[[Match; BEAM_WIDTH]], branch_count: usize) -> Vec<(u32, u32)> {
+    let width = BEAM_WIDTH.min(branch_count);
+    let mut positions = vec![0; branch_count];
+    beams
+        .iter()
+        .flat_map(|beam| &beam[..width])
+        .for_each(|visit| positions[visit.index as usize] += 1);
+    let mut visit_count = 0;
+    for position in &mut positions {
+        (*position, visit_count) = (visit_count, visit_count + *position);
+    }
+    let mut visits = vec![(0, 0); visit_count];
+    for (row, beam) in (0..).zip(beams) {
+        for &Match { index: branch, .. } in &beam[..width] {
+            visits[positions[branch as usize]] = (branch, row);
+            positions[branch as usize] += 1;
+        }
+    }
+    visits
+}

@@ -1,0 +1,246 @@
+//! Products of many 8-bit rows with many others, which are most of the arithmetic of a build.
+//!
+//! ```text
+//! panel = | line 0 | line 1 | ... |                                  64 bytes each
+//! line  = | dimensions 4l..4l+4 of row 0 | of row 1 | ... | of row 15 |
+//! ```
+//!
+//! Each of a panel's 16 rows has its own SIMD lane, so neither a product nor the search for the
+//! nearest centroid needs a horizontal reduction. See journal/build-speed.md.
+
+use std::array;
+
+use crate::{CodeMatrix, DIMENSION_ALIGNMENT, InstructionSet, ScaledCode, vectorize};
+
+pub(crate) const LANE_COUNT: usize = 16;
+/// The matrix rows of one kernel call. Their codes and products stay in the L1 cache.
+const TILE_ROW_COUNT: usize = 32;
+
+/// Four dimensions of each row of a panel.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub(crate) struct Line(pub [[i8; 4]; LANE_COUNT]);
+
+/// Rows of 8-bit codes, each with its own scale, interleaved 16 at a time.
+pub struct Panels {
+    line_count: usize,
+    row_count: usize,
+    lines: Vec<Line>,
+    scales: Vec<[f32; LANE_COUNT]>,
+}
+
+/// A centroid with its score, `point . centroid - |centroid|^2 / 2`. Higher is nearer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Match {
+    pub index: u32,
+    pub score: f32,
+}
+
+impl Panels {
+    /// Codes will have `dimension` values, padded to the alignment.
+    pub fn new(dimension: usize) -> Self {
+        let line_count = dimension.next_multiple_of(DIMENSION_ALIGNMENT) / 4;
+        Self { line_count, row_count: 0, lines: Vec::new(), scales: Vec::new() }
+    }
+
+    /// Quantizes the row-major `rows`.
+    pub fn quantize(rows: &[f32], dimension: usize) -> Self {
+        let mut panels = Self::new(dimension);
+        let panel_count = (rows.len() / dimension).div_ceil(LANE_COUNT);
+        panels.lines.reserve_exact(panel_count * panels.line_count);
+        let mut code = vec![0; 4 * panels.line_count];
+        for row in rows.chunks_exact(dimension) {
+            let scale = crate::quantize_i8(row, &mut code);
+            panels.push(ScaledCode { scale, code: &code });
+        }
+        panels
+    }
+
+    /// Keeps the lines, because the results of lanes without a row are never used.
+    pub fn clear(&mut self) {
+        self.row_count = 0;
+    }
+
+    #[inline]
+    pub fn push(&mut self, row: ScaledCode<'_>) {
+        assert_eq!(row.code.len(), 4 * self.line_count);
+        let (panel, lane) = (self.row_count / LANE_COUNT, self.row_count % LANE_COUNT);
+        if panel == self.scales.len() {
+            self.scales.push([0.0; LANE_COUNT]);
+            self.lines.resize((panel + 1) * self.line_count, Line([[0; 4]; LANE_COUNT]));
+        }
+        self.scales[panel][lane] = row.scale;
+        let lines = self.lines[panel * self.line_count..].as_chunks_mut::<16>().0;
+        for (lines, values) in lines.iter_mut().zip(row.code.as_chunks::<64>().0) {
+            for (line, values) in lines.iter_mut().zip(values.as_chunks::<4>().0) {
+                line.0[lane] = *values;
+            }
+        }
+        self.row_count += 1;
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (&[Line], &[f32; LANE_COUNT])> {
+        let panels = self.lines.chunks_exact(self.line_count).zip(&self.scales);
+        panels.take(self.row_count.div_ceil(LANE_COUNT))
+    }
+
+    /// Replaces `matches` by the `N` nearest `centroids` of each row, the nearest first. Ties go to
+    /// the lower index. With fewer than `N` centroids, the rest have a score of minus infinity.
+    pub fn find_nearest<const N: usize>(
+        &self,
+        centroids: &CodeMatrix,
+        half_squared_norms: &[f32],
+        matches: &mut Vec<[Match; N]>,
+    ) {
+        assert_eq!(centroids.get_row_count(), half_squared_norms.len());
+        let instruction_set = InstructionSet::get_active();
+        let mut products = [[0; LANE_COUNT]; TILE_ROW_COUNT];
+        matches.clear();
+        for (lines, point_scales) in self.iter() {
+            let mut nearest = NearestLanes::<N>::EMPTY;
+            for tile in centroids.iterate_tiles(TILE_ROW_COUNT) {
+                let products = &mut products[..tile.scales.len()];
+                instruction_set.multiply_panel(lines, tile.codes, tile.sums, products);
+                let tile = ScoredTile {
+                    first_index: tile.first_row as u32,
+                    products,
+                    point_scales,
+                    centroid_scales: tile.scales,
+                    half_squared_norms: &half_squared_norms[tile.first_row..],
+                };
+                instruction_set.update_nearest(&tile, &mut nearest);
+            }
+            matches.extend((0..LANE_COUNT).map(|lane| {
+                array::from_fn(|rank| Match {
+                    index: nearest.indexes[rank][lane],
+                    score: nearest.scores[rank][lane],
+                })
+            }));
+        }
+        matches.truncate(self.row_count);
+    }
+
+    /// Adds the product of row `i` of `matrix` and row `j` of `self` to `sums[i][j]`. The number of
+    /// rows of `self` must be a multiple of 16.
+    pub fn add_products(&self, matrix: &CodeMatrix, sums: &mut [f32]) {
+        assert!(self.row_count.is_multiple_of(LANE_COUNT));
+        assert_eq!(sums.len(), matrix.get_row_count() * self.row_count);
+        let (instruction_set, panel_count) =
+            (InstructionSet::get_active(), self.row_count / LANE_COUNT);
+        let sums = sums.as_chunks_mut::<LANE_COUNT>().0;
+        let mut products = [[0; LANE_COUNT]; TILE_ROW_COUNT];
+        for tile in matrix.iterate_tiles(TILE_ROW_COUNT) {
+            let products = &mut products[..tile.scales.len()];
+            for (panel, (lines, lane_scales)) in self.iter().enumerate() {
+                instruction_set.multiply_panel(lines, tile.codes, tile.sums, products);
+                let rows = sums[tile.first_row * panel_count..].chunks_exact_mut(panel_count);
+                vectorize(
+                    #[inline(always)]
+                    || {
+                        for ((products, scale), row) in products.iter().zip(tile.scales).zip(rows) {
+                            // `black_box` keeps the optimizer from vectorizing across rows.
+                            let sums = std::hint::black_box(&mut row[panel]);
+                            *sums = array::from_fn(|lane| {
+                                sums[lane] + products[lane] as f32 * (lane_scales[lane] * scale)
+                            });
+                        }
+                    },
+                );
+            }
+        }
+    }
+}
+
+/// The `N` highest scores of each lane, in descending order.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct NearestLanes<const N: usize> {
+    pub scores: [[f32; LANE_COUNT]; N],
+    pub indexes: [[u32; LANE_COUNT]; N],
+}
+
+impl<const N: usize> NearestLanes<N> {
+    pub const EMPTY: Self =
+        Self { scores: [[f32::NEG_INFINITY; LANE_COUNT]; N], indexes: [[0; LANE_COUNT]; N] };
+}
+
+/// The products of a panel's points with consecutive centroids.
+pub(crate) struct ScoredTile<'a> {
+    pub first_index: u32,
+    pub products: &'a [[i32; LANE_COUNT]],
+    pub point_scales: &'a [f32; LANE_COUNT],
+    pub centroid_scales: &'a [f32],
+    pub half_squared_norms: &'a [f32],
+}
+
+impl ScoredTile<'_> {
+    /// Yields each centroid's index, products, scale and half squared norm.
+    #[inline(always)]
+    pub fn iter(&self) -> impl Iterator<Item = (u32, &[i32; LANE_COUNT], f32, f32)> {
+        let terms = self.centroid_scales.iter().zip(self.half_squared_norms);
+        self.products.iter().zip(terms).enumerate().map(|(offset, (products, (&scale, &bias)))| {
+            (self.first_index + offset as u32, products, scale, bias)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::Xoshiro256PlusPlus;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::compute_dot;
+
+    const DIMENSION: usize = 128;
+
+    fn generate_rows(row_count: usize, seed: u64) -> Vec<f32> {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        (0..row_count * DIMENSION).map(|_| rng.random_range(-1.0..1.0)).collect()
+    }
+
+    fn multiply_rows(left: &CodeMatrix, i: usize, right: &CodeMatrix, j: usize) -> f32 {
+        compute_dot(&left.get_row(i).decode(), &right.get_row(j).decode())
+    }
+
+    #[test]
+    fn nearest_centroids_match_a_sort() {
+        let rows = generate_rows(37, 1);
+        let (panels, points) =
+            (Panels::quantize(&rows, DIMENSION), CodeMatrix::quantize(&rows, DIMENSION));
+        for centroid_count in [1, 2, 9, 75] {
+            let centroids = CodeMatrix::quantize(&generate_rows(centroid_count, 2), DIMENSION);
+            let half_squared_norms = centroids.compute_half_squared_norms();
+            let mut matches = Vec::new();
+            panels.find_nearest::<3>(&centroids, &half_squared_norms, &mut matches);
+            assert_eq!(matches.len(), 37);
+            for (row, actual) in matches.iter().enumerate() {
+                let compute_score = |index: usize| {
+                    multiply_rows(&points, row, &centroids, index) - half_squared_norms[index]
+                };
+                let mut expected: Vec<usize> = (0..centroid_count).collect();
+                expected.sort_by(|&i, &j| compute_score(j).total_cmp(&compute_score(i)));
+                for (rank, actual) in actual.iter().enumerate() {
+                    let Some(&index) = expected.get(rank) else {
+                        assert_eq!(actual.score, f32::NEG_INFINITY);
+                        continue;
+                    };
+                    assert_eq!(actual.index as usize, index);
+                    assert!((actual.score - compute_score(index)).abs() < 1e-3);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn products_are_added_in_row_major_order() {
+        let axis_rows = generate_rows(48, 3);
+        let axes = CodeMatrix::quantize(&axis_rows, DIMENSION);
+        let matrix = CodeMatrix::quantize(&generate_rows(41, 4), DIMENSION);
+        let mut sums = vec![1.0; 41 * 48];
+        Panels::quantize(&axis_rows, DIMENSION).add_products(&matrix, &mut sums);
+        for (index, sum) in sums.iter().enumerate() {
+            let expected = 1.0 + multiply_rows(&matrix, index / 48, &axes, index % 48);
+            assert!((sum - expected).abs() < 1e-3);
+        }
+    }
+}
