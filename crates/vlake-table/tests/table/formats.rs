@@ -292,11 +292,14 @@ async fn small_file_takes_one_read_and_large_row_group_takes_bounded_memory() {
         .register(encode_parquet(&create_float32_batch(&values, 768), properties))
         .await
         .unwrap();
-    assert!(
-        fixture.reader.stream_rows(&file, 0..15_000, 1 << 20).unwrap().estimate_memory_bytes()
-            < 20 << 20
-    );
+    for rows in fixture.reader.split_rows(&file, 0..15_000, 1000, 1 << 20).unwrap() {
+        let stream = fixture.reader.stream_rows(&file, rows, 1 << 20).unwrap();
+        assert!(stream.estimate_memory_bytes() < 20 << 20);
+    }
+    let read_count = fixture.count_reads();
     assert!(fixture.read_rows(&file, 0..15_000).await.unwrap().1 == values);
+    // The pages take about 90 MB as stored and decoded, and no read may cover 20 MiB of that.
+    assert!(fixture.count_reads() >= read_count + 5);
 }
 
 #[tokio::test]
