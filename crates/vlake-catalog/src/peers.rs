@@ -148,7 +148,7 @@ impl Table {
         let Some(peers) = &self.inner.peers else { return self.inner.head.probe_store().await };
         if peers.is_store_slow.load(Ordering::Relaxed)
             && !probe_number.is_multiple_of(DIRECT_PROBE_PERIOD)
-            && let Some(address) = self.select_probing_peer(peers)
+            && let Some(address) = self.select_probing_peer(peers, probe_number)
             && Box::pin(self.probe_peer(peers, &address)).await.is_ok()
         {
             return Ok(());
@@ -166,7 +166,8 @@ impl Table {
         self.apply_update(peers.cluster.call(address, &PROBE, &request, call_timeout).await?).await
     }
 
-    fn select_probing_peer(&self, peers: &Peers) -> Option<Address> {
+    /// Successive probes go to successive peers, so that a slow one delays no caller for long.
+    fn select_probing_peer(&self, peers: &Peers, probe_number: u64) -> Option<Address> {
         let (view, options) = (peers.cluster.get_view(), self.get_options());
         let mut probing = view.rank_members(Role::Query, peers.table_hash);
         probing.retain(|member| member.is_reachable && member.state == MemberState::Ready);
@@ -175,6 +176,6 @@ impl Table {
         if probing.len() <= count || probing[..count].iter().any(|it| it.address == *own_address) {
             return None;
         }
-        Some(probing[xxh3_64(own_address.as_bytes()) as usize % count].address.clone())
+        Some(probing[probe_number as usize % count].address.clone())
     }
 }

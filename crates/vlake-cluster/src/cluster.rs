@@ -17,7 +17,7 @@ use vlake_storage::Store;
 
 use crate::peers::{Announcement, Peers};
 use crate::service::Registry;
-use crate::{Address, MemberState, Role, Service, Transport, View, heartbeat};
+use crate::{Address, Delivery, MemberState, Role, Service, Transport, View, heartbeat};
 
 const PING: Service<Announcement, Announcement> = Service::new("cluster.ping.v1");
 
@@ -201,13 +201,25 @@ impl Cluster {
         request: &Request,
         call_timeout: Duration,
     ) -> Result<Response> {
-        let exchange = self.exchange_messages(address, service.encode_request(request));
+        let exchange = self.call_with_delivery(address, service, request, Delivery::Immediate);
         let Ok(response) = timeout(call_timeout, exchange).await else {
             let name = service.name;
             let message = format!("{address} did not answer {name} within {call_timeout:?}");
             return Err(Error::unavailable(message));
         };
-        service.decode_response(&response?)
+        response
+    }
+
+    /// As [`Self::call`], but without a timeout: a call to a paused peer never returns.
+    pub async fn call_with_delivery<Request: Serialize, Response: DeserializeOwned>(
+        &self,
+        address: &str,
+        service: &Service<Request, Response>,
+        request: &Request,
+        delivery: Delivery,
+    ) -> Result<Response> {
+        let response = self.exchange_messages(address, service.encode_request(request), delivery);
+        service.decode_response(&response.await?)
     }
 
     /// The fault hook of black-box tests. `Partition::default()` heals the network.
@@ -216,13 +228,18 @@ impl Cluster {
         self.shared.is_outgoing_blocked.store(partition.blocks_outgoing, Ordering::Relaxed);
     }
 
-    async fn exchange_messages(&self, address: &str, request: Bytes) -> Result<Bytes> {
+    async fn exchange_messages(
+        &self,
+        address: &str,
+        request: Bytes,
+        delivery: Delivery,
+    ) -> Result<Bytes> {
         if address == &*self.shared.address {
             return Ok(self.shared.registry.dispatch(request).await);
         }
         self.shared.peers.lock().record_call(address);
         hang_if_blocked(&self.shared.is_outgoing_blocked).await;
-        let response = self.shared.transport.call(address, request).await;
+        let response = self.shared.transport.call(address, request, delivery).await;
         hang_if_blocked(&self.shared.is_incoming_blocked).await;
         self.update_peers(|peers| match response {
             Ok(_) => peers.record_response(address),

@@ -18,5 +18,5 @@ pub use cluster::{Cluster, ClusterOptions, Partition};
 pub use local::LocalNetwork;
 pub use service::Service;
 pub use tcp::{PEER_PORT_OFFSET, TcpTransport};
-pub use transport::{Handler, Transport};
+pub use transport::{Delivery, Handler, Transport};
 pub use view::{Address, Member, MemberState, Role, View};

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use vlake_core::{Environment, Error, Result};
 
-use crate::{Address, Handler, Transport};
+use crate::{Address, Delivery, Handler, Transport};
 
 type LinkHook = Arc<dyn Fn(&str, &str) -> Option<Duration> + Send + Sync>;
 
@@ -66,7 +66,7 @@ impl Transport for LocalTransport {
         self.network.state.lock().listeners.insert(self.address.clone(), listener);
     }
 
-    async fn call(&self, address: &str, request: Bytes) -> Result<Bytes> {
+    async fn call(&self, address: &str, request: Bytes, _: Delivery) -> Result<Bytes> {
         let create_error = || Error::unavailable(format!("no node listens at {address}"));
         let listener = self.network.state.lock().listeners.get(address).cloned();
         let (environment, handler) = listener.ok_or_else(create_error)?;

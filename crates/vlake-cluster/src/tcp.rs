@@ -5,10 +5,13 @@
 //! ```
 //!
 //! The side that connects sends requests, and the other answers each under its call id. One task
-//! drives a connection, and sends all queued frames with one system call.
+//! drives a connection, and sends all queued frames with one system call. An odd call id marks a
+//! [`Delivery::Batched`] call: its request waits for the next tick, and its response for the other
+//! responses of the batch, but at most for a tick. See journal/peer-transport.md.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -19,15 +22,15 @@ use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::sync::CancellationToken;
 use vlake_core::{Environment, Error, ErrorKind, Result};
 use vlake_storage::Store;
 
 use crate::secret::{SERVER_NAME, Secret};
-use crate::{Address, Handler, Transport};
+use crate::{Address, Delivery, Handler, Transport};
 
 /// A node with the address `HOST:PORT` takes peer connections on `PORT + PEER_PORT_OFFSET`.
 pub const PEER_PORT_OFFSET: u16 = 1000;
@@ -43,10 +46,40 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// outlast a partition by up to two minutes.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const TICK_INTERVAL: Duration = Duration::from_millis(2);
 
 struct Frame {
     call_id: u64,
     payload: Bytes,
+}
+
+/// The frames that wait to be written to one connection.
+struct Outbox {
+    queue: mpsc::Sender<(Frame, Delivery)>,
+    /// Ends the wait for a tick.
+    flush_request: Notify,
+}
+
+impl Outbox {
+    fn new(frame_count: usize) -> (Self, mpsc::Receiver<(Frame, Delivery)>) {
+        let (queue, frames) = mpsc::channel(frame_count);
+        (Self { queue, flush_request: Notify::new() }, frames)
+    }
+
+    /// Drops the frame if the connection has closed.
+    async fn send(&self, frame: Frame, delivery: Delivery) {
+        self.queue.send((frame, delivery)).await.ok();
+        if delivery == Delivery::Immediate || self.queue.capacity() == 0 {
+            self.flush_request.notify_waiters();
+        }
+    }
+}
+
+/// All connections share their ticks, so a search that calls several peers waits only once.
+fn get_next_tick() -> Instant {
+    static FIRST_TICK: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let tick_count = FIRST_TICK.elapsed().as_micros() / TICK_INTERVAL.as_micros() + 1;
+    *FIRST_TICK + Duration::from_micros((tick_count * TICK_INTERVAL.as_micros()) as u64)
 }
 
 /// Dropping the transport closes its listener and connections.
@@ -74,7 +107,7 @@ impl Tasks {
 }
 
 struct Connection {
-    queue: mpsc::Sender<Frame>,
+    outbox: Outbox,
     calls: Mutex<Calls>,
 }
 
@@ -118,14 +151,15 @@ impl TcpTransport {
 
     fn get_connection(&self, address: &str, is_bulk: bool) -> Arc<Connection> {
         let mut connections = self.connections[usize::from(is_bulk)].lock();
-        if let Some(connection) = connections.get(address).filter(|known| !known.queue.is_closed())
+        if let Some(connection) =
+            connections.get(address).filter(|known| !known.outbox.queue.is_closed())
         {
             return connection.clone();
         }
-        connections.retain(|_, connection| !connection.queue.is_closed());
-        let (queue, frames) =
-            mpsc::channel(if is_bulk { BULK_QUEUE_FRAME_COUNT } else { QUEUE_FRAME_COUNT });
-        let connection = Arc::new(Connection { queue, calls: Mutex::default() });
+        connections.retain(|_, connection| !connection.outbox.queue.is_closed());
+        let (outbox, frames) =
+            Outbox::new(if is_bulk { BULK_QUEUE_FRAME_COUNT } else { QUEUE_FRAME_COUNT });
+        let connection = Arc::new(Connection { outbox, calls: Mutex::default() });
         let address = Address::from(address);
         connections.insert(address.clone(), connection.clone());
         self.tasks.spawn(connection.clone().run(self.connector.clone(), address, frames));
@@ -169,31 +203,33 @@ impl Transport for TcpTransport {
         });
     }
 
-    async fn call(&self, address: &str, request: Bytes) -> Result<Bytes> {
+    async fn call(&self, address: &str, request: Bytes, delivery: Delivery) -> Result<Bytes> {
         if u32::try_from(request.len()).is_err() {
             let message = format!("request of {} bytes exceeds 4 GiB", request.len());
             return Err(Error::new(ErrorKind::TooLarge, message));
         }
-        self.get_connection(address, request.len() > BULK_THRESHOLD_BYTES).call(request).await
+        self.get_connection(address, request.len() > BULK_THRESHOLD_BYTES)
+            .call(request, delivery)
+            .await
     }
 }
 
 impl Connection {
-    async fn call(&self, payload: Bytes) -> Result<Bytes> {
+    async fn call(&self, payload: Bytes, delivery: Delivery) -> Result<Bytes> {
         let (sender, receiver) = oneshot::channel();
         let call_id = {
             let mut calls = self.calls.lock();
             if let Some(error) = &calls.error {
                 return Err(error.clone());
             }
-            let call_id = calls.next_id;
+            let call_id = 2 * calls.next_id + u64::from(delivery == Delivery::Batched);
             calls.next_id += 1;
             calls.waiters.insert(call_id, sender);
             call_id
         };
         let _guard = CallGuard { connection: self, call_id };
         // If the connection has closed, it has also dropped `sender`.
-        self.queue.send(Frame { call_id, payload }).await.ok();
+        self.outbox.send(Frame { call_id, payload }, delivery).await;
         receiver.await.map_err(|_| {
             self.calls.lock().error.clone().expect("waiters are dropped after the error is set")
         })
@@ -203,11 +239,11 @@ impl Connection {
         self: Arc<Self>,
         connector: TlsConnector,
         address: Address,
-        mut frames: mpsc::Receiver<Frame>,
+        mut frames: mpsc::Receiver<(Frame, Delivery)>,
     ) {
         let exchange = async {
             let stream = timeout(CONNECT_TIMEOUT, connect(connector, &address)).await??;
-            exchange_frames(stream, &mut frames, |frame| {
+            exchange_frames(stream, &self.outbox, &mut frames, |frame| {
                 let waiter = self.calls.lock().waiters.remove(&frame.call_id);
                 waiter.map(|waiter| waiter.send(frame.payload));
             })
@@ -241,11 +277,17 @@ async fn serve_connection(
     handler: Handler,
 ) -> io::Result<()> {
     let stream = timeout(CONNECT_TIMEOUT, acceptor.accept(configure_socket(socket)?)).await??;
-    let (queue, mut frames) = mpsc::channel(QUEUE_FRAME_COUNT);
-    exchange_frames(stream, &mut frames, |Frame { call_id, payload }| {
-        let (queue, response) = (queue.clone(), handler(payload));
+    let (outbox, mut frames) = Outbox::new(QUEUE_FRAME_COUNT);
+    // With the number of batched calls that are being handled.
+    let shared = Arc::new((outbox, AtomicUsize::new(0)));
+    exchange_frames(stream, &shared.0, &mut frames, |Frame { call_id, payload }| {
+        let (shared, response, is_batched) = (shared.clone(), handler(payload), call_id % 2 == 1);
+        shared.1.fetch_add(is_batched.into(), Ordering::Relaxed);
         environment.spawn(async move {
-            queue.send(Frame { call_id, payload: response.await }).await.ok();
+            let (frame, (outbox, batched_count)) =
+                (Frame { call_id, payload: response.await }, &*shared);
+            let is_last = !is_batched || batched_count.fetch_sub(1, Ordering::Relaxed) == 1;
+            outbox.send(frame, if is_last { Delivery::Immediate } else { Delivery::Batched }).await;
         });
     })
     .await
@@ -266,11 +308,12 @@ fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
 /// Sends `outgoing` and passes incoming frames to `deliver`, until the stream fails.
 async fn exchange_frames(
     stream: impl AsyncRead + AsyncWrite,
-    outgoing: &mut mpsc::Receiver<Frame>,
+    outbox: &Outbox,
+    outgoing: &mut mpsc::Receiver<(Frame, Delivery)>,
     deliver: impl FnMut(Frame),
 ) -> io::Result<()> {
     let (reader, writer) = tokio::io::split(stream);
-    try_join(read_frames(reader, deliver), write_frames(writer, outgoing)).await.map(drop)
+    try_join(read_frames(reader, deliver), write_frames(writer, outbox, outgoing)).await.map(drop)
 }
 
 async fn read_frames(
@@ -287,20 +330,28 @@ async fn read_frames(
 
 async fn write_frames(
     writer: impl AsyncWrite + Unpin,
-    frames: &mut mpsc::Receiver<Frame>,
+    outbox: &Outbox,
+    frames: &mut mpsc::Receiver<(Frame, Delivery)>,
 ) -> io::Result<()> {
     let mut writer = BufWriter::with_capacity(BUFFER_SIZE_BYTES, writer);
-    while let Some(Frame { call_id, payload }) = frames.recv().await {
-        writer.write_u32_le(payload.len().try_into().map_err(io::Error::other)?).await?;
-        writer.write_u64_le(call_id).await?;
-        writer.write_all(&payload).await?;
-        if frames.is_empty() {
+    let mut batch = Vec::new();
+    while frames.recv_many(&mut batch, QUEUE_FRAME_COUNT).await > 0 {
+        // Created first, so that it sees the request of any frame that is not in `batch`.
+        let flush_request = outbox.flush_request.notified();
+        batch.extend(std::iter::from_fn(|| frames.try_recv().ok()));
+        if batch.iter().all(|(_, delivery)| *delivery == Delivery::Batched) {
+            timeout_at(get_next_tick(), flush_request).await.ok();
+        } else {
             // The tasks that are ready to run may queue more frames.
             tokio::task::yield_now().await;
         }
-        if frames.is_empty() {
-            writer.flush().await?;
+        batch.extend(std::iter::from_fn(|| frames.try_recv().ok()));
+        for (Frame { call_id, payload }, _) in batch.drain(..) {
+            writer.write_u32_le(payload.len().try_into().map_err(io::Error::other)?).await?;
+            writer.write_u64_le(call_id).await?;
+            writer.write_all(&payload).await?;
         }
+        writer.flush().await?;
     }
     Ok(())
 }

@@ -10,6 +10,14 @@ use vlake_core::Result;
 /// Turns a request into its response.
 pub type Handler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
+/// When a request must leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    Immediate,
+    /// The request and its response may each wait about 2 ms, to share a packet with others.
+    Batched,
+}
+
 /// Carries requests and responses between nodes, in any order.
 #[async_trait]
 pub trait Transport: Send + Sync + 'static {
@@ -18,5 +26,5 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Delivers `request` at most once. After an error, or when the future is dropped, the peer
     /// may still handle it. There is no timeout: a call to a paused peer never returns.
-    async fn call(&self, address: &str, request: Bytes) -> Result<Bytes>;
+    async fn call(&self, address: &str, request: Bytes, delivery: Delivery) -> Result<Bytes>;
 }

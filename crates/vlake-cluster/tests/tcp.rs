@@ -8,7 +8,7 @@ use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
-use vlake_cluster::{Handler, PEER_PORT_OFFSET, TcpTransport, Transport};
+use vlake_cluster::{Delivery, Handler, PEER_PORT_OFFSET, TcpTransport, Transport};
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::MemoryStore;
 
@@ -58,18 +58,28 @@ async fn concurrent_calls_of_every_size_get_their_own_responses() {
     let sizes = (0..2000).chain([16_383, 16_384, 32_768, 131_072, 131_073, 5_000_000, 5_000_001]);
     join_all(sizes.map(async |size: usize| {
         let request: Bytes = (0..size).map(|index| (index * 31 + size) as u8).collect();
-        assert!(client.transport.call(&server.address, request.clone()).await.unwrap() == request);
+        let delivery = if size.is_multiple_of(7) { Delivery::Immediate } else { Delivery::Batched };
+        assert!(
+            client.transport.call(&server.address, request.clone(), delivery).await.unwrap()
+                == request
+        );
     }))
     .await;
 }
 
 #[tokio::test]
 async fn slow_and_cancelled_calls_do_not_delay_others() {
+    check_that_calls_are_independent(Delivery::Immediate).await;
+    check_that_calls_are_independent(Delivery::Batched).await;
+}
+
+async fn check_that_calls_are_independent(delivery: Delivery) {
     let (store, gate) = (MemoryStore::new(), Arc::new(Semaphore::new(0)));
     let (handler, mut requests) = create_gated_handler(&gate);
     let (client, server) =
         (create_echo_endpoint(&store).await, create_endpoint(&store, 0, handler).await);
-    let call = |request: &'static str| client.transport.call(&server.address, request.into());
+    let call =
+        |request: &'static str| client.transport.call(&server.address, request.into(), delivery);
 
     let (mut slow, mut cancelled) = (call("gated"), call("gated"));
     tokio::select! {
@@ -96,13 +106,19 @@ async fn call_fails_when_the_peer_stops_and_succeeds_after_its_restart() {
         requests.recv().await;
         drop(transport);
     };
-    let (response, ()) = tokio::join!(client.transport.call(&address, "gated".into()), stop_server);
+    let (response, ()) = tokio::join!(
+        client.transport.call(&address, "gated".into(), Delivery::Immediate),
+        stop_server
+    );
     let error = response.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Unavailable);
     assert!(error.to_string().contains(&address), "{error}");
 
     let _restarted = create_endpoint(&store, peer_port, handler).await;
-    assert_eq!(client.transport.call(&address, "again".into()).await.unwrap(), "again");
+    assert_eq!(
+        client.transport.call(&address, "again".into(), Delivery::Immediate).await.unwrap(),
+        "again"
+    );
 }
 
 #[tokio::test]
@@ -111,7 +127,11 @@ async fn clients_without_the_secret_never_reach_the_handler() {
     let server = create_endpoint(&MemoryStore::new(), 0, handler).await;
 
     let other_cluster = create_echo_endpoint(&MemoryStore::new()).await;
-    let error = other_cluster.transport.call(&server.address, "request".into()).await.unwrap_err();
+    let error = other_cluster
+        .transport
+        .call(&server.address, "request".into(), Delivery::Immediate)
+        .await
+        .unwrap_err();
     assert!(error.to_string().contains("certificate"), "{error}");
 
     let mut plaintext = TcpStream::connect(("127.0.0.1", server.peer_port)).await.unwrap();

@@ -1,25 +1,26 @@
 //! Refuses new queries while the node is out of capacity, so that admitted ones stay fast.
 //!
-//! A count of queries in flight cannot show overload: short searches run in their own task, so
-//! they queue in the runtime before they are counted, and most counted ones only wait for the
-//! freshness probe. The signal is therefore the queue delay itself. While work arrives at a queue,
-//! an empty job passes through it again and again, and a late one closes admission.
+//! A count of queries in flight cannot show overload: most of them only wait for the freshness
+//! probe or for a peer. The signal is therefore delay. While work arrives at the runtime or at the
+//! compute pool, an empty job passes through its queue again and again.
 //!
-//! One stall also delays a probe, but the node then catches up by itself. So refusals begin only
-//! when two probes in a row are very late, and from then on hold the delay at its limit.
+//! Once the runtime lags, new queries wait in the [`StartQueue`], which bounds their wait. A lasting
+//! delay of the pool, or of the runtime in spite of that, refuses queries and then peers' requests.
+//! One stall also delays a probe, but the node then catches up by itself. So those refusals begin
+//! only when two probes in a row are very late, and from then on hold the delay at its limit.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future;
-use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use vlake_core::{Error, ErrorKind, Priority, Result};
 
 use crate::QueryOptions;
 use crate::engine::Engine;
+use crate::start_queue::StartQueue;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -33,8 +34,11 @@ const MIN_ARRIVAL_COUNT: usize = 32;
 /// Two probes must be this many times later than the limit before the first refusal.
 const ONSET_DELAY_FACTOR: u32 = 2;
 
+/// New queries wait in the start queue while the runtime's probe is later than this.
+const MAX_IDLE_DELAY: Duration = Duration::from_millis(3);
+
 /// A node counts as overloaded for this long after a refusal.
-const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
+pub(crate) const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
 
 /// A peer's query has already cost work, so it is refused later than a new one.
 const PEER_DELAY_FACTOR: u32 = 3;
@@ -55,14 +59,6 @@ fn convert_to_micros(duration: Duration) -> u64 {
     duration.as_micros() as u64
 }
 
-/// A worker's own queue holds 256 tasks, and the rest of a backlog waits in the runtime's global
-/// queue. The probe's timer overtakes those.
-fn has_overflowed_task_queue() -> bool {
-    const MAX_GLOBAL_TASK_COUNT: usize = 32;
-    Handle::try_current()
-        .is_ok_and(|runtime| runtime.metrics().global_queue_depth() > MAX_GLOBAL_TASK_COUNT)
-}
-
 impl DelayProbe {
     fn new() -> Self {
         Self {
@@ -81,6 +77,13 @@ impl DelayProbe {
         }
     }
 
+    fn is_lagging(&self) -> bool {
+        let now = convert_to_micros(self.started_at.elapsed());
+        let delay = now.saturating_sub(self.due_micros.load(Ordering::Relaxed));
+        delay.max(self.previous_delay_micros.load(Ordering::Relaxed))
+            > convert_to_micros(MAX_IDLE_DELAY)
+    }
+
     fn detect_overload(&self, max_delay: Duration) -> bool {
         let now = convert_to_micros(self.started_at.elapsed());
         let delay = match self.arrival_count.load(Ordering::Relaxed) {
@@ -88,7 +91,7 @@ impl DelayProbe {
             _ => now.saturating_sub(self.due_micros.load(Ordering::Relaxed)),
         };
         let is_overloaded = if now < self.overloaded_until_micros.load(Ordering::Relaxed) {
-            delay > convert_to_micros(max_delay) || has_overflowed_task_queue()
+            delay > convert_to_micros(max_delay)
         } else {
             let previous_delay = self.previous_delay_micros.load(Ordering::Relaxed);
             delay.min(previous_delay) > convert_to_micros(max_delay * ONSET_DELAY_FACTOR)
@@ -121,6 +124,7 @@ pub(crate) struct Admission {
     max_concurrent_query_count: usize,
     runtime_probe: DelayProbe,
     pool_probe: DelayProbe,
+    start_queue: StartQueue,
     running_count: AtomicUsize,
     refusals: metrics::Counter,
 }
@@ -134,12 +138,13 @@ impl Drop for Permit<'_> {
 }
 
 impl Admission {
-    pub fn new(options: &QueryOptions) -> Self {
+    pub fn new(options: &QueryOptions, thread_count: usize) -> Self {
         Self {
             max_queue_delay: options.max_queue_delay,
             max_concurrent_query_count: options.max_concurrent_query_count,
             runtime_probe: DelayProbe::new(),
             pool_probe: DelayProbe::new(),
+            start_queue: StartQueue::new(thread_count, options.max_queue_delay),
             running_count: AtomicUsize::new(0),
             refusals: metrics::counter!("vlake_query_refusals_total"),
         }
@@ -150,34 +155,52 @@ impl Admission {
         if self.running_count.load(Ordering::Relaxed) >= max_count {
             return Err(self.create_refusal(format!("node already runs {max_count} searches")));
         }
-        self.check_delay(self.max_queue_delay)
+        let max_delay = self.max_queue_delay;
+        if self.start_queue.is_full()
+            || self.runtime_probe.detect_overload(max_delay * PEER_DELAY_FACTOR)
+            || self.pool_probe.detect_overload(max_delay)
+        {
+            return Err(self.create_delay_refusal(max_delay));
+        }
+        Ok(())
     }
 
-    pub fn admit_query(&self) -> Result<Permit<'_>> {
+    pub async fn admit_query(&self) -> Result<Permit<'_>> {
         self.check_capacity()?;
         self.running_count.fetch_add(1, Ordering::Relaxed);
+        let permit = Permit(self);
         self.runtime_probe.record_arrival();
-        Ok(Permit(self))
+        if self.runtime_probe.is_lagging() || self.has_backlog() {
+            self.start_queue.wait_for_turn().await;
+        }
+        Ok(permit)
     }
 
     pub fn admit_peer_request(&self) -> Result<()> {
-        self.check_delay(self.max_queue_delay * PEER_DELAY_FACTOR)?;
+        let max_delay = self.max_queue_delay * PEER_DELAY_FACTOR;
+        if self.runtime_probe.detect_overload(max_delay)
+            || self.pool_probe.detect_overload(max_delay)
+        {
+            return Err(self.create_delay_refusal(max_delay));
+        }
         self.runtime_probe.record_arrival();
         Ok(())
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.start_queue.is_empty()
+    }
+
+    pub fn get_running_count(&self) -> usize {
+        self.running_count.load(Ordering::Relaxed)
     }
 
     pub fn record_pool_job(&self) {
         self.pool_probe.record_arrival();
     }
 
-    fn check_delay(&self, max_delay: Duration) -> Result<()> {
-        if self.runtime_probe.detect_overload(max_delay)
-            || self.pool_probe.detect_overload(max_delay)
-        {
-            let message = format!("searches wait longer than {max_delay:?} for a thread");
-            return Err(self.create_refusal(message));
-        }
-        Ok(())
+    fn create_delay_refusal(&self, max_delay: Duration) -> Error {
+        self.create_refusal(format!("searches wait longer than {max_delay:?} for a thread"))
     }
 
     fn create_refusal(&self, message: String) -> Error {

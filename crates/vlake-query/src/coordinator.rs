@@ -45,7 +45,7 @@ pub(crate) async fn search(
 ) -> Result<SearchResponse> {
     let SearchRequest { vector, k, snapshot, exact, rescore, columns } = request;
     let parameters = Parameters { k, snapshot, exact, rescore, columns };
-    let _permit = engine.admission.admit_query()?;
+    let _permit = engine.admission.admit_query().await?;
     validate_k(k)?;
     let table = engine.open_table(table_name).await?;
     let vector = vector.values;
@@ -82,7 +82,7 @@ pub(crate) async fn search_batch(
 ) -> Result<BatchSearchResponse> {
     let BatchSearchRequest { vectors, k, snapshot, exact, rescore, columns } = request;
     let parameters = Parameters { k, snapshot, exact, rescore, columns };
-    let _permit = engine.admission.admit_query()?;
+    let _permit = engine.admission.admit_query().await?;
     validate_k(k)?;
     if vectors.len() > MAX_BATCH_SIZE {
         return Err(Error::invalid_argument(format!(

@@ -69,7 +69,7 @@ impl QueryEngine {
             planner: Planner::default(),
             pacer: ReadPacer::new(),
             peer_loads: PeerLoads::default(),
-            admission: Admission::new(&options),
+            admission: Admission::new(&options, environment.compute().get_thread_count()),
             sampler: Sampler::default(),
             shutdown: CancellationToken::new(),
             environment,
@@ -264,7 +264,7 @@ impl Engine {
     }
 
     async fn run_pacer(self: Arc<Self>) {
-        self.pacer.run_sampling(&**self.loader.get_store()).await;
+        self.pacer.run_sampling(&**self.loader.get_store(), || self.admission.has_backlog()).await;
     }
 
     async fn run_table_discovery(self: Arc<Self>) {

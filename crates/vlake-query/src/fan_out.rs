@@ -12,7 +12,7 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout};
-use vlake_cluster::{Address, Member, Role, View};
+use vlake_cluster::{Address, Delivery, Member, Role, View};
 use vlake_core::{ErrorKind, Priority, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -21,15 +21,24 @@ use crate::engine::{Context, Engine};
 /// Ends calls that hang. A slow call has been hedged long before.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// A request is hedged when it has taken this many times the mean.
+/// A request is hedged when it has taken this many times the median, which a slow peer cannot raise.
 const HEDGE_LATENCY_FACTOR: u32 = 4;
 
-/// The mean latency is a moving average over about this many calls.
-const LATENCY_WINDOW_SIZE: u32 = 128;
+/// Each call moves the estimate of the median towards its latency, by one part in this many.
+const LATENCY_STEP_DIVISOR: u32 = 128;
+const MIN_LATENCY_STEP: Duration = Duration::from_micros(10);
 
 /// The same in every generation, so that a swap moves no shard to another node.
 fn compute_shard_key(table_uuid: u128, shard: usize) -> u64 {
     xxh3_64_with_seed(&table_uuid.to_le_bytes(), shard as u64)
+}
+
+/// A packet costs more CPU time than a short scan. With few searches in flight, none would share it.
+pub(crate) fn select_delivery(engine: &Engine) -> Delivery {
+    match engine.admission.get_running_count() >= engine.options.min_batched_query_count {
+        true => Delivery::Batched,
+        false => Delivery::Immediate,
+    }
 }
 
 /// Whether this node should have the shard or file with `key` loaded.
@@ -106,7 +115,7 @@ pub(crate) struct PeerLoads(Mutex<LoadState>);
 #[derive(Default)]
 struct LoadState {
     peers: FxHashMap<Address, PeerLoad>,
-    mean_latency: Duration,
+    median_latency: Duration,
 }
 
 #[derive(Default)]
@@ -128,7 +137,7 @@ impl PeerLoads {
     fn start_call<'a>(&'a self, peer: &'a Address, priority: Priority) -> Call<'a> {
         let mut state = self.0.lock();
         state.peers.entry(peer.clone()).or_default().call_count += 1;
-        let hedge_delay = state.mean_latency * HEDGE_LATENCY_FACTOR;
+        let hedge_delay = state.median_latency * HEDGE_LATENCY_FACTOR;
         Call { loads: self, peer, priority, started_at: Instant::now(), hedge_delay }
     }
 }
@@ -138,9 +147,10 @@ impl Call<'_> {
         if self.priority == Priority::Background {
             return;
         }
-        let mean_latency = &mut self.loads.0.lock().mean_latency;
-        let total = *mean_latency * (LATENCY_WINDOW_SIZE - 1) + self.started_at.elapsed();
-        *mean_latency = total / LATENCY_WINDOW_SIZE;
+        let latency = self.started_at.elapsed();
+        let median = &mut self.loads.0.lock().median_latency;
+        let step = MIN_LATENCY_STEP.max(*median / LATENCY_STEP_DIVISOR);
+        *median = latency.clamp(median.saturating_sub(step), *median + step);
     }
 
     fn penalize_peer(&self, penalty: Duration) {
@@ -174,12 +184,13 @@ pub(crate) trait Work: Sync {
         items: Vec<Self::Item>,
     ) -> impl Future<Output = Result<Self::Output>> + Send;
 
-    /// As [`Self::run_on_peer`], for items that have another owner. The peer may decline those that
-    /// it has not loaded yet, which are returned beside the output for the others.
+    /// As [`Self::run_on_peer`]. The peer may decline the items that it has not loaded yet, apart from
+    /// `required_items`. They are returned beside the output for the others.
     fn offer_to_peer(
         &self,
         peer: &Address,
         items: Vec<Self::Item>,
+        _required_items: Vec<Self::Item>,
     ) -> impl Future<Output = Result<(Self::Output, Vec<Self::Item>)>> + Send {
         self.run_on_peer(peer, items).map_ok(|output| (output, Vec::new()))
     }
@@ -199,12 +210,14 @@ pub(crate) fn distribute_work<'a, W: Work>(
     let mut groups: Vec<(&Address, Vec<OwnedItem<'a, W>>)> = Vec::new();
     let (state, now) = (context.engine.peer_loads.0.lock(), Instant::now());
     for (item, owners) in items {
-        // A peer that gets a request anyway is preferred, which keeps the fan-out small.
+        // A peer that gets a request anyway is preferred, which keeps the fan-out small, unless it
+        // has more than twice as many calls in flight as the other owner.
         let compute_cost = |peer: &&Address| {
             let load = state.peers.get(*peer);
             let is_penalized = load.is_some_and(|load| load.penalized_until > Some(now));
             let is_new = groups.iter().all(|(chosen, _)| chosen != peer);
-            (is_penalized, is_new, load.map_or(0, |load| load.call_count))
+            let call_count = load.map_or(0, |load| load.call_count);
+            (is_penalized, if is_new { 2 * call_count + 3 } else { call_count })
         };
         let untried_owners = owners.iter().filter(|peer| !tried_peers.contains(peer));
         let Some(peer) = untried_owners.min_by_key(compute_cost) else {
@@ -247,8 +260,11 @@ async fn call_with_hedging<'a, W: Work>(
 ) -> Result<Vec<W::Output>> {
     let options = &context.engine.options;
     tried_peers.push(peer);
-    let has_replica =
-        group.iter().all(|(_, owners)| owners.iter().any(|owner| !tried_peers.contains(&owner)));
+    let lacks_replica =
+        |(_, owners): &&OwnedItem<'a, W>| owners.iter().all(|owner| tried_peers.contains(&owner));
+    let required_items: Vec<_> =
+        group.iter().filter(lacks_replica).map(|(item, _)| *item).collect();
+    let has_replica = required_items.is_empty();
     let call = context.engine.peer_loads.start_call(peer, context.priority);
     let hedge_delay = match context.priority {
         Priority::Background => options.fallback_delay,
@@ -261,10 +277,7 @@ async fn call_with_hedging<'a, W: Work>(
     };
     let items = group.iter().map(|(item, _)| *item).collect();
     let mut primary = std::pin::pin!(async {
-        let (output, declined_items) = match has_replica {
-            true => work.offer_to_peer(peer, items).await?,
-            false => (work.run_on_peer(peer, items).await?, Vec::new()),
-        };
+        let (output, declined_items) = work.offer_to_peer(peer, items, required_items).await?;
         call.record_success();
         if declined_items.is_empty() {
             return Ok(vec![output]);
@@ -290,15 +303,15 @@ async fn call_with_hedging<'a, W: Work>(
         }
         Err(_late) => {
             metrics::counter!("vlake_query_hedges_total").increment(1);
+            if context.priority == Priority::Foreground {
+                call.penalize_peer(options.peer_penalty);
+            }
             match future::select(primary, call_next_owners()).await {
                 Either::Left((Ok(outputs), _)) => Ok(outputs),
                 Either::Left((Err(_), hedge)) => hedge.await,
                 // A replica that refuses or fails says nothing about the first owner.
                 Either::Right((Err(error), primary)) if has_replica => primary.await.or(Err(error)),
-                Either::Right((outputs, _)) => {
-                    call.penalize_peer(options.peer_penalty);
-                    outputs
-                }
+                Either::Right((outputs, _)) => outputs,
             }
         }
     }

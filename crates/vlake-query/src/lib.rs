@@ -28,6 +28,7 @@ mod remote_round;
 mod residency;
 mod resident_scan;
 mod shard;
+mod start_queue;
 mod table;
 mod uncovered;
 mod weak_map;

@@ -17,11 +17,13 @@ pub struct QueryOptions {
     pub read_size_bytes: u64,
     /// How long a superseded snapshot keeps its cached objects after its last query.
     pub release_delay: Duration,
+    /// With at least this many queries in flight, their calls to a peer wait for each other.
+    pub min_batched_query_count: usize,
     /// The shortest wait for an owner before its replica gets the same request.
     pub min_hedge_delay: Duration,
     /// How long a query waits for owners, over all its rounds, before it also reads the store.
     pub fallback_delay: Duration,
-    /// How long a peer that failed or lost to a hedged request is the last choice.
+    /// How long a peer that failed or was late is the last choice.
     pub peer_penalty: Duration,
     /// The interval between attempts after a background load has failed.
     pub retry_interval: Duration,
@@ -50,6 +52,7 @@ impl Default for QueryOptions {
             max_inline_value_count: 1 << 28,
             read_size_bytes: 8 << 20,
             release_delay: Duration::from_secs(3),
+            min_batched_query_count: 8,
             min_hedge_delay: Duration::from_millis(10),
             fallback_delay: Duration::from_secs(1),
             peer_penalty: Duration::from_millis(500),

@@ -2,7 +2,8 @@
 //!
 //! Freshness probes and commits wait in the same queues as those reads. So while reads are in
 //! flight, the pacer times a request like a probe. A late one halves the number of concurrent reads,
-//! and a prompt one adds a read. Nodes that load at the same time thereby share the bandwidth.
+//! as do queries that wait for a thread, and a prompt one adds a read. Nodes that load at the same time
+//! thereby share the bandwidth.
 
 use std::time::Duration;
 
@@ -85,7 +86,7 @@ impl ReadPacer {
         }
     }
 
-    pub async fn run_sampling(&self, store: &dyn Store) {
+    pub async fn run_sampling(&self, store: &dyn Store, is_node_busy: impl Fn() -> bool) {
         let mut idle_latency = MAX_QUEUE_DELAY;
         loop {
             self.first_read.notified().await;
@@ -98,7 +99,7 @@ impl ReadPacer {
                 if let Ok(Ok(_)) = response {
                     idle_latency = idle_latency.min(started_at.elapsed());
                 }
-                self.adjust_read_limit(response.is_err());
+                self.adjust_read_limit(response.is_err() || is_node_busy());
                 sleep(SAMPLE_INTERVAL).await;
             }
         }
@@ -147,7 +148,7 @@ mod tests {
         };
         tokio::select! {
             biased;
-            () = pacer.run_sampling(&store) => {}
+            () = pacer.run_sampling(&store, || false) => {}
             () = change_latency => {}
         }
     }

@@ -9,7 +9,7 @@ use vlake_core::{Error, Priority, Result, SnapshotId};
 use vlake_index::{Model, Probe, Round, RoundResult, ShardId};
 
 use crate::engine::{Context, Engine};
-use crate::fan_out::{CALL_TIMEOUT, Work, distribute_work};
+use crate::fan_out::{Work, distribute_work, select_delivery};
 use crate::index_search::scan_round;
 use crate::index_view::IndexView;
 use crate::table::TableState;
@@ -49,8 +49,8 @@ struct RoundRequest {
     /// The owner uses its last hint of it, which is close enough to measure recall.
     pending_model: Option<Arc<str>>,
     is_background: bool,
-    /// Lets the owner skip the shards that it has not loaded yet.
-    is_declinable: bool,
+    /// The shards that have no other owner. The owner declines others that it has not loaded yet.
+    required_shards: Vec<ShardId>,
     round: Round,
 }
 
@@ -101,26 +101,6 @@ impl RoundWork<'_> {
         round.probes = self.probes.iter().filter(is_selected).cloned().collect();
         round
     }
-
-    async fn call_owner(
-        &self,
-        peer: &Address,
-        shards: &[ShardId],
-        is_declinable: bool,
-    ) -> Result<RoundOutput> {
-        let IndexView { snapshot, generation, is_pending, .. } = &**self.index;
-        let request = RoundRequest {
-            header: QueryHeader::new(snapshot.get_table_name(), snapshot.get_id(), self.vector),
-            pending_model: is_pending.then(|| generation.model.path.clone()),
-            is_background: self.context.priority == Priority::Background,
-            is_declinable,
-            round: self.create_round(shards),
-        };
-        let cluster = &self.context.engine.cluster;
-        let reply = cluster.call(peer, &SCAN_ROUND, &request, CALL_TIMEOUT).await?;
-        self.context.count_reads(reply.read_count);
-        Ok(reply.output)
-    }
 }
 
 impl Work for RoundWork<'_> {
@@ -132,11 +112,29 @@ impl Work for RoundWork<'_> {
     }
 
     async fn run_on_peer(&self, peer: &Address, shards: Vec<ShardId>) -> Result<RoundResult> {
-        Ok(self.call_owner(peer, &shards, false).await?.0)
+        Ok(self.offer_to_peer(peer, shards.clone(), shards).await?.0)
     }
 
-    async fn offer_to_peer(&self, peer: &Address, shards: Vec<ShardId>) -> Result<RoundOutput> {
-        self.call_owner(peer, &shards, true).await
+    async fn offer_to_peer(
+        &self,
+        peer: &Address,
+        shards: Vec<ShardId>,
+        required_shards: Vec<ShardId>,
+    ) -> Result<RoundOutput> {
+        let IndexView { snapshot, generation, is_pending, .. } = &**self.index;
+        let request = RoundRequest {
+            header: QueryHeader::new(snapshot.get_table_name(), snapshot.get_id(), self.vector),
+            pending_model: is_pending.then(|| generation.model.path.clone()),
+            is_background: self.context.priority == Priority::Background,
+            required_shards,
+            round: self.create_round(&shards),
+        };
+        let engine = self.context.engine;
+        let delivery = select_delivery(engine);
+        let reply =
+            engine.cluster.call_with_delivery(peer, &SCAN_ROUND, &request, delivery).await?;
+        self.context.count_reads(reply.read_count);
+        Ok(reply.output)
     }
 }
 
@@ -145,7 +143,7 @@ pub(crate) fn register_service(engine: &Arc<Engine>) {
 }
 
 async fn serve_round(engine: Arc<Engine>, request: RoundRequest) -> Result<Reply<RoundOutput>> {
-    let RoundRequest { header, pending_model, is_background, is_declinable, mut round } = request;
+    let RoundRequest { header, pending_model, is_background, required_shards, mut round } = request;
     engine.admission.admit_peer_request()?;
     let table = engine.open_table(&header.table).await?;
     let index = match pending_model {
@@ -161,16 +159,15 @@ async fn serve_round(engine: Arc<Engine>, request: RoundRequest) -> Result<Reply
     let context = Context::new(&engine, priority);
     let mut declined_shards = Vec::new();
     let scan = async {
-        if is_declinable {
-            let model = index.load_model(&context).await?;
-            let is_loaded = |shard: ShardId| {
-                let slot = &index.slots[shard as usize];
-                slot.is_warm() || slot.is_resident()
-            };
-            let declined =
-                round.probes.extract_if(.., |it| !is_loaded(model.get_shard(it.cluster)));
-            declined_shards.extend(declined.map(|probe| model.get_shard(probe.cluster)));
-        }
+        let model = index.load_model(&context).await?;
+        round.probes.retain(|probe| {
+            let shard = model.get_shard(probe.cluster);
+            let slot = &index.slots[shard as usize];
+            let is_accepted =
+                slot.is_warm() || slot.is_resident() || required_shards.contains(&shard);
+            declined_shards.extend((!is_accepted).then_some(shard));
+            is_accepted
+        });
         scan_round(&context, &index, &header.decode_vector(), round).await
     };
     let result =

@@ -23,8 +23,11 @@ impl Connection {
         Ok(Self { stream, buffer: Vec::with_capacity(4096), last_request_time: Instant::now() })
     }
 
+    /// False once the server has closed the connection, as it does when it stops.
     pub fn is_reusable(&self) -> bool {
+        let is_open = |error: Error| error.kind() == ErrorKind::WouldBlock;
         self.last_request_time.elapsed() < MAX_IDLE_TIME
+            && self.stream.try_read(&mut [0]).is_err_and(is_open)
     }
 
     /// Returns the status code and the body. `head` ends with the name of the content length
