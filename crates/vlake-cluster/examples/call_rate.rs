@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tokio::net::TcpListener;
 use tokio::runtime::Builder;
 use tokio::time::Instant;
-use vlake_cluster::{PEER_PORT_OFFSET, TcpTransport, Transport};
+use vlake_cluster::{Delivery, PEER_PORT_OFFSET, TcpTransport, Transport};
 use vlake_core::Environment;
 use vlake_storage::MemoryStore;
 
@@ -37,7 +37,7 @@ fn main() {
                 Environment::for_test(0).spawn_scoped(async move {
                     let (request, mut call_count) = (Bytes::from(vec![1; size_bytes]), 0);
                     while Instant::now() < deadline {
-                        client.call(&address, request.clone()).await.unwrap();
+                        client.call(&address, request.clone(), Delivery::Immediate).await.unwrap();
                         call_count += 1;
                     }
                     call_count

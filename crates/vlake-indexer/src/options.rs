@@ -25,7 +25,7 @@ pub struct IndexerOptions {
     pub max_delta_count: usize,
     /// The timeout of [`crate::IndexObserver::observe_delta`].
     pub delta_warm_timeout: Duration,
-    /// The timeout of the observer's calls for a base run or a generation.
+    /// The timeout of the observer's calls for a base run. A generation gets more, by its size.
     pub base_warm_timeout: Duration,
 
     /// A fold round begins when the deltas or the tombstones reach this share of the base runs'

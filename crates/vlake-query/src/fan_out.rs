@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::engine::{Context, Engine};
 
 /// Ends calls that hang. A slow call has been hedged long before.
-pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(600);
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
 
 /// A request is hedged when it has taken this many times the median, which a slow peer cannot raise.
 const HEDGE_LATENCY_FACTOR: u32 = 4;

@@ -17,6 +17,8 @@ use crate::delta::{announce_delta, build_deltas};
 const MAX_LAST_ROUND_DURATION: Duration = Duration::from_millis(500);
 /// Ingest that is faster than the catch-up must not delay the publication forever.
 const MAX_ROUND_COUNT: usize = 8;
+/// The rate at which all query nodes together are expected to load a generation.
+const MIN_WARM_BYTES_PER_SECOND: u64 = 100 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Owners {
@@ -47,7 +49,10 @@ impl Rebuild {
         self.catch_up(model, &mut output, Owners::Cold).await?;
 
         let (head, generation) = (context.get_head()?, self.build.create_generation(&output));
-        let timeout = context.node.options.base_warm_timeout;
+        let options = &context.node.options;
+        let size_bytes: u64 = generation.bases.iter().map(|base| base.object.size_bytes).sum();
+        let load_time = Duration::from_secs(size_bytes / MIN_WARM_BYTES_PER_SECOND);
+        let timeout = options.base_warm_timeout + load_time.min(options.stall_timeout / 2);
         let warm = context
             .notify_observer(timeout, |observer| observer.observe_generation(&head, &generation));
         if let Some(search_effort) = warm.await.flatten() {
