@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Float16Type, Float32Type};
-use arrow_array::{FixedSizeListArray, RecordBatch};
+use arrow_array::{FixedSizeListArray, RecordBatch, StringArray};
 use arrow_schema::{DataType, Field};
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
@@ -56,11 +56,35 @@ pub fn write_parquet(
     float_type: FloatType,
     output: impl Write + Send,
 ) -> Result<()> {
+    write_parquet_with_ids(source, rows, float_type, None, output)
+}
+
+/// A string id of `size_bytes`, or longer if the number needs it.
+pub fn format_string_id(number: usize, size_bytes: usize) -> String {
+    format!("{number:0size_bytes$}")
+}
+
+/// With `id_size_bytes`, the ids are strings.
+pub fn write_parquet_with_ids(
+    source: &impl RowSource,
+    rows: Range<usize>,
+    float_type: FloatType,
+    id_size_bytes: Option<usize>,
+    output: impl Write + Send,
+) -> Result<()> {
     let read_batch = |start: usize| {
-        let batch = create_record_batch(
+        let mut batch = create_record_batch(
             start,
             source.read_rows(start..rows.end.min(start + CHUNK_ROW_COUNT)),
         );
+        if let Some(size_bytes) = id_size_bytes {
+            let ids = (start..start + batch.num_rows()).map(|id| format_string_id(id, size_bytes));
+            let ids = Arc::new(StringArray::from_iter_values(ids));
+            batch = RecordBatch::try_from_iter([
+                ("id", ids as _),
+                ("vector", batch.column(1).clone()),
+            ])?;
+        }
         if float_type == FloatType::Float16 { convert_to_float16(&batch) } else { Ok(batch) }
     };
     let properties = WriterProperties::builder()

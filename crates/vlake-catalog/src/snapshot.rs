@@ -108,6 +108,11 @@ impl Snapshot {
         self.get_state().tombstones.count_ids()
     }
 
+    /// The memory that the tombstones take.
+    pub fn get_tombstone_size_bytes(&self) -> usize {
+        self.get_state().tombstones.get_size_bytes()
+    }
+
     /// The snapshot that added the oldest tombstone that is not retired.
     pub fn get_oldest_tombstone_snapshot(&self) -> Option<SnapshotId> {
         self.get_state().tombstones.iterate_batches().next().map(|batch| batch.snapshot)

@@ -33,6 +33,7 @@ pub(crate) struct Tombstones {
 struct Layer {
     batches: Vec<TombstoneBatch>,
     id_count: usize,
+    size_bytes: usize,
     /// For each distinct id, the index of its last batch and its index in that batch.
     positions: HashTable<(u32, u32)>,
 }
@@ -49,13 +50,25 @@ impl Layer {
                     .insert((batch_index, id_index));
             }
         }
-        Self { batches, id_count, positions }
+        let size_bytes =
+            positions.allocation_size() + batches.iter().map(measure_batch).sum::<usize>();
+        Self { batches, id_count, size_bytes, positions }
     }
 
     fn find_file_id_end(&self, hash: u64, id: RowIdRef<'_>) -> Option<FileId> {
         let position = self.positions.find(hash, |other| get_id_at(&self.batches, other) == id)?;
         Some(self.batches[position.0 as usize].file_id_end)
     }
+}
+
+fn measure_batch(batch: &TombstoneBatch) -> usize {
+    let measure_text = |id: &RowId| match id {
+        RowId::Int64(_) => 0,
+        RowId::String(text) => text.len().next_multiple_of(16),
+    };
+    size_of_val(batch)
+        + size_of_val(&*batch.ids)
+        + batch.ids.iter().map(measure_text).sum::<usize>()
 }
 
 fn get_id_at<'a>(batches: &'a [TombstoneBatch], position: &(u32, u32)) -> RowIdRef<'a> {
@@ -75,6 +88,10 @@ impl Tombstones {
 
     pub fn count_ids(&self) -> usize {
         self.layers.iter().map(|layer| layer.id_count).sum()
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.layers.iter().map(|layer| layer.size_bytes).sum()
     }
 
     pub fn iterate_batches(&self) -> impl Iterator<Item = &TombstoneBatch> {

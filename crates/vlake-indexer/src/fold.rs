@@ -1,6 +1,7 @@
 //! Moves the deltas' entries into the base runs, and drops deleted entries.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::time::Instant;
@@ -10,7 +11,13 @@ use vlake_index::ShardId;
 
 use crate::IndexerOptions;
 use crate::context::{Backoff, Context};
+use crate::merge::compute_delta_limit;
 use crate::run::{Merger, write_base_run};
+
+/// Tombstones begin a round when they take one part in this many of the indexer's memory.
+const TOMBSTONE_MEMORY_DIVISOR: usize = 8;
+/// Rounds that a tombstone's age begins rewrite at most this many rows in `max_tombstone_age`.
+const AGED_FOLD_ROW_COUNT: f64 = 16e6;
 
 pub async fn run_folds(context: Arc<Context>) {
     let mut backoff = Backoff::new(&context, "fold");
@@ -31,13 +38,15 @@ async fn advance_fold(
 ) -> Result<bool> {
     let head = context.get_head()?;
     let options = &context.node.options;
-    let has_old_tombstone = tombstone_clock.measure_age(&head) >= options.max_tombstone_age;
+    let tombstone_age = tombstone_clock.measure_age(&head);
     let Some(generation) = head.get_generation() else { return Ok(false) };
     let Some(round) = generation.fold_round else {
         // Merges first reduce a backlog of deltas to what one task can read at once.
         let max_fan_in = context.node.get_max_fan_in();
-        let is_ready = generation.deltas.len() <= max_fan_in.max(options.max_delta_count)
-            && is_fold_due(options, &head, generation, has_old_tombstone)
+        let file_count = generation.deltas.iter().map(|delta| delta.file_ids.len()).sum();
+        let max_delta_count = max_fan_in.max(compute_delta_limit(options, file_count));
+        let is_ready = generation.deltas.len() <= max_delta_count
+            && is_fold_due(options, &head, generation, tombstone_age)
             && context.is_leader();
         if is_ready {
             context.commit(Operation::BeginFold { generation: generation.number }).await?;
@@ -65,12 +74,11 @@ fn is_fold_due(
     options: &IndexerOptions,
     head: &Snapshot,
     generation: &Generation,
-    has_old_tombstone: bool,
+    tombstone_age: Duration,
 ) -> bool {
     let base_row_count: u64 = generation.bases.iter().map(|base| base.row_count).sum();
     let delta_row_count: u64 = generation.deltas.iter().map(|delta| delta.row_count).sum();
-    let threshold = (options.fold_ratio * base_row_count as f64) as u64;
-    let threshold = threshold.max(options.min_fold_row_count);
+    let threshold = compute_fold_row_count(options, base_row_count);
     if head.get_build().is_some() {
         // No tombstone retires during a build, and deltas that outgrow the bases take about as
         // long to fold as the build takes to replace them.
@@ -79,9 +87,21 @@ fn is_fold_due(
     // Tombstones on uncovered files retire only after those files' delta has been folded.
     let can_retire =
         !generation.deltas.is_empty() || head.get_covered_end() == head.get_next_file_id();
-    let has_many_tombstones =
-        head.get_tombstone_count() as u64 >= threshold.min(options.max_tombstone_count);
+    let has_many_tombstones = head.get_tombstone_count() as u64
+        >= threshold.min(options.max_tombstone_count)
+        || head.get_tombstone_size_bytes() >= options.memory_bytes / TOMBSTONE_MEMORY_DIVISOR;
+    let has_old_tombstone = tombstone_age >= compute_max_tombstone_age(options, base_row_count);
     delta_row_count >= threshold || (can_retire && (has_many_tombstones || has_old_tombstone))
+}
+
+/// The number of delta rows or tombstones that begins a fold round.
+pub fn compute_fold_row_count(options: &IndexerOptions, base_row_count: u64) -> u64 {
+    ((options.fold_ratio * base_row_count as f64) as u64).max(options.min_fold_row_count)
+}
+
+/// A round rewrites the whole index, so a few old tombstones must not begin one often.
+fn compute_max_tombstone_age(options: &IndexerOptions, base_row_count: u64) -> Duration {
+    options.max_tombstone_age.mul_f64((base_row_count as f64 / AGED_FOLD_ROW_COUNT).max(1.0))
 }
 
 /// Measures ages on this node's monotonic clock, from when it first saw a tombstone.
@@ -92,7 +112,7 @@ struct TombstoneClock {
 }
 
 impl TombstoneClock {
-    fn measure_age(&mut self, head: &Snapshot) -> std::time::Duration {
+    fn measure_age(&mut self, head: &Snapshot) -> Duration {
         let oldest = head.get_oldest_tombstone_snapshot();
         self.observation = oldest.map(|oldest| {
             let current = self.observation.filter(|(snapshot, _)| *snapshot >= oldest);

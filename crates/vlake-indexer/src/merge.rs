@@ -8,11 +8,15 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use vlake_catalog::{DeltaRun, Generation, ObjectKind, Operation};
 use vlake_core::{FileId, Result};
 
+use crate::IndexerOptions;
 use crate::context::{Backoff, Context};
 use crate::run::merge_block_runs;
 
 /// The most deltas in one merge.
 const MAX_INPUT_COUNT: usize = 64;
+/// The limit on the number of deltas grows once they cover this many files.
+const BASE_FILE_COUNT: f64 = 1296.0;
+const MAX_LIMIT_FACTOR: f64 = 8.0;
 
 /// Merges of disjoint deltas run at once, so that small deltas do not pile up behind a large merge.
 pub async fn run_merges(context: Arc<Context>) {
@@ -50,35 +54,68 @@ fn plan_merge(
 ) -> Option<Vec<DeltaRun>> {
     // The deltas below the cut of a fold round are about to go.
     let cut = generation.fold_round.map_or(0, |round| round.file_id_end);
-    let is_available = |delta: &DeltaRun| {
-        let Range { start, end } = delta.file_ids;
-        start >= cut && !busy_file_ids.iter().any(|busy| busy.start < end && start < busy.end)
-    };
     let deltas = &generation.deltas;
-    let sizes: Vec<Option<u64>> =
-        deltas.iter().map(|delta| is_available(delta).then_some(delta.row_count)).collect();
-    let node = &context.node;
-    if sizes.iter().flatten().count() <= node.options.max_delta_count {
-        return None;
-    }
-
-    Some(deltas[select_window(&sizes, node.get_max_fan_in().min(MAX_INPUT_COUNT))?].to_vec())
+    let deltas = &deltas[deltas.partition_point(|delta| delta.file_ids.start < cut)..];
+    let describe_delta = |delta: &DeltaRun| {
+        let Range { start, end } = delta.file_ids;
+        let is_busy = busy_file_ids.iter().any(|busy| busy.start < end && start < busy.end);
+        Candidate { row_count: delta.row_count, file_count: delta.file_ids.len(), is_busy }
+    };
+    let candidates: Vec<_> = deltas.iter().map(describe_delta).collect();
+    let max_input_count = context.node.get_max_fan_in().min(MAX_INPUT_COUNT);
+    Some(deltas[select_merge(&context.node.options, &candidates, max_input_count)?].to_vec())
 }
 
-/// Selects the contiguous runs whose merge grows its largest input by the largest factor. A row is
-/// then rewritten few times, because each rewrite multiplies the size of its run by that factor.
-/// A size of `None` marks a run that must not be merged.
-fn select_window(sizes: &[Option<u64>], max_input_count: usize) -> Option<Range<usize>> {
+#[derive(Clone, Copy)]
+struct Candidate {
+    row_count: u64,
+    file_count: usize,
+    /// Whether it is an input of a running merge.
+    is_busy: bool,
+}
+
+/// Returns the deltas to merge, if there are too many.
+fn select_merge(
+    options: &IndexerOptions,
+    deltas: &[Candidate],
+    max_input_count: usize,
+) -> Option<Range<usize>> {
+    let file_count: usize = deltas.iter().map(|delta| delta.file_count).sum();
+    if deltas.iter().filter(|delta| !delta.is_busy).count()
+        <= compute_delta_limit(options, file_count)
+    {
+        return None;
+    }
+    // By rows alone, merges of tiny deltas would look useless, and they would stay and use up the limit.
+    let row_count: u64 = deltas.iter().map(|delta| delta.row_count).sum();
+    let file_weight = (row_count as f64 / file_count as f64).max(1.0);
+    let compute_weight = |delta: &Candidate| {
+        (!delta.is_busy).then_some(delta.row_count as f64 + file_weight * delta.file_count as f64)
+    };
+    select_window(&deltas.iter().map(compute_weight).collect::<Vec<_>>(), max_input_count)
+}
+
+/// The number of deltas that may cover `file_count` files without a merge. With a fixed limit, merges
+/// would rewrite a row more often in a larger table. With the fourth root, they rewrite it about
+/// four times. See journal/write-amplification.md.
+pub fn compute_delta_limit(options: &IndexerOptions, file_count: usize) -> usize {
+    let factor = (file_count as f64 / BASE_FILE_COUNT).sqrt().sqrt();
+    (options.max_delta_count as f64 * factor.clamp(1.0, MAX_LIMIT_FACTOR)) as usize
+}
+
+/// Selects the contiguous runs whose merge has the highest entropy: the mean logarithm of the factor
+/// by which a row's run grows. Those logarithms have a fixed sum, so a row is then rewritten few
+/// times. A weight of `None` marks a run that must not be merged.
+fn select_window(weights: &[Option<f64>], max_input_count: usize) -> Option<Range<usize>> {
     let mut best: Option<(f64, Range<usize>)> = None;
-    for start in (0..sizes.len()).rev() {
-        let (mut total, mut largest) = (0, 0);
-        let window = sizes[start..].iter().take(max_input_count).map_while(|size| *size);
-        for (offset, size) in window.enumerate() {
-            total += size.max(1);
-            largest = size.max(1).max(largest);
-            let factor = total as f64 / largest as f64;
-            if offset > 0 && best.as_ref().is_none_or(|(best_factor, _)| factor > *best_factor) {
-                best = Some((factor, start..start + offset + 1));
+    for start in (0..weights.len()).rev() {
+        let (mut total, mut logarithm_sum) = (0.0, 0.0);
+        let window = weights[start..].iter().take(max_input_count).map_while(|weight| *weight);
+        for (offset, weight) in window.enumerate() {
+            (total, logarithm_sum) = (total + weight, logarithm_sum + weight * weight.ln());
+            let entropy = total.ln() - logarithm_sum / total;
+            if offset > 0 && best.as_ref().is_none_or(|(best_entropy, _)| entropy > *best_entropy) {
+                best = Some((entropy, start..start + offset + 1));
             }
         }
     }
@@ -116,38 +153,77 @@ async fn merge_deltas(
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use rand::rngs::Xoshiro256PlusPlus;
+    use rand::{RngExt, SeedableRng};
 
-    /// Returns how often merges rewrite a row, on average, while `delta_count` deltas arrive.
-    fn simulate_rewrite_count(delta_count: u64) -> f64 {
-        let mut sizes = Vec::new();
-        let mut rewritten_count = 0;
-        for _ in 0..delta_count {
-            sizes.push(Some(1));
-            if sizes.len() > 12 {
-                let window = select_window(&sizes, MAX_INPUT_COUNT).unwrap();
-                let merged_size = sizes[window.clone()].iter().flatten().sum();
-                sizes.splice(window, [Some(merged_size)]);
-                rewritten_count += merged_size;
+    use super::*;
+    use crate::fold::compute_fold_row_count;
+
+    /// An entry of a delta has 16 bits a dimension and one of a base run 8, so this is an upper
+    /// bound on the ratio of their sizes.
+    const DELTA_SIZE_FACTOR: f64 = 2.0;
+
+    /// Applies the merge and fold policies to a series of commits, up to the first fold. Returns the
+    /// bytes written for each byte added, and the largest delta count.
+    fn simulate_fold_round(
+        base_row_count: u64,
+        mut generate_row_count: impl FnMut() -> u64,
+    ) -> (f64, usize) {
+        let options = IndexerOptions::default();
+        let (mut deltas, mut max_delta_count) = (Vec::new(), 0);
+        let (mut added_count, mut written_count) = (0, 0);
+        while added_count < compute_fold_row_count(&options, base_row_count) {
+            if let Some(window) = select_merge(&options, &deltas, MAX_INPUT_COUNT) {
+                let inputs = deltas[window.clone()].iter();
+                let row_count = inputs.clone().map(|delta| delta.row_count).sum();
+                let file_count = inputs.map(|delta| delta.file_count).sum();
+                deltas.splice(window, [Candidate { row_count, file_count, is_busy: false }]);
+                written_count += row_count;
             }
+            max_delta_count = max_delta_count.max(deltas.len());
+            let row_count = generate_row_count();
+            deltas.push(Candidate { row_count, file_count: 1, is_busy: false });
+            (added_count, written_count) = (added_count + row_count, written_count + row_count);
         }
-        rewritten_count as f64 / delta_count as f64
+        let fold_count = base_row_count + added_count;
+        let written_size = DELTA_SIZE_FACTOR * written_count as f64 + fold_count as f64;
+        (written_size / added_count as f64, max_delta_count)
     }
 
     #[test]
-    fn rewrite_count_grows_logarithmically() {
-        for (delta_count, max_rewrite_count) in
-            [(80, 2.0), (800, 3.5), (8000, 5.5), (320_000, 10.0)]
-        {
-            let rewrite_count = simulate_rewrite_count(delta_count);
-            assert!(rewrite_count <= max_rewrite_count, "{delta_count} deltas: {rewrite_count}");
+    fn write_amplification_and_delta_count_are_bounded_at_any_size() {
+        // The table's rows, the range of a commit's rows, and the expected limit of the delta count.
+        let cases = [
+            (10_000, 1..=1, 16),
+            (1_000_000, 1000..=1000, 12),
+            (10_000_000, 1..=1, 60),
+            (16_000_000, 1000..=1000, 12),
+            (100_000_000, 1000..=1000, 18),
+            (100_000_000, 1..=100_000, 12),
+            (1_000_000_000, 1000..=1000, 33),
+            (4_000_000_000, 1000..=1000, 47),
+            (4_000_000_000, 1..=10_000, 47),
+            (30_000_000_000, 1000..=1000, 78),
+            (30_000_000_000, 1..=100_000, 46),
+        ];
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+        for (row_count, commit_row_counts, delta_limit) in cases {
+            let [low, high] = [commit_row_counts.start(), commit_row_counts.end()]
+                .map(|&count| f64::from(count).ln());
+            let generate_row_count = || rng.random_range(low..=high).exp().round() as u64;
+            let (amplification, delta_count) = simulate_fold_round(row_count, generate_row_count);
+            println!(
+                "{row_count} rows, commits of {commit_row_counts:?}: {amplification:.1}, {delta_count} deltas"
+            );
+            assert!(amplification <= 25.0 && delta_count <= delta_limit);
         }
+        assert_eq!(compute_delta_limit(&IndexerOptions::default(), FileId::MAX as usize), 96);
     }
 
     #[test]
     fn window_never_spans_an_unavailable_run() {
-        let sizes = [Some(5), Some(5), Some(5), None, Some(5), Some(5)];
+        let sizes = [Some(5.0), Some(5.0), Some(5.0), None, Some(5.0), Some(5.0)];
         assert_eq!(select_window(&sizes, 8), Some(0..3));
-        assert_eq!(select_window(&[Some(1), None, Some(1)], 8), None);
+        assert_eq!(select_window(&[Some(1.0), None, Some(1.0)], 8), None);
     }
 }

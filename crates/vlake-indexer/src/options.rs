@@ -7,7 +7,8 @@ use vlake_index::{IndexOptions, ShardMap};
 
 #[derive(Clone, Debug)]
 pub struct IndexerOptions {
-    /// Bounds all buffers of all tables together. The models are held in addition.
+    /// Bounds all buffers of all tables together. Tombstones and models take up to half of the
+    /// share of rebuilds and folds, whose buffers then shrink.
     pub memory_bytes: usize,
     /// The most rows that one job reads and encodes, in bytes of `f32` values.
     pub batch_size_bytes: usize,
@@ -21,7 +22,8 @@ pub struct IndexerOptions {
 
     /// The shortest interval between the starts of two deltas, unless there is a backlog.
     pub delta_interval: Duration,
-    /// Deltas are merged while a table has more than this many.
+    /// Deltas are merged while a table has more than this many. The limit grows up to eightfold with
+    /// the number of files that they cover.
     pub max_delta_count: usize,
     /// The timeout of [`crate::IndexObserver::observe_delta`].
     pub delta_warm_timeout: Duration,
@@ -35,7 +37,8 @@ pub struct IndexerOptions {
     pub min_fold_row_count: u64,
     /// This many tombstones begin a fold round in a table of any size.
     pub max_tombstone_count: u64,
-    /// A tombstone that a node has seen for this long begins a fold round.
+    /// A tombstone that a node has seen for this long begins a fold round. Above 16 million rows, the
+    /// age grows in proportion to the table.
     pub max_tombstone_age: Duration,
 
     /// A table gets its first generation when its files and rows together cost an exact scan as

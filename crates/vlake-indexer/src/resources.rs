@@ -4,6 +4,7 @@
 //! a lane again, so tasks cannot deadlock.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::{Stream, TryStreamExt};
 use vlake_core::{Environment, MemoryBudget, Priority, Reservation, Result};
@@ -65,6 +66,8 @@ pub struct Lane {
     store: Arc<dyn Store>,
     priority: Priority,
     budget: MemoryBudget,
+    /// The sum of all [`HeldMemory`].
+    held_size_bytes: AtomicUsize,
 }
 
 impl Lane {
@@ -74,7 +77,8 @@ impl Lane {
         priority: Priority,
         capacity_bytes: usize,
     ) -> Self {
-        Self { environment, store, priority, budget: MemoryBudget::new(capacity_bytes) }
+        let (budget, held_size_bytes) = (MemoryBudget::new(capacity_bytes), AtomicUsize::new(0));
+        Self { environment, store, priority, budget, held_size_bytes }
     }
 
     /// A task spreads its jobs over all threads. Several run at once so that the serial part of
@@ -91,7 +95,21 @@ impl Lane {
 
     /// The memory of a task with a large input.
     pub fn get_task_memory(&self) -> TaskMemory {
-        self.subtract_upload(self.get_task_size_bytes())
+        self.subtract_upload(self.get_usable_task_size_bytes())
+    }
+
+    /// What the held memory leaves of a task's reservation: at least half.
+    fn get_usable_task_size_bytes(&self) -> usize {
+        let held_size_bytes = self.held_size_bytes.load(Ordering::Relaxed);
+        let free_bytes = self.budget.get_capacity_bytes().saturating_sub(held_size_bytes);
+        let size_bytes = self.get_task_size_bytes();
+        (free_bytes / self.get_task_concurrency()).clamp(size_bytes / 2, size_bytes)
+    }
+
+    /// Counts `size_bytes` that are already allocated, such as tombstones, against later tasks.
+    pub fn hold_memory(&self, size_bytes: usize) -> HeldMemory<'_> {
+        self.held_size_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        HeldMemory { lane: self, size_bytes }
     }
 
     /// A small task writes too little to fill the upload's buffer.
@@ -119,8 +137,19 @@ impl Lane {
             store: self.store.clone(),
             spill_store,
             priority: self.priority,
-            memory: self.subtract_upload(size_bytes),
+            memory: self.subtract_upload(size_bytes.min(self.get_usable_task_size_bytes())),
         })
+    }
+}
+
+pub struct HeldMemory<'a> {
+    lane: &'a Lane,
+    size_bytes: usize,
+}
+
+impl Drop for HeldMemory<'_> {
+    fn drop(&mut self) {
+        self.lane.held_size_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
     }
 }
 
@@ -176,5 +205,25 @@ impl Resources {
             }
         });
         started_jobs.try_buffered(concurrency)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vlake_storage::MemoryStore;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn held_memory_shrinks_tasks_by_up_to_half() {
+        let store = Arc::new(MemoryStore::new());
+        let lane = Lane::new(Environment::for_test(0), store, Priority::Background, 240 << 20);
+        let measure_task = async || lane.reserve(u64::MAX).await.memory.size_bytes >> 20;
+        let held = lane.hold_memory(40 << 20);
+        assert_eq!(measure_task().await, 100);
+        let excess = lane.hold_memory(1 << 30);
+        assert_eq!(measure_task().await, 60);
+        drop((held, excess));
+        assert_eq!(measure_task().await, 120);
     }
 }

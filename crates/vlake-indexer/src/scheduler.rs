@@ -105,6 +105,7 @@ async fn run_table(node: Arc<NodeContext>, table: Table) {
         let _loops = uuid.map(|uuid| {
             let context = Arc::new(Context::new(node.clone(), table.clone(), uuid));
             [
+                node.environment.spawn_scoped(count_held_memory(context.clone())),
                 node.environment.spawn_scoped(delta::run_deltas(context.clone())),
                 node.environment.spawn_scoped(merge::run_merges(context.clone())),
                 node.environment.spawn_scoped(fold::run_folds(context.clone())),
@@ -114,5 +115,21 @@ async fn run_table(node: Arc<NodeContext>, table: Table) {
         if head.wait_for(|head| get_uuid(head) != uuid).await.is_err() {
             return;
         }
+    }
+}
+
+/// Counts the table's tombstones and models against the memory of background work.
+async fn count_held_memory(context: Arc<Context>) {
+    let mut changes = context.watch_changes();
+    loop {
+        let size_bytes = context.get_head().map_or(0, |head| {
+            let model_size_bytes =
+                head.get_generation().map_or(0, |current| current.model.size_bytes);
+            // A rebuild adds a model of up to twice the size.
+            let model_count = if head.get_build().is_some() { 3 } else { 1 };
+            head.get_tombstone_size_bytes() + model_count * model_size_bytes as usize
+        });
+        let _held = context.node.background.hold_memory(size_bytes);
+        changes.wait_for_change().await;
     }
 }

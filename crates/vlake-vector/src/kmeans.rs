@@ -6,7 +6,8 @@
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use crate::{CodeMatrix, Panels, compute_dot, compute_mean, get_sort_key, vectorize};
+use crate::matrix::{add_point, compute_row_mean};
+use crate::{CodeMatrix, Panels, compute_dot, get_sort_key, vectorize};
 
 /// A cluster is dissolved to split another when that one is this many times larger.
 const MAX_SIZE_RATIO: usize = 4;
@@ -33,17 +34,22 @@ pub fn train_kmeans(
     let initial_indexes = rand::seq::index::sample(&mut rng, point_count, cluster_count);
     let mut centroids: Vec<f32> = initial_indexes.iter().flat_map(get_point).copied().collect();
     let panels = Panels::quantize(points, dimension);
-    let mut assignments = assign_panels(&panels, &centroids, dimension);
-    let mut sizes = update_centroids(points, &assignments, &mut centroids, dimension);
-    for remaining_count in (1..iteration_count).rev() {
+    let mut members = Members::new(points, dimension, centroids.len() / dimension);
+    for remaining_count in (1..=iteration_count.max(1)).rev() {
         // The last iterations only let the split clusters settle.
         if remaining_count > 2 {
-            split_large_clusters(points, &assignments, &sizes, &mut centroids, &mut rng);
+            split_large_clusters(
+                points,
+                &members.assignments,
+                &members.sizes,
+                &mut centroids,
+                &mut rng,
+            );
         }
-        assignments = assign_panels(&panels, &centroids, dimension);
-        sizes = update_centroids(points, &assignments, &mut centroids, dimension);
+        members.reassign(assign_panels(&panels, &centroids, dimension));
+        members.write_means(&mut centroids);
     }
-    remove_empty_clusters(&centroids, assignments, &sizes)
+    remove_empty_clusters(&centroids, members.assignments, &members.sizes)
 }
 
 /// Returns the index of the nearest centroid for each point.
@@ -57,36 +63,66 @@ fn assign_panels(points: &Panels, centroids: &[f32], dimension: usize) -> Vec<u3
     matches.iter().map(|[nearest]| nearest.index).collect()
 }
 
-/// Moves each centroid to the mean of its points, and returns the cluster sizes.
-fn update_centroids(
-    points: &[f32],
-    assignments: &[u32],
-    centroids: &mut [f32],
+/// The points of each cluster, with their sum. Few points change clusters after the first
+/// iterations, so the sums are updated. They are `f64`, so that a huge point can leave again.
+struct Members<'a> {
+    points: &'a [f32],
     dimension: usize,
-) -> Vec<usize> {
-    let mut sizes = vec![0; centroids.len() / dimension];
-    // Sums of differences from the old centroid lose less precision than sums of points.
-    let mut sums = vec![0.0; centroids.len()];
-    vectorize(
-        #[inline(always)]
-        || {
-            for (point, &cluster) in points.chunks_exact(dimension).zip(assignments) {
-                let start = cluster as usize * dimension;
-                sizes[cluster as usize] += 1;
-                for ((sum, centroid), value) in
-                    sums[start..].iter_mut().zip(&centroids[start..]).zip(point)
-                {
-                    *sum += value - centroid;
-                }
-            }
-        },
-    );
-    for ((centroid, sum), &size) in
-        centroids.chunks_exact_mut(dimension).zip(sums.chunks_exact(dimension)).zip(&sizes)
-    {
-        centroid.iter_mut().zip(sum).for_each(|(value, sum)| *value += sum / size.max(1) as f32);
+    /// Empty at first.
+    assignments: Vec<u32>,
+    sizes: Vec<usize>,
+    sums: Vec<f64>,
+}
+
+impl<'a> Members<'a> {
+    fn new(points: &'a [f32], dimension: usize, cluster_count: usize) -> Self {
+        let (sizes, sums) = (vec![0; cluster_count], vec![0.0; cluster_count * dimension]);
+        Self { points, dimension, assignments: Vec::new(), sizes, sums }
     }
-    sizes
+
+    fn reassign(&mut self, assignments: Vec<u32>) {
+        let Self { points, dimension, sizes, sums, .. } = self;
+        vectorize(
+            #[inline(always)]
+            || {
+                for (index, (point, &cluster)) in
+                    points.chunks_exact(*dimension).zip(&assignments).enumerate()
+                {
+                    match self.assignments.get(index) {
+                        Some(&previous) if previous == cluster => continue,
+                        Some(&previous) => {
+                            sizes[previous as usize] -= 1;
+                            add_point(&mut sums[previous as usize * *dimension..], point, -1.0);
+                        }
+                        None => {}
+                    }
+                    sizes[cluster as usize] += 1;
+                    add_point(&mut sums[cluster as usize * *dimension..], point, 1.0);
+                }
+            },
+        );
+        self.assignments = assignments;
+    }
+
+    /// An empty cluster keeps its centroid.
+    fn write_means(&self, centroids: &mut [f32]) {
+        let rows =
+            centroids.chunks_exact_mut(self.dimension).zip(self.sums.chunks_exact(self.dimension));
+        vectorize(
+            #[inline(always)]
+            || {
+                for ((centroid, sums), &size) in
+                    rows.zip(&self.sizes).filter(|(_, size)| **size > 0)
+                {
+                    let weight = 1.0 / size as f64;
+                    centroid
+                        .iter_mut()
+                        .zip(sums)
+                        .for_each(|(value, sum)| *value = (sum * weight) as f32);
+                }
+            },
+        );
+    }
 }
 
 /// Pairs the smallest clusters with the largest. The two centroids of a pair become the means of the
@@ -105,20 +141,19 @@ fn split_large_clusters(
         if sizes[large] <= MAX_SIZE_RATIO * sizes[small].max(1) {
             break;
         }
-        let is_member = |(_, cluster): &(&[f32], &u32)| **cluster as usize == large;
-        let mut members: Vec<&[f32]> = points
-            .chunks_exact(dimension)
-            .zip(assignments)
-            .filter(is_member)
-            .map(|(point, _)| point)
-            .collect();
+        let mut members = Vec::with_capacity(sizes[large]);
+        for (index, _) in
+            assignments.iter().enumerate().filter(|(_, cluster)| **cluster as usize == large)
+        {
+            members.push(&points[index * dimension..][..dimension]);
+        }
         let [from, to] = [(); 2].map(|()| members[rng.random_range(0..members.len())]);
         let direction: Vec<f32> = to.iter().zip(from).map(|(to, from)| to - from).collect();
         members.sort_by_cached_key(|point| get_sort_key(compute_dot(point, &direction)));
         let (first_half, second_half) = members.split_at(members.len() / 2);
         for (cluster, half) in [(small, first_half), (large, second_half)] {
             centroids[cluster * dimension..][..dimension]
-                .copy_from_slice(&compute_mean(&half.concat(), dimension));
+                .copy_from_slice(&compute_row_mean(half.iter().copied(), dimension));
         }
     }
 }

@@ -112,12 +112,31 @@ fn sum_code(code: &[i8]) -> i32 {
 
 /// The mean of the rows, accumulated in `f64`. There must be at least one.
 pub fn compute_mean(rows: &[f32], dimension: usize) -> Vec<f32> {
-    let mut sums = vec![0.0; dimension];
-    for row in rows.chunks_exact(dimension) {
-        sums.iter_mut().zip(row).for_each(|(sum, &value)| *sum += f64::from(value));
+    compute_row_mean(rows.chunks_exact(dimension), dimension)
+}
+
+pub(crate) fn compute_row_mean<'a>(
+    rows: impl ExactSizeIterator<Item = &'a [f32]>,
+    dimension: usize,
+) -> Vec<f32> {
+    let (mut sums, weight) = (vec![0.0; dimension], 1.0 / rows.len() as f64);
+    vectorize(
+        #[inline(always)]
+        || {
+            for row in rows {
+                add_point(&mut sums, row, 1.0);
+            }
+            sums.iter().map(|sum| (sum * weight) as f32).collect()
+        },
+    )
+}
+
+/// Adds `weight` times `point` to the start of `sums`.
+#[inline(always)]
+pub(crate) fn add_point(sums: &mut [f64], point: &[f32], weight: f64) {
+    for (sum, &value) in sums.iter_mut().zip(point) {
+        *sum += weight * f64::from(value);
     }
-    let row_count = (rows.len() / dimension) as f64;
-    sums.iter().map(|sum| (sum / row_count) as f32).collect()
 }
 
 /// Returns the dot product of each row of `left` with each row of `right`, row-major.

@@ -7,9 +7,11 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use crate::{DIMENSION_ALIGNMENT, vectorize};
+use crate::{DIMENSION_ALIGNMENT, InstructionSet, vectorize};
 
 const ROUND_COUNT: usize = 3;
+/// A kernel transforms this many values in registers. Passes over the vector join the blocks.
+const BLOCK_LENGTH: usize = 64;
 
 /// The signs are stored, not derived from a seed, so that a new generator cannot change them.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,53 +36,56 @@ impl Rotation {
         let dimension = vector.len();
         assert_eq!(dimension * ROUND_COUNT, self.signs.len());
         let window_length = 1 << dimension.ilog2();
-        vectorize(
-            #[inline(always)]
-            || {
-                for (round, signs) in self.signs.chunks_exact(dimension).enumerate() {
-                    for (value, &sign) in vector.iter_mut().zip(signs) {
-                        *value *= f32::from(sign);
+        let scale = 1.0 / (window_length as f32).sqrt();
+        let instruction_set = InstructionSet::get_active();
+        for (round, signs) in self.signs.chunks_exact(dimension).enumerate() {
+            let window_start = round % 2 * (dimension - window_length);
+            let window = window_start..window_start + window_length;
+            vectorize(
+                #[inline(always)]
+                || {
+                    vector
+                        .iter_mut()
+                        .zip(signs)
+                        .for_each(|(value, &sign)| *value *= f32::from(sign))
+                },
+            );
+            let block_scale = if window_length == BLOCK_LENGTH { scale } else { 1.0 };
+            instruction_set.apply_hadamard(vector[window.clone()].as_chunks_mut().0, block_scale);
+            if dimension == BLOCK_LENGTH {
+                continue;
+            }
+            vectorize(
+                #[inline(always)]
+                || {
+                    let blocks = vector[window].as_chunks_mut().0;
+                    let block_count = blocks.len();
+                    for span in (1..=block_count.ilog2()).map(|exponent| 1 << exponent) {
+                        for group in blocks.chunks_exact_mut(span) {
+                            apply_butterfly::<BLOCK_LENGTH>(
+                                group,
+                                if span == block_count { scale } else { 1.0 },
+                            );
+                        }
                     }
-                    let window_start = round % 2 * (dimension - window_length);
-                    apply_hadamard(&mut vector[window_start..][..window_length]);
                     if window_length < dimension {
-                        apply_butterfly(vector.as_chunks_mut().0, FRAC_1_SQRT_2);
+                        apply_butterfly::<{ BLOCK_LENGTH / 2 }>(
+                            vector.as_chunks_mut().0,
+                            FRAC_1_SQRT_2,
+                        );
                     }
-                }
-            },
-        );
-    }
-}
-
-#[inline(always)]
-fn apply_hadamard(vector: &mut [f32]) {
-    let scale = 1.0 / (vector.len() as f32).sqrt();
-    let chunks = vector.as_chunks_mut::<16>().0;
-    for chunk in chunks.iter_mut() {
-        // `black_box` keeps the optimizer from vectorizing across chunks with gathers.
-        let chunk = std::hint::black_box(chunk);
-        *chunk = mix_lanes::<8>(mix_lanes::<4>(mix_lanes::<2>(mix_lanes::<1>(*chunk))));
-    }
-    let chunk_count = chunks.len();
-    for span in (1..=chunk_count.ilog2()).map(|exponent| 1 << exponent) {
-        for group in chunks.chunks_exact_mut(span) {
-            apply_butterfly(group, if span == chunk_count { scale } else { 1.0 });
+                },
+            );
         }
     }
 }
 
-#[inline(always)]
-fn mix_lanes<const STRIDE: usize>(values: [f32; 16]) -> [f32; 16] {
-    array::from_fn(|lane| {
-        values[lane ^ STRIDE] + values[lane] * if lane & STRIDE == 0 { 1.0 } else { -1.0 }
-    })
-}
-
 /// Replaces the two halves by their scaled sum and difference.
 #[inline(always)]
-fn apply_butterfly(chunks: &mut [[f32; 16]], scale: f32) {
+fn apply_butterfly<const N: usize>(chunks: &mut [[f32; N]], scale: f32) {
     let (first_half, second_half) = chunks.split_at_mut(chunks.len() / 2);
     for (first, second) in first_half.iter_mut().zip(second_half) {
+        // `black_box` keeps the optimizer from vectorizing across chunks with gathers.
         let (left, right) = (*std::hint::black_box(&*first), *second);
         *first = array::from_fn(|lane| (left[lane] + right[lane]) * scale);
         *second = array::from_fn(|lane| (left[lane] - right[lane]) * scale);

@@ -126,7 +126,7 @@ fn encode_levels<'a, const N: usize>(
     residual: &[f32],
     threshold: f32,
     levels: &mut [f32],
-    code_bytes: impl Iterator<Item = &'a mut u8>,
+    mut code_bytes: impl Iterator<Item = &'a mut u8>,
 ) {
     let [small, large] = if N == 8 { [1.0; 2] } else { [TWO_BIT_LEVELS[1], TWO_BIT_LEVELS[3]] };
     vectorize(
@@ -135,14 +135,26 @@ fn encode_levels<'a, const N: usize>(
             for (level, value) in levels.iter_mut().zip(residual) {
                 *level = if value.abs() > threshold { large } else { small }.copysign(*value);
             }
-            for (byte, levels) in code_bytes.zip(levels.as_chunks::<N>().0) {
-                *byte = levels.iter().enumerate().fold(0, |byte, (index, &level)| {
-                    let bits = u8::from(level > 0.0) | u8::from(level.abs() > small) << 1;
-                    byte | bits << (index * 8 / N)
-                });
-            }
         },
     );
+    let instruction_set = InstructionSet::get_active();
+    for levels in levels.chunks_exact(8 * N) {
+        let mut bits = instruction_set.mask_at_least(levels, 0.0);
+        if N == 4 {
+            let is_large = instruction_set.mask_at_least(levels, large)
+                | !instruction_set.mask_at_least(levels, -small);
+            bits = spread_bits(bits as u32) | spread_bits(is_large as u32) << 1;
+        }
+        bits.to_le_bytes().into_iter().zip(&mut code_bytes).for_each(|(bits, byte)| *byte = bits);
+    }
+}
+
+/// Moves bit `i` to bit `2 * i`.
+fn spread_bits(bits: u32) -> u64 {
+    // The mask of each step has runs of `shift` ones and zeros.
+    let spread =
+        |bits: u64, shift: u32| (bits | bits << shift) & (u64::MAX / ((1u64 << shift) + 1));
+    [16, 8, 4, 2, 1].into_iter().fold(bits.into(), spread)
 }
 
 /// Builds one table for each `N` dimensions.

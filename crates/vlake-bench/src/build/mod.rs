@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use vlake_catalog::{Snapshot, TableSettings};
-use vlake_core::Environment;
+use vlake_core::{Environment, IdType};
 use vlake_storage::{S3Options, open_store};
 use vlake_workload::{Dataset, RowSource, Vectors};
 
@@ -34,6 +34,12 @@ pub struct Arguments {
     file_rows: NonZeroUsize,
     #[arg(long, default_value = "float32")]
     float_type: FloatType,
+    /// Gives the rows string ids of this length instead of int64 ids.
+    #[arg(long, value_name = "BYTES")]
+    id_size: Option<usize>,
+    /// Deletes this many rows of a new table before its first build.
+    #[arg(long, default_value_t = 0)]
+    deleted_rows: usize,
     /// Makes every third row a copy of the first.
     #[arg(long)]
     identical_rows: bool,
@@ -80,16 +86,25 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let environment = Environment::for_system(rayon::current_num_threads());
     let settings = TableSettings {
         retention_seconds: RETENTION_SECONDS,
+        id_type: if arguments.id_size.is_some() { IdType::String } else { IdType::Int64 },
         ..TableSettings::new(source.dataset.get_dimension())
     };
     let store = open_store(&directory.to_string_lossy(), &S3Options::default())?;
     let table = DirectTable::open(&environment, store, settings).await?;
     let import_rows = |rows: Range<usize>| {
         let rows = rows.start..rows.end.min(source.get_row_count());
-        table.import_rows(directory, &source, rows, arguments.file_rows.get(), arguments.float_type)
+        table.import_rows(
+            directory,
+            &source,
+            rows,
+            arguments.file_rows.get(),
+            arguments.float_type,
+            arguments.id_size,
+        )
     };
     if table.get_head().await?.get_row_count() == 0 {
         import_rows(0..arguments.rows).await?;
+        table.delete_rows(arguments.deleted_rows, arguments.rows, arguments.id_size).await?;
     }
     let mut head = table.get_head().await?;
     let row_count = head.get_row_count();
@@ -138,7 +153,7 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let entry_count =
         base_row_count + generation.deltas.iter().map(|delta| delta.row_count).sum::<u64>();
     ensure!(
-        entry_count == head.get_row_count(),
+        entry_count + arguments.deleted_rows as u64 == head.get_row_count(),
         "the index has {entry_count} of {} rows",
         head.get_row_count()
     );

@@ -9,17 +9,18 @@ use std::time::Duration;
 use anyhow::Result;
 use rayon::prelude::*;
 use vlake_catalog::{Catalog, CatalogOptions, Snapshot, Table, TableSettings};
-use vlake_core::{Environment, ErrorKind, MemoryBudget};
+use vlake_core::{Environment, ErrorKind, MemoryBudget, RowId};
 use vlake_storage::Store;
 use vlake_table::{RowFormat, TableOptions, Write, Writer};
 use vlake_workload::ndarray::s;
 use vlake_workload::{CHUNK_ROW_COUNT, RowSource, Vectors};
 
-use crate::data::{FloatType, write_parquet};
+use crate::data::{FloatType, format_string_id, write_parquet, write_parquet_with_ids};
 use crate::embedded::TABLE;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const WRITER_MEMORY_BYTES: usize = 8 << 30;
+const DELETE_ID_COUNT: usize = 10_000;
 const REGISTRATION_FILE_COUNT: usize = 1000;
 
 pub struct DirectTable {
@@ -77,6 +78,24 @@ impl DirectTable {
         Ok(())
     }
 
+    /// Deletes `count` rows, evenly spaced among the first `row_count`.
+    pub async fn delete_rows(
+        &self,
+        count: usize,
+        row_count: usize,
+        id_size_bytes: Option<usize>,
+    ) -> Result<()> {
+        let create_id = |index: usize| match (index * row_count / count, id_size_bytes) {
+            (row, None) => RowId::Int64(row as i64),
+            (row, Some(size_bytes)) => RowId::String(format_string_id(row, size_bytes).into()),
+        };
+        for start in (0..count).step_by(DELETE_ID_COUNT) {
+            let ids = (start..count.min(start + DELETE_ID_COUNT)).map(create_id).collect();
+            self.writer.write(&self.table, Write::Delete { ids }, None).await?;
+        }
+        Ok(())
+    }
+
     /// Writes `rows` as Parquet files into the store's `directory`, and registers them.
     pub async fn import_rows(
         &self,
@@ -85,6 +104,7 @@ impl DirectTable {
         rows: Range<usize>,
         file_row_count: usize,
         float_type: FloatType,
+        id_size_bytes: Option<usize>,
     ) -> Result<()> {
         fs::create_dir_all(directory.join("import"))?;
         // Rows are generated a chunk at a time, so files that share chunks are written together.
@@ -95,12 +115,8 @@ impl DirectTable {
             let write_file = |start: usize| {
                 let path = format!("import/{start:012}.parquet");
                 let file = File::create(directory.join(&path))?;
-                write_parquet(
-                    &source,
-                    start..group.end.min(start + file_row_count),
-                    float_type,
-                    file,
-                )?;
+                let rows = start..group.end.min(start + file_row_count);
+                write_parquet_with_ids(&source, rows, float_type, id_size_bytes, file)?;
                 Ok(path)
             };
             group.clone().step_by(file_row_count).map(write_file).collect()

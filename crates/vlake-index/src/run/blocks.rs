@@ -83,7 +83,13 @@ pub struct BlockDirectory {
 
 impl BlockDirectory {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        Ok(Self { blocks: DIRECTORY_FORMAT.decode(bytes)? })
+        let blocks: Vec<BlockInfo> = DIRECTORY_FORMAT.decode(bytes)?;
+        let is_ordered = blocks.iter().all(|block| block.range.start < block.range.end)
+            && blocks.array_windows().all(|[block, next]| block.range.end == next.range.start);
+        if !is_ordered {
+            return Err(Error::corrupt("block directory has byte ranges that are not adjacent"));
+        }
+        Ok(Self { blocks })
     }
 
     /// The blocks that may hold entries of `clusters`; they are adjacent in the object. For a

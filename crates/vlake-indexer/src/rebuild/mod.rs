@@ -7,6 +7,8 @@
 //! Each step but the last is a set of [`tasks`] that all index nodes share. A node that joins late
 //! runs the same steps and finds their outputs in the store.
 
+#[cfg(test)]
+mod decoder_tests;
 mod plan;
 mod progress;
 mod publish;

@@ -5,13 +5,14 @@ use serde::{Deserialize, Serialize};
 use vlake_catalog::{Build, TableSettings};
 use vlake_cluster::Role;
 use vlake_core::envelope::Format;
-use vlake_core::{IdType, Result};
+use vlake_core::{Error, IdType, Result};
 use vlake_vector::DIMENSION_ALIGNMENT;
 
 use crate::BuildOptions;
 use crate::context::NodeContext;
 
-const PARAMETERS_FORMAT: Format = Format { name: "build parameters", magic: *b"VLBP", version: 1 };
+pub(super) const PARAMETERS_FORMAT: Format =
+    Format { name: "build parameters", magic: *b"VLBP", version: 1 };
 /// The transform is trained on at least this many rows, if the table has them.
 const MIN_SAMPLE_ROW_COUNT: usize = 8192;
 /// Neighboring rows are often alike, so the sample takes at most this share of those it reads.
@@ -20,6 +21,7 @@ const MAX_READ_SAMPLE_RATE: f64 = 0.125;
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 /// A build of at most this many tasks is faster on one node than with claims and markers.
 const MAX_LOCAL_TASK_COUNT: u64 = 4;
+const MAX_PARAMETER_COUNT: u64 = 1 << 30;
 
 /// What the node that begins a build records in the catalog.
 #[derive(Serialize, Deserialize)]
@@ -56,6 +58,30 @@ impl Parameters {
             options,
         })
     }
+
+    /// Rejects values with which the plan would divide by zero, overflow or never end.
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let parameters: Self = PARAMETERS_FORMAT.decode(bytes)?;
+        let options = &parameters.options;
+        let counts = [
+            ("cluster_row_count", options.index.cluster_row_count as u64, 1),
+            ("cell_row_count", options.index.cell_row_count as u64, 1),
+            ("centroid_sample_count", options.centroid_sample_count as u64, 1),
+            ("max_sample_stride", options.max_sample_stride.into(), 1),
+            ("min_shard_row_count", options.min_shard_row_count, 1),
+            ("max_shard_row_count", options.max_shard_row_count, 1),
+            ("preferred_task_count", options.preferred_task_count, 1),
+            ("max_fan_in", parameters.max_fan_in as u64, 2),
+        ];
+        for (name, count, min_count) in counts {
+            if !(min_count..=MAX_PARAMETER_COUNT).contains(&count) {
+                return Err(Error::corrupt(format!(
+                    "build parameter {name} is {count}, outside {min_count}..={MAX_PARAMETER_COUNT}"
+                )));
+            }
+        }
+        Ok(parameters)
+    }
 }
 
 pub struct Plan {
@@ -80,7 +106,7 @@ pub struct Plan {
 
 impl Plan {
     pub fn new(build: &Build, settings: &TableSettings) -> Result<Self> {
-        let parameters: Parameters = PARAMETERS_FORMAT.decode(&build.parameters)?;
+        let parameters = Parameters::decode(&build.parameters)?;
         let options = &parameters.options;
         let row_count = build.row_count.max(1);
         let point_dimension = settings.dimension.next_multiple_of(DIMENSION_ALIGNMENT);
@@ -95,8 +121,9 @@ impl Plan {
             .min((parameters.buffer_size_bytes / entry_size_bytes).max(1) as u64);
 
         let cluster_count = (row_count as usize).div_ceil(options.index.cluster_row_count);
-        let sample_row_count =
-            (cluster_count * options.centroid_sample_count).max(MIN_SAMPLE_ROW_COUNT);
+        let sample_row_count = (cluster_count.saturating_mul(options.centroid_sample_count))
+            .min(row_count as usize)
+            .max(MIN_SAMPLE_ROW_COUNT);
         // Training holds its sample up to three times, and the buffer is two thirds of a task.
         let max_point_count = (parameters.buffer_size_bytes / 2 / point_size_bytes).max(1);
         let is_flat =
@@ -118,7 +145,7 @@ impl Plan {
         Ok(Self {
             sample_stride: ((MAX_READ_SAMPLE_RATE / sample_rate) as u32)
                 .clamp(1, options.max_sample_stride),
-            is_shared: row_count > MAX_LOCAL_TASK_COUNT * min_task_row_count
+            is_shared: row_count.div_ceil(MAX_LOCAL_TASK_COUNT) > min_task_row_count
                 && spill_size_bytes.is_none_or(|size| size > parameters.max_local_size_bytes),
             spill_size_bytes,
             task_row_count,

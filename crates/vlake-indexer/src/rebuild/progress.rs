@@ -15,7 +15,8 @@ use vlake_storage::Store;
 
 use crate::context::Context;
 
-const PROGRESS_FORMAT: Format = Format { name: "rebuild progress", magic: *b"VLPG", version: 1 };
+pub(super) const PROGRESS_FORMAT: Format =
+    Format { name: "rebuild progress", magic: *b"VLPG", version: 1 };
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -52,8 +52,9 @@ impl Sample {
 
     /// The number of `f32` values in `section`.
     pub fn get_value_count(&self, section: usize) -> usize {
-        let Range { start, end } = self.sections[section];
-        ((end - start) as usize - TRAILER_SIZE_BYTES) / size_of::<f32>()
+        let size_bytes =
+            self.sections.get(section).map_or(0, |range| range.end.saturating_sub(range.start));
+        (size_bytes as usize).saturating_sub(TRAILER_SIZE_BYTES) / size_of::<f32>()
     }
 
     pub async fn read_section(&self, store: &dyn Store, section: usize) -> Result<Vec<f32>> {
@@ -63,7 +64,7 @@ impl Sample {
         let bytes = store.get_range(&self.path, self.sections[section].clone()).await?;
         let payload =
             SECTION_FORMAT.open(&bytes).map_err(|error: Error| error.with_context(&self.path))?;
-        Ok(bytemuck::pod_collect_to_vec(payload))
+        Ok(bytemuck::pod_collect_to_vec(payload.as_chunks::<4>().0))
     }
 }
 

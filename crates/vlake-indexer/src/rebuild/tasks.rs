@@ -29,7 +29,8 @@ use super::{Phase, Rebuild};
 use crate::context::is_damage;
 use crate::resources::{REQUEST_CONCURRENCY, Resources};
 
-const MARKER_FORMAT: Format = Format { name: "task marker", magic: *b"VLTM", version: 1 };
+pub(super) const MARKER_FORMAT: Format =
+    Format { name: "task marker", magic: *b"VLTM", version: 1 };
 const MARKER_EXTENSION: &str = "done";
 /// A node that waits for others lists the step at intervals that double between these bounds.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);

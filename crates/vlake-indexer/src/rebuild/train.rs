@@ -35,11 +35,11 @@ const TRANSFORM_ROW_COUNT: usize = 8192;
 const SECTION_READ_CONCURRENCY: usize = 8;
 
 #[derive(Serialize, Deserialize)]
-struct Root {
-    transform: Transform,
-    sample_queries: Vec<f32>,
+pub(super) struct Root {
+    pub transform: Transform,
+    pub sample_queries: Vec<f32>,
     /// One for each branch.
-    centroids: Vec<f32>,
+    pub centroids: Vec<f32>,
 }
 
 fn create_step(name: &str, fractions: Range<f64>, task_count: usize) -> Step {

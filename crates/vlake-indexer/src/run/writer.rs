@@ -16,6 +16,7 @@ use crate::resources::{Job, Resources};
 
 /// Building a segment takes this many times the size of its entries.
 const SEGMENT_MEMORY_FACTOR: usize = 3;
+const MAX_SEGMENT_ID_SIZE_BYTES: usize = 2 << 20;
 /// Each write to a directory store changes threads, so blocks are written together.
 const WRITE_SIZE_BYTES: usize = 1 << 20;
 /// The entries of a sorted buffer are scattered, so they are loaded this many entries ahead.
@@ -110,7 +111,10 @@ pub async fn write_base_run(
     path: Arc<str>,
 ) -> Result<WrittenBase> {
     let capacity_bytes = resources.memory.get_cluster_job_size_bytes();
-    let max_segment_size_bytes = capacity_bytes / SEGMENT_MEMORY_FACTOR;
+    // A fold reads whole segments, so long string ids must not make them much larger.
+    let max_segment_size_bytes = (model.get_max_segment_row_count() * model.get_entry_size_bytes())
+        .saturating_add(MAX_SEGMENT_ID_SIZE_BYTES)
+        .min(capacity_bytes / SEGMENT_MEMORY_FACTOR);
     let batches = merger.into_batches(model.get_max_segment_row_count(), max_segment_size_bytes);
     let jobs = batches.map_ok(|batch| {
         let size_bytes = batch.iter().map(Slice::get_size_bytes).sum::<usize>();

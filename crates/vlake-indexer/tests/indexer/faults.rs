@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
 use vlake_indexer::{IndexerOptions, verify_index};
 use vlake_storage::{Fault, LatencyProfile, RequestKind};
@@ -83,8 +86,19 @@ async fn stop_first_node_at(request_index: usize, is_killed: bool) -> bool {
         Some(first)
     };
 
-    let _second = harness.start_node(create_manual_options()).await;
+    let second = harness.start_node(create_manual_options()).await;
+    let repeated_count = Arc::new(AtomicUsize::new(0));
+    let counter = repeated_count.clone();
+    second.store.set_fault_hook(move |request| {
+        let is_later_claim = request.kind == RequestKind::PutIfAbsent
+            && request.path.contains("/tasks/")
+            && ![".0", ".done"].iter().any(|extension| request.path.ends_with(extension));
+        counter.fetch_add(usize::from(is_later_claim), Ordering::Relaxed);
+        None
+    });
     harness.wait_for_generation(1).await;
+    // A node with one thread runs two tasks at once.
+    assert!(repeated_count.load(Ordering::Relaxed) <= 2, "{repeated_count:?} tasks were repeated");
     assert!(Instant::now() < resumed_at, "the rebuild waited for the stopped node");
     if let Some(build) = head.get_build() {
         let applied_snapshot = harness.get_generation().bases[0].applied_snapshot;
@@ -181,6 +195,39 @@ async fn build_with_a_damaged_scratch_object_starts_again() {
         }
         harness.wait_for_generation(1).await;
         assert!(harness.get_generation().bases[0].applied_snapshot > build_id, "{extension}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_takes_over_a_damaged_build_publishes_a_correct_index() {
+    let extensions = [".done", ".sample", ".points", ".spill", "progress"];
+    for seed in 0..30 {
+        let (extension, mut rng) =
+            (extensions[seed % 5], Xoshiro256PlusPlus::seed_from_u64(seed as u64));
+        let mut harness = Harness::new(seed as u64).await;
+        harness.append(1000).await;
+        let first = harness.start_node(create_throttled_options()).await;
+        let head = harness.wait_until(|head| head.get_build().is_some()).await;
+        let directory = head.get_scratch_directory(head.get_build().unwrap().id);
+        let path = loop {
+            sleep(Duration::from_millis(rng.random_range(0..8000))).await;
+            let objects = harness.store.list_all(&directory).await.unwrap().into_iter();
+            let objects = objects.filter(|object| object.path.ends_with(extension));
+            if let Some(object) = objects.choose(&mut rng) {
+                break object.path;
+            }
+        };
+        first.kill();
+        let mut content = harness.store.get(&path).await.unwrap().to_vec();
+        let position = rng.random_range(0..content.len());
+        match seed % 3 {
+            0 => content[position] ^= 1 << rng.random_range(0..8),
+            1 => content.truncate(position),
+            _ => rng.fill(&mut content[..]),
+        }
+        harness.store.put(&path, content.into()).await.unwrap();
+        let _second = harness.start_node(create_manual_options()).await;
+        harness.wait_for_generation(1).await;
     }
 }
 

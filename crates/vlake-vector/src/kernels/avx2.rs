@@ -169,3 +169,29 @@ pub fn update_nearest<const N: usize>(tile: &ScoredTile<'_>, nearest: &mut Neare
     }
     *nearest = NearestLanes { scores: scores.map(cast), indexes: indexes.map(cast) };
 }
+
+#[target_feature(enable = "avx2")]
+pub fn apply_hadamard(blocks: &mut [[f32; 64]], scale: f32) {
+    let mix_pair = |left, right| (_mm256_add_ps(left, right), _mm256_sub_ps(left, right));
+    for block in blocks {
+        let mut parts: [__m256; 8] = cast(*block);
+        for part in &mut parts {
+            let (sums, differences) = mix_pair(_mm256_permute_ps::<0b10_11_00_01>(*part), *part);
+            *part = _mm256_blend_ps::<0xaa>(sums, differences);
+            let (sums, differences) = mix_pair(_mm256_permute_ps::<0b01_00_11_10>(*part), *part);
+            *part = _mm256_blend_ps::<0xcc>(sums, differences);
+            let (sums, differences) = mix_pair(_mm256_permute2f128_ps::<1>(*part, *part), *part);
+            *part = _mm256_blend_ps::<0xf0>(sums, differences);
+        }
+        for stride in [1, 2, 4] {
+            for first in (0..8).filter(|first| first & stride == 0) {
+                (parts[first], parts[first + stride]) =
+                    mix_pair(parts[first], parts[first + stride]);
+            }
+        }
+        for part in &mut parts {
+            *part = _mm256_mul_ps(*part, _mm256_set1_ps(scale));
+        }
+        *block = cast(parts);
+    }
+}

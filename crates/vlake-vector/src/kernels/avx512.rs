@@ -197,3 +197,26 @@ pub fn update_nearest<const N: usize>(tile: &ScoredTile<'_>, nearest: &mut Neare
     }
     *nearest = NearestLanes { scores: scores.map(cast), indexes: indexes.map(cast) };
 }
+
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl")]
+pub fn apply_hadamard(blocks: &mut [[f32; 64]], scale: f32) {
+    // The lanes of `mask` get the difference, and the others the sum.
+    let mix = |values, partners, mask| {
+        _mm512_mask_sub_ps(_mm512_add_ps(values, partners), mask, partners, values)
+    };
+    let mix_lanes = |values| {
+        let values = mix(values, _mm512_permute_ps::<0b10_11_00_01>(values), 0xaaaa);
+        let values = mix(values, _mm512_permute_ps::<0b01_00_11_10>(values), 0xcccc);
+        let values = mix(values, _mm512_shuffle_f32x4::<0b10_11_00_01>(values, values), 0xf0f0);
+        mix(values, _mm512_shuffle_f32x4::<0b01_00_11_10>(values, values), 0xff00)
+    };
+    let mix_pair = |left, right| (_mm512_add_ps(left, right), _mm512_sub_ps(left, right));
+    let apply_scale = |values| _mm512_mul_ps(values, _mm512_set1_ps(scale));
+    for block in blocks {
+        let [a, b, c, d]: [__m512; 4] = cast(*block);
+        let ((a, b), (c, d)) =
+            (mix_pair(mix_lanes(a), mix_lanes(b)), mix_pair(mix_lanes(c), mix_lanes(d)));
+        let ((a, c), (b, d)) = (mix_pair(a, c), mix_pair(b, d));
+        *block = cast([apply_scale(a), apply_scale(b), apply_scale(c), apply_scale(d)]);
+    }
+}

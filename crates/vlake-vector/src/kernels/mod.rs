@@ -124,6 +124,12 @@ impl InstructionSet {
         dispatch!(self, update_nearest(tile, nearest))
     }
 
+    /// Replaces each of `blocks` by `scale` times its Walsh-Hadamard transform.
+    #[inline]
+    pub(crate) fn apply_hadamard(self, blocks: &mut [[f32; 64]], scale: f32) {
+        dispatch!(self, apply_hadamard(blocks, scale))
+    }
+
     #[inline]
     pub(crate) fn count_greater(self, values: &[f32], threshold: f32) -> usize {
         dispatch!(self, count_greater(values, threshold))

@@ -4,7 +4,9 @@ use std::arch::aarch64::*;
 
 use bytemuck::cast;
 
-pub use super::scalar::{count_greater, mask_at_least, multiply_rows, run_job, update_nearest};
+pub use super::scalar::{
+    apply_hadamard, count_greater, mask_at_least, multiply_rows, run_job, update_nearest,
+};
 use super::{for_each_block, scalar};
 use crate::panel::Line;
 use crate::scan_code::{Hits, LookupTables, ScanJob};

@@ -48,6 +48,20 @@ pub fn update_nearest<const N: usize>(tile: &ScoredTile<'_>, nearest: &mut Neare
     }
 }
 
+pub fn apply_hadamard(blocks: &mut [[f32; 64]], scale: f32) {
+    for block in blocks {
+        for stride in [1, 2, 4, 8, 16, 32] {
+            for group in block.chunks_exact_mut(2 * stride) {
+                let (first_half, second_half) = group.split_at_mut(stride);
+                for (first, second) in first_half.iter_mut().zip(second_half) {
+                    (*first, *second) = (*first + *second, *first - *second);
+                }
+            }
+        }
+        block.iter_mut().for_each(|value| *value *= scale);
+    }
+}
+
 #[inline(always)]
 pub fn count_greater(values: &[f32], threshold: f32) -> usize {
     values.iter().map(|&value| u32::from(value > threshold)).sum::<u32>() as usize

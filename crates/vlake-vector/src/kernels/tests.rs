@@ -130,3 +130,17 @@ fn nearest_lanes_match_the_reference() {
         }
     }
 }
+
+#[test]
+fn hadamard_transforms_match_the_reference() {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(11);
+    let blocks = [(); 3].map(|()| [(); 64].map(|()| rng.random_range(-1.0..1.0)));
+    let transform = |set: InstructionSet| {
+        let mut blocks = blocks;
+        set.apply_hadamard(&mut blocks, 0.3);
+        blocks
+    };
+    for set in InstructionSet::detect_supported() {
+        assert_eq!(transform(set), transform(REFERENCE), "{set:?}");
+    }
+}
