@@ -13,10 +13,10 @@ use crate::context::{Backoff, Context};
 use crate::run::merge_block_runs;
 
 /// The most deltas in one merge.
-const MAX_INPUT_COUNT: usize = 64;
+const MAX_INPUT_COUNT: usize = 128;
 /// The limit on the number of deltas grows once they cover this many files.
-const BASE_FILE_COUNT: f64 = 1296.0;
-const MAX_LIMIT_FACTOR: f64 = 8.0;
+const BASE_FILE_COUNT: f64 = 512.0;
+const MAX_LIMIT_FACTOR: f64 = 16.0;
 
 /// Merges of disjoint deltas run at once, so that small deltas do not pile up behind a large merge.
 pub async fn run_merges(context: Arc<Context>) {
@@ -194,17 +194,17 @@ mod tests {
     fn write_amplification_and_delta_count_are_bounded_at_any_size() {
         // The table's rows, the range of a commit's rows, and the expected limit of the delta count.
         let cases = [
-            (10_000, 1..=1, 16),
+            (10_000, 1..=1, 20),
             (1_000_000, 1000..=1000, 12),
-            (10_000_000, 1..=1, 60),
-            (16_000_000, 1000..=1000, 12),
-            (100_000_000, 1000..=1000, 18),
-            (100_000_000, 1..=100_000, 12),
-            (1_000_000_000, 1000..=1000, 33),
-            (4_000_000_000, 1000..=1000, 47),
-            (4_000_000_000, 1..=10_000, 47),
-            (30_000_000_000, 1000..=1000, 78),
-            (30_000_000_000, 1..=100_000, 46),
+            (10_000_000, 1..=1, 75),
+            (16_000_000, 1000..=1000, 15),
+            (100_000_000, 1000..=1000, 23),
+            (100_000_000, 1..=100_000, 14),
+            (1_000_000_000, 1000..=1000, 42),
+            (4_000_000_000, 1000..=1000, 60),
+            (4_000_000_000, 1..=10_000, 59),
+            (30_000_000_000, 1000..=1000, 99),
+            (30_000_000_000, 1..=100_000, 58),
         ];
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
         for (row_count, commit_row_counts, delta_limit) in cases {
@@ -217,7 +217,7 @@ mod tests {
             );
             assert!(amplification <= 25.0 && delta_count <= delta_limit);
         }
-        assert_eq!(compute_delta_limit(&IndexerOptions::default(), FileId::MAX as usize), 96);
+        assert_eq!(compute_delta_limit(&IndexerOptions::default(), FileId::MAX as usize), 192);
     }
 
     #[test]

@@ -22,7 +22,7 @@ pub struct IndexerOptions {
 
     /// The shortest interval between the starts of two deltas, unless there is a backlog.
     pub delta_interval: Duration,
-    /// Deltas are merged while a table has more than this many. The limit grows up to eightfold with
+    /// Deltas are merged while a table has more than this many. The limit grows up to 16-fold with
     /// the number of files that they cover.
     pub max_delta_count: usize,
     /// The timeout of [`crate::IndexObserver::observe_delta`].
