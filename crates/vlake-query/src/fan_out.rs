@@ -309,8 +309,12 @@ async fn call_with_hedging<'a, W: Work>(
             match future::select(primary, call_next_owners()).await {
                 Either::Left((Ok(outputs), _)) => Ok(outputs),
                 Either::Left((Err(_), hedge)) => hedge.await,
-                // A replica that refuses or fails says nothing about the first owner.
-                Either::Right((Err(error), primary)) if has_replica => primary.await.or(Err(error)),
+                // A replica that refuses or fails says nothing about the first owner, whose answer
+                // may also never come.
+                Either::Right((Err(error), primary)) if has_replica => {
+                    let outputs = timeout(options.fallback_delay, primary).await;
+                    outputs.ok().and_then(Result::ok).ok_or(error)
+                }
                 Either::Right((outputs, _)) => outputs,
             }
         }
