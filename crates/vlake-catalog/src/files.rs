@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
-use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
+use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject, is_damage};
 use crate::path_table::PathTable;
 use crate::paths::Scope;
 use crate::state::{ObjectUse, State};
@@ -119,18 +119,32 @@ pub(crate) async fn get_file_path(objects: &Objects, state: &State, id: FileId) 
     let Some(chunk) = select_chunks(state, &file_ids).first() else {
         return Ok(state.tail_files[(id - state.get_tail_start()) as usize].path.to_string());
     };
-    let paths = objects.load::<PathTable>(&chunk.paths).await?;
+    let paths = load_paths(objects, chunk).await?;
     let path = paths.get_path((id - chunk.file_ids.start) as usize);
     path.ok_or_else(|| create_short_chunk_error(&chunk.paths))
 }
 
+/// A damaged path table is computed from its file chunk.
+pub(crate) async fn load_paths(objects: &Objects, chunk: &FileChunk) -> Result<Arc<PathTable>> {
+    match objects.load::<PathTable>(&chunk.paths).await {
+        Err(error) if is_damage(&error) => {
+            let files: Vec<DataFile> = Box::pin(objects.read(&chunk.files)).await?;
+            tracing::warn!(%error, "computed a path table from its file chunk");
+            let paths = Arc::new(PathTable::new(files.iter().map(|file| &*file.path)));
+            objects.insert(chunk.paths.clone(), paths.clone());
+            Ok(paths)
+        }
+        result => result,
+    }
+}
+
 /// Loads the newest path tables, until the cache is three quarters full.
 pub(crate) async fn prefetch_paths(objects: &Objects, state: &State) -> Result<()> {
-    let paths: Vec<_> = state.file_chunks.iter().rev().map(|chunk| chunk.paths.clone()).collect();
+    let chunks = state.file_chunks.iter().rev().cloned().collect::<Vec<_>>().into_iter();
     let max_size_bytes = objects.options.cache_size_bytes as u64 / 4 * 3;
-    let paths = paths.into_iter().take_while(|_| objects.get_cache_size_bytes() < max_size_bytes);
-    let load = move |path| async move { objects.load::<PathTable>(&path).await.map(drop) };
-    stream::iter(paths).map(load).buffer_unordered(REQUEST_CONCURRENCY).boxed().try_collect().await
+    let chunks = chunks.take_while(|_| objects.get_cache_size_bytes() < max_size_bytes);
+    let load = move |chunk| async move { load_paths(objects, &chunk).await.map(drop) };
+    stream::iter(chunks).map(load).buffer_unordered(REQUEST_CONCURRENCY).boxed().try_collect().await
 }
 
 fn create_short_chunk_error(path: &str) -> Error {

@@ -10,7 +10,7 @@
 //! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `objects` |
 //! | Reading | `head`, `probe`, `snapshot` |
 //! | Writing | `submit`, `committer`, `lifecycle`, `peers` |
-//! | Cleanup | `age`, `reachability`, `gc`, `verify` |
+//! | Cleanup | `age`, `reachability`, `gc`, `verify`, `restore` |
 //!
 //! `docs/format/catalog.md` specifies the objects and the protocol.
 
@@ -34,6 +34,7 @@ mod paths;
 mod peers;
 mod probe;
 mod reachability;
+mod restore;
 mod snapshot;
 mod state;
 mod submit;
@@ -49,7 +50,7 @@ pub use files::DeletionVectors;
 pub use gc::GcReport;
 pub use operation::{IdempotencyKey, Operation, Receipt};
 pub use options::CatalogOptions;
-pub use paths::ObjectKind;
+pub use paths::{ObjectKind, is_managed_path};
 pub use snapshot::Snapshot;
 pub use table::{SnapshotSummary, Table};
 pub use types::{

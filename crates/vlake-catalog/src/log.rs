@@ -13,13 +13,13 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use vlake_core::envelope::Format;
-use vlake_core::{Error, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use vlake_storage::PutOutcome;
 
 use crate::apply::apply;
 use crate::command::{Change, Command, Payload, StoredCommand};
 use crate::keys::CommitKey;
-use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
+use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject, is_damage};
 use crate::state::{CheckpointRef, Identity, State};
 use crate::{TableSettings, paths};
 
@@ -223,17 +223,66 @@ impl Log {
     /// The state at the checkpoint from which snapshot `id` is replayed, or `start` if that is
     /// between the two. Returns `None` if entry `id` dropped the table.
     pub async fn load_start(&self, id: SnapshotId, start: Option<State>) -> Result<Option<State>> {
-        let mut entry = self.read(id).await?;
-        if let Body::Commands { checkpoint, .. } = &entry.body {
-            if let Some(start) = start.filter(|it| (checkpoint.snapshot..=id).contains(&it.id)) {
-                return Ok(Some(start));
-            }
-            match &checkpoint.root {
-                Some(root) => return self.objects.read(root).await.map(Some),
-                None => entry = self.read(checkpoint.snapshot).await?,
+        let Some(checkpoint) = self.find_checkpoint(id).await? else { return Ok(None) };
+        match start.filter(|it| (checkpoint.snapshot..=id).contains(&it.id)) {
+            Some(start) => Ok(Some(start)),
+            None => self.load_checkpoint(&checkpoint).await.map(Some),
+        }
+    }
+
+    /// The latest checkpoint of snapshot `id`, or `None` if entry `id` dropped the table.
+    async fn find_checkpoint(&self, id: SnapshotId) -> Result<Option<CheckpointRef>> {
+        Ok(match self.read(id).await?.body {
+            Body::CreateTable { .. } => Some(CheckpointRef { snapshot: id, root: None }),
+            Body::DropTable { .. } => None,
+            Body::Commands { checkpoint, .. } => Some(checkpoint),
+        })
+    }
+
+    /// The state at `checkpoint.snapshot`. A damaged root is replaced by a replay, which fails if GC
+    /// has deleted a side object that it needs.
+    async fn load_checkpoint(&self, checkpoint: &CheckpointRef) -> Result<State> {
+        let (error, root) = match (self.read_root(checkpoint).await, &checkpoint.root) {
+            (Err(error), Some(root)) if is_damage(&error) => (error, root),
+            (result, _) => return result,
+        };
+        // GC may have deleted any root but that of the head.
+        if error.kind() == ErrorKind::ObjectNotFound {
+            let head = self.find_head(checkpoint.snapshot).await?;
+            if self.find_checkpoint(head).await?.as_ref() != Some(checkpoint) {
+                return Err(error);
             }
         }
-        self.apply_entry(None, &LoadedEntry { entry, commands: Vec::new() }).await
+        let replay = async {
+            let start = self.load_ancestor(checkpoint.snapshot, root).await?;
+            self.replay_until(start, checkpoint.snapshot).await
+        };
+        let state = replay.await;
+        if state.is_ok() {
+            tracing::warn!(%error, "replayed the log in place of a checkpoint");
+        }
+        state.map_err(|replay_error| if is_damage(&replay_error) { error } else { replay_error })
+    }
+
+    /// The state at the parent of the checkpoint `root` of snapshot `id` or, if the parent is damaged
+    /// or deleted too, at the table's creation.
+    async fn load_ancestor(&self, id: SnapshotId, root: &str) -> Result<State> {
+        let parent = self.find_checkpoint(id).await?.ok_or_else(|| self.create_order_error(id))?;
+        match (self.read_root(&parent).await, paths::find_created_snapshot(root)) {
+            (Err(error), Some(snapshot)) if is_damage(&error) => {
+                self.read_root(&CheckpointRef { snapshot, root: None }).await
+            }
+            (result, _) => result,
+        }
+    }
+
+    async fn read_root(&self, checkpoint: &CheckpointRef) -> Result<State> {
+        if let Some(root) = &checkpoint.root {
+            return self.objects.read(root).await;
+        }
+        let entry = LoadedEntry { entry: self.read(checkpoint.snapshot).await?, commands: vec![] };
+        let state = self.apply_entry(None, &entry).await?;
+        state.ok_or_else(|| self.create_order_error(checkpoint.snapshot))
     }
 
     /// The state of snapshot `id`, which exists and is no drop. See [`Self::load_start`] for `start`.

@@ -163,10 +163,20 @@ pub(crate) fn canonicalize_registered_path(path: &str) -> Result<String> {
     let segments: Vec<&str> = path.split('/').filter(|name| !matches!(*name, "" | ".")).collect();
     let canonical = segments.join("/");
     validate_path(&canonical)?;
-    if segments[0] == CLUSTER_DIRECTORY || parse_managed_path(&canonical).is_some() {
+    if segments[0] == CLUSTER_DIRECTORY || is_managed_path(&canonical) {
         return Err(create_managed_path_error(path));
     }
     Ok(canonical)
+}
+
+/// Whether `path` has the form of an object that a table has written.
+pub fn is_managed_path(path: &str) -> bool {
+    parse_managed_path(path).is_some()
+}
+
+/// The snapshot that created the table which has written `path`.
+pub(crate) fn find_created_snapshot(path: &str) -> Option<SnapshotId> {
+    parse_managed_path(path).map(|(namespace, _)| namespace.created_snapshot)
 }
 
 /// The name of the table that manages `path`, if such a table exists or has existed.

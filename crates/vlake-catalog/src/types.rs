@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vlake_core::{Error, FileId, IdType, Metric, Result, SnapshotId};
-
-const MAX_DIMENSION: usize = 4096;
+use vlake_core::{Error, FileId, IdType, MAX_DIMENSION, Metric, Result, SnapshotId};
 
 /// Fixed when the table is created.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

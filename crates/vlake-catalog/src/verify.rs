@@ -7,9 +7,10 @@ use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
 use crate::command::Change;
 use crate::keys::KeyChunk;
-use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
+use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject, is_damage};
 use crate::path_table::PathTable;
 use crate::reachability::{Extent, Reachability};
+use crate::restore::restore_file_list;
 use crate::state::{ObjectUse, State};
 use crate::{DataFile, DeletionVectors, Snapshot, Table};
 
@@ -26,11 +27,11 @@ type Failures = Vec<(ObjectUse, Error)>;
 
 impl Table {
     /// Checks that every object of every retained snapshot exists with its recorded size, and that
-    /// the catalog's own objects decode.
+    /// the catalog's own objects decode. Restores damaged chunks of the file list from the log.
     pub async fn verify(&self) -> Result<VerifyReport> {
         let mut head = self.get_fresh_head().await?;
-        let mut report =
-            VerifyReport { snapshot: head.get_id(), object_count: 0, problems: vec![] };
+        let problems = restore_file_list(&self.inner.log, head.get_state()).await?;
+        let mut report = VerifyReport { snapshot: head.get_id(), object_count: 0, problems };
         let mut suspects: Option<Failures> = None;
         loop {
             let checked = self.check_snapshots(&head, suspects.as_ref(), &mut report).await;
@@ -44,7 +45,7 @@ impl Table {
                     continue;
                 }
                 Ok(failures) => {
-                    report.problems = failures.iter().map(|it| it.1.to_string()).collect()
+                    report.problems.extend(failures.iter().map(|it| it.1.to_string()));
                 }
                 Err(error) if has_expired && error.kind() == ErrorKind::ObjectNotFound => continue,
                 Err(error) if is_damage(&error) => report.problems.push(error.to_string()),
@@ -91,11 +92,7 @@ impl Table {
     }
 }
 
-fn is_damage(error: &Error) -> bool {
-    matches!(error.kind(), ErrorKind::ObjectNotFound | ErrorKind::Corrupt)
-}
-
-async fn check_objects(objects: &Objects, uses: Vec<ObjectUse>) -> Result<Failures> {
+pub(crate) async fn check_objects(objects: &Objects, uses: Vec<ObjectUse>) -> Result<Failures> {
     let check = move |object: ObjectUse| async move {
         match check_object(objects, &object).await {
             Err(error) if is_damage(&error) => Ok(vec![(object, error)]),

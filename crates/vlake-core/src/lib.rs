@@ -12,4 +12,4 @@ pub use compute::{Compute, Priority};
 pub use environment::{Environment, Host};
 pub use error::{Error, ErrorKind, Result};
 pub use memory::{MemoryBudget, Reservation};
-pub use types::{FileId, IdType, Metric, Neighbor, RowId, RowIdRef, SnapshotId};
+pub use types::{FileId, IdType, MAX_DIMENSION, Metric, Neighbor, RowId, RowIdRef, SnapshotId};

@@ -5,6 +5,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub const MAX_DIMENSION: usize = 4096;
+
 /// The number of a log entry, and of the catalog state after it.
 pub type SnapshotId = u64;
 

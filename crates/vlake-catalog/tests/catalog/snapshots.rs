@@ -1,12 +1,13 @@
 //! Checkpoints, time travel, cold starts and damaged log entries.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::sleep;
 use vlake_catalog::{CatalogOptions, Operation};
 use vlake_core::ErrorKind;
-use vlake_storage::{RequestKind, Store};
+use vlake_storage::{Fault, RequestKind, Store};
 
 use crate::harness::*;
 
@@ -130,4 +131,76 @@ async fn damaged_or_misplaced_log_entry_is_an_error_and_is_never_skipped() {
     }
     fixture.store.put(&paths[1], content).await.unwrap();
     assert_eq!(behind.read_ids().await, [1, 2]);
+}
+
+/// Appends one file for each of `ids`, and leaves time for the checkpoints in between.
+async fn append_files(node: &Node, ids: Range<i64>) {
+    for id in ids {
+        node.append(&[id]).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoint_whose_root_could_not_be_stored_is_not_published() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    let injection = node.inject_once(|it| it.path.ends_with(".checkpoint"), Fault::Fail);
+    for id in 0..60 {
+        node.append(&[id]).await;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(fixture.start_node().await.read_ids().await, Vec::from_iter(0..=id));
+    }
+    assert!(injection.is_triggered() && !fixture.list_paths(".checkpoint").await.is_empty());
+    node.assert_verified().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn torn_or_lost_checkpoint_roots_are_replaced_by_a_replay() {
+    // The replay starts at the parent checkpoint, or after an expiry at the table's creation.
+    for is_expired in [false, true] {
+        let options = CatalogOptions::default().with_small_thresholds();
+        let options = CatalogOptions { max_inline_size_bytes: 16 << 10, ..options };
+        let fixture = Fixture::with_options(0, options, RETENTION).await;
+        let node = fixture.start_node().await;
+        append_files(&node, 0..55).await;
+        if is_expired {
+            node.expire_history().await;
+        }
+        let roots = fixture.list_paths(".checkpoint").await;
+        assert_eq!(roots.len(), if is_expired { 1 } else { 3 });
+        for root in roots.iter().rev() {
+            let content = fixture.store.get(root).await.unwrap();
+            fixture.store.put(root, content.slice(..content.len() / 2)).await.unwrap();
+            assert_eq!(fixture.start_node().await.read_ids().await, Vec::from_iter(0..55));
+            fixture.store.delete(root).await.unwrap();
+            assert_eq!(fixture.start_node().await.read_ids().await, Vec::from_iter(0..55));
+        }
+        let cold = fixture.start_node().await;
+        append_files(&cold, 55..75).await;
+        cold.expire_history().await;
+        cold.assert_verified().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_path_tables_and_file_chunks_are_restored_by_verify() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    append_files(&node, 0..60).await;
+    node.expire_history().await;
+    let expected = node.get_head().await.get_files(0..60).await.unwrap();
+    for extension in [".paths", ".files"] {
+        let paths = fixture.list_paths(extension).await;
+        for path in &paths {
+            fixture.store.put(path, "torn".into()).await.unwrap();
+        }
+        let cold = fixture.start_node().await;
+        assert_eq!(cold.get_head().await.get_file_path(0).await.unwrap(), *expected[0].path);
+        assert!(
+            paths.len() > 5 && cold.table.verify().await.unwrap().problems.len() == paths.len()
+        );
+        cold.assert_verified().await;
+        assert_eq!(cold.get_head().await.get_files(0..60).await.unwrap(), expected);
+    }
 }

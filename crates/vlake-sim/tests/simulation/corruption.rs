@@ -76,20 +76,13 @@ fn damage_to_any_object_gives_a_cold_node_an_error_or_the_right_answer() {
             store.replace_content(&object.path, original);
         }
         reader.crash();
-        for kind in [
-            "base",
-            "change",
-            "checkpoint",
-            "deletions",
-            "delta",
-            "entry",
-            "files",
-            "model",
-            "parquet",
-        ] {
+        for kind in ["base", "change", "deletions", "delta", "entry", "files", "model", "parquet"] {
             assert!(detected_kinds.contains(kind), "no {kind} was read: {detected_kinds:?}");
         }
-        Ok(())
+        for kind in ["checkpoint", "paths"] {
+            assert!(!detected_kinds.contains(kind), "a damaged {kind} object was not replaced");
+        }
+        simulation.wait_for_log("replayed the log in place of a checkpoint").await
     });
 }
 
