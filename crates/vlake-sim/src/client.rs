@@ -49,7 +49,7 @@ impl Machine {
         let vector = vector.unwrap_or_else(|| simulation.generate_vector());
         let request = SearchRequest { snapshot, exact, rescore, ..SearchRequest::new(vector, k) };
         let min_snapshot = simulation.world.history.lock().newest_snapshot;
-        let is_cold = exact || rescore || simulation.get_config().is_search_cold;
+        let is_cold = exact || simulation.get_config().is_search_cold;
         let time_limit = Some(if is_cold { MAX_COLD_SEARCH_TIME } else { MAX_RESPONSE_TIME });
         let sent_request = request.clone();
         let search = async move |node: Node| node.search(TABLE, sent_request).await;

@@ -257,14 +257,18 @@ impl Simulation {
             false => damaged.truncate(offset),
         }
         tracing::info!(path = object.path, offset, ?duration, "damage");
-        store.replace_content(&object.path, damaged.into());
+        let damaged = bytes::Bytes::from(damaged);
+        store.replace_content(&object.path, damaged.clone());
         self.permit_damage_reports(duration + DAMAGE_REPORT_DELAY);
         if object.path.contains("/log/") {
             // No node can read past the entry, so the store is not healthy for any of them.
             self.list_machines().for_each(|machine| machine.record_disturbance(duration));
         }
         sleep(duration).await;
-        store.replace_content(&object.path, original);
+        // A power failure may have removed an unsynced log entry, whose name another now has.
+        if store.get(&object.path).await.is_ok_and(|content| content == damaged) {
+            store.replace_content(&object.path, original);
+        }
     }
 
     /// For `duration` from now, a call may fail with `Corrupt` or `ObjectNotFound`.
