@@ -1,9 +1,12 @@
-"""The examples of the manual run as they are printed."""
+"""The examples of the manual run as they are printed, and the OpenAPI document is valid."""
 
+import json
 import subprocess
 import sys
 from pathlib import Path
+from urllib.request import urlopen
 
+import openapi_spec_validator
 import pytest
 from conftest import ROOT, list_code_blocks
 
@@ -19,3 +22,8 @@ def test_text_example_finds_the_matching_function(tmp_path: Path) -> None:
     command = [sys.executable, ROOT / "python/examples/search_text.py", "delete a directory tree"]
     output = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True, check=True)
     assert "shutil.rmtree" in output.stdout
+
+
+def test_openapi_document_follows_the_specification(url: str) -> None:
+    with urlopen(f"{url}/openapi.json") as response:
+        openapi_spec_validator.validate(json.load(response))

@@ -1,5 +1,6 @@
 """The calls on a table, with each kind of input."""
 
+from decimal import Decimal
 from typing import Any
 
 import duckdb
@@ -77,6 +78,22 @@ def test_matrix_search_spans_several_requests_of_one_snapshot(create_table: Crea
     assert table.search(vectors[:0]).column_names == result.column_names
 
 
+def test_column_of_vectors_is_searched_as_a_matrix(create_table: CreateTable) -> None:
+    table = create_table(3)
+    table.append(FRAME)
+    for frame in [FRAME, pa.table(LISTS), pl.DataFrame(LISTS), INPUTS["polars array"]]:
+        assert table.search(frame["vector"], k=1)["id"].to_pylist() == COLUMNS["id"]
+
+
+def test_columns_keep_every_digit(create_table: CreateTable) -> None:
+    table = create_table(1)
+    price = Decimal("12345678901234567890.25")
+    hashes = np.array([2**64 - 1], np.uint64)
+    table.append({"id": [1], "vector": [[1]], "price": [price], "all": [[price]], "hash": hashes})
+    expected = {"price": [str(price)], "all": [[str(price)]], "hash": [2**64 - 1]}
+    assert table.search([1], columns=list(expected)).select(list(expected)).to_pydict() == expected
+
+
 def test_columns_with_result_names_or_mixed_types(create_table: CreateTable) -> None:
     table = create_table(1, metric="l2")
     table.append([{"id": 1, "vector": [1], "file": "a.jpg", "label": 5}])
@@ -107,6 +124,10 @@ def test_bad_input_names_its_cause_and_commits_nothing(create_table: CreateTable
         "must be a list": lambda: table.delete("abc"),
         "1.5": lambda: table.delete([1.5]),
         "dimension": lambda: table.search([1, 2]),
+        "largest dimension, 4096": lambda: table.search(np.ones(4097)),
+        "no vector or matrix": lambda: table.search([[1, 2, 3], [1]]),
+        "not printable ASCII": lambda: table.delete([1], idempotency_key="a\n"),
+        "needs http://": lambda: vlake.connect("localhost:7700"),
         "must be 1-D or 2-D": lambda: table.search(np.ones((1, 1, 3))),
         "columns is 'title'": lambda: table.search([1, 2, 3], columns="title"),
     }

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
+use vlake_core::MAX_DIMENSION;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Vector {
@@ -72,11 +73,13 @@ impl<'de> Visitor<'de> for VectorVisitor {
         let mut values = Vec::with_capacity(1024);
         while let Some(value) = elements.next_element()? {
             values.push(value);
+            check_length(values.len())?;
         }
         Ok(Vector { values, encoding: VectorEncoding::Numbers })
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Vector, E> {
+        check_length(text.len() / 4 * 3 / size_of::<f32>())?;
         let bytes = base64_simd::STANDARD.decode_to_vec(text).map_err(|_| {
             E::custom(format_args!("a string of {} bytes is not padded base64", text.len()))
         })?;
@@ -87,4 +90,14 @@ impl<'de> Visitor<'de> for VectorVisitor {
         let values = chunks.iter().map(|chunk| f32::from_le_bytes(*chunk)).collect();
         Ok(Vector { values, encoding: VectorEncoding::Base64 })
     }
+}
+
+/// Ends the parsing of a vector that no table can take.
+fn check_length<E: de::Error>(value_count: usize) -> Result<(), E> {
+    if value_count > MAX_DIMENSION {
+        return Err(E::custom(format_args!(
+            "more values than the largest dimension, {MAX_DIMENSION}"
+        )));
+    }
+    Ok(())
 }

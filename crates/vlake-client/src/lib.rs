@@ -73,8 +73,7 @@ impl Client {
         body: Bytes,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResponse> {
-        let request = self.create_post(table, "append").body(body);
-        let request = request.header(CONTENT_TYPE, format.get_content_type());
+        let request = attach_rows(self.create_post(table, "append"), format, body);
         self.connection.write(request, idempotency_key).await
     }
 
@@ -85,8 +84,7 @@ impl Client {
         body: Bytes,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResponse> {
-        let request = self.create_post(table, "upsert").body(body);
-        let request = request.header(CONTENT_TYPE, format.get_content_type());
+        let request = attach_rows(self.create_post(table, "upsert"), format, body);
         self.connection.write(request, idempotency_key).await
     }
 
@@ -195,4 +193,8 @@ impl Client {
     fn create_post(&self, table: &str, call: &str) -> RequestBuilder {
         self.connection.create_request(Method::POST, &["v1", "tables", table, call])
     }
+}
+
+fn attach_rows(request: RequestBuilder, format: RowFormat, body: Bytes) -> RequestBuilder {
+    request.header(CONTENT_TYPE, format.get_content_type()).body(body)
 }

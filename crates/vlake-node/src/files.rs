@@ -9,7 +9,7 @@ use vlake_api::{
     FileInfo, FileList, ListFilesRequest, ListStoreFilesRequest, MAX_BATCH_VECTOR_COUNT,
     MAX_PAGE_SIZE, MAX_PATH_COUNT, Sample, SampleRequest, SampledRow, StoreFile, StoreFileList,
 };
-use vlake_catalog::{DataFile, Snapshot};
+use vlake_catalog::{DataFile, Snapshot, is_managed_path};
 use vlake_core::{Error, FileId, Priority, Result};
 
 use crate::{Node, resolve_limit};
@@ -39,20 +39,27 @@ impl Node {
         }
     }
 
-    /// Lists `prefix` if it is a file, and otherwise the `*.parquet` files below it.
+    /// Lists `prefix` if it is a file, and otherwise the `*.parquet` files below it that no table
+    /// has written. An empty `prefix` or `.` is the whole store.
     pub async fn list_store_files(&self, request: ListStoreFilesRequest) -> Result<StoreFileList> {
-        let prefix = request.prefix.trim_end_matches('/').to_owned();
-        let prefix = &self.shared.catalog.resolve_registered_paths(&[prefix]).await?[0];
-        if let Some(object) = self.shared.store.head(prefix).await? {
-            let file = StoreFile { path: object.path, size_bytes: object.size_bytes };
-            return Ok(StoreFileList { files: vec![file], next_after: None });
+        let mut prefix = String::new();
+        if !matches!(&*request.prefix, "" | "." | "./") {
+            let paths = [request.prefix];
+            prefix = self.shared.catalog.resolve_registered_paths(&paths).await?.remove(0);
+            if let Some(object) = self.shared.store.head(&prefix).await? {
+                let file = StoreFile { path: object.path, size_bytes: object.size_bytes };
+                return Ok(StoreFileList { files: vec![file], next_after: None });
+            }
         }
         // A listing has no order, so each page is the smallest paths of a whole listing.
         let (mut page, mut is_truncated) = (BTreeMap::new(), false);
-        let mut objects = self.shared.store.list(prefix);
+        let mut objects = self.shared.store.list(&prefix);
         while let Some(object) = objects.try_next().await? {
             let is_after = request.after.as_ref().is_none_or(|after| object.path > *after);
-            if is_after && is_parquet_file(&object.path[prefix.len()..]) {
+            if is_after
+                && is_parquet_file(&object.path[prefix.len()..])
+                && !is_managed_path(&object.path)
+            {
                 page.insert(object.path, object.size_bytes);
                 is_truncated |= page.len() > MAX_PATH_COUNT && page.pop_last().is_some();
             }

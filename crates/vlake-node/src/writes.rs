@@ -16,12 +16,8 @@ impl Node {
         content: Bytes,
         idempotency_key: Option<String>,
     ) -> Result<WriteResponse> {
-        self.write(
-            table,
-            Write::Append { format: convert_format(format), content },
-            idempotency_key,
-        )
-        .await
+        let write = Write::Append { format: convert_format(format), content };
+        self.write(table, write, idempotency_key).await
     }
 
     pub async fn upsert(
@@ -31,12 +27,8 @@ impl Node {
         content: Bytes,
         idempotency_key: Option<String>,
     ) -> Result<WriteResponse> {
-        self.write(
-            table,
-            Write::Upsert { format: convert_format(format), content },
-            idempotency_key,
-        )
-        .await
+        let write = Write::Upsert { format: convert_format(format), content };
+        self.write(table, write, idempotency_key).await
     }
 
     pub async fn add_files(

@@ -1,5 +1,6 @@
 """Conversion between the caller's data, Arrow and the JSON of the HTTP API."""
 
+import contextlib
 import sys
 from collections.abc import Mapping, Sequence
 from typing import Any, Protocol
@@ -108,10 +109,9 @@ def convert_results(
 
 
 def _infer_array(values: list[Any]) -> Any:
-    try:
+    with contextlib.suppress(pa.ArrowException, OverflowError):
         return pa.array(values)
-    except (pa.ArrowException, OverflowError):
-        # Files may give one column different types.
-        return pa.array(
-            [None if value is None else orjson.dumps(value).decode() for value in values]
-        )
+    if all(value is None or (type(value) is int and value >= 0) for value in values):
+        return pa.array(values, pa.uint64())
+    # Files may give one column different types.
+    return pa.array([None if value is None else orjson.dumps(value).decode() for value in values])

@@ -1,6 +1,7 @@
 """Connections to a cluster or to a local node."""
 
 import os
+import re
 from collections.abc import Sequence
 from typing import Literal
 
@@ -27,6 +28,10 @@ def connect(
     """
     if isinstance(location, str | os.PathLike):
         location = os.fspath(location)
+        if re.fullmatch(r"[^/]+:\d+/?", location):
+            raise InvalidArgumentError(
+                f"location {location!r} needs http:// before it, or ./ if it is a directory"
+            )
         if not location.startswith(_URL_SCHEMES):
             node = LocalNode(os.path.expanduser(location))
             return Connection(Transport([node.url], node.token, timeout, retry_timeout), node)

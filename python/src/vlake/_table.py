@@ -138,13 +138,12 @@ class Table:
     ) -> pa.Table:
         """Return the `k` nearest rows to one vector, or to each row of a matrix, nearest first.
 
+        A column of vectors counts as a matrix.
         The result has the columns `id`, `distance`, `file`, `row` and `columns`, and for a matrix
         also `query_index`. All of it is from one snapshot, which its schema metadata names.
         `exact` searches by brute force, and `rescore` replaces estimated distances by exact ones.
         """
-        matrix = np.ascontiguousarray(vectors, dtype="<f4")
-        if matrix.ndim > 2:
-            raise InvalidArgumentError(f"vectors has shape {matrix.shape}, but must be 1-D or 2-D")
+        matrix = _convert_queries(vectors)
         columns = _convert_list("columns", columns)
         request: dict[str, Any] = {"k": k, "exact": exact, "rescore": rescore, "columns": columns}
         if matrix.ndim == 1:
@@ -214,6 +213,20 @@ class Table:
             f"{self._path}/{call}", body, idempotency_key=idempotency_key
         )
         return _parse_record(WriteResult, response)
+
+
+def _convert_queries(vectors: npt.ArrayLike) -> npt.NDArray[np.float32]:
+    try:
+        matrix = np.asarray(vectors)
+        if matrix.dtype == object:
+            # A pandas, Polars or Arrow column of vectors.
+            matrix = np.array(matrix.tolist())
+        matrix = np.ascontiguousarray(matrix, dtype="<f4")
+    except (TypeError, ValueError) as error:
+        raise InvalidArgumentError(f"vectors is no vector or matrix of numbers: {error}") from error
+    if matrix.ndim > 2:
+        raise InvalidArgumentError(f"vectors has shape {matrix.shape}, but must be 1-D or 2-D")
+    return matrix
 
 
 def _encode_vector(vector: npt.NDArray[np.float32]) -> str:

@@ -92,6 +92,8 @@ class Transport:
                 "split it into several calls"
             )
         key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
+        if not (key.isascii() and key.isprintable()):
+            raise InvalidArgumentError(f"idempotency_key {key!r} is not printable ASCII")
         return self._call(
             method, path, body, {"Content-Type": content_type, "Idempotency-Key": key}
         )

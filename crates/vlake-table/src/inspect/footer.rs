@@ -34,7 +34,9 @@ pub(crate) fn locate_footer(suffix: &[u8], file_size_bytes: u64) -> Result<Range
     let size_bytes = u64::from(u32::from_le_bytes([a, b, c, d]));
     let end = file_size_bytes - TAIL_SIZE_BYTES as u64;
     if size_bytes > end {
-        return Err(Error::corrupt(format!("footer size {size_bytes} is above the file size")));
+        return Err(Error::corrupt(format!(
+            "Parquet footer size {size_bytes} is above the file size"
+        )));
     }
     if size_bytes > MAX_FOOTER_SIZE_BYTES {
         return Err(create_limit_error("the footer", size_bytes, MAX_FOOTER_SIZE_BYTES));

@@ -19,6 +19,7 @@ use serde_json::{Map, Value};
 use vlake_core::{Compute, Error, Priority, Result};
 
 use super::OpenFile;
+use super::decimals::DecimalEncoderFactory;
 use super::file::FetchedRange;
 use super::points::{MEMORY_LIMIT_BYTES, restore_order, sort_rows};
 use crate::errors::{catch_decoder_panic, create_limit_error};
@@ -189,7 +190,9 @@ fn convert_page_map(map: &PageMap) -> OffsetIndexMetaData {
 }
 
 fn convert_batch(batch: &RecordBatch) -> Result<Vec<Row>> {
-    let options = EncoderOptions::default().with_explicit_nulls(true);
+    let options = EncoderOptions::default()
+        .with_explicit_nulls(true)
+        .with_encoder_factory(Arc::new(DecimalEncoderFactory));
     let mut rows = vec![Row::new(); batch.num_rows()];
     let mut text = Vec::new();
     for (field, array) in batch.schema_ref().fields().iter().zip(batch.columns()) {

@@ -1,6 +1,7 @@
 //! Reads of committed data files. Every byte is checked against the file's layout before its use.
 
 mod columns;
+mod decimals;
 mod file;
 mod points;
 mod stream;

@@ -293,7 +293,11 @@ impl<'de> Visitor<'de> for Vector<'_, '_, 'de> {
     fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<(), A::Error> {
         let dimension = self.0.settings.dimension;
         let mut length = 0;
-        while let Some(value) = list.next_element::<Option<f64>>()? {
+        let add_position =
+            |index, error| de::Error::custom(format!("vector value {index}: {error}"));
+        while let Some(value) =
+            list.next_element::<Option<f64>>().map_err(|error| add_position(length, error))?
+        {
             let value = value.ok_or_else(|| de::Error::custom(create_null_value_error(length)))?;
             if length < dimension as u64 {
                 self.0.vectors.push(value as f32);

@@ -17,9 +17,10 @@ const MAX_BATCH_FILE_COUNT: usize = 1_000;
 
 #[derive(Args)]
 pub struct AddFiles {
+    /// The table's name
     table: String,
-    /// Files, or directories to search for *.parquet, relative to the store. Files that the table
-    /// has already are skipped, so running the command again resumes it
+    /// Files, or directories to search for *.parquet, relative to the store; . is all of it. Files
+    /// that the table has already are skipped, so running the command again resumes it
     #[arg(required = true, value_name = "PREFIX")]
     prefixes: Vec<String>,
     #[command(flatten)]

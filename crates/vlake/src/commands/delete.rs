@@ -12,6 +12,7 @@ use crate::input::{InputFile, parse_id};
 
 #[derive(Args)]
 pub struct Delete {
+    /// The table's name
     table: String,
     /// The ids to delete, in one commit
     #[arg(required_unless_present = "ids_file", allow_negative_numbers = true)]

@@ -22,6 +22,7 @@ const VALIDATION_CONCURRENCY: usize = 8;
 
 #[derive(Args)]
 pub struct Ingest {
+    /// The table's name
     table: String,
     /// Parquet, .npy or JSON Lines files, or - for standard input
     #[arg(required = true)]

@@ -18,6 +18,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
 pub struct Rebuild {
+    /// The table's name
     table: String,
     /// Return when the new generation is published
     #[arg(long)]
@@ -49,6 +50,7 @@ impl Command for Rebuild {
 
 #[derive(Args)]
 pub struct Gc {
+    /// The table's name
     table: String,
 }
 
@@ -63,6 +65,7 @@ impl Command for Gc {
 
 #[derive(Args)]
 pub struct Verify {
+    /// The table's name
     table: String,
 }
 

@@ -21,6 +21,7 @@ const TIE_TOLERANCE: f64 = 1e-6;
 
 #[derive(Args)]
 pub struct Recall {
+    /// The table's name
     table: String,
     /// A .npy or JSON Lines file of queries. By default, the queries are random stored rows, and
     /// each is left out of its own results

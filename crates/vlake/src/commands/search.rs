@@ -12,6 +12,7 @@ use crate::input::{InputFile, format_id};
 
 #[derive(Args)]
 pub struct Search {
+    /// The table's name
     table: String,
     /// The query, such as '[0.1, -0.2]' or 0.1,-0.2
     #[arg(long, required_unless_present = "queries", allow_hyphen_values = true, value_parser = parse_vector)]

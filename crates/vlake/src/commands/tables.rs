@@ -14,6 +14,7 @@ use crate::parse_variant;
 
 #[derive(Args)]
 pub struct CreateTable {
+    /// The table's name
     table: String,
     /// The length of each vector, 1 to 4096
     #[arg(long)]
@@ -53,6 +54,7 @@ impl Command for CreateTable {
 
 #[derive(Args)]
 pub struct DropTable {
+    /// The table's name
     table: String,
 }
 
@@ -65,6 +67,7 @@ impl Command for DropTable {
 
 #[derive(Args)]
 pub struct Snapshots {
+    /// The table's name
     table: String,
     /// The newest snapshot to list
     #[arg(long)]
@@ -90,6 +93,7 @@ impl Command for Snapshots {
 
 #[derive(Args)]
 pub struct Files {
+    /// The table's name
     table: String,
     /// By default, the newest
     #[arg(long)]

@@ -69,6 +69,10 @@ impl InputFile {
         let format = match &magic {
             b"PAR1" => FileFormat::Parquet,
             b"\x93NUM" => FileFormat::Npy,
+            // gzip, Zstandard and ZIP, which includes .npz.
+            [0x1f, 0x8b, ..] | b"\x28\xb5\x2f\xfd" | b"PK\x03\x04" => {
+                bail!("{name} is compressed: extract it, or pipe its content to the file name -")
+            }
             _ => FileFormat::Text,
         };
         Ok(Self { name, format, file })

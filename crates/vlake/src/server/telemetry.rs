@@ -19,6 +19,17 @@ const DURATION_BUCKETS: [f64; 20] = [
     5.0, 10.0, 30.0, 120.0, 600.0, 3600.0,
 ];
 const COUNT_BUCKETS: [f64; 9] = [0.0, 1.0, 2.0, 4.0, 16.0, 64.0, 256.0, 1024.0, 16_384.0];
+/// Counters of rare events start at zero, or an alert on their increase would miss the first one.
+const RARE_EVENT_COUNTERS: [&str; 8] = [
+    "vlake_catalog_checkpoint_failures_total",
+    "vlake_catalog_commit_retries_total",
+    "vlake_gc_failures_total",
+    "vlake_indexer_failures_total",
+    "vlake_indexer_repairs_total",
+    "vlake_query_failovers_total",
+    "vlake_query_hedges_total",
+    "vlake_query_refusals_total",
+];
 /// Histogram samples stay in memory until they are sorted into buckets.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -39,6 +50,9 @@ pub fn install_metrics_recorder() -> Result<PrometheusHandle> {
         .set_buckets(&COUNT_BUCKETS)?
         .set_buckets_for_metric(Matcher::Suffix("_seconds".to_owned()), &DURATION_BUCKETS)?
         .install_recorder()?;
+    for name in RARE_EVENT_COUNTERS {
+        metrics::counter!(name).increment(0);
+    }
     let upkeep_handle = handle.clone();
     tokio::spawn(async move {
         loop {

@@ -250,7 +250,9 @@ fn metrics_and_openapi_describe_the_calls() {
     let metrics = server.get("/metrics").expect_status(200);
     let labels = r#"{route="POST /v1/tables/{table}/search",status="200"}"#;
     let expected = format!("vlake_http_request_seconds_count{labels} 1\n");
-    assert!(metrics.as_str().unwrap().contains(&expected), "{metrics}");
+    for line in [&expected, "vlake_gc_failures_total 0\n"] {
+        assert!(metrics.as_str().unwrap().contains(line), "{metrics}");
+    }
 
     let document = server.get("/openapi.json").expect_status(200);
     assert!(document["paths"]["/v1/tables/{table}/search"]["post"].is_object());

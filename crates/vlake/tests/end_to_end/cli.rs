@@ -67,12 +67,16 @@ fn invalid_row_late_in_a_split_input_is_named_and_nothing_is_committed() {
     write_array(&server.get_directory().join("rows.npy"), &create_matrix(&vectors)).unwrap();
     server.write_file("null.jsonl", format!("\n{}", format_lines(&vectors)));
     server.write_file("truncated.jsonl", &lines[..lines.len() - 5]);
+    server.write_file("text.jsonl", r#"{"id": 1, "vector": [1, "n/a", 1, 1]}"#);
+    server.write_file("rows.jsonl.gz", b"\x1f\x8b\x08\x00");
     server.write_file("valid.jsonl", lines);
     let cases = [
         ("rows.parquet", "row 450"),
         ("rows.npy", "row 450"),
         ("null.jsonl", "line 452"),
         ("truncated.jsonl", "line 500"),
+        ("text.jsonl", r#"line 1: vector value 1: invalid type: string "n/a""#),
+        ("rows.jsonl.gz", "is compressed"),
         ("absent.jsonl", "cannot read"),
     ];
     for (file, location) in cases {
@@ -123,6 +127,13 @@ fn add_files_stops_at_an_invalid_file_and_resumes() {
     assert_eq!((&summary["file_count"], &summary["skipped_file_count"]), (&json!(2), &json!(2)));
     assert_eq!(list_rows(&server, "t").len(), 40);
     expect_failure(server.run_command("add-files t absent"), 1, &["absent"]);
+
+    // The whole store also holds a data file of the table itself.
+    let rows = create_rows(40, &generate_vectors(4, 10, 4));
+    server.append_parquet(&rows).expect_status(200);
+    server.write_file("store/top.parquet", encode_parquet(&rows));
+    let summary = server.run_json_command("add-files t .");
+    assert_eq!((&summary["file_count"], &summary["skipped_file_count"]), (&json!(1), &json!(4)));
 }
 
 #[test]

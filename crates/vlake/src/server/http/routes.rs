@@ -119,7 +119,7 @@ async fn reject_method(method: Method, uri: Uri) -> ApiError {
 #[utoipa::path(
     post, path = "/v1/tables", params(KeyHeader),
     request_body = CreateTableRequest,
-    responses((status = 201, body = TableStatus), Errors),
+    responses((status = 201, description = "Created", body = TableStatus), Errors),
 )]
 async fn create_table(
     services: Context,
@@ -130,7 +130,10 @@ async fn create_table(
 }
 
 /// Lists the names of the tables.
-#[utoipa::path(get, path = "/v1/tables", responses((status = 200, body = Vec<String>), Errors))]
+#[utoipa::path(
+    get, path = "/v1/tables",
+    responses((status = 200, description = "OK", body = Vec<String>), Errors),
+)]
 async fn list_tables(services: Context) -> ApiResult<Json<Vec<String>>> {
     Ok(Json(services.node.list_tables().await?))
 }
@@ -138,7 +141,7 @@ async fn list_tables(services: Context) -> ApiResult<Json<Vec<String>>> {
 /// Returns a table's settings and the state of its newest snapshot.
 #[utoipa::path(
     get, path = "/v1/tables/{table}", params(TablePath),
-    responses((status = 200, body = TableStatus), Errors),
+    responses((status = 200, description = "OK", body = TableStatus), Errors),
 )]
 async fn get_table_status(
     services: Context,
@@ -150,7 +153,7 @@ async fn get_table_status(
 /// Drops a table. Its files are deleted after the retention window.
 #[utoipa::path(
     delete, path = "/v1/tables/{table}", params(TablePath, KeyHeader),
-    responses((status = 200, body = Object), Errors),
+    responses((status = 200, description = "OK", body = Object), Errors),
 )]
 async fn drop_table(
     services: Context,
@@ -170,7 +173,7 @@ async fn drop_table(
         ("application/vnd.apache.arrow.stream"),
         (Object = "application/json"),
     )),
-    responses((status = 200, body = WriteResponse), Errors),
+    responses((status = 200, description = "OK", body = WriteResponse), Errors),
 )]
 async fn append(
     services: Context,
@@ -189,7 +192,7 @@ async fn append(
         ("application/vnd.apache.arrow.stream"),
         (Object = "application/json"),
     )),
-    responses((status = 200, body = WriteResponse), Errors),
+    responses((status = 200, description = "OK", body = WriteResponse), Errors),
 )]
 async fn upsert(
     services: Context,
@@ -204,7 +207,7 @@ async fn upsert(
 #[utoipa::path(
     post, path = "/v1/tables/{table}/files", params(TablePath, KeyHeader),
     request_body = AddFilesRequest,
-    responses((status = 200, body = WriteResponse), Errors),
+    responses((status = 200, description = "OK", body = WriteResponse), Errors),
 )]
 async fn add_files(
     services: Context,
@@ -218,7 +221,7 @@ async fn add_files(
 /// Lists a snapshot's data files and their deleted rows.
 #[utoipa::path(
     get, path = "/v1/tables/{table}/files", params(TablePath, ListFilesRequest),
-    responses((status = 200, body = FileList), Errors),
+    responses((status = 200, description = "OK", body = FileList), Errors),
 )]
 async fn list_files(
     services: Context,
@@ -232,7 +235,7 @@ async fn list_files(
 #[utoipa::path(
     post, path = "/v1/tables/{table}/delete", params(TablePath, KeyHeader),
     request_body = DeleteRequest,
-    responses((status = 200, body = DeleteResponse), Errors),
+    responses((status = 200, description = "OK", body = DeleteResponse), Errors),
 )]
 async fn delete(
     services: Context,
@@ -247,7 +250,7 @@ async fn delete(
 #[utoipa::path(
     post, path = "/v1/tables/{table}/search", params(TablePath),
     request_body = SearchRequest,
-    responses((status = 200, body = SearchResponse), Errors),
+    responses((status = 200, description = "OK", body = SearchResponse), Errors),
 )]
 async fn search(
     services: Context,
@@ -261,7 +264,7 @@ async fn search(
 #[utoipa::path(
     post, path = "/v1/tables/{table}/search-batch", params(TablePath),
     request_body = BatchSearchRequest,
-    responses((status = 200, body = BatchSearchResponse), Errors),
+    responses((status = 200, description = "OK", body = BatchSearchResponse), Errors),
 )]
 async fn search_batch(
     services: Context,
@@ -274,7 +277,7 @@ async fn search_batch(
 /// Requests a new index generation.
 #[utoipa::path(
     post, path = "/v1/tables/{table}/rebuild", params(TablePath, KeyHeader),
-    responses((status = 202, body = RebuildResponse), Errors),
+    responses((status = 202, description = "Accepted", body = RebuildResponse), Errors),
 )]
 async fn request_rebuild(
     services: Context,
@@ -288,7 +291,7 @@ async fn request_rebuild(
 /// Runs one round of snapshot expiry and cleanup.
 #[utoipa::path(
     post, path = "/v1/tables/{table}/gc", params(TablePath),
-    responses((status = 200, body = GcResponse), Errors),
+    responses((status = 200, description = "OK", body = GcResponse), Errors),
 )]
 async fn collect_garbage(
     services: Context,
@@ -301,7 +304,7 @@ async fn collect_garbage(
 /// Checks the table's stored objects.
 #[utoipa::path(
     post, path = "/v1/tables/{table}/verify", params(TablePath),
-    responses((status = 200, body = VerifyResponse), Errors),
+    responses((status = 200, description = "OK", body = VerifyResponse), Errors),
 )]
 async fn verify_table(
     services: Context,
@@ -314,7 +317,7 @@ async fn verify_table(
 /// Lists the readable snapshots.
 #[utoipa::path(
     get, path = "/v1/tables/{table}/snapshots", params(TablePath, ListSnapshotsRequest),
-    responses((status = 200, body = SnapshotList), Errors),
+    responses((status = 200, description = "OK", body = SnapshotList), Errors),
 )]
 async fn list_snapshots(
     services: Context,
@@ -327,7 +330,7 @@ async fn list_snapshots(
 /// Returns the vectors of random rows.
 #[utoipa::path(
     get, path = "/v1/tables/{table}/sample", params(TablePath, SampleRequest),
-    responses((status = 200, body = Sample), Errors),
+    responses((status = 200, description = "OK", body = Sample), Errors),
 )]
 async fn sample_rows(
     services: Context,
@@ -340,7 +343,7 @@ async fn sample_rows(
 /// Lists the Parquet files under a prefix of the store.
 #[utoipa::path(
     get, path = "/v1/store/files", params(ListStoreFilesRequest),
-    responses((status = 200, body = StoreFileList), Errors),
+    responses((status = 200, description = "OK", body = StoreFileList), Errors),
 )]
 async fn list_store_files(
     services: Context,
@@ -350,7 +353,10 @@ async fn list_store_files(
 }
 
 /// Lists the nodes of the cluster.
-#[utoipa::path(get, path = "/v1/cluster", responses((status = 200, body = ClusterStatus), Errors))]
+#[utoipa::path(
+    get, path = "/v1/cluster",
+    responses((status = 200, description = "OK", body = ClusterStatus), Errors),
+)]
 async fn get_cluster_status(services: Context) -> Json<ClusterStatus> {
     Json(services.node.get_cluster_status())
 }
@@ -359,7 +365,7 @@ async fn get_cluster_status(services: Context) -> Json<ClusterStatus> {
 #[utoipa::path(
     put, path = "/v1/node/latency",
     request_body = StoreLatency,
-    responses((status = 200, body = StoreLatency), Errors),
+    responses((status = 200, description = "OK", body = StoreLatency), Errors),
 )]
 async fn set_store_latency(
     services: Context,
@@ -373,7 +379,7 @@ async fn set_store_latency(
 #[utoipa::path(
     put, path = "/v1/node/faults",
     request_body = Faults,
-    responses((status = 200, body = Faults), Errors),
+    responses((status = 200, description = "OK", body = Faults), Errors),
 )]
 async fn set_faults(
     services: Context,
@@ -384,7 +390,10 @@ async fn set_faults(
 }
 
 /// Succeeds while the process is alive.
-#[utoipa::path(get, path = "/healthz", security(()), responses((status = 200, body = Object)))]
+#[utoipa::path(
+    get, path = "/healthz", security(()),
+    responses((status = 200, description = "OK", body = Object)),
+)]
 async fn check_health() -> Json<Value> {
     Json(json!({"status": "ok"}))
 }
@@ -392,7 +401,7 @@ async fn check_health() -> Json<Value> {
 /// Succeeds while the node should get traffic.
 #[utoipa::path(
     get, path = "/readyz", security(()),
-    responses((status = 200, body = Object), Errors),
+    responses((status = 200, description = "OK", body = Object), Errors),
 )]
 async fn check_readiness(services: Context) -> ApiResult<Json<Value>> {
     if !services.node.is_ready() {
@@ -402,7 +411,10 @@ async fn check_readiness(services: Context) -> ApiResult<Json<Value>> {
 }
 
 /// Returns this node's metrics as Prometheus text.
-#[utoipa::path(get, path = "/metrics", responses((status = 200, body = String), Errors))]
+#[utoipa::path(
+    get, path = "/metrics",
+    responses((status = 200, description = "OK", body = String), Errors),
+)]
 async fn get_metrics(services: Context) -> impl IntoResponse {
     telemetry::record_process_metrics();
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], services.metrics.render())
