@@ -16,6 +16,8 @@ pub struct History {
     pub episodes: Vec<Episode>,
     pub faults_ended_at: Duration,
     pub file_reads: Vec<FileRead>,
+    /// The data files that stayed in the store after the last drop of their table.
+    pub uncollected_files: Vec<String>,
     pub processes: Vec<ProcessReport>,
     pub damage: Option<Damage>,
     /// Scans that the nodes' last processes sent to shard owners, according to their metrics.
@@ -92,6 +94,10 @@ pub enum Request {
     Create,
     /// An index into [`History::writes`].
     Write(usize),
+    /// An append whose last row has a wrong dimension.
+    InvalidAppend,
+    /// An append with the idempotency key of this acknowledged write, and with other content.
+    ReusedKey(usize),
     Search(Search),
     Status,
     /// One page of the newest snapshot's files.

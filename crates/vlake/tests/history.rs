@@ -40,6 +40,8 @@ async fn run_check(arguments: &[&str], serve_arguments: &[&str]) -> Report {
         "answers, pinned",
         "answers, repeated",
         "data files read twice",
+        "errors, 400 invalid_argument",
+        "errors, 409 idempotency_key_reused",
         "generations",
         "listed files",
         "objects deleted by requested GC rounds",

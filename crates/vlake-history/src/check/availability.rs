@@ -6,7 +6,8 @@ use super::timeline::{TableHistory, Watermark};
 use super::{Guarantee, Report};
 use crate::history::{Call, Episode, Fault, History, Request, Response, Search};
 
-/// Checks that each error is one that the API allows for its request. All requests are valid.
+/// Checks that each error is one that the API allows for its request, and that a request that has
+/// to be refused is.
 pub fn check_errors(table: &TableHistory, report: &mut Report) {
     for call in &table.calls {
         let is_pinned =
@@ -18,13 +19,18 @@ pub fn check_errors(table: &TableHistory, report: &mut Report) {
                 match (status, code.as_str()) {
                     (429, "overloaded") | (503, "unavailable") => *has_retry_after,
                     (404, "snapshot_not_found") | (410, "snapshot_expired") => is_pinned,
+                    (400, "invalid_argument") => call.request == Request::InvalidAppend,
+                    (409, "idempotency_key_reused") => {
+                        matches!(call.request, Request::ReusedKey(_))
+                    }
                     (404, "table_not_found") => may_be_missing(table, call),
                     (409, "table_exists") => call.request == Request::Create,
                     (500, "data_loss") => table.history.damage.is_some(),
                     _ => false,
                 }
             }
-            _ => true,
+            Response::Lost(_) => true,
+            _ => !matches!(call.request, Request::InvalidAppend | Request::ReusedKey(_)),
         };
         if !is_allowed {
             let problem = "the API does not allow this response".to_owned();
@@ -58,6 +64,9 @@ pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &
         }
         if matches!(call.response, Response::Lost(_) | Response::Error { status: 503, .. }) {
             let problem = "the node was running and reached the store".to_owned();
+            report.add_call_violation(Guarantee::NeverBlocked, call, problem);
+        } else if limit.is_some() && call.response.has_error_code("overloaded") {
+            let problem = "a node that can meet a latency limit is not out of capacity".to_owned();
             report.add_call_violation(Guarantee::NeverBlocked, call, problem);
         } else if has_bounded_work(call.request) {
             let latency = call.returned_at - call.sent_at;
@@ -136,6 +145,12 @@ pub fn check_progress(table: &TableHistory, report: &mut Report) {
         if write.get_acknowledgement().is_none() {
             add_problem(format!("write {} was retried and never acknowledged", write.index));
         }
+    }
+}
+
+pub fn check_dropped_files(history: &History, report: &mut Report) {
+    for path in &history.uncollected_files {
+        report.add_violation(Guarantee::Progress, format!("{path} outlives its dropped table"));
     }
 }
 

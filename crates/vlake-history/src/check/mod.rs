@@ -40,7 +40,8 @@ pub enum Guarantee {
     RepeatableSearch,
     /// Mean recall@10 is at least 0.95 for each class of queries.
     Recall,
-    /// A snapshot is readable for the retention period, and is refused after it has expired.
+    /// A snapshot is readable for the retention period, expires in a later GC round, and is refused
+    /// from then on.
     Retention,
     /// Data files are neither changed nor deleted.
     ImmutableFiles,
@@ -90,6 +91,7 @@ pub fn check_history(history: &History, latency_limit: Option<Duration>) -> Repo
         }
     }
     availability::check_never_blocked(history, latency_limit, &mut report);
+    availability::check_dropped_files(history, &mut report);
     availability::check_processes(history, &mut report);
     report.add_count("scans sent to peers", history.peer_scan_count);
     report

@@ -1,10 +1,13 @@
-//! Checks that snapshots expire no earlier than promised, and are refused from then on.
+//! Checks that snapshots expire neither earlier nor later than promised, and are refused from then on.
 
 use std::time::Duration;
 
 use super::timeline::{TableHistory, Watermark};
 use super::{Guarantee, Report};
 use crate::history::{Request, Response};
+
+/// A GC round expires a snapshot at the latest this long after its retention period.
+const MAX_EXPIRY_DELAY: Duration = Duration::from_secs(3);
 
 pub fn check_retention(table: &TableHistory, report: &mut Report) {
     let supersession_times = SupersessionTimes::new(table);
@@ -38,6 +41,13 @@ pub fn check_retention(table: &TableHistory, report: &mut Report) {
         }
         if let Response::Gc(round) = call.response {
             report.add_count("objects deleted by requested GC rounds", round.deleted_object_count);
+            let cutoff = call.sent_at.saturating_sub(table.table.retention + MAX_EXPIRY_DELAY);
+            // The commit of the newest snapshot may be undated, if its node failed just after it.
+            let newest = table.newest_snapshot.get_before(cutoff).unwrap_or(0);
+            if round.oldest_snapshot + 1 < newest {
+                let problem = format!("snapshot {newest} was committed before {cutoff:.3?}");
+                report.add_call_violation(Guarantee::Retention, call, problem);
+            }
         }
     }
 }

@@ -463,3 +463,46 @@ fn unclear_or_permanent_error_after_damage_is_detected() {
         script.history.calls[1].response = create_error(500, "data_loss");
     });
 }
+
+#[test]
+fn late_expiry_is_detected() {
+    let mut script = Script::new();
+    script.add_write(WriteKind::Append, &[100]);
+    script.time += Duration::from_secs(14);
+    let create_round =
+        |oldest_snapshot| Response::Gc(GcRound { oldest_snapshot, deleted_object_count: 0 });
+    script.add_call(Request::Gc, create_round(script.snapshot - 1));
+    assert_detects(Guarantee::Retention, &script, |script| {
+        script.get_last_call().response = create_round(script.snapshot - 2);
+    });
+}
+
+#[test]
+fn acceptance_of_an_invalid_append_or_a_reused_key_is_detected() {
+    for (request, refusal) in [
+        (Request::InvalidAppend, create_error(400, "invalid_argument")),
+        (Request::ReusedKey(0), create_error(409, "idempotency_key_reused")),
+    ] {
+        let mut script = Script::new();
+        script.add_call(request, refusal);
+        assert_detects(Guarantee::Protocol, &script, |script| {
+            script.get_last_call().response = Response::Accepted;
+        });
+    }
+}
+
+#[test]
+fn refusal_for_overload_is_detected_only_with_a_latency_limit() {
+    let mut script = Script::new();
+    script.add_call(Request::Status, create_error(429, "overloaded"));
+    assert_eq!(script.list_violations(), []);
+    let report = check_history(&script.finish_history(), Some(Duration::from_secs(3)));
+    assert_eq!(Vec::from_iter(report.violations.into_keys()), [Guarantee::NeverBlocked]);
+}
+
+#[test]
+fn file_that_outlives_its_dropped_table_is_detected() {
+    assert_detects(Guarantee::Progress, &Script::new(), |script| {
+        script.history.uncollected_files.push("dropped/data/0".into());
+    });
+}

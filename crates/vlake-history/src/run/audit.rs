@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::session::Session;
 use super::workload::Workload;
-use crate::history::{Request, Response, Row, Search, Status};
+use crate::history::{Request, Response, Row, Search, Status, WriteKind};
 use crate::vectors::Query;
 
 /// Only a stalled cluster reaches this timeout, even on a slow and busy machine.
@@ -56,6 +56,24 @@ impl Workload {
         let reads: Vec<_> = reads.buffer_unordered(8).try_collect().await?;
         self.recorder.lock_history().file_reads.extend(reads);
         Ok(())
+    }
+
+    /// Records the table's data files that are not deleted before a timeout.
+    pub async fn drop_table_and_wait(&self, table: usize) -> Result<()> {
+        let Some(store) = &self.store else { return Ok(()) };
+        let mut session = self.create_session();
+        let drop = self.prepare_write(table, WriteKind::Drop, 0, false, &mut session.rng).await?;
+        session.send_with_retries(&drop.message).await;
+        let directory = format!("{}/data", self.recorder.tables[table].name);
+        let deadline = Instant::now() + PROGRESS_TIMEOUT;
+        loop {
+            let paths = store.list_files(&directory).await?;
+            if paths.is_empty() || Instant::now() > deadline {
+                self.recorder.lock_history().uncollected_files = paths;
+                return Ok(());
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
     }
 
     /// Polls the status until `is_reached` or a timeout, which the check then reports.

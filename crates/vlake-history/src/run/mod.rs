@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use rustix::process::Signal;
 use tokio::task::JoinSet;
 
@@ -121,9 +121,11 @@ async fn run_phases(
     workload.pending_calls.close();
     workload.pending_calls.wait().await;
 
-    join_all(PERMANENT_TABLES.map(|table| audit_table(workload, table))).await;
     let mut session = workload.create_session();
-    for table in 0..workload.recorder.tables.len() {
+    session.request_with_retries(RECREATED_TABLE, Request::Verify).await;
+    let audits = join_all(PERMANENT_TABLES.map(|table| audit_table(workload, table)));
+    join(workload.drop_table_and_wait(RECREATED_TABLE), audits).await.0?;
+    for table in PERMANENT_TABLES {
         session.request_with_retries(table, Request::Verify).await;
     }
     for node in 0..workload.recorder.get_node_count() {

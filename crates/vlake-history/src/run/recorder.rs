@@ -8,7 +8,7 @@ use reqwest::Method;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::encoding::{Body, decode_id, encode_json};
+use super::encoding::{Body, decode_id, encode_id, encode_json};
 use crate::history::{
     Answer, Call, History, Neighbor, Request, Response, Search, Table, Write, WriteKind,
 };
@@ -21,7 +21,7 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Clone)]
 pub struct Message {
     pub table: usize,
-    request: Request,
+    pub request: Request,
     method: Method,
     path: String,
     body: Option<Body>,
@@ -84,7 +84,7 @@ impl Recorder {
             method,
             path: format!("/v1/tables/{name}{suffix}"),
             body,
-            idempotency_key: write.has_idempotency_key.then(|| format!("{name}-{index}")),
+            idempotency_key: write.has_idempotency_key.then(|| format_key(index)),
         };
         history.writes.push(write);
         message
@@ -100,6 +100,9 @@ impl Recorder {
                 let suffix = if search.is_batched { "/search-batch" } else { "/search" };
                 (Method::POST, table_path + suffix, Some(encode_search(table, search)))
             }
+            Request::InvalidAppend | Request::ReusedKey(_) => {
+                (Method::POST, table_path + "/append", Some(encode_refused_rows(table, request)))
+            }
             Request::Status => (Method::GET, table_path, None),
             Request::ListFiles { offset } => {
                 (Method::GET, format!("{table_path}/files?offset={offset}&limit=20"), None)
@@ -109,7 +112,11 @@ impl Recorder {
             Request::Verify => (Method::POST, table_path + "/verify", None),
             Request::Write(_) => unreachable!("the message of a write comes from prepare_write"),
         };
-        Message { table: table_index, request, method, path, body, idempotency_key: None }
+        let idempotency_key = match request {
+            Request::ReusedKey(index) => Some(format_key(index)),
+            _ => None,
+        };
+        Message { table: table_index, request, method, path, body, idempotency_key }
     }
 
     pub async fn call_node(&self, node: usize, message: &Message) -> Response {
@@ -172,6 +179,20 @@ pub fn create_http_client() -> reqwest::Result<reqwest::Client> {
     reqwest::Client::builder().no_proxy().timeout(CALL_TIMEOUT).build()
 }
 
+fn format_key(write_index: usize) -> String {
+    format!("write-{write_index}")
+}
+
+/// The first row is valid, and has an id that no write uses.
+fn encode_refused_rows(table: &Table, request: Request) -> Body {
+    let id = encode_id(table, u32::MAX.into());
+    let mut rows = vec![json!({"id": id, "vector": table.generate_row_vector(0)})];
+    if request == Request::InvalidAppend {
+        rows.push(json!({"id": id, "vector": vec![1; table.dimension + 1]}));
+    }
+    encode_json(&json!({"rows": rows}))
+}
+
 fn encode_settings(table: &Table) -> Body {
     encode_json(&json!({
         "name": table.name,
@@ -209,7 +230,9 @@ fn decode_success(table: &Table, message: &Message, body: &[u8]) -> Result<Respo
         problems: Vec<Value>,
     }
     Ok(match message.request {
-        Request::Create | Request::Rebuild => Response::Accepted,
+        Request::Create | Request::Rebuild | Request::InvalidAppend | Request::ReusedKey(_) => {
+            Response::Accepted
+        }
         Request::Write(_) if message.method == Method::DELETE => Response::Accepted,
         Request::Write(_) => Response::Commit(serde_json::from_slice(body)?),
         Request::Search(search) => Response::Answer(decode_answer(table, search, body)?),

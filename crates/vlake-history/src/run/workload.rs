@@ -145,12 +145,13 @@ impl Workload {
         Ok(paths)
     }
 
-    /// Writes, repeats writes, and searches for the rows that it has just added or hidden.
+    /// Writes, repeats writes, sends some that must be refused, and searches for the rows that it
+    /// has just added or hidden.
     pub async fn run_writer(&self, mut session: Session) -> Result<()> {
         use WriteKind::{Append, Delete, Register, Upsert};
         let mut kinds = vec![Append, Append, Upsert, Upsert, Delete, Delete];
         kinds.extend(self.store.is_some().then_some(Register));
-        let mut old_messages = Vec::new();
+        let (mut old_messages, mut acknowledged_writes) = (Vec::new(), Vec::new());
         while self.wait_for_turn(&mut session.rng, 40).await {
             let rng = &mut session.rng;
             let (table, kind) = (self.choose_table(rng), kinds[rng.random_range(0..kinds.len())]);
@@ -162,7 +163,12 @@ impl Workload {
                 if session.rng.random_bool(0.2) {
                     session.start_call(&write.message).await;
                 }
-                session.send_with_failover(&write.message).await;
+                let response = session.send_with_failover(&write.message).await;
+                if let Request::Write(index) = write.message.request
+                    && response.is_some_and(|response| response.is_success())
+                {
+                    acknowledged_writes.push((table, index));
+                }
             } else {
                 session.send_once(&write.message).await;
             }
@@ -175,6 +181,10 @@ impl Workload {
                 old_messages.push(write.message);
                 let old_message = old_messages.choose(&mut session.rng).expect("one was added");
                 session.send_once(old_message).await;
+                if let Some(&(table, index)) = acknowledged_writes.choose(&mut session.rng) {
+                    session.request_once(table, Request::ReusedKey(index)).await;
+                }
+                session.request_once(table, Request::InvalidAppend).await;
             }
         }
         Ok(())
