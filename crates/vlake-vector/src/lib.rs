@@ -20,15 +20,15 @@ pub use float::{
     ScaledCode, compute_decoded_dot, compute_decoded_squared_distance, compute_dot,
     compute_dot_f64, compute_squared_distance, compute_squared_distance_f64, get_sort_key,
 };
-pub use kernels::{InstructionSet, prefetch, vectorize};
+pub use kernels::{InstructionSet, prefetch, prefetch_line, vectorize};
 pub use kmeans::{Clustering, assign_points, train_kmeans};
 pub use matrix::{CodeMatrix, compute_mean};
 pub use panel::{Match, Panels};
 pub use principal::{compute_principal_axes, measure_axis_variances};
 pub use quantize::{QuantizedQuery, find_max_magnitude, quantize_i8, quantize_two_levels};
 pub use rotation::Rotation;
-pub use scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanCodec, ScanJob};
-pub use select::{count_greater_pairs, visit_largest};
+pub use scan_code::{BLOCK_ROW_COUNT, Bf16, Hits, LookupTables, ScanCodec, ScanJob};
+pub use select::{count_greater_pairs, select_largest, visit_bits};
 
 /// The length of every code is a multiple of this, so that no kernel has a remainder loop.
 pub const DIMENSION_ALIGNMENT: usize = 64;

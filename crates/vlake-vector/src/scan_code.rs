@@ -12,7 +12,10 @@
 
 use std::mem;
 
-use crate::{DIMENSION_ALIGNMENT, InstructionSet, compute_dot, vectorize, visit_largest};
+use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
+
+use crate::{DIMENSION_ALIGNMENT, InstructionSet, compute_dot, select_largest, vectorize, visit_bits};
 
 pub const BLOCK_ROW_COUNT: usize = 16;
 
@@ -26,6 +29,23 @@ const ONE_BIT_LEVELS: [f32; 2] = [-1.0, 1.0];
 
 /// A factor of 0 and an offset of minus infinity, which no finite threshold admits.
 const PADDING_FACTORS: u32 = f32::NEG_INFINITY.to_bits();
+
+/// The high half of an `f32`, little-endian.
+#[derive(Clone, Copy, Debug, Pod, Zeroable, Serialize, Deserialize)]
+#[repr(transparent)]
+pub struct Bf16(pub [u8; 2]);
+
+impl Bf16 {
+    #[inline]
+    pub fn round(value: f32) -> Self {
+        Self(((value.to_bits().wrapping_add(0x8000) >> 16) as u16).to_le_bytes())
+    }
+
+    #[inline(always)]
+    pub fn widen(self) -> f32 {
+        f32::from_bits(u32::from(u16::from_le_bytes(self.0)) << 16)
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct ScanCodec {
@@ -81,7 +101,7 @@ impl ScanCodec {
     }
 
     /// Appends the code of `residual` as row `row` of its cell. `compute_factors` gets the levels and
-    /// returns the row's factor and offset.
+    /// returns the row's factor and offset. Returns those as they were stored.
     pub fn push_row(
         &self,
         blocks: &mut Vec<u8>,
@@ -89,7 +109,7 @@ impl ScanCodec {
         residual: &[f32],
         levels: &mut [f32],
         compute_factors: impl FnOnce(&[f32]) -> (f32, f32),
-    ) {
+    ) -> (f32, f32) {
         let (block_size, row) = (self.get_block_size_bytes(), row % BLOCK_ROW_COUNT);
         if row == 0 {
             blocks.resize(blocks.len() + block_size - 64, 0);
@@ -106,9 +126,9 @@ impl ScanCodec {
             encode_levels::<4>(residual, TWO_BIT_THRESHOLD * deviation, levels, code_bytes);
         }
         let (factor, offset) = compute_factors(levels);
-        let round_to_bf16 = |value: f32| value.to_bits().wrapping_add(0x8000) >> 16;
-        let packed = round_to_bf16(offset) << 16 | round_to_bf16(factor);
-        factors[4 * row..][..4].copy_from_slice(&packed.to_le_bytes());
+        let (factor, offset) = (Bf16::round(factor), Bf16::round(offset));
+        factors[4 * row..][..4].copy_from_slice([factor.0, offset.0].as_flattened());
+        (factor.widen(), offset.widen())
     }
 
     pub fn create_tables(&self, query: &[f32]) -> LookupTables {
@@ -203,16 +223,20 @@ impl Hits {
         self.len = 0;
     }
 
+    pub fn get_bounds(&self) -> &[f32] {
+        &self.bounds[..self.len]
+    }
+
     /// Each hit's bound and index.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (f32, u32)> {
         self.bounds[..self.len].iter().copied().zip(self.indexes[..self.len].iter().copied())
     }
 
-    /// Replaces `batch` by the `count` hits with the highest bounds. They stay in the list with a
+    /// Replaces `batch` by about `count` hits with the highest bounds. They stay in the list with a
     /// bound of minus infinity, until [`Self::retain_at_least`] drops them.
     pub fn take_largest(&mut self, count: usize, batch: &mut Vec<(f32, u32)>) {
         batch.clear();
-        visit_largest(&self.bounds[..self.len], count, |position| {
+        visit_bits(select_largest(&self.bounds[..self.len], count), |position| {
             batch.push((0.0, position as u32))
         });
         for hit in batch {

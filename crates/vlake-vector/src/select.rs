@@ -37,31 +37,41 @@ fn pad_chunk<const N: usize>(values: &[f32], padding: f32) -> [f32; N] {
     chunk
 }
 
-/// Calls `visit` with the indexes of the `count` largest values, in increasing order. Ties go to
-/// the lower index. No value may be NaN.
-pub fn visit_largest(values: &[f32], count: usize, mut visit: impl FnMut(usize)) {
-    if count >= values.len() {
-        return (0..values.len()).for_each(visit);
-    }
-    let (threshold, greater_count) = find_threshold(values, count);
-    let mut tie_count = count - greater_count;
+/// A selection may be smaller than requested by this share, which halves the passes over the values.
+const TOLERANCE_DIVISOR: usize = 16;
+
+/// Selects the `count` largest values, or up to a sixteenth fewer. Returns a bit mask for each 64
+/// values. Ties go to the lower index. No value may be NaN.
+pub fn select_largest(values: &[f32], count: usize) -> impl Iterator<Item = u64> {
+    let (threshold, mut tie_count) = match count < values.len() {
+        true => find_threshold(values, count),
+        false => (f32::NEG_INFINITY, values.len()),
+    };
     let instruction_set = InstructionSet::get_active();
-    for (chunk_index, chunk) in values.chunks(64).enumerate() {
-        let mut mask = instruction_set.mask_at_least(chunk, threshold);
-        while mask != 0 {
-            let lane = mask.trailing_zeros() as usize;
-            mask &= mask - 1;
-            if chunk[lane] == threshold {
-                let Some(remaining_count) = tie_count.checked_sub(1) else { continue };
-                tie_count = remaining_count;
+    values.chunks(64).map(move |chunk| {
+        let mut mask = instruction_set.mask_greater(chunk, threshold);
+        if tie_count > 0 {
+            for lane in (0..chunk.len()).filter(|&lane| chunk[lane] == threshold).take(tie_count) {
+                mask |= 1 << lane;
+                tie_count -= 1;
             }
-            visit(chunk_index * 64 + lane);
+        }
+        mask
+    })
+}
+
+/// Calls `visit` with the index of each set bit, in increasing order.
+#[inline(always)]
+pub fn visit_bits(masks: impl Iterator<Item = u64>, mut visit: impl FnMut(usize)) {
+    for (mask_index, mut mask) in masks.enumerate() {
+        while mask != 0 {
+            visit(mask_index * 64 + mask.trailing_zeros() as usize);
+            mask &= mask - 1;
         }
     }
 }
 
-/// Returns a threshold and the number of values above it. That number is `count`, or is smaller
-/// and the values equal to the threshold make up the rest.
+/// Returns a threshold, and how many values that equal it are selected besides the greater ones.
 fn find_threshold(values: &[f32], count: usize) -> (f32, usize) {
     // The sort key is its own inverse.
     let get_value = |key: i64| f32::from_bits(get_sort_key(f32::from_bits(key as u32)) as u32);
@@ -72,27 +82,43 @@ fn find_threshold(values: &[f32], count: usize) -> (f32, usize) {
             keys.fold((i32::MAX, i32::MIN), |(min, max), key| (min.min(key), max.max(key)))
         },
     );
-    if count == 1 {
-        return (get_value(max_key.into()), 0);
-    }
-    // More than `count` values exceed `low`, and `high_count <= count` values exceed `high`.
-    let (mut low, mut high, mut high_count) = (i64::from(min_key) - 1, i64::from(max_key), 0);
+    // Nearly linear in the threshold for a bell-shaped distribution.
+    let get_logit = |count: usize| {
+        approximate_log(((values.len() - count) as f32 + 0.5) / (count as f32 + 0.5))
+    };
+    let min_count = count - count / TOLERANCE_DIVISOR;
+    let target_logit = get_logit(count.midpoint(min_count));
+    // `low_count > count` values exceed `low`, and `high_count <= count` values exceed `high`.
+    let (mut low, mut low_count) = (i64::from(min_key) - 1, values.len());
+    let (mut high, mut high_count) = (i64::from(max_key), 0);
     let mut step = 0;
-    while high_count < count && high - low > 1 {
-        // Halving the values converges faster; halving the keys bounds the number of steps.
-        let middle_value = get_value(low) / 2.0 + get_value(high) / 2.0;
-        let middle = if step < 16 && middle_value.is_finite() {
+    while high_count < min_count {
+        if high - low == 1 {
+            return (get_value(high), count - high_count);
+        }
+        // Interpolation converges fastest; halving the keys bounds the number of steps.
+        let share = match step < 6 {
+            true => (target_logit - get_logit(low_count)) / (get_logit(high_count) - get_logit(low_count)),
+            false => 0.5,
+        };
+        let middle_value = get_value(low) * (1.0 - share) + get_value(high) * share;
+        let middle = if step < 20 && middle_value.is_finite() {
             i64::from(get_sort_key(middle_value)).clamp(low + 1, high - 1)
         } else {
             (low + high) / 2
         };
         match InstructionSet::get_active().count_greater(values, get_value(middle)) {
-            middle_count if middle_count > count => low = middle,
+            middle_count if middle_count > count => (low, low_count) = (middle, middle_count),
             middle_count => (high, high_count) = (middle, middle_count),
         }
         step += 1;
     }
-    (get_value(high), high_count)
+    (get_value(high), 0)
+}
+
+/// A piecewise linear logarithm with an arbitrary base and offset.
+fn approximate_log(value: f32) -> f32 {
+    value.to_bits() as f32
 }
 
 #[cfg(test)]
@@ -117,10 +143,12 @@ mod tests {
             let count = rng.random_range(0..110);
             let mut expected: Vec<usize> = (0..values.len()).collect();
             expected.sort_by(|&left, &right| values[right].partial_cmp(&values[left]).unwrap());
-            expected.truncate(count);
-            expected.sort_unstable();
             let mut actual = Vec::new();
-            visit_largest(&values, count, |index| actual.push(index));
+            visit_bits(select_largest(&values, count), |index| actual.push(index));
+            let min_count = values.len().min(count - count / TOLERANCE_DIVISOR);
+            assert!((min_count..=count).contains(&actual.len()), "{count} of {values:?}");
+            expected.truncate(actual.len());
+            expected.sort_unstable();
             assert_eq!(actual, expected, "{count} of {values:?}");
         }
     }

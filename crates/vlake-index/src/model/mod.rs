@@ -38,7 +38,7 @@ pub struct IndexOptions {
 
 impl Default for IndexOptions {
     fn default() -> Self {
-        Self { cluster_row_count: 2000, cell_row_count: 80 }
+        Self { cluster_row_count: 2000, cell_row_count: 32 }
     }
 }
 

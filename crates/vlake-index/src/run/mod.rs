@@ -6,6 +6,7 @@ mod cells;
 mod directory;
 mod entry;
 mod overlay;
+mod packing;
 mod refine_section;
 mod scan_section;
 mod segment;
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 
 pub use self::blocks::{BlockDirectory, BlockInfo, BlockWriter};
-pub(crate) use self::cells::MAX_CELL_ROW_COUNT;
+pub(crate) use self::cells::{MAX_CELL_ROW_COUNT, get_centroid_share};
 pub use self::directory::{SegmentDirectory, SegmentInfo};
 pub use self::entry::{Entries, Entry};
 pub use self::overlay::Overlay;

@@ -11,8 +11,11 @@ use crate::{Entries, Entry, Model};
 /// One cluster's entries of the delta runs after a base run, scanned as one cell around the
 /// cluster's centroid. It only grows, and a clone shares the entries.
 #[derive(Clone, Default)]
+#[repr(C)]
 pub struct Overlay {
     pub(crate) blocks: Vec<u8>,
+    /// Spares the usual search a cache miss in `file_ids`.
+    last_file_id: FileId,
     file_ids: Vec<FileId>,
     /// The entries of each block.
     chunks: Vec<Arc<Entries>>,
@@ -21,14 +24,14 @@ pub struct Overlay {
 impl Overlay {
     /// Entries must come in (file_id, row) order.
     pub fn push(&mut self, model: &Model, entry: Entry<'_>) {
-        assert!(self.file_ids.last() <= Some(&entry.file_id), "entries must be sorted by file_id");
+        assert!(self.last_file_id <= entry.file_id, "entries must be sorted by file_id");
         let mut encoder = CellEncoder::new(model, entry.cluster);
-        let cell_offset = vec![0.0; encoder.codec.get_dimension()];
-        let mut coordinates = cell_offset.clone();
+        let mut coordinates = vec![0.0; encoder.codec.get_dimension()];
         let outside_squared_norm = encoder.project_entry(&entry, &mut coordinates);
         let row = self.file_ids.len();
-        encoder.push_row(&mut self.blocks, row, &cell_offset, &coordinates, outside_squared_norm);
+        encoder.push_row(&mut self.blocks, row, &coordinates, outside_squared_norm);
         self.file_ids.push(entry.file_id);
+        self.last_file_id = entry.file_id;
         if row.is_multiple_of(BLOCK_ROW_COUNT) {
             self.chunks.push(Arc::default());
         }
@@ -42,6 +45,9 @@ impl Overlay {
 
     /// The number of entries in files below `covered_end`.
     pub(crate) fn count_covered(&self, covered_end: FileId) -> usize {
+        if self.last_file_id < covered_end {
+            return self.file_ids.len();
+        }
         self.file_ids.partition_point(|&file_id| file_id < covered_end)
     }
 

@@ -28,6 +28,7 @@ pub(crate) struct RefineLayout {
 
 /// Verified bytes, not copied.
 #[derive(Clone)]
+#[repr(align(64))]
 pub struct RefineSection {
     bytes: Bytes,
     layout: RefineLayout,

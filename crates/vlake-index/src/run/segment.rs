@@ -1,13 +1,12 @@
 //! Builds a segment from entries: groups them into cells and derives their scan codes.
 
 use bytes::Bytes;
-use vlake_vector::{ScaledCode, compute_squared_distance, get_sort_key, quantize_i8, train_kmeans};
+use vlake_vector::{ScaledCode, compute_squared_distance, get_sort_key, vectorize};
 
 use super::cells::{CellEncoder, MAX_CELL_ROW_COUNT};
+use super::packing::assign_cells;
 use super::scan_section::Cell;
 use crate::{ClusterId, Entries, Entry, Model, RefineSection, ScanSection};
-
-const KMEANS_ITERATION_COUNT: usize = 8;
 
 /// A row keeps its fine code if one neighbor is within this many times the 8-bit code's error, or
 /// four are within four times that distance.
@@ -40,16 +39,10 @@ impl Segment {
         let residuals = entries.iter().map(|entry| entry.residual);
         let coordinates = model.transform.project_codes(residuals);
         let cell_count = entries.len().div_ceil(model.options.cell_row_count);
-        let clustering = train_kmeans(
-            &coordinates,
-            dimension,
-            cell_count,
-            KMEANS_ITERATION_COUNT,
-            cluster.into(),
-        );
+        let cells = assign_cells(&coordinates, dimension, cell_count, cluster.into());
         let get_coordinates = |index: usize| &coordinates[index * dimension..][..dimension];
         // The order along one axis brings near-duplicates together.
-        let mut keys: Vec<u64> = (clustering.assignments.iter().enumerate())
+        let mut keys: Vec<u64> = (cells.iter().enumerate())
             .map(|(index, &cell)| {
                 let position = get_sort_key(get_coordinates(index)[0]) as u32 ^ 1 << 31;
                 u64::from(cell) << 48 | u64::from(position) << 16 | index as u64
@@ -66,25 +59,29 @@ impl Segment {
         Self {
             cluster,
             row_count: rows.len() as u32,
-            scan: encode_cells(&mut encoder, &rows, &clustering.centroids),
+            scan: encode_cells(&mut encoder, &rows),
             refine: RefineSection::encode(&sorted_entries),
         }
     }
 }
 
-fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>], centroids: &[f32]) -> Bytes {
+fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>]) -> Bytes {
     let dimension = encoder.codec.get_dimension();
-    let (mut blocks, mut cell_offsets, mut cells) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut code, mut first_row) = (vec![0; dimension], 0);
-    let mut fine_coordinates = vec![0.0; dimension];
+    let (mut centroid_blocks, mut blocks, mut cells) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut mean, mut fine_coordinates) = (vec![0.0; dimension], vec![0.0; dimension]);
     let groups = rows.chunk_by(|left, right| left.cell == right.cell);
     for cell_rows in groups.flat_map(|group| group.chunks(MAX_CELL_ROW_COUNT)) {
-        let scale = quantize_i8(
-            &centroids[cell_rows[0].cell as usize * dimension..][..dimension],
-            &mut code,
+        let (row_count, weight) = (cell_rows.len(), 1.0 / cell_rows.len() as f32);
+        mean.fill(0.0);
+        vectorize(
+            #[inline(always)]
+            || {
+                for row in cell_rows {
+                    mean.iter_mut().zip(row.coordinates).for_each(|(mean, value)| *mean += weight * value);
+                }
+            },
         );
-        let offset = ScaledCode { scale, code: &code }.decode();
-        let first_block = (blocks.len() / encoder.codec.get_block_size_bytes()) as u16;
+        let centroid_error = encoder.begin_cell(&mut centroid_blocks, cells.len(), &mean);
         let mut squared_norm_sum = 0.0;
         for (index, row) in cell_rows.iter().enumerate() {
             let (coordinates, outside_squared_norm) = if row.entry.fine_code.is_empty() {
@@ -94,17 +91,12 @@ fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>], centroids: &[f3
                 let outside_squared_norm = encoder.project_entry(&row.entry, &mut fine_coordinates);
                 (&fine_coordinates[..], outside_squared_norm)
             };
-            squared_norm_sum +=
-                encoder.push_row(&mut blocks, index, &offset, coordinates, outside_squared_norm);
+            squared_norm_sum += encoder.push_row(&mut blocks, index, coordinates, outside_squared_norm);
         }
-        let row_count = cell_rows.len() as u16;
-        let (bias, radius) =
-            (encoder.compute_cell_bias(&offset), (squared_norm_sum / f32::from(row_count)).sqrt());
-        cells.push(Cell { scale, bias, radius, first_row, row_count, first_block });
-        cell_offsets.extend_from_slice(&code);
-        first_row += row_count;
+        let radius = (weight * squared_norm_sum - centroid_error).max(0.0).sqrt();
+        cells.push(Cell { radius, row_count });
     }
-    ScanSection::encode(blocks, &cell_offsets, &cells)
+    ScanSection::encode(centroid_blocks, &cells, &blocks)
 }
 
 /// Keeps the fine code only where 8 bits could not order a row and its neighbors in `rows`.

@@ -3,9 +3,13 @@
 //! A node's priority is the mean score of its rows plus `bonus * radius`. The bonus is how far, in
 //! radii, this query's best rows lie above the means of their nodes.
 
-use vlake_vector::{count_greater_pairs, vectorize, visit_largest};
+use vlake_vector::{count_greater_pairs, select_largest, vectorize, visit_bits};
 
 const DEFAULT_DOT_BONUS: f32 = 0.3;
+/// A smaller relative change of the bonus is not worth new priorities.
+const MIN_BONUS_CHANGE: f32 = 0.15;
+/// Ranks are estimated from this many to twice as many visited nodes.
+const RANK_SAMPLE_COUNT: usize = 128;
 
 pub(super) struct Frontier {
     /// The score of each node's centroid.
@@ -13,8 +17,11 @@ pub(super) struct Frontier {
     pub radii: Vec<f32>,
     /// The rows' mean score lies this times the squared radius below the centroid's.
     variance_weight: f32,
+    /// The one that `priorities` have.
+    bonus: Option<f32>,
     priorities: Vec<f32>,
-    is_visited: Vec<bool>,
+    /// One bit for each node.
+    visited_masks: Vec<u64>,
     visited_nodes: Vec<u32>,
     /// How many of the best nodes the search has asked for.
     pub target_count: usize,
@@ -27,7 +34,8 @@ impl Frontier {
             radii: Vec::with_capacity(capacity),
             variance_weight: if is_dot { 0.0 } else { 0.5 },
             priorities: Vec::with_capacity(capacity),
-            is_visited: Vec::with_capacity(capacity),
+            bonus: None,
+            visited_masks: Vec::with_capacity(capacity / 64),
             visited_nodes: Vec::with_capacity(capacity / 4),
             target_count: 0,
         }
@@ -56,16 +64,25 @@ impl Frontier {
     /// Without a measured bonus, nodes are ranked by their centroids; but under dot, where a wide node
     /// has no penalty to offset, by a typical bonus.
     pub fn update_priorities(&mut self, bonus: Option<f32>) {
-        self.is_visited.resize(self.scores.len(), false);
-        self.priorities.clone_from(&self.scores);
-        let default_bonus = (self.variance_weight == 0.0).then_some(DEFAULT_DOT_BONUS);
-        let Some(bonus) = bonus.or(default_bonus) else { return };
-        let variance_weight = self.variance_weight;
+        self.visited_masks.resize(self.scores.len().div_ceil(64), 0);
+        let bonus = bonus.or((self.variance_weight == 0.0).then_some(DEFAULT_DOT_BONUS));
+        let is_similar = match (bonus, self.bonus) {
+            (Some(new), Some(old)) => (new - old).abs() <= MIN_BONUS_CHANGE * old,
+            (new, old) => new == old,
+        };
+        if !is_similar {
+            self.bonus = bonus;
+            self.priorities.clear();
+        }
+        let start = self.priorities.len();
+        let (bonus, weight) = self.bonus.map_or((0.0, 0.0), |bonus| (bonus, self.variance_weight));
+        let nodes = self.scores[start..].iter().zip(&self.radii[start..]);
+        self.priorities.resize(self.scores.len(), 0.0);
         vectorize(
             #[inline(always)]
             || {
-                for (priority, radius) in self.priorities.iter_mut().zip(&self.radii) {
-                    *priority += (bonus - variance_weight * radius) * radius;
+                for (priority, (score, radius)) in self.priorities[start..].iter_mut().zip(nodes) {
+                    *priority = score + (bonus - weight * radius) * radius;
                 }
             },
         );
@@ -76,7 +93,9 @@ impl Frontier {
     /// or a run of duplicates would raise the target until all of it is scanned.
     pub fn compute_mean_rank(&self, rows: impl Iterator<Item = (f32, u32)>) -> Option<f32> {
         let get_priority = |node: u32| self.priorities[node as usize];
-        let visited: Vec<f32> = self.visited_nodes.iter().copied().map(get_priority).collect();
+        let stride = (self.visited_nodes.len() / RANK_SAMPLE_COUNT).max(1);
+        let visited_nodes = self.visited_nodes.iter().step_by(stride);
+        let visited: Vec<f32> = visited_nodes.copied().map(get_priority).collect();
         let mut ranked: Vec<f32> = Vec::with_capacity(rows.size_hint().1.unwrap_or(0));
         let mut previous_score = f32::NAN;
         for (score, node) in rows {
@@ -87,23 +106,19 @@ impl Frontier {
             previous_score = score;
         }
         (!ranked.is_empty())
-            .then(|| 1.0 + count_greater_pairs(&visited, &ranked) as f32 / ranked.len() as f32)
+            .then(|| 1.0 + (stride * count_greater_pairs(&visited, &ranked)) as f32 / ranked.len() as f32)
     }
 
     /// The unvisited nodes among the best `target_count`, in increasing order.
     pub fn find_pending(&self) -> Vec<u32> {
-        // Whether a node was visited is unpredictable, so it moves the end instead of branching.
-        let (mut pending, mut count) = (vec![0; self.target_count.min(self.scores.len())], 0);
-        visit_largest(&self.priorities, self.target_count, |node| {
-            pending[count] = node as u32;
-            count += usize::from(!self.is_visited[node]);
-        });
-        pending.truncate(count);
+        let mut pending = Vec::with_capacity(self.target_count.min(self.scores.len()));
+        let masks = select_largest(&self.priorities, self.target_count).zip(&self.visited_masks);
+        visit_bits(masks.map(|(best, visited)| best & !visited), |node| pending.push(node as u32));
         pending
     }
 
     pub fn mark_visited(&mut self, nodes: &[u32]) {
-        nodes.iter().for_each(|&node| self.is_visited[node as usize] = true);
+        nodes.iter().for_each(|node| self.visited_masks[*node as usize / 64] |= 1 << (node % 64));
         self.visited_nodes.extend_from_slice(nodes);
     }
 }

@@ -1,13 +1,12 @@
 //! Plans the rounds of one search, and collects their results.
 
 use vlake_core::Neighbor;
-use vlake_vector::{QuantizedQuery, get_sort_key};
+use vlake_vector::{QuantizedQuery, get_sort_key, vectorize};
 
 use super::frontier::Frontier;
 use super::query::Query;
 use super::round::{Candidate, CellProbe, OpenedSegment, Probe, Round, RoundResult, Sample};
 use super::stop_rule::{self, BRANCH_RULE, CELL_RULE, CLUSTER_RULE, StopRule};
-use crate::ClusterId;
 
 /// The stop rule needs this many candidates and samples, even for a smaller `k`.
 const MIN_CANDIDATE_COUNT: usize = 10;
@@ -24,8 +23,10 @@ pub struct Search {
     branches: Frontier,
     clusters: Frontier,
     cells: Frontier,
-    /// For each node of `clusters`, its id and its node in `branches`.
-    cluster_nodes: Vec<(ClusterId, u32)>,
+    /// Each visited branch, with the node of its first cluster, in that order.
+    opened_branches: Vec<(u32, u32)>,
+    /// The clusters of the first round, until their overlays are scanned.
+    deferred_clusters: Vec<u32>,
     /// The segments whose cells are the nodes of `cells`, in that order.
     segments: Vec<OpenedSegment>,
     /// Best first.
@@ -45,8 +46,9 @@ impl Search {
             router_query: QuantizedQuery::new(&query.point),
             branches: Frontier::new(is_dot, query.model.root.len()),
             clusters: Frontier::new(is_dot, 1024),
-            cells: Frontier::new(is_dot, 2048),
-            cluster_nodes: Vec::with_capacity(1024),
+            cells: Frontier::new(is_dot, 8192),
+            opened_branches: Vec::with_capacity(64),
+            deferred_clusters: Vec::new(),
             segments: Vec::with_capacity(128),
             candidates: Vec::new(),
             samples: Vec::with_capacity(256),
@@ -70,7 +72,10 @@ impl Search {
             let is_negligible = |pending: &[u32], frontier: &Frontier| {
                 pending.len() as f32 <= NEGLIGIBLE_SHARE * frontier.get_visited_count() as f32
             };
-            if !(is_negligible(&clusters, &self.clusters) && is_negligible(&cells, &self.cells)) {
+            if !(is_negligible(&clusters, &self.clusters)
+                && is_negligible(&cells, &self.cells)
+                && self.deferred_clusters.is_empty())
+            {
                 return Some(self.create_round(query, &clusters, &cells));
             }
             let levels = [&mut self.branches, &mut self.clusters, &mut self.cells];
@@ -90,13 +95,24 @@ impl Search {
     /// Takes the merged result of all probes of the last round.
     pub fn absorb(&mut self, mut result: RoundResult) {
         result.segments.sort_unstable_by_key(|segment| (segment.cluster_node, segment.ordinal));
-        for segment in result.segments {
-            let cells =
-                segment.first_cell as usize..(segment.first_cell + segment.cell_count) as usize;
-            self.segments
-                .push(OpenedSegment { first_cell: self.cells.scores.len() as u32, ..segment });
+        let is_adjacent = |left: &OpenedSegment, right: &OpenedSegment| {
+            left.first_cell + left.cell_count == right.first_cell
+        };
+        for segments in result.segments.chunk_by(is_adjacent) {
+            let (start, first_node) = (segments[0].first_cell, self.cells.scores.len() as u32);
+            self.segments.extend(segments.iter().map(|segment| OpenedSegment {
+                first_cell: segment.first_cell - start + first_node,
+                ..*segment
+            }));
+            let last = segments[segments.len() - 1];
+            let cells = start as usize..(last.first_cell + last.cell_count) as usize;
             self.cells.scores.extend_from_slice(&result.cell_scores[cells.clone()]);
-            self.cells.radii.extend_from_slice(&result.cell_radii[cells]);
+            self.cells.radii.resize(self.cells.scores.len(), 0.0);
+            let radii = self.cells.radii[first_node as usize..].iter_mut().zip(&result.cell_radii[cells]);
+            vectorize(
+                #[inline(always)]
+                || radii.for_each(|(radius, narrow)| *radius = narrow.widen()),
+            );
         }
         self.candidates.append(&mut result.candidates);
         self.candidates.sort_by(Candidate::compare_best_first);
@@ -170,7 +186,7 @@ impl Search {
         let tied_samples = other_samples.iter().filter(|sample| Some(sample.key) == last_key);
         let cluster_rows = samples.iter().map(|sample| (sample.key, sample.cluster_node));
         let branch_rows =
-            cluster_rows.clone().map(|(key, node)| (key, self.cluster_nodes[node as usize].1));
+            cluster_rows.clone().map(|(key, node)| (key, locate_cluster(&self.opened_branches, node).0));
         self.rule.measure_novelty(query, &self.cells, cell_rows.clone());
 
         if !self.branches.is_exhausted() {
@@ -178,6 +194,7 @@ impl Search {
             let branches = self.branches.find_pending();
             self.branches.mark_visited(&branches);
             for branch in branches {
+                self.opened_branches.push((branch, self.clusters.scores.len() as u32));
                 let centroids = &query.model.branches[branch as usize].clusters;
                 centroids.append_scores(
                     &self.router_query,
@@ -185,11 +202,6 @@ impl Search {
                     &mut self.clusters.scores,
                 );
                 self.clusters.radii.extend_from_slice(&centroids.radii);
-                self.cluster_nodes.extend(
-                    query.model.cluster_ids[branch as usize]
-                        .iter()
-                        .map(|&cluster| (cluster, branch)),
-                );
             }
         }
         self.rule.update_target(&CLUSTER_RULE, &mut self.clusters, cluster_rows);
@@ -199,42 +211,62 @@ impl Search {
     }
 
     fn create_round(&mut self, query: &Query<'_>, clusters: &[u32], cells: &[u32]) -> Round {
+        // The first round has no threshold, so it would refine many rows of its overlays in vain.
+        let is_first = self.clusters.get_visited_count() == 0;
+        let mut deferred_clusters = std::mem::take(&mut self.deferred_clusters).into_iter().peekable();
+        if is_first {
+            self.deferred_clusters = clusters.to_vec();
+        }
         self.clusters.mark_visited(clusters);
         self.cells.mark_visited(cells);
-        let create_probe = |node: u32, cells| {
-            let (cluster, score) =
-                (self.cluster_nodes[node as usize].0, self.clusters.scores[node as usize]);
-            Probe { cluster, node, score, cells }
+        let create_probe = |node: u32, opens, scans_overlay, cells| {
+            let (branch, child) = locate_cluster(&self.opened_branches, node);
+            let cluster = query.model.cluster_ids[branch as usize][child as usize];
+            let score = self.clusters.scores[node as usize];
+            Probe { cluster, node, score, opens, scans_overlay, cells }
         };
-        let mut probes = Vec::with_capacity(clusters.len() + cells.len().min(self.segments.len()));
-        let mut remaining_cells = cells;
+        let mut probes = Vec::with_capacity(clusters.len() + self.segments.len());
+        let mut cell_probes = Vec::with_capacity(cells.len());
+        let mut remaining_cells = cells.iter().copied().peekable();
         for segments in
             self.segments.chunk_by(|left, right| left.cluster_node == right.cluster_node)
         {
-            let mut cell_probes = Vec::new();
+            let (cluster_node, start) = (segments[0].cluster_node, cell_probes.len() as u32);
             for segment in segments {
-                let count = remaining_cells
-                    .iter()
-                    .take_while(|&&node| node < segment.first_cell + segment.cell_count)
-                    .count();
-                let nodes = remaining_cells.split_off(..count).unwrap_or_default();
-                cell_probes.extend(nodes.iter().map(|&node| CellProbe {
-                    node,
-                    segment_ordinal: segment.ordinal,
-                    cell_index: node - segment.first_cell,
-                    score: self.cells.scores[node as usize],
-                }));
+                let end = segment.first_cell + segment.cell_count;
+                while let Some(node) = remaining_cells.next_if(|&node| node < end) {
+                    cell_probes.push(CellProbe {
+                        node,
+                        segment_ordinal: segment.ordinal,
+                        cell_index: node - segment.first_cell,
+                        score: self.cells.scores[node as usize],
+                    });
+                }
             }
-            if !cell_probes.is_empty() {
-                probes.push(create_probe(segments[0].cluster_node, cell_probes));
+            while let Some(node) = deferred_clusters.next_if(|&node| node < cluster_node) {
+                probes.push(create_probe(node, false, true, 0..0));
+            }
+            let scans_overlay = deferred_clusters.next_if_eq(&cluster_node).is_some();
+            let cells = start..cell_probes.len() as u32;
+            if scans_overlay || !cells.is_empty() {
+                probes.push(create_probe(cluster_node, false, scans_overlay, cells));
             }
         }
-        probes.extend(clusters.iter().map(|&node| create_probe(node, Vec::new())));
+        probes.extend(deferred_clusters.map(|node| create_probe(node, false, true, 0..0)));
+        probes.extend(clusters.iter().map(|&node| create_probe(node, true, !is_first, 0..0)));
         Round {
             probes,
+            cells: cell_probes,
             candidate_count: self.get_candidate_count(),
             deviation_count: self.rule.get_deviation_count(query.point.len()),
             best_keys: self.candidates.iter().map(|candidate| candidate.key).collect(),
         }
     }
+}
+
+/// Returns the branch of a node of the clusters, and its index among that branch's children.
+fn locate_cluster(opened_branches: &[(u32, u32)], node: u32) -> (u32, u32) {
+    let index = opened_branches.partition_point(|&(_, first_node)| first_node <= node);
+    let (branch, first_node) = opened_branches[index - 1];
+    (branch, node - first_node)
 }

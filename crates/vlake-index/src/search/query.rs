@@ -4,22 +4,25 @@ use std::cmp::Reverse;
 
 use vlake_core::{FileId, Metric, RowIdRef};
 use vlake_vector::{
-    BLOCK_ROW_COUNT, Hits, LookupTables, QuantizedQuery, ScanJob, compute_dot, get_sort_key,
-    prefetch,
+    BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob, compute_dot, get_sort_key,
+    prefetch, prefetch_line,
 };
 
 use super::refine::{Refiner, Source};
-use super::round::{OpenedSegment, Probe, Round, RoundResult};
+use super::round::{OpenedSegment, Round, RoundResult};
 use crate::model::DistanceScale;
-use crate::run::MAX_CELL_ROW_COUNT;
+use crate::run::{MAX_CELL_ROW_COUNT, get_centroid_share};
 use crate::{Model, Overlay, RefineSection, ScanSection};
 
 /// The query's part outside the scan space meets only the little variance that rows have there, so
 /// its squared norm adds this much to a code's error, relative to the part inside.
 const OUTSIDE_ERROR_WEIGHT: f32 = 0.2;
 
-/// How many segments' cells are being fetched from RAM while one's are scored.
-const PREFETCH_SEGMENT_COUNT: usize = 2;
+/// The cell scores of this many segments stay in the L1 cache.
+const SCORED_SEGMENT_COUNT: usize = 32;
+
+/// How many parts ahead the starts of the requested cells are being fetched from RAM.
+const PREFETCH_PART_COUNT: usize = 8;
 
 /// A segment or overlay of the cluster `round.probes[probe_index]`.
 pub struct Part<'a> {
@@ -60,7 +63,6 @@ pub struct Query<'a> {
     /// `None` under dot.
     pub(super) half_squared_norm: Option<f32>,
     pub(super) distance_scale: DistanceScale,
-    scan_query: QuantizedQuery,
     /// Of the query's part outside the scan space.
     outside_squared_norm: f32,
     tables: LookupTables,
@@ -88,7 +90,6 @@ impl<'a> Query<'a> {
                 - compute_dot(&coordinates, &coordinates),
             point,
             distance_scale,
-            scan_query: QuantizedQuery::new(&coordinates),
             tables: codec.create_tables(&coordinates),
             hits: Hits::default(),
         }
@@ -103,10 +104,16 @@ impl<'a> Query<'a> {
         parts: &[Part<'_>],
         is_hidden: &dyn Fn(RowIdRef<'_>, FileId) -> bool,
     ) -> Result<RoundResult, MissingSections> {
+        for part in parts {
+            match part.rows {
+                Rows::Segment { scan, .. } => prefetch_line(scan),
+                Rows::Overlay { overlay, .. } => prefetch_line(overlay),
+            }
+        }
         let mut result = RoundResult::default();
         self.score_cells(round, parts, &mut result);
         let ScanPlan { mut jobs, sources } = self.plan_scan(round, parts);
-        result.scanned_row_count = sources.iter().map(|source| source.row_count as u64).sum();
+        result.scanned_row_count = sources.iter().map(|source| source.rows.len() as u64).sum();
 
         let mut hits = std::mem::take(&mut self.hits);
         let mut refiner = Refiner::new(self, round, parts, &sources, is_hidden);
@@ -138,87 +145,88 @@ impl<'a> Query<'a> {
     }
 
     /// Adds the cells of the clusters that the round opens to `result`.
-    fn score_cells(&self, round: &Round, parts: &[Part<'_>], result: &mut RoundResult) {
+    fn score_cells(&mut self, round: &Round, parts: &[Part<'_>], result: &mut RoundResult) {
         let mut opened = Vec::with_capacity(parts.len());
-        let mut cell_count = 0;
         for part in parts {
             let probe = &round.probes[part.probe_index];
             if let Rows::Segment { scan, .. } = part.rows
-                && probe.cells.is_empty()
+                && probe.opens
             {
                 opened.push((probe, scan));
-                cell_count += scan.get_cells().len();
             }
         }
-        result.segments.reserve(opened.len());
+        let cell_count = opened.iter().map(|(_, scan)| scan.get_radii().len()).sum();
         result.cell_scores.reserve(cell_count);
         result.cell_radii.reserve(cell_count);
-        let mut upcoming = opened.iter().map(|(_, scan)| scan.get_cell_bytes());
-        upcoming.by_ref().take(PREFETCH_SEGMENT_COUNT).for_each(prefetch);
-        let (mut products, query_scale) = (Vec::with_capacity(256), self.scan_query.get_scale());
-        for &(probe, scan) in &opened {
-            prefetch(upcoming.next().unwrap_or_default());
-            let cells = scan.get_cells();
-            products.resize(cells.len(), 0);
-            self.scan_query.multiply_rows(scan.get_cell_offsets(), &mut products);
-            result.segments.push(OpenedSegment {
-                cluster_node: probe.node,
-                ordinal: scan.ordinal,
-                first_cell: result.cell_scores.len() as u32,
-                cell_count: cells.len() as u32,
-            });
-            let scores = cells.iter().zip(&products).map(|(cell, &product)| {
-                probe.score + cell.bias + product as f32 * query_scale * cell.scale
-            });
-            result.cell_scores.extend(scores);
-            result.cell_radii.extend(cells.iter().map(|cell| cell.radius));
+        result.segments.reserve(opened.len());
+        let mut jobs = Vec::with_capacity(SCORED_SEGMENT_COUNT);
+        for batch in opened.chunks(SCORED_SEGMENT_COUNT) {
+            jobs.clear();
+            for (probe, scan) in batch {
+                let blocks = scan.get_centroid_blocks();
+                jobs.push(ScanJob { blocks, first_index: 0, base_score: probe.score, margin: 0.0 });
+                prefetch(bytemuck::cast_slice(scan.get_radii()));
+            }
+            self.hits.clear();
+            self.tables.scan(&jobs, f32::MIN, &mut self.hits);
+            result.cell_scores.extend_from_slice(self.hits.get_bounds());
+            for (probe, scan) in batch {
+                result.segments.push(OpenedSegment {
+                    cluster_node: probe.node,
+                    ordinal: scan.ordinal,
+                    first_cell: result.cell_radii.len() as u32,
+                    cell_count: scan.get_radii().len() as u32,
+                });
+                result.cell_radii.extend_from_slice(scan.get_radii());
+            }
         }
+        // The scan drops a score that is not finite, which no builder writes.
+        result.cell_scores.resize(cell_count, f32::MIN);
     }
 
     fn plan_scan<'p>(&self, round: &Round, parts: &[Part<'p>]) -> ScanPlan<'p> {
         let codec = self.model.transform.get_scan_codec();
         let block_size = codec.get_block_size_bytes();
-        let (code_error, rounding_error) =
-            (codec.get_relative_error(), self.tables.get_rounding_error());
-        let capacity = round.probes.iter().map(|probe| probe.cells.len().max(1)).sum();
+        let (code_error, centroid_share) = (codec.get_relative_error(), get_centroid_share(codec));
+        // The tables' rounding affects the scores of both the cell and the row.
+        let rounding_error = 2.0 * self.tables.get_rounding_error();
+        let capacity = round.cells.len() + round.probes.len();
         let mut plan =
             ScanPlan { jobs: Vec::with_capacity(capacity), sources: Vec::with_capacity(capacity) };
         let mut add_job = |blocks: &'p [u8], base_score: f32, source: Source| {
             let squared_distance = self.get_squared_error_scale(base_score);
-            let outside = self.outside_squared_norm.clamp(0.0, squared_distance / 2.0);
+            let outside = self.outside_squared_norm.max(0.0).min(squared_distance / 2.0);
             let distance = (squared_distance - (1.0 - OUTSIDE_ERROR_WEIGHT) * outside).sqrt();
             let margin = round.deviation_count * (code_error * distance + rounding_error);
             let first_index = (plan.jobs.len() * MAX_CELL_ROW_COUNT) as u32;
             plan.jobs.push(ScanJob { blocks, first_index, base_score, margin });
             plan.sources.push(source);
         };
-        for (part_index, part) in parts.iter().enumerate() {
-            let Probe { cells, score, .. } = &round.probes[part.probe_index];
+        for (part_index, part) in (0..).zip(parts) {
+            if let Some(Part { probe_index, rows: Rows::Segment { scan, .. } }) =
+                parts.get(part_index as usize + PREFETCH_PART_COUNT)
+                && !round.probes[*probe_index].cells.is_empty()
+            {
+                prefetch(scan.get_starts().as_flattened());
+            }
+            let probe = &round.probes[part.probe_index];
+            let cells = round.get_cells(probe);
             match part.rows {
                 Rows::Segment { scan, .. } => {
-                    for probe in cells.iter().filter(|cell| cell.segment_ordinal == scan.ordinal) {
-                        let cell = &scan.get_cells()[probe.cell_index as usize];
-                        let (first_row, row_count) = (cell.first_row.into(), cell.row_count.into());
-                        let source = Source {
-                            part_index,
-                            first_row,
-                            row_count,
-                            cell_node: Some(probe.node),
-                        };
-                        add_job(scan.get_blocks(cell, block_size), probe.score, source);
+                    for cell in cells.iter().filter(|cell| cell.segment_ordinal == scan.ordinal) {
+                        let (rows, blocks) = scan.get_cell(cell.cell_index as usize, block_size);
+                        let base_score = probe.score + centroid_share * (cell.score - probe.score);
+                        add_job(blocks, base_score, Source { part_index, rows, cell_node: Some(cell.node) });
                     }
                 }
-                Rows::Overlay { overlay, covered_end } if cells.is_empty() => {
+                Rows::Overlay { overlay, covered_end } if probe.scans_overlay => {
                     let covered_count = overlay.count_covered(covered_end);
                     for first_row in (0..covered_count).step_by(MAX_CELL_ROW_COUNT) {
                         let row_count = MAX_CELL_ROW_COUNT.min(covered_count - first_row);
                         let blocks = &overlay.blocks[first_row / BLOCK_ROW_COUNT * block_size..];
                         let blocks = &blocks[..row_count.div_ceil(BLOCK_ROW_COUNT) * block_size];
-                        add_job(
-                            blocks,
-                            *score,
-                            Source { part_index, first_row, row_count, cell_node: None },
-                        );
+                        let rows = first_row as u32..(first_row + row_count) as u32;
+                        add_job(blocks, probe.score, Source { part_index, rows, cell_node: None });
                     }
                 }
                 Rows::Overlay { .. } => {}

@@ -1,25 +1,28 @@
 //! Scores a scan's hits with their 8-bit codes, highest bound first, while they can still enter the
 //! top k.
 
+use std::ops::Range;
+
 use vlake_core::{FileId, RowIdRef};
 use vlake_vector::{
     Hits, compute_decoded_dot, compute_decoded_squared_distance, compute_dot,
-    compute_squared_distance, prefetch,
+    compute_squared_distance, prefetch, prefetch_line,
 };
 
 use super::query::{MissingSections, Part, Query, Refine, Rows};
 use super::round::{Candidate, Round, RoundResult, Sample};
-use crate::Entry;
+use crate::{Entry, RefineSection};
 use crate::run::{MAX_CELL_ROW_COUNT, RefineLayout};
 
-/// How many entries are being fetched from RAM while one is scored.
-const PREFETCH_ENTRY_COUNT: usize = 8;
+/// How many bytes of codes are being fetched from RAM while as many are scored.
+const PREFETCH_SIZE_BYTES: usize = 1024;
+/// The first batch has this many hits beyond the number of candidates.
+const EXTRA_HIT_COUNT: usize = 8;
 
 /// The rows of one scan job.
 pub(super) struct Source {
-    pub part_index: usize,
-    pub first_row: usize,
-    pub row_count: usize,
+    pub part_index: u32,
+    pub rows: Range<u32>,
     pub cell_node: Option<u32>,
 }
 
@@ -73,18 +76,16 @@ impl<'a> Refiner<'a> {
     /// to overlap its cache misses.
     pub fn refine_hits(&mut self, hits: &mut Hits) {
         let (mut batch, mut buffer) = (Vec::with_capacity(256), Vec::new());
-        let mut batch_size = self.round.candidate_count + PREFETCH_ENTRY_COUNT;
+        let mut batch_size = self.round.candidate_count + EXTRA_HIT_COUNT;
+        let group_size = PREFETCH_SIZE_BYTES / self.query.point.len() + 1;
         while hits.iter().len() > 0 {
             hits.take_largest(batch_size, &mut batch);
-            batch
-                .iter()
-                .take(PREFETCH_ENTRY_COUNT)
-                .for_each(|&(_, index)| self.prefetch_entry(index));
-            for (position, &(bound, index)) in batch.iter().enumerate() {
-                if let Some(&(_, index)) = batch.get(position + PREFETCH_ENTRY_COUNT) {
-                    self.prefetch_entry(index);
-                }
-                self.refine_hit(bound, index, &mut buffer);
+            batch.iter().for_each(|&(_, index)| self.prefetch_section(index));
+            let mut groups = batch.chunks(group_size).peekable();
+            self.prefetch_entries(groups.peek().copied());
+            while let Some(group) = groups.next() {
+                self.prefetch_entries(groups.peek().copied());
+                group.iter().for_each(|&(bound, index)| self.refine_hit(bound, index, &mut buffer));
             }
             hits.retain_at_least(self.get_threshold());
             batch_size *= 4;
@@ -113,16 +114,34 @@ impl<'a> Refiner<'a> {
             &self.sources[index as usize / MAX_CELL_ROW_COUNT],
             index as usize % MAX_CELL_ROW_COUNT,
         );
-        (row < source.row_count).then_some((source, source.first_row + row))
+        (row < source.rows.len()).then_some((source, source.rows.start as usize + row))
     }
 
     #[inline]
-    fn prefetch_entry(&self, index: u32) {
-        if let Some((source, row)) = self.locate_hit(index)
-            && let Rows::Segment { refine: Refine::Resident(section), .. } =
-                self.parts[source.part_index].rows
-        {
-            prefetch(section.get_record_bytes(row).unwrap_or_default());
+    fn get_resident_section(&self, source: &Source) -> Option<&'a RefineSection> {
+        match self.parts[source.part_index as usize].rows {
+            Rows::Segment { refine: Refine::Resident(section), .. } => Some(section),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    fn prefetch_section(&self, index: u32) {
+        let source = &self.sources[index as usize / MAX_CELL_ROW_COUNT];
+        self.get_resident_section(source).into_iter().for_each(prefetch_line);
+    }
+
+    #[inline]
+    fn prefetch_entries(&self, hits: Option<&[(f32, u32)]>) {
+        let threshold = self.get_threshold();
+        for &(_, index) in hits.unwrap_or_default().iter().filter(|hit| hit.0 >= threshold) {
+            if let Some((source, row)) = self.locate_hit(index)
+                && let Some(section) = self.get_resident_section(source)
+            {
+                prefetch(section.get_record_bytes(row).unwrap_or_default());
+                let probe = &self.round.probes[self.parts[source.part_index as usize].probe_index];
+                prefetch_line(&self.query.model.get_centroid(probe.cluster).code[0]);
+            }
         }
     }
 
@@ -132,7 +151,7 @@ impl<'a> Refiner<'a> {
         let Some((source, row)) = self.locate_hit(index).filter(|_| bound >= threshold) else {
             return;
         };
-        let part = &self.parts[source.part_index];
+        let part = &self.parts[source.part_index as usize];
         let probe = &self.round.probes[part.probe_index];
         let entry = match part.rows {
             Rows::Overlay { overlay, .. } => Some(overlay.get(row)),
@@ -145,7 +164,7 @@ impl<'a> Refiner<'a> {
             Rows::Segment { refine: Refine::Absent, .. } => None,
         };
         let Some(entry) = entry else {
-            return self.unreadable_hits.push((source.part_index, bound));
+            return self.unreadable_hits.push((source.part_index as usize, bound));
         };
         if (self.is_hidden)(entry.id, entry.file_id) {
             return;

@@ -4,17 +4,20 @@
 //! echo it.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId};
+use vlake_vector::Bf16;
 
 use crate::ClusterId;
 
-/// One step of a search. To split it among owners, clone it and retain some of the probes.
+/// One step of a search. [`Round::select`] splits it among owners.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Round {
     /// At most one for each cluster.
     pub probes: Vec<Probe>,
+    pub(super) cells: Vec<CellProbe>,
     /// The number of candidates to keep.
     pub(super) candidate_count: usize,
     /// A row's bound lies this many standard deviations above its estimate.
@@ -23,14 +26,17 @@ pub struct Round {
     pub(super) best_keys: Vec<f32>,
 }
 
-/// Without cells, *opens* the cluster: scores its cells and scans its overlay. Otherwise scans the
-/// cells, which an earlier round scored.
+/// What a round does in one cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Probe {
     pub cluster: ClusterId,
     pub(super) node: u32,
     pub(super) score: f32,
-    pub(super) cells: Vec<CellProbe>,
+    /// Whether to score the cluster's cells.
+    pub(super) opens: bool,
+    pub scans_overlay: bool,
+    /// The cells to scan, which an earlier round scored: a range of [`Round::cells`].
+    pub(super) cells: Range<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -41,12 +47,31 @@ pub(super) struct CellProbe {
     pub score: f32,
 }
 
+impl Round {
+    /// The part of the round that consists of the given probes.
+    pub fn select(&self, probe_indexes: impl IntoIterator<Item = usize>) -> Self {
+        let mut cells = Vec::new();
+        let copy_probe = |index: usize| {
+            let (probe, start) = (&self.probes[index], cells.len() as u32);
+            cells.extend_from_slice(self.get_cells(probe));
+            Probe { cells: start..cells.len() as u32, ..*probe }
+        };
+        let probes = probe_indexes.into_iter().map(copy_probe).collect();
+        Self { probes, cells, best_keys: self.best_keys.clone(), ..*self }
+    }
+
+    #[inline]
+    pub(super) fn get_cells(&self, probe: &Probe) -> &[CellProbe] {
+        &self.cells[probe.cells.start as usize..probe.cells.end as usize]
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RoundResult {
     pub(super) segments: Vec<OpenedSegment>,
     /// The centroid score and the radius of each cell of `segments`.
     pub(super) cell_scores: Vec<f32>,
-    pub(super) cell_radii: Vec<f32>,
+    pub(super) cell_radii: Vec<Bf16>,
     /// Includes every live row that belongs among the best `candidate_count`.
     pub(super) candidates: Vec<Candidate>,
     /// Includes every live row whose bound reaches the key of the last of those.

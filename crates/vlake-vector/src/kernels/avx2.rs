@@ -57,10 +57,10 @@ pub fn count_greater(values: &[f32], threshold: f32) -> usize {
 }
 
 #[target_feature(enable = "avx2")]
-pub fn mask_at_least(values: &[f32], threshold: f32) -> u64 {
+pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
     let (chunks, remainder) = values.as_chunks::<8>();
-    chunks.iter().rfold(scalar::mask_at_least(remainder, threshold), |mask, chunk| {
-        let is_selected = _mm256_cmp_ps::<_CMP_GE_OQ>(cast(*chunk), _mm256_set1_ps(threshold));
+    chunks.iter().rfold(scalar::mask_greater(remainder, threshold), |mask, chunk| {
+        let is_selected = _mm256_cmp_ps::<_CMP_GT_OQ>(cast(*chunk), _mm256_set1_ps(threshold));
         mask << 8 | _mm256_movemask_ps(is_selected) as u64
     })
 }

@@ -70,14 +70,14 @@ fn reduce_rows(sums: [__m512i; 8]) -> __m256i {
 
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl,popcnt")]
 pub fn count_greater(values: &[f32], threshold: f32) -> usize {
-    let count_chunk = |chunk| compare_chunk::<_CMP_GT_OQ>(chunk, threshold).count_ones() as usize;
+    let count_chunk = |chunk| compare_chunk(chunk, threshold).count_ones() as usize;
     let (chunks, remainder) = values.as_chunks::<16>();
     chunks.iter().fold(count_chunk(remainder), |count, chunk| count + count_chunk(chunk))
 }
 
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl")]
-pub fn mask_at_least(values: &[f32], threshold: f32) -> u64 {
-    let compare = |chunk| u64::from(compare_chunk::<_CMP_GE_OQ>(chunk, threshold));
+pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
+    let compare = |chunk| u64::from(compare_chunk(chunk, threshold));
     let (chunks, remainder) = values.as_chunks::<16>();
     chunks.iter().rfold(compare(remainder), |mask, chunk| mask << 16 | compare(chunk))
 }
@@ -85,11 +85,11 @@ pub fn mask_at_least(values: &[f32], threshold: f32) -> u64 {
 /// Compares at most 16 values with `threshold`.
 #[inline]
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl")]
-fn compare_chunk<const PREDICATE: i32>(values: &[f32], threshold: f32) -> u16 {
+fn compare_chunk(values: &[f32], threshold: f32) -> u16 {
     let mask = ((1u32 << values.len().min(16)) - 1) as u16;
     // SAFETY: a masked load reads only the lanes of `mask`, which are elements of `values`.
     let values = unsafe { _mm512_maskz_loadu_ps(mask, values.as_ptr()) };
-    _mm512_mask_cmp_ps_mask::<PREDICATE>(mask, values, _mm512_set1_ps(threshold))
+    _mm512_mask_cmp_ps_mask::<_CMP_GT_OQ>(mask, values, _mm512_set1_ps(threshold))
 }
 
 /// A word has one 128-bit lane for each code byte. After the lookups, a byte permutation gathers

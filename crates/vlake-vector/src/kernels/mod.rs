@@ -135,11 +135,11 @@ impl InstructionSet {
         dispatch!(self, count_greater(values, threshold))
     }
 
-    /// Sets bit `i` if `values[i] >= threshold`, for at most 64 values.
+    /// Sets bit `i` if `values[i] > threshold`, for at most 64 values.
     #[inline]
-    pub(crate) fn mask_at_least(self, values: &[f32], threshold: f32) -> u64 {
+    pub(crate) fn mask_greater(self, values: &[f32], threshold: f32) -> u64 {
         assert!(values.len() <= 64);
-        dispatch!(self, mask_at_least(values, threshold))
+        dispatch!(self, mask_greater(values, threshold))
     }
 
     /// Appends the rows of `jobs` whose bound is at least `threshold`.
@@ -172,13 +172,14 @@ pub fn prefetch(bytes: &[u8]) {
     }
 }
 
+/// Starts to load the cache line in which `_value` begins.
 #[inline(always)]
-fn prefetch_line(_byte: &u8) {
+pub fn prefetch_line<T>(_value: &T) {
     // SAFETY: SSE is part of x86-64, and a prefetch has no observable effect.
     #[cfg(target_arch = "x86_64")]
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(_byte).cast());
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(_value).cast());
     }
 }
 

@@ -5,7 +5,7 @@ use std::arch::aarch64::*;
 use bytemuck::cast;
 
 pub use super::scalar::{
-    apply_hadamard, count_greater, mask_at_least, multiply_rows, run_job, update_nearest,
+    apply_hadamard, count_greater, mask_greater, multiply_rows, run_job, update_nearest,
 };
 use super::{for_each_block, scalar};
 use crate::panel::Line;

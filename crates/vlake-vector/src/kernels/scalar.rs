@@ -68,8 +68,8 @@ pub fn count_greater(values: &[f32], threshold: f32) -> usize {
 }
 
 #[inline(always)]
-pub fn mask_at_least(values: &[f32], threshold: f32) -> u64 {
-    values.iter().enumerate().map(|(index, &value)| u64::from(value >= threshold) << index).sum()
+pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
+    values.iter().enumerate().map(|(index, &value)| u64::from(value > threshold) << index).sum()
 }
 
 pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {

@@ -31,7 +31,7 @@ fn comparisons_match_the_reference() {
     for length in 0..=64 {
         let values: Vec<f32> = (0..length).map(|_| rng.random_range(-3..3) as f32).collect();
         let compare = |set: InstructionSet| {
-            (set.count_greater(&values, -1.0), set.mask_at_least(&values, -1.0))
+            (set.count_greater(&values, -1.0), set.mask_greater(&values, -1.0))
         };
         for set in InstructionSet::detect_supported() {
             assert_eq!(compare(set), compare(REFERENCE), "{set:?}, {values:?}");
