@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_cluster::{Address, Service};
 use vlake_core::{Error, Priority, Result, SnapshotId};
-use vlake_index::{Model, Probe, Round, RoundResult, ShardId};
+use vlake_index::{Model, Round, RoundResult, ShardId};
 
 use crate::engine::{Context, Engine};
 use crate::fan_out::{Work, distribute_work, select_delivery};
@@ -63,12 +63,12 @@ pub(crate) async fn distribute_round(
     index: &Arc<IndexView>,
     model: &Model,
     vector: &[f32],
-    mut round: Round,
+    round: Round,
 ) -> Result<RoundResult> {
-    let probes = std::mem::take(&mut round.probes);
     let owners =
         table.shard_owners.get(context.engine, index.snapshot.get_uuid(), index.slots.len());
-    let mut shards: Vec<ShardId> = probes.iter().map(|it| model.get_shard(it.cluster)).collect();
+    let mut shards: Vec<ShardId> =
+        round.probes.iter().map(|it| model.get_shard(it.cluster)).collect();
     shards.sort_unstable();
     shards.dedup();
     let locate_shard = |shard: ShardId| {
@@ -77,7 +77,7 @@ pub(crate) async fn distribute_round(
         (shard, if is_local { &[] } else { &placement.remote_owners[..] })
     };
     let shards = shards.into_iter().map(locate_shard).collect();
-    let work = RoundWork { context, index, model, vector, round, probes };
+    let work = RoundWork { context, index, model, vector, round };
     let mut results = distribute_work(context, &work, shards, Vec::new()).await?.into_iter();
     let mut merged = results.next().unwrap_or_default();
     results.for_each(|result| merged.merge(result));
@@ -89,17 +89,12 @@ struct RoundWork<'a> {
     index: &'a Arc<IndexView>,
     model: &'a Model,
     vector: &'a [f32],
-    /// Without its `probes`.
     round: Round,
-    probes: Vec<Probe>,
 }
 
 impl RoundWork<'_> {
     fn create_round(&self, shards: &[ShardId]) -> Round {
-        let is_selected = |probe: &&Probe| shards.contains(&self.model.get_shard(probe.cluster));
-        let mut round = self.round.clone();
-        round.probes = self.probes.iter().filter(is_selected).cloned().collect();
-        round
+        self.round.select(|cluster| shards.contains(&self.model.get_shard(cluster)))
     }
 }
 

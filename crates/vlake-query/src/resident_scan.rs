@@ -94,7 +94,9 @@ impl IndexView {
                     }
                 }
             }
-            parts.extend(self.create_overlay_part(&shard.overlays, probe.cluster, probe_index));
+            if probe.scans_overlay {
+                parts.extend(self.create_overlay_part(&shard.overlays, probe.cluster, probe_index));
+            }
         }
         parts.extend(disk_segments.iter().map(|(probe_index, scan, reader)| Part {
             probe_index: *probe_index,

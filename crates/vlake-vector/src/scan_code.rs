@@ -15,7 +15,9 @@ use std::mem;
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
-use crate::{DIMENSION_ALIGNMENT, InstructionSet, compute_dot, select_largest, vectorize, visit_bits};
+use crate::{
+    DIMENSION_ALIGNMENT, InstructionSet, compute_dot, select_largest, vectorize, visit_bits,
+};
 
 pub const BLOCK_ROW_COUNT: usize = 16;
 

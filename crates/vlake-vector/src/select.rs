@@ -98,7 +98,10 @@ fn find_threshold(values: &[f32], count: usize) -> (f32, usize) {
         }
         // Interpolation converges fastest; halving the keys bounds the number of steps.
         let share = match step < 6 {
-            true => (target_logit - get_logit(low_count)) / (get_logit(high_count) - get_logit(low_count)),
+            true => {
+                (target_logit - get_logit(low_count))
+                    / (get_logit(high_count) - get_logit(low_count))
+            }
             false => 0.5,
         };
         let middle_value = get_value(low) * (1.0 - share) + get_value(high) * share;

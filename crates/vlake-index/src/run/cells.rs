@@ -125,7 +125,10 @@ impl<'a> CellEncoder<'a> {
                 / compute_dot(residual, levels).max(min_overlap).max(f32::MIN_POSITIVE);
             let centroid_term =
                 compute_dot(&self.cluster_centroid, levels) + compute_dot(cell_offset, levels);
-            (factor, self.cell_bias - self.norm_weight * (factor * centroid_term + squared_norm / 2.0))
+            (
+                factor,
+                self.cell_bias - self.norm_weight * (factor * centroid_term + squared_norm / 2.0),
+            )
         });
         (squared_norm, factors)
     }

@@ -16,11 +16,21 @@ const MAX_MOVED_ROW_COUNT: isize = 6;
 const MAX_DISTANCE_RATIO: f32 = 1.5;
 
 /// Returns the cell of each of the row-major `points`. Some cell numbers may be unused.
-pub(super) fn assign_cells(points: &[f32], dimension: usize, cell_count: usize, seed: u64) -> Vec<u32> {
-    let centroids = train_kmeans(points, dimension, cell_count, KMEANS_ITERATION_COUNT, seed).centroids;
+pub(super) fn assign_cells(
+    points: &[f32],
+    dimension: usize,
+    cell_count: usize,
+    seed: u64,
+) -> Vec<u32> {
+    let centroids =
+        train_kmeans(points, dimension, cell_count, KMEANS_ITERATION_COUNT, seed).centroids;
     let centroids = CodeMatrix::quantize(&centroids, dimension);
     let mut choices: Vec<[Match; CHOICE_COUNT]> = Vec::new();
-    Panels::quantize(points, dimension).find_nearest(&centroids, &centroids.compute_half_squared_norms(), &mut choices);
+    Panels::quantize(points, dimension).find_nearest(
+        &centroids,
+        &centroids.compute_half_squared_norms(),
+        &mut choices,
+    );
     let mut cells: Vec<u32> = choices.iter().map(|choices| choices[0].index).collect();
 
     // A positive surplus is the number of rows to give away; a negative one, of rows that fit.
@@ -34,7 +44,9 @@ pub(super) fn assign_cells(points: &[f32], dimension: usize, cell_count: usize, 
     }
 
     let mut moves = Vec::new();
-    for (row, (point, [nearest, others @ ..])) in points.chunks_exact(dimension).zip(&choices).enumerate() {
+    for (row, (point, [nearest, others @ ..])) in
+        points.chunks_exact(dimension).zip(&choices).enumerate()
+    {
         if surpluses[nearest.index as usize] > 0 {
             let half_squared_distance = compute_dot(point, point) / 2.0 - nearest.score;
             for other in others.iter().filter(|other| surpluses[other.index as usize] < 0) {

@@ -77,7 +77,9 @@ fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>]) -> Bytes {
             #[inline(always)]
             || {
                 for row in cell_rows {
-                    mean.iter_mut().zip(row.coordinates).for_each(|(mean, value)| *mean += weight * value);
+                    mean.iter_mut()
+                        .zip(row.coordinates)
+                        .for_each(|(mean, value)| *mean += weight * value);
                 }
             },
         );
@@ -91,7 +93,8 @@ fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>]) -> Bytes {
                 let outside_squared_norm = encoder.project_entry(&row.entry, &mut fine_coordinates);
                 (&fine_coordinates[..], outside_squared_norm)
             };
-            squared_norm_sum += encoder.push_row(&mut blocks, index, coordinates, outside_squared_norm);
+            squared_norm_sum +=
+                encoder.push_row(&mut blocks, index, coordinates, outside_squared_norm);
         }
         let radius = (weight * squared_norm_sum - centroid_error).max(0.0).sqrt();
         cells.push(Cell { radius, row_count });

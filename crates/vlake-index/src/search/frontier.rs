@@ -105,8 +105,9 @@ impl Frontier {
             }
             previous_score = score;
         }
-        (!ranked.is_empty())
-            .then(|| 1.0 + (stride * count_greater_pairs(&visited, &ranked)) as f32 / ranked.len() as f32)
+        (!ranked.is_empty()).then(|| {
+            1.0 + (stride * count_greater_pairs(&visited, &ranked)) as f32 / ranked.len() as f32
+        })
     }
 
     /// The unvisited nodes among the best `target_count`, in increasing order.

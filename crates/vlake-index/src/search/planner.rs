@@ -108,7 +108,8 @@ impl Search {
             let cells = start as usize..(last.first_cell + last.cell_count) as usize;
             self.cells.scores.extend_from_slice(&result.cell_scores[cells.clone()]);
             self.cells.radii.resize(self.cells.scores.len(), 0.0);
-            let radii = self.cells.radii[first_node as usize..].iter_mut().zip(&result.cell_radii[cells]);
+            let radii =
+                self.cells.radii[first_node as usize..].iter_mut().zip(&result.cell_radii[cells]);
             vectorize(
                 #[inline(always)]
                 || radii.for_each(|(radius, narrow)| *radius = narrow.widen()),
@@ -185,9 +186,10 @@ impl Search {
         let last_key = samples.last().map(|sample| sample.key);
         let tied_samples = other_samples.iter().filter(|sample| Some(sample.key) == last_key);
         let cluster_rows = samples.iter().map(|sample| (sample.key, sample.cluster_node));
-        let branch_rows =
-            cluster_rows.clone().map(|(key, node)| (key, locate_cluster(&self.opened_branches, node).0));
-        self.rule.measure_novelty(query, &self.cells, cell_rows.clone());
+        let branch_rows = cluster_rows
+            .clone()
+            .map(|(key, node)| (key, locate_cluster(&self.opened_branches, node).0));
+        self.rule.measure_novelty(query, [&self.clusters, &self.cells], samples);
 
         if !self.branches.is_exhausted() {
             self.rule.update_target(&BRANCH_RULE, &mut self.branches, branch_rows);
@@ -213,7 +215,8 @@ impl Search {
     fn create_round(&mut self, query: &Query<'_>, clusters: &[u32], cells: &[u32]) -> Round {
         // The first round has no threshold, so it would refine many rows of its overlays in vain.
         let is_first = self.clusters.get_visited_count() == 0;
-        let mut deferred_clusters = std::mem::take(&mut self.deferred_clusters).into_iter().peekable();
+        let mut deferred_clusters =
+            std::mem::take(&mut self.deferred_clusters).into_iter().peekable();
         if is_first {
             self.deferred_clusters = clusters.to_vec();
         }

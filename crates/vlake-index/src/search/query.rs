@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 
 use vlake_core::{FileId, Metric, RowIdRef};
 use vlake_vector::{
-    BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob, compute_dot, get_sort_key,
-    prefetch, prefetch_line,
+    BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob, compute_dot, get_sort_key, prefetch,
+    prefetch_line,
 };
 
 use super::refine::{Refiner, Source};
@@ -216,7 +216,11 @@ impl<'a> Query<'a> {
                     for cell in cells.iter().filter(|cell| cell.segment_ordinal == scan.ordinal) {
                         let (rows, blocks) = scan.get_cell(cell.cell_index as usize, block_size);
                         let base_score = probe.score + centroid_share * (cell.score - probe.score);
-                        add_job(blocks, base_score, Source { part_index, rows, cell_node: Some(cell.node) });
+                        add_job(
+                            blocks,
+                            base_score,
+                            Source { part_index, rows, cell_node: Some(cell.node) },
+                        );
                     }
                 }
                 Rows::Overlay { overlay, covered_end } if probe.scans_overlay => {

@@ -11,8 +11,8 @@ use vlake_vector::{
 
 use super::query::{MissingSections, Part, Query, Refine, Rows};
 use super::round::{Candidate, Round, RoundResult, Sample};
-use crate::{Entry, RefineSection};
 use crate::run::{MAX_CELL_ROW_COUNT, RefineLayout};
+use crate::{Entry, RefineSection};
 
 /// How many bytes of codes are being fetched from RAM while as many are scored.
 const PREFETCH_SIZE_BYTES: usize = 1024;

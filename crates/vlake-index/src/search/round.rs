@@ -48,15 +48,16 @@ pub(super) struct CellProbe {
 }
 
 impl Round {
-    /// The part of the round that consists of the given probes.
-    pub fn select(&self, probe_indexes: impl IntoIterator<Item = usize>) -> Self {
+    /// The part of the round that concerns the selected clusters.
+    pub fn select(&self, mut is_selected: impl FnMut(ClusterId) -> bool) -> Self {
         let mut cells = Vec::new();
-        let copy_probe = |index: usize| {
-            let (probe, start) = (&self.probes[index], cells.len() as u32);
+        let copy_probe = |probe: &Probe| {
+            let start = cells.len() as u32;
             cells.extend_from_slice(self.get_cells(probe));
             Probe { cells: start..cells.len() as u32, ..*probe }
         };
-        let probes = probe_indexes.into_iter().map(copy_probe).collect();
+        let probes =
+            self.probes.iter().filter(|probe| is_selected(probe.cluster)).map(copy_probe).collect();
         Self { probes, cells, best_keys: self.best_keys.clone(), ..*self }
     }
 

@@ -52,12 +52,18 @@ const BONUS_SAMPLE_COUNT: usize = 10;
 /// their cells.
 const NOVELTY_START: f32 = 1.45;
 const NOVELTY_END: f32 = 2.0;
+/// A cell counts with at least this share of its cluster's radius, or every query near a cell of
+/// duplicates would be novel.
+const MIN_CELL_RADIUS_RATIO: f32 = 0.5;
 
 /// A row's bound lies this many standard deviations above its estimate. A novel query has thousands
 /// of rows near its threshold; if their codes are long, more cells are a cheaper way to recall.
 const SHORT_CODE_DEVIATION_COUNT: ByNovelty = ByNovelty(2.1, 2.4);
 const LONG_CODE_DEVIATION_COUNT: ByNovelty = ByNovelty(2.1, 1.7);
 const MAX_SHORT_CODE_DIMENSION: usize = 128;
+/// Added for each doubling of the effort, so that a reference search finds the rows that the usual
+/// bound misses.
+const DEVIATION_COUNT_PER_DOUBLING: f32 = 0.2;
 
 /// Codes may cost this much recall before a query is rescored.
 const MAX_CODE_RECALL_LOSS: f32 = 0.04;
@@ -75,28 +81,30 @@ impl StopRule {
         Self { effort, cluster_count: cluster_count as f32, novelty: 0.0 }
     }
 
-    /// `best_rows` are (score, node of `cells`).
     pub fn measure_novelty(
         &mut self,
         query: &Query<'_>,
-        cells: &Frontier,
-        best_rows: impl Iterator<Item = (f32, u32)>,
+        [clusters, cells]: [&Frontier; 2],
+        best_samples: &[Sample],
     ) {
         let (mut distance_sum, mut radius_sum) = (0.0, f32::MIN_POSITIVE);
-        for (score, node) in best_rows {
-            distance_sum += query.distance_scale.get_squared_point_distance(score);
-            radius_sum += cells.radii[node as usize].powi(2);
+        for sample in best_samples {
+            let Some(cell_node) = sample.cell_node else { continue };
+            let min_radius = MIN_CELL_RADIUS_RATIO * clusters.radii[sample.cluster_node as usize];
+            distance_sum += query.distance_scale.get_squared_point_distance(sample.key);
+            radius_sum += cells.radii[cell_node as usize].max(min_radius).powi(2);
         }
         let novelty = (distance_sum / radius_sum - NOVELTY_START) / (NOVELTY_END - NOVELTY_START);
         self.novelty = if novelty > 0.0 { novelty.min(1.0) } else { 0.0 };
     }
 
     pub fn get_deviation_count(&self, dimension: usize) -> f32 {
-        self.interpolate(if dimension <= MAX_SHORT_CODE_DIMENSION {
+        let base_count = self.interpolate(if dimension <= MAX_SHORT_CODE_DIMENSION {
             SHORT_CODE_DEVIATION_COUNT
         } else {
             LONG_CODE_DEVIATION_COUNT
-        })
+        });
+        base_count + DEVIATION_COUNT_PER_DOUBLING * self.effort.log2().max(0.0)
     }
 
     /// Ranks the level's nodes and raises its target. `best_rows` are (score, node), best first.

@@ -86,8 +86,7 @@ fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neigh
     while let Some(round) = search.plan_round(&query) {
         let mut result = RoundResult::default();
         for owner in (0..request.owner_count).rev() {
-            let mut part = round.clone();
-            part.probes.retain(|probe| probe.cluster % request.owner_count == owner);
+            let part = round.select(|cluster| cluster % request.owner_count == owner);
             result.merge(scan_round(index, vector, &part, request));
         }
         search.absorb(result);
