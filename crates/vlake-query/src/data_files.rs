@@ -1,17 +1,19 @@
-//! Reads of data files that are not cached: brute force, exact distances and columns.
+//! Reads of data files: brute force, exact distances and columns.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use serde_json::{Map, Value};
 use vlake_catalog::DataFile;
 use vlake_core::{FileId, Neighbor, Priority, Result, RowIdRef};
-use vlake_table::Reader;
+use vlake_table::{DistanceFunction, Reader};
 
 use crate::engine::Context;
+use crate::loader::Item;
 use crate::table::View;
+use crate::weak_map::ObjectKey;
 
 /// The number of file records that a brute-force scan holds at once.
 const LISTED_FILE_COUNT: FileId = 1024;
@@ -73,19 +75,33 @@ pub(crate) async fn search_files(
     Ok(results)
 }
 
-/// Replaces the distances of `neighbors` by exact ones, and sorts them again.
+/// Replaces the distances of `neighbors` by exact ones, and sorts them again. The rows' vectors are
+/// cached, so that popular queries do not wait for the store.
 pub(crate) async fn rescore_neighbors(
     context: &Context<'_>,
     view: &View,
     vector: &[f32],
     neighbors: &mut [Neighbor],
 ) -> Result<()> {
-    let distances = read_rows(context, view, neighbors, |file, rows| async move {
-        view.reader.compute_distances(&file, &rows, vector).await
-    });
-    let distances = distances.await?;
-    for (neighbor, distance) in neighbors.iter_mut().zip(distances) {
-        neighbor.distance = distance;
+    let (snapshot, cache) = (&view.snapshot, &context.engine.loader.sections);
+    let function = DistanceFunction::new(snapshot.get_settings().metric, vector);
+    let paths = neighbors.iter().map(|neighbor| snapshot.get_file_path(neighbor.file_id));
+    let paths = future::try_join_all(paths).await?;
+    let mut misses = Vec::new();
+    for (neighbor, path) in neighbors.iter_mut().zip(paths) {
+        let object_key = ObjectKey { table_uuid: snapshot.get_uuid(), path: Arc::from(path) };
+        let key = (object_key, Item::Vector(neighbor.row));
+        match cache.get::<Vec<f32>>(&key) {
+            Some(row_vector) => neighbor.distance = function.compute_distance(&row_vector),
+            None => misses.push((neighbor, key)),
+        }
+    }
+    let read = |file, rows: Vec<u32>| async move { view.reader.read_vectors(&file, &rows).await };
+    let positions = misses.iter().map(|(neighbor, _)| (neighbor.file_id, neighbor.row)).collect();
+    let row_vectors = read_rows(context, view, positions, read).await?;
+    for ((neighbor, key), row_vector) in misses.into_iter().zip(row_vectors) {
+        neighbor.distance = function.compute_distance(&row_vector);
+        cache.insert(key, Arc::new(row_vector), size_of_val(vector) as u64);
     }
     neighbors.sort_by(Neighbor::compare_distance);
     Ok(())
@@ -99,33 +115,34 @@ pub(crate) async fn read_columns(
 ) -> Result<Vec<Map<String, Value>>> {
     let read =
         |file, rows: Vec<u32>| async move { view.reader.read_columns(&file, &rows, columns).await };
-    read_rows(context, view, neighbors, read).await
+    let positions = neighbors.iter().map(|neighbor| (neighbor.file_id, neighbor.row)).collect();
+    read_rows(context, view, positions, read).await
 }
 
-/// Calls `read` once for each file, and returns its values in the order of `neighbors`.
+/// Calls `read` once for each file, and returns its values in the order of `positions`.
 async fn read_rows<T, Read: Future<Output = Result<Vec<T>>>>(
     context: &Context<'_>,
     view: &View,
-    neighbors: &[Neighbor],
+    positions: Vec<(FileId, u32)>,
     read: impl Fn(DataFile, Vec<u32>) -> Read,
 ) -> Result<Vec<T>> {
     let mut indexes_by_file: BTreeMap<FileId, Vec<usize>> = BTreeMap::new();
-    for (index, neighbor) in neighbors.iter().enumerate() {
-        indexes_by_file.entry(neighbor.file_id).or_default().push(index);
+    for (index, &(file_id, _)) in positions.iter().enumerate() {
+        indexes_by_file.entry(file_id).or_default().push(index);
     }
-    let read = &read;
+    let (read, positions) = (&read, &positions);
     let mut reads = stream::iter(indexes_by_file)
         .map(|(file_id, indexes)| async move {
             let file = view.snapshot.get_file(file_id).await?;
             let budget = &context.engine.read_budget;
             let _reservation = budget.reserve(Reader::estimate_read_memory_bytes(&file)).await;
             context.count_reads(1);
-            let values = read(file, indexes.iter().map(|&index| neighbors[index].row).collect());
+            let values = read(file, indexes.iter().map(|&index| positions[index].1).collect());
             let values = values.await?;
             Result::<_>::Ok(indexes.into_iter().zip(values))
         })
         .buffer_unordered(CONCURRENT_FILE_COUNT);
-    let mut values = Vec::with_capacity(neighbors.len());
+    let mut values = Vec::with_capacity(positions.len());
     while let Some(file_values) = reads.try_next().await? {
         values.extend(file_values);
     }

@@ -85,6 +85,8 @@ pub(crate) enum Item {
     Offset(u64),
     /// A cluster's entries of these files, which follow the base run.
     Overlay(ClusterId, Range<FileId>),
+    /// The vector of this row of a data file.
+    Vector(u32),
 }
 
 #[derive(Clone)]
@@ -127,7 +129,12 @@ impl MemoryCache {
         self.0.get(key)?.value.downcast().ok()
     }
 
-    fn insert<T: Any + Send + Sync>(&self, key: (ObjectKey, Item), value: Arc<T>, size_bytes: u64) {
+    pub fn insert<T: Any + Send + Sync>(
+        &self,
+        key: (ObjectKey, Item),
+        value: Arc<T>,
+        size_bytes: u64,
+    ) {
         self.0.insert(key, CacheEntry { value, size_bytes, read_count: 0 });
     }
 

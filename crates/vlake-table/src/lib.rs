@@ -22,5 +22,5 @@ pub use ids::MAX_ID_SIZE_BYTES;
 pub use inspect::validate_vector;
 pub use options::TableOptions;
 pub use read::{EncodedBatch, Reader, RowFilter, RowStream, VectorBatch};
-pub use scan::{ExactResult, ExactSearch, LoadedFile, Residency};
+pub use scan::{DistanceFunction, ExactResult, ExactSearch, LoadedFile, Residency};
 pub use write::{RowFormat, Write, WriteObserver, WriteOutcome, Writer, validate_rows};

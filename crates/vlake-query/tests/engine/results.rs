@@ -84,6 +84,19 @@ async fn rescore_and_columns_come_from_the_data_files() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeated_rescore_reads_no_data_file() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    let request = SearchRequest::new(cluster.queries[0].clone(), K);
+    let request = SearchRequest { rescore: true, ..request };
+    let first = node.node.search(TABLE, request.clone()).await.unwrap();
+    let second = node.node.search(TABLE, request).await.unwrap();
+    assert!(first.stats.storage_read_count > 0);
+    assert_eq!(second.stats.storage_read_count, 0);
+    assert_eq!(second.results, first.results);
+}
+
+#[tokio::test(start_paused = true)]
 async fn batch_returns_what_single_searches_do() {
     let mut cluster = TestCluster::create_mixed().await;
     let node = cluster.start_node("query", Role::Query, |_| {}).await;

@@ -19,7 +19,7 @@ use vlake_storage::Store;
 
 use crate::errors::add_file_context;
 use crate::layout::{FileLayout, LAYOUT_FORMAT};
-use crate::scan::{CodeBlock, DistanceFunction};
+use crate::scan::CodeBlock;
 use crate::{ExactSearch, LoadedFile, Residency};
 pub(crate) use file::{OpenFile, Source};
 pub use stream::{EncodedBatch, RowStream, VectorBatch};
@@ -169,17 +169,9 @@ impl Reader {
         batch_results.try_fold(results, merge).await
     }
 
-    /// Returns the exact distance from `query` to each of `rows`, which may be in any order.
-    pub async fn compute_distances(
-        &self,
-        file: &DataFile,
-        rows: &[u32],
-        query: &[f32],
-    ) -> Result<Vec<f64>> {
-        let vectors =
-            points::read_vectors(self.environment.compute(), &self.open_file(file)?, rows).await?;
-        let function = DistanceFunction::new(self.metric, query);
-        Ok(vectors.iter().map(|vector| function.compute_distance(vector)).collect())
+    /// Returns the vector of each of `rows`, which may be in any order.
+    pub async fn read_vectors(&self, file: &DataFile, rows: &[u32]) -> Result<Vec<Vec<f32>>> {
+        points::read_vectors(self.environment.compute(), &self.open_file(file)?, rows).await
     }
 
     /// Returns `columns` of each of `rows`. A column that the file lacks is null.

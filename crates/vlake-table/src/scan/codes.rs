@@ -23,7 +23,7 @@ const CENTER_SAMPLE_ROW_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Residency {
-    /// About 1 byte a dimension. A search leaves a few rows to `Reader::compute_distances`.
+    /// About 1 byte a dimension. A search leaves a few rows to `Reader::read_vectors`.
     Codes,
     /// About 5 bytes a dimension. A search needs no read.
     CodesAndVectors,

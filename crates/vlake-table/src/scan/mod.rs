@@ -5,5 +5,5 @@ mod search;
 
 pub(crate) use codes::CodeBlock;
 pub use codes::{LoadedFile, Residency};
-pub(crate) use search::DistanceFunction;
+pub use search::DistanceFunction;
 pub use search::{ExactResult, ExactSearch};

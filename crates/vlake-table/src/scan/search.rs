@@ -29,7 +29,7 @@ const UNDERFLOW_TOLERANCE: f32 = 1e-30;
 const F64_TOLERANCE: f64 = 1e-12;
 
 /// Exact distances from one query, in `f64`.
-pub(crate) struct DistanceFunction<'a> {
+pub struct DistanceFunction<'a> {
     metric: Metric,
     query: &'a [f32],
     query_norm: f64,

@@ -17,11 +17,7 @@ async fn read_in_every_way(fixture: &Fixture, file: &DataFile) -> [Result<String
     [
         fixture.read_rows(file, 0..file.row_count).await.map(|rows| format!("{rows:?}")),
         fixture.read_rows(file, 280..290).await.map(|rows| format!("{rows:?}")),
-        fixture
-            .reader
-            .compute_distances(file, &[3, 399], &QUERY)
-            .await
-            .map(|distances| format!("{distances:?}")),
+        fixture.reader.read_vectors(file, &[3, 399]).await.map(|vectors| format!("{vectors:?}")),
         fixture.reader.read_columns(file, &[300], &names).await.map(|rows| format!("{rows:?}")),
     ]
 }

@@ -96,9 +96,9 @@ async fn assert_rows(fixture: &Fixture, file: &DataFile, ids: &[RowId], values: 
         assert_eq!(actual.0, ids[rows.clone()]);
         assert_eq!(actual.1, values[rows.start * DIMENSION..rows.end * DIMENSION]);
     }
-    let (rows, query) = ([599, 0, 250, 251, 0], [0.0, 0.0, 0.0, 0.0, 0.0, 0.0, -1.0]);
-    let expected = rows.map(|row| f64::from(values[row as usize * DIMENSION + 6]));
-    assert_eq!(fixture.reader.compute_distances(file, &rows, &query).await.unwrap(), expected);
+    let rows = [599, 0, 250, 251, 0];
+    let expected = rows.map(|row| &values[row as usize * DIMENSION..][..DIMENSION]);
+    assert_eq!(fixture.reader.read_vectors(file, &rows).await.unwrap(), expected);
 }
 
 #[tokio::test]

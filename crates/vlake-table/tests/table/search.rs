@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use vlake_catalog::{DataFile, TableSettings};
 use vlake_core::{Metric, Neighbor, RowId, RowIdRef};
-use vlake_table::{ExactSearch, LoadedFile, Residency, RowFormat};
+use vlake_table::{DistanceFunction, ExactSearch, LoadedFile, Residency, RowFormat};
 
 use crate::fixture::*;
 
@@ -70,9 +70,8 @@ impl Case {
         let (mut neighbors, unscored_count) = (result.neighbors, result.unscored.len());
         for neighbor in result.unscored {
             let file = &self.files[neighbor.file_id as usize];
-            let distance =
-                self.fixture.reader.compute_distances(file, &[neighbor.row], query).await.unwrap()
-                    [0];
+            let vectors = self.fixture.reader.read_vectors(file, &[neighbor.row]).await.unwrap();
+            let distance = DistanceFunction::new(self.metric, query).compute_distance(&vectors[0]);
             assert!(neighbor.distance <= distance);
             neighbors.push(Neighbor { distance, ..neighbor });
         }
