@@ -161,10 +161,10 @@ fn encode_levels<'a, const N: usize>(
     );
     let instruction_set = InstructionSet::get_active();
     for levels in levels.chunks_exact(8 * N) {
-        let mut bits = instruction_set.mask_at_least(levels, 0.0);
+        let mut bits = instruction_set.mask_greater(levels, 0.0);
         if N == 4 {
-            let is_large = instruction_set.mask_at_least(levels, large)
-                | !instruction_set.mask_at_least(levels, -small);
+            let is_large = instruction_set.mask_greater(levels, small)
+                | !instruction_set.mask_greater(levels, -large);
             bits = spread_bits(bits as u32) | spread_bits(is_large as u32) << 1;
         }
         bits.to_le_bytes().into_iter().zip(&mut code_bytes).for_each(|(bits, byte)| *byte = bits);

@@ -12,7 +12,7 @@ use super::stop_rule::{self, BRANCH_RULE, CELL_RULE, CLUSTER_RULE, StopRule};
 const MIN_CANDIDATE_COUNT: usize = 10;
 const MIN_SAMPLE_COUNT: usize = 48;
 /// A round that would add less than this share of the visited nodes is not worth its cost.
-const NEGLIGIBLE_SHARE: f32 = 0.1;
+const NEGLIGIBLE_SHARE: f32 = 0.12;
 
 /// The coordinator's state of one search:
 /// `while let Some(round) = search.plan_round(&query) { search.absorb(result of the round) }`.

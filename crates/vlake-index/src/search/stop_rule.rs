@@ -24,21 +24,21 @@ pub(super) struct LevelRule {
 struct ByNovelty(f32, f32);
 
 pub(super) const BRANCH_RULE: LevelRule = LevelRule {
-    initial: ByNovelty(4.0, 25.0),
+    initial: ByNovelty(8.0, 31.0),
     size_exponent: 0.1,
-    multiplier: ByNovelty(12.0, 26.0),
+    multiplier: ByNovelty(8.0, 39.0),
     effort_exponent: 0.5,
 };
 pub(super) const CLUSTER_RULE: LevelRule = LevelRule {
-    initial: ByNovelty(4.0, 25.0),
+    initial: ByNovelty(6.0, 38.0),
     size_exponent: 0.3,
-    multiplier: ByNovelty(15.0, 27.0),
+    multiplier: ByNovelty(15.0, 17.0),
     effort_exponent: 0.5,
 };
 pub(super) const CELL_RULE: LevelRule = LevelRule {
-    initial: ByNovelty(8.0, 90.0),
+    initial: ByNovelty(24.0, 122.0),
     size_exponent: 0.35,
-    multiplier: ByNovelty(22.0, 24.0),
+    multiplier: ByNovelty(29.0, 30.0),
     effort_exponent: 1.0,
 };
 
@@ -51,15 +51,15 @@ const BONUS_SAMPLE_COUNT: usize = 10;
 /// Novelty rises from 0 to 1 over this range of the best rows' squared distance, in squared radii of
 /// their cells.
 const NOVELTY_START: f32 = 1.45;
-const NOVELTY_END: f32 = 2.0;
+const NOVELTY_END: f32 = 2.6;
 /// A cell counts with at least this share of its cluster's radius, or every query near a cell of
 /// duplicates would be novel.
 const MIN_CELL_RADIUS_RATIO: f32 = 0.5;
 
 /// A row's bound lies this many standard deviations above its estimate. A novel query has thousands
 /// of rows near its threshold; if their codes are long, more cells are a cheaper way to recall.
-const SHORT_CODE_DEVIATION_COUNT: ByNovelty = ByNovelty(2.1, 2.4);
-const LONG_CODE_DEVIATION_COUNT: ByNovelty = ByNovelty(2.1, 1.7);
+const SHORT_CODE_DEVIATION_COUNT: ByNovelty = ByNovelty(2.3, 2.4);
+const LONG_CODE_DEVIATION_COUNT: ByNovelty = ByNovelty(2.2, 1.6);
 const MAX_SHORT_CODE_DIMENSION: usize = 128;
 /// Added for each doubling of the effort, so that a reference search finds the rows that the usual
 /// bound misses.
