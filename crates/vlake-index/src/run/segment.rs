@@ -3,10 +3,13 @@
 use bytes::Bytes;
 use vlake_vector::{ScaledCode, compute_squared_distance, get_sort_key, vectorize};
 
-use super::cells::{CellEncoder, MAX_CELL_ROW_COUNT};
+use super::cells::CellEncoder;
 use super::packing::assign_cells;
 use super::scan_section::Cell;
 use crate::{ClusterId, Entries, Entry, Model, RefineSection, ScanSection};
+
+/// k-means cannot divide identical rows. Their cell is cut, because a search counts cells, not rows.
+const MAX_BUILT_CELL_ROW_COUNT: usize = 128;
 
 /// A row keeps its fine code if one neighbor is within this many times the 8-bit code's error, or
 /// four are within four times that distance.
@@ -70,7 +73,7 @@ fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>]) -> Bytes {
     let (mut centroid_blocks, mut blocks, mut cells) = (Vec::new(), Vec::new(), Vec::new());
     let (mut mean, mut fine_coordinates) = (vec![0.0; dimension], vec![0.0; dimension]);
     let groups = rows.chunk_by(|left, right| left.cell == right.cell);
-    for cell_rows in groups.flat_map(|group| group.chunks(MAX_CELL_ROW_COUNT)) {
+    for cell_rows in groups.flat_map(|group| group.chunks(MAX_BUILT_CELL_ROW_COUNT)) {
         let (row_count, weight) = (cell_rows.len(), 1.0 / cell_rows.len() as f32);
         mean.fill(0.0);
         vectorize(

@@ -36,9 +36,9 @@ pub(super) const CLUSTER_RULE: LevelRule = LevelRule {
     effort_exponent: 0.5,
 };
 pub(super) const CELL_RULE: LevelRule = LevelRule {
-    initial: ByNovelty(24.0, 122.0),
+    initial: ByNovelty(23.0, 122.0),
     size_exponent: 0.35,
-    multiplier: ByNovelty(29.0, 30.0),
+    multiplier: ByNovelty(26.0, 30.0),
     effort_exponent: 1.0,
 };
 
