@@ -73,6 +73,9 @@ pub struct BuildOptions {
     /// The sample is drawn from one of this many equal parts of each stretch of rows, and the
     /// others are not read. See journal/rebuild-sampling.md.
     pub max_sample_stride: u32,
+    /// How often the sample is divided among the branches again, by nearest cluster, to retrain them.
+    /// See journal/cluster-quality.md.
+    pub refinement_round_count: usize,
     /// The stored rows that the model keeps as queries for calibration.
     pub sample_query_count: usize,
     /// The most clusters that are trained as a single branch.
@@ -128,7 +131,8 @@ impl Default for BuildOptions {
         Self {
             index: IndexOptions::default(),
             shard_map: ShardMap::default(),
-            centroid_sample_count: 64,
+            centroid_sample_count: 128,
+            refinement_round_count: 2,
             max_sample_stride: 4,
             sample_query_count: 256,
             max_flat_cluster_count: 256,
@@ -162,6 +166,7 @@ impl IndexerOptions {
                     cell_row_count: (cluster_row_count as usize / 4).clamp(4, 128),
                 },
                 centroid_sample_count: 16,
+                refinement_round_count: 1,
                 max_flat_cluster_count: 16,
                 min_shard_row_count: 4 * cluster_row_count,
                 preferred_task_count: 6,

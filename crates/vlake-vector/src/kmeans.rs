@@ -32,7 +32,19 @@ pub fn train_kmeans(
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let get_point = |index: usize| &points[index * dimension..][..dimension];
     let initial_indexes = rand::seq::index::sample(&mut rng, point_count, cluster_count);
-    let mut centroids: Vec<f32> = initial_indexes.iter().flat_map(get_point).copied().collect();
+    let centroids = initial_indexes.iter().map(get_point).collect::<Vec<_>>().concat();
+    refine_kmeans(points, dimension, centroids, iteration_count, rng.random())
+}
+
+/// As [`train_kmeans`], but starts from the row-major `centroids`.
+pub fn refine_kmeans(
+    points: &[f32],
+    dimension: usize,
+    mut centroids: Vec<f32>,
+    iteration_count: usize,
+    seed: u64,
+) -> Clustering {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let panels = Panels::quantize(points, dimension);
     let mut members = Members::new(points, dimension, centroids.len() / dimension);
     for remaining_count in (1..=iteration_count.max(1)).rev() {

@@ -21,7 +21,7 @@ pub use float::{
     compute_dot_f64, compute_squared_distance, compute_squared_distance_f64, get_sort_key,
 };
 pub use kernels::{InstructionSet, prefetch, prefetch_line, vectorize};
-pub use kmeans::{Clustering, assign_points, train_kmeans};
+pub use kmeans::{Clustering, assign_points, refine_kmeans, train_kmeans};
 pub use matrix::{CodeMatrix, compute_mean};
 pub use panel::{Match, Panels};
 pub use principal::{compute_principal_axes, measure_axis_variances};

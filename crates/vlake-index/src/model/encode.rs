@@ -6,12 +6,13 @@ use vlake_vector::{CodeMatrix, Match, Panels, ScaledCode, compute_dot, quantize_
 use super::Model;
 use crate::{ClusterId, Entries, Entry};
 
-/// A row is assigned to the nearest cluster of this many nearest branches.
-const BEAM_WIDTH: usize = 4;
+/// A row is assigned to the nearest cluster of this many nearest branches. See
+/// journal/cluster-quality.md.
+const BEAM_WIDTH: usize = 6;
 /// The points of a batch of this size stay in the L2 cache.
 const BATCH_SIZE_BYTES: usize = 256 << 10;
 /// With this many rows for each branch, the rows that visit a branch fill most lanes of a panel.
-const MIN_BRANCH_ROW_COUNT: usize = 16 / BEAM_WIDTH;
+const MIN_BRANCH_ROW_COUNT: usize = 4;
 
 /// A row of a data file.
 #[derive(Clone, Copy)]
@@ -53,6 +54,13 @@ impl Model {
             entries.push(Entry { cluster, file_id, row, id, residual, fine_code });
         }
         squared_error_sum
+    }
+
+    /// Returns the branch of the nearest cluster of each of the row-major `points`.
+    pub fn assign_branches(&self, points: &[f32]) -> Vec<u32> {
+        let batch_length = self.get_batch_row_count() * self.transform.get_point_dimension();
+        let clusters = points.chunks(batch_length).flat_map(|batch| self.assign_clusters(batch));
+        clusters.map(|cluster| self.locations[cluster as usize].0).collect()
     }
 
     /// Rows are clustered by Euclidean distance under every metric.

@@ -123,6 +123,10 @@ impl Model {
             + size_of_val(&self.sample_queries[..])
     }
 
+    pub fn get_branches(&self) -> &[Branch] {
+        &self.branches
+    }
+
     pub fn get_cluster_count(&self) -> usize {
         self.locations.len()
     }

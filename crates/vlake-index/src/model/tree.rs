@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 use vlake_vector::{
-    CodeMatrix, Match, Panels, QuantizedQuery, compute_mean, compute_squared_distance,
-    train_kmeans, vectorize,
+    Clustering, CodeMatrix, Match, Panels, QuantizedQuery, compute_mean, compute_squared_distance,
+    refine_kmeans, train_kmeans, vectorize,
 };
 
 use super::Transform;
 
 const KMEANS_ITERATION_COUNT: usize = 10;
+const REFINEMENT_ITERATION_COUNT: usize = 2;
 
 /// The children of one tree node. A centroid is defined as its 8-bit form.
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,13 +75,26 @@ pub struct Branch {
 
 impl Branch {
     /// Trains at most `cluster_count` clusters on the branch's sampled points: at least one, and
-    /// about 64 a cluster.
+    /// about 128 a cluster.
     pub fn train(transform: &Transform, points: &[f32], cluster_count: usize, seed: u64) -> Self {
         let dimension = transform.get_point_dimension();
-        let point_count = points.len() / dimension;
-        let center = compute_mean(points, dimension);
         let clustering =
             train_kmeans(points, dimension, cluster_count, KMEANS_ITERATION_COUNT, seed);
+        Self::new(points, dimension, &clustering)
+    }
+
+    /// Moves the centroids of the clusters to fit `points`, of which there is at least one.
+    pub fn refine(&self, points: &[f32], seed: u64) -> Self {
+        let (dimension, codes) = (self.center.len(), &self.clusters.codes);
+        let centroids = (0..self.get_cluster_count()).flat_map(|row| codes.get_row(row).decode());
+        let clustering =
+            refine_kmeans(points, dimension, centroids.collect(), REFINEMENT_ITERATION_COUNT, seed);
+        Self::new(points, dimension, &clustering)
+    }
+
+    fn new(points: &[f32], dimension: usize, clustering: &Clustering) -> Self {
+        let point_count = points.len() / dimension;
+        let center = compute_mean(points, dimension);
         let mut errors = vec![(0.0, 0.0); clustering.centroids.len() / dimension];
         let mut branch_error = 0.0;
         for (point, &cluster) in points.chunks_exact(dimension).zip(&clustering.assignments) {

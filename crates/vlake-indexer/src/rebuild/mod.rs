@@ -43,7 +43,7 @@ struct Rebuild {
     progress: ProgressReporter,
     spill_store: Arc<dyn Store>,
     /// Present if `spill_store` is in memory.
-    _spill_reservation: Option<Reservation>,
+    spill_reservation: Option<Reservation>,
 }
 
 pub async fn run_rebuilds(context: Arc<Context>) {
@@ -120,14 +120,15 @@ async fn run_steps(context: &Arc<Context>, head: &Snapshot, build: &Build) -> Re
         snapshot,
         progress,
         spill_store,
-        _spill_reservation: spill_reservation,
+        spill_reservation,
     });
 
     let file_ids = 0..rebuild.build.file_id_end;
     let task_row_count = rebuild.plan.task_row_count;
     let ranges = split_rows(&rebuild.context, file_ids, task_row_count, Boundary::Row).await?;
     let samples = rebuild.sample_rows(&ranges).await?;
-    let model_object = rebuild.train_model(samples).await?;
+    let model_object = rebuild.train_model(&samples).await?;
+    rebuild.release_samples(&samples).await?;
     let model = rebuild.context.read_model(&model_object).await?;
     let (spills, deletion_vectors) = rebuild.assign_rows(&model, &ranges).await?;
     let spills = rebuild.merge_spills(&model, spills).await?;

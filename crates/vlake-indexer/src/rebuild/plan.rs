@@ -16,7 +16,7 @@ pub(super) const PARAMETERS_FORMAT: Format =
 /// The transform is trained on at least this many rows, if the table has them.
 const MIN_SAMPLE_ROW_COUNT: usize = 8192;
 /// Neighboring rows are often alike, so the sample takes at most this share of those it reads.
-const MAX_READ_SAMPLE_RATE: f64 = 0.125;
+const MAX_READ_SAMPLE_RATE: f64 = 0.25;
 /// An upper bound on what an entry holds besides its code, with its sort key.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 /// A build of at most this many tasks is faster on one node than with claims and markers.
@@ -67,6 +67,7 @@ impl Parameters {
             ("cluster_row_count", options.index.cluster_row_count as u64, 1),
             ("cell_row_count", options.index.cell_row_count as u64, 1),
             ("centroid_sample_count", options.centroid_sample_count as u64, 1),
+            ("refinement_round_count", options.refinement_round_count as u64, 0),
             ("max_sample_stride", options.max_sample_stride.into(), 1),
             ("min_shard_row_count", options.min_shard_row_count, 1),
             ("max_shard_row_count", options.max_shard_row_count, 1),
@@ -88,7 +89,7 @@ pub struct Plan {
     pub parameters: Parameters,
     /// Whether the nodes share the tasks through the store.
     pub is_shared: bool,
-    /// A bound on the size of all samples and spills. String ids have none.
+    /// A bound on the size of the samples and spills that are held at once. String ids have none.
     pub spill_size_bytes: Option<u64>,
     /// The rows of one sample or assign task.
     pub task_row_count: u64,
@@ -138,9 +139,9 @@ impl Plan {
             compute_rate(root_row_count.min(sample_row_count).min(max_point_count));
         let sample_rate =
             if branch_count == 1 { root_sample_rate } else { compute_rate(sample_row_count) };
-        // The sample is stored twice: as drawn, and by branch.
-        let spill_size_bytes =
-            row_count * entry_size_bytes as u64 + (2 * sample_row_count * point_size_bytes) as u64;
+        // The sample is stored twice, as drawn and by branch, and is released before the spills.
+        let spill_size_bytes = (row_count * entry_size_bytes as u64)
+            .max((2 * sample_row_count * point_size_bytes) as u64);
         let spill_size_bytes = (settings.id_type == IdType::Int64).then_some(spill_size_bytes);
         Ok(Self {
             sample_stride: ((MAX_READ_SAMPLE_RATE / sample_rate) as u32)

@@ -79,6 +79,16 @@ impl Rebuild {
         .await
     }
 
+    /// Frees samples that are in memory. In the store, a late attempt of a task may still read them.
+    pub(super) async fn release_samples(&self, samples: &[Sample]) -> Result<()> {
+        if self.spill_reservation.is_some() {
+            for sample in samples {
+                self.spill_store.delete(&sample.path).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn sample_range(
         self: Arc<Self>,
         resources: Arc<Resources>,

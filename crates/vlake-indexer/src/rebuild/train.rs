@@ -3,7 +3,9 @@
 //! 1. `root` trains the transform and the branches' centroids on a small part of the sample.
 //! 2. `partition` sorts the whole sample by branch.
 //! 3. `branch` trains each branch alone, with a cluster count in proportion to its sample.
-//! 4. `model` joins the branches.
+//! 4. Steps 2 and 3 repeat. A point now goes to the branch of its nearest cluster, and training
+//!    continues from the current clusters, so that they can cross the borders between branches.
+//! 5. `model` joins the branches.
 //!
 //! A table with a single branch needs only the last step.
 
@@ -42,12 +44,38 @@ pub(super) struct Root {
     pub centroids: Vec<f32>,
 }
 
+/// What a round of training starts from.
+#[derive(Clone)]
+struct Tree {
+    root: Arc<Root>,
+    /// The result of the previous round.
+    model: Option<Arc<Model>>,
+}
+
+impl Tree {
+    fn get_dimension(&self) -> usize {
+        self.root.transform.get_point_dimension()
+    }
+
+    fn get_branch_count(&self) -> usize {
+        let root_count = self.root.centroids.len() / self.get_dimension();
+        self.model.as_ref().map_or(root_count, |model| model.get_branches().len())
+    }
+
+    fn assign_branches(&self, points: &[f32]) -> Vec<u32> {
+        match &self.model {
+            Some(model) => model.assign_branches(points),
+            None => assign_points(points, &self.root.centroids, self.get_dimension()),
+        }
+    }
+}
+
 fn create_step(name: &str, fractions: Range<f64>, task_count: usize) -> Step {
     Step { name: name.into(), phase: Phase::Train, fractions, task_count }
 }
 
 impl Rebuild {
-    pub(super) async fn train_model(self: &Arc<Self>, samples: Vec<Sample>) -> Result<ObjectRef> {
+    pub(super) async fn train_model(self: &Arc<Self>, samples: &[Sample]) -> Result<ObjectRef> {
         let samples: Arc<[Sample]> = samples.into();
         if self.plan.branch_count == 1 {
             let train = |_, resources| self.clone().train_flat_model(resources, samples.clone());
@@ -63,23 +91,35 @@ impl Rebuild {
         let groups: Vec<_> = samples
             .chunks(self.compute_group_size(samples.len()).min(max_group_size).max(1))
             .collect();
-        let partition = |index: usize, resources| {
-            self.clone().partition_samples(resources, root.clone(), groups[index].to_vec())
-        };
-        let step = create_step("partition", 0.11..0.13, groups.len());
-        let partitions: Arc<[Sample]> = self.run_step(step, partition).await?.into();
+        let round_count = 1 + self.plan.parameters.options.refinement_round_count;
+        let get_fraction = |position: f64| 0.11 + 0.08 * position / round_count as f64;
+        let mut model: Option<Arc<Model>> = None;
+        for round in 0..round_count {
+            let [start, middle, end] =
+                [0.0, 0.5, 1.0].map(|offset| get_fraction(round as f64 + offset));
+            let tree = Tree { root: root.clone(), model: model.take() };
+            let partition = |index: usize, resources| {
+                self.clone().partition_samples(resources, tree.clone(), groups[index].to_vec())
+            };
+            let step = create_step(&format!("partition-{round}"), start..middle, groups.len());
+            let partitions: Arc<[Sample]> = self.run_step(step, partition).await?.into();
 
-        let branch_count = root.centroids.len() / root.transform.get_point_dimension();
-        let group_size = self.compute_group_size(branch_count);
-        let train = |index: usize, resources| {
-            let branches = index * group_size..branch_count.min((index + 1) * group_size);
-            self.clone().train_branches(resources, root.clone(), partitions.clone(), branches)
-        };
-        let step = create_step("branch", 0.13..0.19, branch_count.div_ceil(group_size));
-        let branches: Vec<Vec<Branch>> = self.run_step(step, train).await?;
+            let branch_count = tree.get_branch_count();
+            let group_size = self.compute_group_size(branch_count);
+            let train = |index: usize, resources| {
+                let branches = index * group_size..branch_count.min((index + 1) * group_size);
+                self.clone().train_branches(resources, tree.clone(), partitions.clone(), branches)
+            };
+            let task_count = branch_count.div_ceil(group_size);
+            let step = create_step(&format!("branch-{round}"), middle..end, task_count);
+            let branches: Vec<Vec<Branch>> = self.run_step(step, train).await?;
+            self.release_samples(&partitions).await?;
+            model =
+                Some(Arc::new(self.create_model(&root, branches.into_iter().flatten().collect())));
+        }
 
-        let write =
-            |_, resources| self.clone().write_model(resources, root.clone(), branches.concat());
+        let model = model.expect("there is at least one round");
+        let write = |_, resources| self.clone().write_model(resources, model.clone());
         Ok(self.run_step(create_step("model", 0.19..0.2, 1), write).await?.remove(0))
     }
 
@@ -94,11 +134,12 @@ impl Rebuild {
         samples: Arc<[Sample]>,
     ) -> Result<ObjectRef> {
         let (root, points) = self.train_transform(&resources, &samples).await?;
-        let (root, rebuild) = (Arc::new(root), self.clone());
-        let shared_root = root.clone();
-        let branch =
-            resources.compute(move || rebuild.train_branch(&shared_root, points, 1, 0)).await;
-        self.write_model(resources, root, vec![branch]).await
+        let (tree, rebuild) = (Tree { root: Arc::new(root), model: None }, self.clone());
+        let train = move || {
+            rebuild.create_model(&tree.root, vec![rebuild.train_branch(&tree, points, 1, 0)])
+        };
+        let model = resources.compute(train).await;
+        self.write_model(resources, Arc::new(model)).await
     }
 
     async fn train_root(
@@ -146,21 +187,21 @@ impl Rebuild {
     async fn partition_samples(
         self: Arc<Self>,
         resources: Arc<Resources>,
-        root: Arc<Root>,
+        tree: Tree,
         samples: Vec<Sample>,
     ) -> Result<Sample> {
-        let dimension = root.transform.get_point_dimension();
+        let dimension = tree.get_dimension();
         let vector_dimension = self.snapshot.get_settings().dimension;
         let mut jobs = Vec::new();
         for sample in samples {
             for section in 0..sample.get_section_count() {
                 let row_count = sample.get_value_count(section) / vector_dimension;
-                let (resources, root, sample) = (resources.clone(), root.clone(), sample.clone());
+                let (resources, tree, sample) = (resources.clone(), tree.clone(), sample.clone());
                 let future = async move {
                     let vectors = sample.read_section(&*resources.spill_store, section).await?;
                     let assign = move || {
-                        let points = root.transform.apply(&vectors);
-                        (assign_points(&points, &root.centroids, dimension), points)
+                        let points = tree.root.transform.apply(&vectors);
+                        (tree.assign_branches(&points), points)
                     };
                     Ok(resources.compute(assign).await)
                 };
@@ -172,7 +213,7 @@ impl Rebuild {
         }
         let mut outputs =
             pin!(resources.run_jobs(resources.memory.get_row_job_size_bytes(), stream::iter(jobs)));
-        let mut sections = vec![Vec::new(); root.centroids.len() / dimension];
+        let mut sections = vec![Vec::new(); tree.get_branch_count()];
         while let Some(((branches, points), _reservation)) = outputs.try_next().await? {
             for (branch, point) in branches.into_iter().zip(points.chunks_exact(dimension)) {
                 sections[branch as usize].extend_from_slice(point);
@@ -185,11 +226,11 @@ impl Rebuild {
     async fn train_branches(
         self: Arc<Self>,
         resources: Arc<Resources>,
-        root: Arc<Root>,
+        tree: Tree,
         partitions: Arc<[Sample]>,
         branches: Range<usize>,
     ) -> Result<Vec<Branch>> {
-        let dimension = root.transform.get_point_dimension();
+        let dimension = tree.get_dimension();
         let capacity_bytes = resources.memory.get_cluster_job_size_bytes();
         let mut jobs = Vec::new();
         for branch in branches {
@@ -201,12 +242,12 @@ impl Rebuild {
             let size_bytes = value_count * size_of::<f32>();
             let stride = size_bytes.div_ceil(capacity_bytes);
             let (rebuild, resources) = (self.clone(), resources.clone());
-            let (root, partitions) = (root.clone(), partitions.clone());
+            let (tree, partitions) = (tree.clone(), partitions.clone());
             let future = async move {
                 let points =
                     read_sections(&resources, &partitions, branch, dimension, stride).await?;
                 Ok(resources
-                    .compute(move || rebuild.train_branch(&root, points, stride, branch))
+                    .compute(move || rebuild.train_branch(&tree, points, stride, branch))
                     .await)
             };
             jobs.push(Ok(Job { size_bytes: size_bytes / stride, future }));
@@ -221,40 +262,41 @@ impl Rebuild {
     /// `points` are every `stride`-th point of the branch's sample.
     fn train_branch(
         &self,
-        root: &Root,
+        tree: &Tree,
         mut points: Vec<f32>,
         stride: usize,
         index: usize,
     ) -> Branch {
-        let dimension = root.transform.get_point_dimension();
-        remove_duplicates(&mut points, dimension);
-        let point_count = points.len() / dimension;
-        let cluster_count = self.plan.compute_cluster_count(point_count * stride).min(point_count);
+        remove_duplicates(&mut points, tree.get_dimension());
         let seed = self.plan.parameters.seed.wrapping_add(index as u64);
-        Branch::train(&root.transform, &points, cluster_count, seed)
+        if let Some(model) = &tree.model {
+            return model.get_branches()[index].refine(&points, seed);
+        }
+        let point_count = points.len() / tree.get_dimension();
+        let cluster_count = self.plan.compute_cluster_count(point_count * stride).min(point_count);
+        Branch::train(&tree.root.transform, &points, cluster_count, seed)
+    }
+
+    fn create_model(&self, root: &Root, branches: Vec<Branch>) -> Model {
+        let options = &self.plan.parameters.options;
+        let cluster_count = branches.iter().map(Branch::get_cluster_count).sum();
+        Model::new(
+            root.transform.clone(),
+            branches,
+            options.index.clone(),
+            self.plan.compute_shard_count(cluster_count),
+            options.shard_map,
+            root.sample_queries.clone(),
+        )
     }
 
     async fn write_model(
         self: Arc<Self>,
         resources: Arc<Resources>,
-        root: Arc<Root>,
-        branches: Vec<Branch>,
+        model: Arc<Model>,
     ) -> Result<ObjectRef> {
         let path = self.create_output_path(ObjectKind::Model);
-        let encode = move || {
-            let options = &self.plan.parameters.options;
-            let cluster_count = branches.iter().map(Branch::get_cluster_count).sum();
-            let model = Model::new(
-                root.transform.clone(),
-                branches,
-                options.index.clone(),
-                self.plan.compute_shard_count(cluster_count),
-                options.shard_map,
-                root.sample_queries.clone(),
-            );
-            model.encode()
-        };
-        let bytes = resources.compute(encode).await;
+        let bytes = resources.compute(move || model.encode()).await;
         let size_bytes = bytes.len() as u64;
         resources.store.put(&path, bytes).await?;
         Ok(ObjectRef { path, size_bytes })
