@@ -97,8 +97,8 @@ impl ScanSection {
     /// The cell's rows in the refine section, and its blocks.
     #[inline]
     pub(crate) fn get_cell(&self, index: usize, block_size_bytes: usize) -> (Range<u32>, &[u8]) {
-        let [(first_row, first_block), (row_end, block_end)] =
-            [index, index + 1].map(|index| self.get_start(index));
+        let (first_row, first_block) = self.get_start(index);
+        let (row_end, block_end) = self.get_start(index + 1);
         let blocks = &self.bytes[self.blocks_start as usize..];
         let blocks = &blocks[first_block * block_size_bytes..block_end * block_size_bytes];
         (first_row as u32..row_end as u32, blocks)

@@ -115,6 +115,10 @@ impl Search {
                 || radii.for_each(|(radius, narrow)| *radius = narrow.widen()),
             );
         }
+        self.scanned_row_count += result.scanned_row_count;
+        if result.samples.is_empty() {
+            return;
+        }
         self.candidates.append(&mut result.candidates);
         self.candidates.sort_by(Candidate::compare_best_first);
         self.candidates.truncate(self.get_candidate_count());
@@ -123,7 +127,6 @@ impl Search {
             self.samples.retain(|sample| sample.bound >= last.key);
         }
         self.sort_best_samples();
-        self.scanned_row_count += result.scanned_row_count;
     }
 
     pub fn get_probed_cluster_count(&self) -> usize {
@@ -222,12 +225,15 @@ impl Search {
         }
         self.clusters.mark_visited(clusters);
         self.cells.mark_visited(cells);
-        let create_probe = |node: u32, opens, scans_overlay, cells| {
+        let find_cluster = |node: u32| {
             let (branch, child) = locate_cluster(&self.opened_branches, node);
-            let cluster = query.model.cluster_ids[branch as usize][child as usize];
+            query.model.cluster_ids[branch as usize][child as usize]
+        };
+        let create_probe = |cluster, node: u32, opens, scans_overlay, cells| {
             let score = self.clusters.scores[node as usize];
             Probe { cluster, node, score, opens, scans_overlay, cells }
         };
+        let probe_overlay = |node| create_probe(find_cluster(node), node, false, true, 0..0);
         let mut probes = Vec::with_capacity(clusters.len() + self.segments.len());
         let mut cell_probes = Vec::with_capacity(cells.len());
         let mut remaining_cells = cells.iter().copied().peekable();
@@ -247,16 +253,26 @@ impl Search {
                 }
             }
             while let Some(node) = deferred_clusters.next_if(|&node| node < cluster_node) {
-                probes.push(create_probe(node, false, true, 0..0));
+                probes.push(probe_overlay(node));
             }
             let scans_overlay = deferred_clusters.next_if_eq(&cluster_node).is_some();
             let cells = start..cell_probes.len() as u32;
             if scans_overlay || !cells.is_empty() {
-                probes.push(create_probe(cluster_node, false, scans_overlay, cells));
+                probes.push(create_probe(
+                    segments[0].cluster,
+                    cluster_node,
+                    false,
+                    scans_overlay,
+                    cells,
+                ));
             }
         }
-        probes.extend(deferred_clusters.map(|node| create_probe(node, false, true, 0..0)));
-        probes.extend(clusters.iter().map(|&node| create_probe(node, true, !is_first, 0..0)));
+        probes.extend(deferred_clusters.map(probe_overlay));
+        probes.extend(
+            clusters
+                .iter()
+                .map(|&node| create_probe(find_cluster(node), node, true, !is_first, 0..0)),
+        );
         Round {
             probes,
             cells: cell_probes,

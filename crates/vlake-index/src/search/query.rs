@@ -18,6 +18,9 @@ use crate::{Model, Overlay, RefineSection, ScanSection};
 /// its squared norm adds this much to a code's error, relative to the part inside.
 const OUTSIDE_ERROR_WEIGHT: f32 = 0.2;
 
+/// A round without a threshold refines its hits after this many of its nearest cells.
+const BATCH_ENDS: [usize; 3] = [4, 40, 1000];
+
 /// The cell scores of this many segments stay in the L1 cache.
 const SCORED_SEGMENT_COUNT: usize = 32;
 
@@ -118,20 +121,24 @@ impl<'a> Query<'a> {
         let mut hits = std::mem::take(&mut self.hits);
         let mut refiner = Refiner::new(self, round, parts, &sources, is_hidden);
         // Until there is a threshold, every row is a hit, so the nearest cells go first, alone.
-        let mut batch_size = jobs.len();
+        let mut batch_ends = vec![jobs.len()];
         if !refiner.has_threshold() {
-            jobs.sort_unstable_by_key(|job| Reverse(get_sort_key(job.base_score)));
-            batch_size = 2;
+            for end in BATCH_ENDS.into_iter().rev() {
+                let jobs = &mut jobs[..batch_ends[batch_ends.len() - 1]];
+                if end < jobs.len() {
+                    jobs.select_nth_unstable_by_key(end, |job| {
+                        Reverse(get_sort_key(job.base_score))
+                    });
+                    batch_ends.push(end);
+                }
+            }
         }
-        let mut remaining_jobs = jobs.as_slice();
-        while let Some(batch) = remaining_jobs
-            .split_off(..batch_size.min(remaining_jobs.len()))
-            .filter(|batch| !batch.is_empty())
-        {
+        let mut start = 0;
+        for end in batch_ends.into_iter().rev() {
             hits.clear();
-            self.tables.scan(batch, refiner.get_threshold(), &mut hits);
+            self.tables.scan(&jobs[start..end], refiner.get_threshold(), &mut hits);
             refiner.refine_hits(&mut hits);
-            batch_size *= 6;
+            start = end;
         }
         let result = refiner.finish(result);
         self.hits = hits;
@@ -172,6 +179,7 @@ impl<'a> Query<'a> {
             result.cell_scores.extend_from_slice(self.hits.get_bounds());
             for (probe, scan) in batch {
                 result.segments.push(OpenedSegment {
+                    cluster: probe.cluster,
                     cluster_node: probe.node,
                     ordinal: scan.ordinal,
                     first_cell: result.cell_radii.len() as u32,

@@ -82,6 +82,7 @@ pub struct RoundResult {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct OpenedSegment {
+    pub cluster: ClusterId,
     pub cluster_node: u32,
     pub ordinal: u32,
     pub first_cell: u32,

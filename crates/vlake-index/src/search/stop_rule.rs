@@ -47,6 +47,8 @@ const RANK_EXPONENT: ByNovelty = ByNovelty(0.7, 0.85);
 /// The rows at the end of a scan lie farther above their nodes' means than the best rows do.
 const BONUS_FACTOR: f32 = 1.35;
 const BONUS_SAMPLE_COUNT: usize = 10;
+/// A novel query uses an effort above 1 to this power.
+const NOVEL_EFFORT_EXPONENT: f32 = 0.7;
 
 /// Novelty rises from 0 to 1 over this range of the best rows' squared distance, in squared radii of
 /// their cells.
@@ -121,8 +123,9 @@ impl StopRule {
             self.interpolate(rule.multiplier) * mean_rank.powf(self.interpolate(RANK_EXPONENT));
         let initial_count =
             self.interpolate(rule.initial) * self.cluster_count.powf(rule.size_exponent);
-        // Calibration on stored rows does not show that a novel query can do with less.
-        let effort = self.effort.max(self.effort.powf(1.0 - self.novelty));
+        // Calibration on stored rows says little about a novel query, and never that it needs less.
+        let novel_exponent = if self.effort > 1.0 { NOVEL_EFFORT_EXPONENT } else { 0.0 };
+        let effort = self.effort.powf(1.0 + self.novelty * (novel_exponent - 1.0));
         let target_count = ranked_count.max(initial_count) * effort.powf(rule.effort_exponent);
         frontier.target_count = frontier.target_count.max(target_count.ceil() as usize);
     }
