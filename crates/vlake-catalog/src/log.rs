@@ -278,7 +278,14 @@ impl Log {
 
     async fn read_root(&self, checkpoint: &CheckpointRef) -> Result<State> {
         if let Some(root) = &checkpoint.root {
-            return self.objects.read(root).await;
+            let state: State = self.objects.read(root).await?;
+            if state.id != checkpoint.snapshot || !state.is_consistent() {
+                let id = checkpoint.snapshot;
+                return Err(Error::corrupt(format!(
+                    "{root} is not a valid state of snapshot {id}"
+                )));
+            }
+            return Ok(state);
         }
         let entry = LoadedEntry { entry: self.read(checkpoint.snapshot).await?, commands: vec![] };
         let state = self.apply_entry(None, &entry).await?;

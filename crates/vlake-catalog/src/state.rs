@@ -99,6 +99,21 @@ impl State {
         }
     }
 
+    /// Whether a decoded root has the invariants that readers index by.
+    pub fn is_consistent(&self) -> bool {
+        let chunk_end = self.file_chunks.iter().try_fold(0, |start, FileChunk { file_ids, .. }| {
+            (file_ids.start == start && !file_ids.is_empty()).then_some(file_ids.end)
+        });
+        let file_count = chunk_end.map(|end| end as usize + self.tail_files.len());
+        file_count == Some(self.next_file_id as usize)
+            && self.identity.settings.validate().is_ok()
+            && self.generation.as_ref().is_none_or(|generation| {
+                generation.search_effort > 0.0
+                    && !generation.bases.is_empty()
+                    && generation.get_covered_end() <= self.next_file_id
+            })
+    }
+
     pub fn get_namespace(&self) -> Namespace<'_> {
         Namespace { table: &self.identity.name, created_snapshot: self.identity.created_snapshot }
     }

@@ -80,12 +80,12 @@ impl IndexView {
         let object = &self.generation.model;
         let decode = |bytes: bytes::Bytes| context.compute(move || Model::decode(&bytes));
         let model = context.engine.loader.read(&object.path, 0..object.size_bytes, decode).await?;
-        if model.get_shard_count() != self.slots.len() {
+        let actual = (model.get_shard_count(), model.get_dimension());
+        let expected = (self.slots.len(), self.snapshot.get_settings().dimension);
+        if actual != expected {
             return Err(Error::corrupt(format!(
-                "model {:?} has shard_count {}, but its generation has {} base runs",
-                object.path,
-                model.get_shard_count(),
-                self.slots.len()
+                "model {:?} has shard_count and dimension {actual:?}, not {expected:?}",
+                object.path
             )));
         }
         Ok(Arc::new(model))

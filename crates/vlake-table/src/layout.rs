@@ -7,7 +7,9 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use vlake_catalog::DataFile;
 use vlake_core::envelope::Format;
+use vlake_core::{Error, MAX_DIMENSION, Result};
 
 use crate::page::{Codec, ColumnType, ValueType};
 
@@ -67,6 +69,16 @@ pub(crate) struct PageRange {
 }
 
 impl FileLayout {
+    pub fn decode(file: &DataFile) -> Result<Self> {
+        let layout: Self = LAYOUT_FORMAT.decode(&file.layout)?;
+        let is_valid = (1..=u64::from(u32::MAX)).contains(&layout.block_size_bytes)
+            && layout.checksums.len() as u64 == file.size_bytes.div_ceil(layout.block_size_bytes)
+            && layout.ids.values_per_row == 1
+            && [&layout.ids, &layout.vectors].iter().all(|column| column.is_consistent(file));
+        let create_error = || Error::corrupt("file layout does not match its size or row count");
+        is_valid.then_some(layout).ok_or_else(create_error)
+    }
+
     /// Widens `range` to whole blocks.
     pub fn align_range(&self, range: &Range<u64>, file_size_bytes: u64) -> Range<u64> {
         let start = range.start - range.start % self.block_size_bytes;
@@ -75,6 +87,24 @@ impl FileLayout {
 }
 
 impl ColumnLayout {
+    /// Whether the extents lie in `file` and hold each of its values once.
+    fn is_consistent(&self, file: &DataFile) -> bool {
+        let is_inside = |PageRange { range, memory_bytes, .. }: &PageRange| {
+            range.start < range.end && range.end <= file.size_bytes && *memory_bytes < 1 << 48
+        };
+        let value_end = self.extents.iter().try_fold(0, |start, Extent { values, content }| {
+            let is_inside = match content {
+                ExtentContent::Plain { offset } => *offset <= file.size_bytes,
+                ExtentContent::Pages { pages, dictionary } => {
+                    dictionary.iter().chain([pages]).all(is_inside)
+                }
+            };
+            (is_inside && values.start == start && start <= values.end).then_some(values.end)
+        });
+        (1..=MAX_DIMENSION as u64).contains(&self.values_per_row)
+            && value_end == Some(self.get_values(&(0..file.row_count)).end)
+    }
+
     pub fn get_values(&self, rows: &Range<u32>) -> Range<u64> {
         u64::from(rows.start) * self.values_per_row..u64::from(rows.end) * self.values_per_row
     }

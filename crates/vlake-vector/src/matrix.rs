@@ -74,6 +74,12 @@ impl CodeMatrix {
         self.scales.len()
     }
 
+    /// Checks a deserialized matrix.
+    pub fn has_shape(&self, row_count: usize, dimension: usize) -> bool {
+        (self.dimension, self.scales.len(), self.sums.len()) == (dimension, row_count, row_count)
+            && self.codes.len() == row_count * dimension
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.codes.len() + size_of_val(self.scales.as_slice()) + size_of_val(self.sums.as_slice())
     }

@@ -30,6 +30,10 @@ impl Rotation {
         }
     }
 
+    pub fn has_dimension(&self, dimension: usize) -> bool {
+        self.signs.len() == ROUND_COUNT * dimension
+    }
+
     /// Rounds alternate between the longest power-of-two prefix and suffix. If that is not the
     /// whole vector, they also mix its two halves.
     pub fn apply(&self, vector: &mut [f32]) {

@@ -12,8 +12,8 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
-use vlake_core::Result;
 use vlake_core::envelope::Format;
+use vlake_core::{Error, Result};
 use vlake_vector::ScaledCode;
 
 pub use self::encode::SourceRow;
@@ -111,7 +111,29 @@ impl Model {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        FORMAT.decode(bytes)
+        let model = Some(FORMAT.decode(bytes)?).filter(Self::is_consistent);
+        model.ok_or_else(|| Error::corrupt("index model has parts that do not fit together"))
+    }
+
+    fn is_consistent(&self) -> bool {
+        let dimension = self.transform.get_point_dimension();
+        let is_branch_valid = |(index, (branch, ids)): (u32, (&Branch, &Vec<ClusterId>))| {
+            let is_located = |(child, id): (u32, &ClusterId)| {
+                self.locations.get(*id as usize) == Some(&(index, child))
+            };
+            branch.clusters.has_shape(ids.len(), dimension) && (0..).zip(ids).all(is_located)
+        };
+        self.transform.is_consistent()
+            && self.root.has_shape(self.branches.len(), dimension)
+            && self.cluster_ids.len() == self.branches.len()
+            && (0..).zip(self.branches.iter().zip(&self.cluster_ids)).all(is_branch_valid)
+            && self.cluster_ids.iter().map(Vec::len).sum::<usize>() == self.locations.len()
+            && (1..=self.locations.len()).contains(&self.shard_count)
+    }
+
+    /// Of the table's vectors.
+    pub fn get_dimension(&self) -> usize {
+        self.transform.get_dimension()
     }
 
     /// Approximately.

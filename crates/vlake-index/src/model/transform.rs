@@ -5,7 +5,7 @@
 //! is the subspace in which points vary most around their centroids; cells and scan codes live there.
 
 use serde::{Deserialize, Serialize};
-use vlake_core::Metric;
+use vlake_core::{MAX_DIMENSION, Metric};
 use vlake_vector::{
     CodeMatrix, DIMENSION_ALIGNMENT, Panels, QuantizedQuery, Rotation, ScaledCode, ScanCodec,
     compute_dot, compute_dot_f64, compute_principal_axes, measure_axis_variances, train_kmeans,
@@ -71,6 +71,19 @@ impl Transform {
             Self { metric, center, scale, typical_norm, rotation, projection: None };
         transform.projection = transform.train_projection(sample, seed);
         transform
+    }
+
+    pub(super) fn is_consistent(&self) -> bool {
+        let dimension = self.get_point_dimension();
+        let is_projection_valid = |axes: &CodeMatrix| {
+            let count = axes.get_row_count();
+            (1..=MAX_SCAN_DIMENSION).contains(&count)
+                && count.is_multiple_of(DIMENSION_ALIGNMENT)
+                && axes.has_shape(count, dimension)
+        };
+        (1..=MAX_DIMENSION).contains(&dimension)
+            && self.rotation.has_dimension(dimension)
+            && self.projection.as_ref().is_none_or(is_projection_valid)
     }
 
     pub fn get_dimension(&self) -> usize {

@@ -30,6 +30,11 @@ impl Centroids {
         self.radii.len()
     }
 
+    pub(super) fn has_shape(&self, count: usize, dimension: usize) -> bool {
+        (self.len(), self.half_squared_norms.len()) == (count, count)
+            && self.codes.has_shape(count, dimension)
+    }
+
     pub(super) fn find_nearest<const N: usize>(
         &self,
         points: &Panels,

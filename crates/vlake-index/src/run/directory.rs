@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vlake_core::Result;
 use vlake_core::envelope::Format;
+use vlake_core::{Error, Result};
 
 use crate::{ClusterId, Segment};
 
@@ -49,7 +49,18 @@ impl SegmentDirectory {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        Ok(Self { segments: FORMAT.decode(bytes)? })
+        let segments: Vec<SegmentInfo> = FORMAT.decode(bytes)?;
+        let is_valid = |SegmentInfo { scan, refine, .. }: &SegmentInfo| {
+            !scan.is_empty() && scan.end == refine.start && !refine.is_empty()
+        };
+        let are_ordered = |[first, next]: &[SegmentInfo; 2]| {
+            (first.cluster, first.ordinal) < (next.cluster, next.ordinal)
+                && first.refine.end == next.scan.start
+        };
+        if !(segments.iter().all(is_valid) && segments.array_windows().all(are_ordered)) {
+            return Err(Error::corrupt("segment directory has segments that are not adjacent"));
+        }
+        Ok(Self { segments })
     }
 
     pub fn get_segments(&self) -> &[SegmentInfo] {

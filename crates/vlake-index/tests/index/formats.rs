@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng};
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{ErrorKind, Metric, Result, RowId};
 use vlake_index::{
-    BlockDirectory, BlockWriter, Entries, Entry, Model, RefineSection, ScanSection,
+    BlockDirectory, BlockWriter, Entries, Entry, Model, Query, RefineSection, ScanSection, Search,
     SegmentDirectory, ShardMap,
 };
 
@@ -100,7 +100,12 @@ fn decoders_report_damage_without_panicking() {
     let first_block = BlockDirectory::decode(&block_directory).unwrap().get_blocks(0..1)[0].clone();
     let index = Index::build(model, &entries, u32::MAX);
     let (model, info) = (&index.model, &index.segments[0].info);
-    check_decoder(&model.encode(), |bytes| Model::decode(&bytes).map(drop));
+    check_decoder(&model.encode(), |bytes| {
+        let model = Model::decode(&bytes)?;
+        let query = Query::new(&model, &vec![1.0; model.get_dimension()]);
+        assert!(Search::new(&query, 10, 1.0).plan_round(&query).is_some());
+        Ok(())
+    });
     check_decoder(&block_directory, |bytes| BlockDirectory::decode(&bytes).map(drop));
     check_decoder(&index.directory.encode(), |bytes| SegmentDirectory::decode(&bytes).map(drop));
     check_decoder(&slice_object(&blocks, &first_block.range), |bytes| {

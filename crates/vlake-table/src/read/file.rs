@@ -10,7 +10,7 @@ use vlake_core::{Error, Result};
 use vlake_storage::Store;
 
 use crate::errors::add_file_context;
-use crate::layout::{FileLayout, LAYOUT_FORMAT};
+use crate::layout::FileLayout;
 
 /// Ranges that are at most this many blocks apart share a request.
 const MAX_GAP_BLOCK_COUNT: u64 = 2;
@@ -62,7 +62,7 @@ impl OpenFile {
         if matches!(&source, Source::Memory(content) if content.len() as u64 != file.size_bytes) {
             return Err(add_path(Error::corrupt("content does not have the recorded size")));
         }
-        let layout = LAYOUT_FORMAT.decode(&file.layout).map_err(add_path)?;
+        let layout = FileLayout::decode(file).map_err(add_path)?;
         let DataFile { size_bytes, row_count, .. } = *file;
         Ok(Arc::new(Self { path: file.path.clone(), size_bytes, row_count, layout, source }))
     }

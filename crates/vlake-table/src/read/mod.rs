@@ -18,7 +18,7 @@ use vlake_core::{Environment, FileId, Metric, Neighbor, Priority, Result, RowIdR
 use vlake_storage::Store;
 
 use crate::errors::add_file_context;
-use crate::layout::{FileLayout, LAYOUT_FORMAT};
+use crate::layout::FileLayout;
 use crate::scan::CodeBlock;
 use crate::{ExactSearch, LoadedFile, Residency};
 pub(crate) use file::{OpenFile, Source};
@@ -120,7 +120,7 @@ impl Reader {
     pub fn estimate_read_memory_bytes(file: &DataFile) -> usize {
         let stream_bytes = (2 * file.size_bytes).min(MAX_STREAM_MEMORY_BYTES) as usize;
         // The read itself reports a damaged layout.
-        let layout = LAYOUT_FORMAT.decode::<FileLayout>(&file.layout);
+        let layout = FileLayout::decode(file);
         let page_bytes = layout.map_or(0, |layout| layout.vectors.get_max_pages_memory_bytes());
         // The next pages are fetched while the last batches of these are decoded.
         stream_bytes.max(page_bytes + page_bytes / 2)
