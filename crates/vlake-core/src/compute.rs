@@ -2,18 +2,27 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
 
 /// The niceness of background threads: they get about a tenth of a contended core.
 const BACKGROUND_NICENESS: i32 = 10;
+/// The idle threads are starved if a job waits this long and they complete too few meanwhile.
+const STARVATION_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_COMPLETED_COUNT: u64 = 4;
+/// How long idle work then runs on the background threads.
+const FALLBACK_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     /// A client waits for the result, or index lag depends on it.
     Foreground,
-    /// Rebuilds, merges and folds. The operating system prefers other threads.
+    /// Loading, calibration and training. The operating system prefers other threads.
     Background,
 }
 
@@ -25,6 +34,10 @@ pub struct Compute {
 struct Pools {
     foreground: ThreadPool,
     background: ThreadPool,
+    idle: ThreadPool,
+    /// The jobs that the idle threads have completed.
+    idle_completed_count: AtomicU64,
+    fallback_end: Mutex<Option<Instant>>,
 }
 
 impl Compute {
@@ -42,7 +55,13 @@ impl Compute {
             .start_handler(|_| lower_thread_priority())
             .build()
             .expect("threads can be created");
-        Self { pools: Some(Arc::new(Pools { foreground, background })) }
+        let idle = create_builder("idle")
+            .start_handler(|_| select_idle_policy())
+            .build()
+            .expect("threads can be created");
+        let (idle_completed_count, fallback_end) = Default::default();
+        let pools = Pools { foreground, background, idle, idle_completed_count, fallback_end };
+        Self { pools: Some(Arc::new(pools)) }
     }
 
     /// The number of jobs of one priority that run at once.
@@ -61,16 +80,77 @@ impl Compute {
             Priority::Foreground => &pools.foreground,
             Priority::Background => &pools.background,
         };
-        let (sender, receiver) = oneshot::channel();
-        pool.spawn_fifo(move || {
-            if !sender.is_closed() {
-                sender.send(catch_unwind(AssertUnwindSafe(job))).ok();
+        let (job, receiver) = attach_channel(job);
+        pool.spawn_fifo(job);
+        unwrap_outcome(receiver.await)
+    }
+
+    /// Runs a job of milliseconds on a core that no other thread of any process needs. If there is
+    /// none, it runs at background priority. See journal/build-priority.md.
+    pub async fn run_when_idle<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let pools = self
+            .pools
+            .as_ref()
+            .filter(|pools| pools.fallback_end.lock().is_none_or(|end| end <= Instant::now()));
+        let Some(pools) = pools else { return self.run(Priority::Background, job).await };
+        let (job, mut receiver) = attach_channel(job);
+        let slot = Arc::new(Mutex::new(Some(job)));
+        let (shared_slot, shared_pools) = (slot.clone(), pools.clone());
+        pools.idle.spawn_fifo(move || {
+            let job = shared_slot.lock().take();
+            if let Some(job) = job {
+                job();
+                shared_pools.idle_completed_count.fetch_add(1, Ordering::Relaxed);
             }
         });
-        receiver
-            .await
-            .expect("the pool runs every job")
-            .unwrap_or_else(|panic| resume_unwind(panic))
+        loop {
+            let min_count =
+                pools.idle_completed_count.load(Ordering::Relaxed) + MIN_COMPLETED_COUNT;
+            if let Ok(outcome) = timeout(STARVATION_INTERVAL, &mut receiver).await {
+                return unwrap_outcome(outcome);
+            }
+            if pools.idle_completed_count.load(Ordering::Relaxed) < min_count {
+                *pools.fallback_end.lock() = Some(Instant::now() + FALLBACK_DURATION);
+                // A starved thread that holds the lock is taking the job.
+                if let Some(job) = slot.try_lock().and_then(|mut slot| slot.take()) {
+                    pools.background.spawn_fifo(job);
+                }
+            }
+        }
+    }
+}
+
+type Outcome<T> = std::thread::Result<T>;
+
+/// Returns a job that sends the outcome of `job`, or does nothing once the receiver is dropped.
+fn attach_channel<T: Send + 'static>(
+    job: impl FnOnce() -> T + Send + 'static,
+) -> (impl FnOnce() + Send + 'static, oneshot::Receiver<Outcome<T>>) {
+    let (sender, receiver) = oneshot::channel();
+    let job = move || {
+        if !sender.is_closed() {
+            sender.send(catch_unwind(AssertUnwindSafe(job))).ok();
+        }
+    };
+    (job, receiver)
+}
+
+fn unwrap_outcome<T>(outcome: Result<Outcome<T>, oneshot::error::RecvError>) -> T {
+    outcome.expect("the pool runs every job").unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+/// Linux wakes other threads on the core of a `SCHED_IDLE` thread as if it were free, which it does
+/// for no niceness. A failure leaves the background priority.
+fn select_idle_policy() {
+    lower_thread_priority();
+    // SAFETY: `sched_param` holds only integers, and the call only reads it.
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code)]
+    unsafe {
+        libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed());
     }
 }
 
@@ -78,5 +158,25 @@ impl Compute {
 fn lower_thread_priority() {
     if cfg!(target_os = "linux") {
         rustix::process::setpriority_process(None, BACKGROUND_NICENESS).ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_thread_name() -> String {
+        std::thread::current().name().unwrap_or_default().to_owned()
+    }
+
+    #[tokio::test]
+    async fn idle_work_moves_to_the_background_threads_when_starved() {
+        let compute = Compute::with_threads(1);
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        compute.pools.as_ref().unwrap().idle.spawn_fifo(move || _ = receiver.recv());
+        for _ in 0..2 {
+            assert_eq!(compute.run_when_idle(get_thread_name).await, "background");
+        }
+        drop(sender);
     }
 }

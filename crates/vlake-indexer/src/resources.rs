@@ -171,16 +171,34 @@ pub struct Job<F> {
 }
 
 impl Resources {
+    /// For a job of milliseconds. Background work yields to every other thread of the machine.
     pub async fn compute<T: Send + 'static>(
         self: &Arc<Self>,
         function: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        if self.priority == Priority::Foreground {
+            return self.compute_long(function).await;
+        }
+        self.environment.compute().run_when_idle(self.attach_reservation(function)).await
+    }
+
+    /// For a job that would take minutes if it began on an idle core and then lost it.
+    pub async fn compute_long<T: Send + 'static>(
+        self: &Arc<Self>,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.environment.compute().run(self.priority, self.attach_reservation(function)).await
+    }
+
+    fn attach_reservation<T, F: FnOnce() -> T>(
+        self: &Arc<Self>,
+        function: F,
+    ) -> impl FnOnce() -> T + use<T, F> {
         let resources = self.clone();
-        let function = move || {
+        move || {
             let _resources = resources;
             function()
-        };
-        self.environment.compute().run(self.priority, function).await
+        }
     }
 
     /// Runs as many of `jobs` at once as fit in `capacity_bytes`, and yields their outputs in

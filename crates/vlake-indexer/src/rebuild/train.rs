@@ -138,7 +138,7 @@ impl Rebuild {
         let train = move || {
             rebuild.create_model(&tree.root, vec![rebuild.train_branch(&tree, points, 1, 0)])
         };
-        let model = resources.compute(train).await;
+        let model = resources.compute_long(train).await;
         self.write_model(resources, Arc::new(model)).await
     }
 
@@ -156,7 +156,7 @@ impl Rebuild {
                 train_kmeans(&points, dimension, branch_count, ROOT_ITERATION_COUNT, seed);
             Root { centroids: clustering.centroids, ..root }
         };
-        Ok(resources.compute(train).await)
+        Ok(resources.compute_long(train).await)
     }
 
     /// Returns a root without centroids, and the points of the root's part of the sample.
@@ -180,7 +180,7 @@ impl Rebuild {
             let points = transform.apply(&vectors);
             (Root { transform, sample_queries, centroids: Vec::new() }, points)
         };
-        Ok(resources.compute(train).await)
+        Ok(resources.compute_long(train).await)
     }
 
     /// Writes the points of `samples` with one section for each branch.
@@ -247,7 +247,7 @@ impl Rebuild {
                 let points =
                     read_sections(&resources, &partitions, branch, dimension, stride).await?;
                 Ok(resources
-                    .compute(move || rebuild.train_branch(&tree, points, stride, branch))
+                    .compute_long(move || rebuild.train_branch(&tree, points, stride, branch))
                     .await)
             };
             jobs.push(Ok(Job { size_bytes: size_bytes / stride, future }));
@@ -296,7 +296,7 @@ impl Rebuild {
         model: Arc<Model>,
     ) -> Result<ObjectRef> {
         let path = self.create_output_path(ObjectKind::Model);
-        let bytes = resources.compute(move || model.encode()).await;
+        let bytes = resources.compute_long(move || model.encode()).await;
         let size_bytes = bytes.len() as u64;
         resources.store.put(&path, bytes).await?;
         Ok(ObjectRef { path, size_bytes })
