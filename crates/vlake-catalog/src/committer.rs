@@ -264,7 +264,7 @@ impl Table {
         backoff: &mut Backoff,
     ) -> Result<bool> {
         let (id, head, started_at) = (entry.snapshot, &self.inner.head, Instant::now());
-        let put = self.inner.log.put(&entry).await;
+        let put = self.run_without_probes(id, self.inner.log.put(&entry)).await;
         let is_won = matches!(put, Ok(true));
         streak.record_put(started_at, is_won);
         if is_won {

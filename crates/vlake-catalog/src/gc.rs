@@ -20,8 +20,8 @@ use crate::reachability::{Extent, Reachability};
 use crate::state::Watermarks;
 use crate::{ObjectKind, Snapshot, Table};
 
-/// An index node that is not the table's preferred one runs one round in this many, in case the
-/// preferred one cannot.
+/// The table's second index node runs one round in this many, in case the preferred one cannot. Each
+/// further one runs this many times fewer, so that together they add few commits and listings.
 const STANDBY_ROUND_PERIOD: u64 = 4;
 
 /// A round that overlaps with another node's can find its checkpoint deleted.
@@ -55,11 +55,10 @@ impl Table {
 
     pub(crate) async fn run_gc_rounds(self) {
         let options = self.get_options();
-        for round in 0u64.. {
+        for round in 1u64.. {
             let started_at = Instant::now();
-            let peers = self.inner.peers.as_ref();
-            let is_standby = peers.is_some_and(|it| it.find_other_leader(Role::Index).is_some());
-            if (!is_standby || round.is_multiple_of(STANDBY_ROUND_PERIOD))
+            let rank = self.inner.peers.as_ref().map_or(0, |it| it.find_own_rank(Role::Index));
+            if round.is_multiple_of(STANDBY_ROUND_PERIOD.saturating_pow(rank as u32))
                 && let Err(error) = self.run_gc_round().await
             {
                 metrics::counter!("vlake_gc_failures_total").increment(1);

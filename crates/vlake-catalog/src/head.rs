@@ -34,6 +34,8 @@ pub(crate) struct HeadCache {
     log: Log,
     history: RwLock<History>,
     pub watch: watch::Sender<Option<Snapshot>>,
+    /// Apart from `watch`, whose subscribers make the table poll the log.
+    id_watch: watch::Sender<SnapshotId>,
     /// These two only avoid duplicate work: every node derives the same state from an entry.
     apply_lock: Mutex<()>,
     catch_up_lock: Mutex<()>,
@@ -45,6 +47,7 @@ impl HeadCache {
             log,
             history: RwLock::default(),
             watch: watch::Sender::new(None),
+            id_watch: watch::Sender::new(0),
             apply_lock: Mutex::default(),
             catch_up_lock: Mutex::default(),
         }
@@ -96,8 +99,14 @@ impl HeadCache {
         history.recent.extend(snapshot.clone().zip(entry));
         history.head = Head { id, snapshot: snapshot.clone() };
         self.watch.send_replace(snapshot);
+        self.id_watch.send_replace(id);
         // Freeing a snapshot can take long, so it happens outside the lock.
         drop((history, evicted));
+    }
+
+    pub async fn wait_for_id(&self, id: SnapshotId) {
+        let mut heads = self.id_watch.subscribe();
+        heads.wait_for(|head_id| *head_id >= id).await.ok();
     }
 
     /// Applies a durable `entry` if it follows the head.

@@ -38,6 +38,8 @@ pub struct CatalogOptions {
     pub min_prober_count: usize,
     /// A node probes the store itself if its peer has not answered within this time.
     pub peer_probe_timeout: Duration,
+    /// On a store whose reads block writes, probes pause during a commit, for at most this long.
+    pub max_probe_pause: Duration,
     /// The interval of probes while the head is watched.
     pub poll_interval: Duration,
 
@@ -69,6 +71,7 @@ impl Default for CatalogOptions {
             nodes_per_prober: 16,
             min_prober_count: 4,
             peer_probe_timeout: Duration::from_millis(60),
+            max_probe_pause: Duration::from_millis(200),
             poll_interval: Duration::from_secs(1),
             staging_grace: Duration::from_secs(600),
             key_retention: Duration::from_secs(86_400),

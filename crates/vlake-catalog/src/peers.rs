@@ -1,12 +1,14 @@
 //! Calls between the catalogs of a cluster. Each saves store requests, and each has a fallback that
 //! needs only the store.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::sync::{RwLock, oneshot};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_cluster::{Address, Cluster, MemberState, Role, Service};
 use vlake_core::{Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,8 +23,12 @@ const COMMIT: Service<(String, Submission<StoredCommand>), (Outcome, Update)> =
     Service::new("catalog.commit.v1");
 /// Takes the caller's cached head, and answers after a probe that started later.
 const PROBE: Service<(String, SnapshotId), Update> = Service::new("catalog.probe.v1");
+/// Takes the entry that the caller is about to put, and answers when no probe reads the store.
+const PAUSE_PROBES: Service<(String, SnapshotId), ()> = Service::new("catalog.pause_probes.v1");
 
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Searches wait meanwhile. But a put that meets a probe waits 250 ms or more on MinIO.
+const PAUSE_CALL_TIMEOUT: Duration = Duration::from_millis(80);
 
 /// A store that answers a probe faster than this is probed by every node.
 const MAX_FAST_PROBE_DURATION: Duration = Duration::from_millis(2);
@@ -41,11 +47,26 @@ pub(crate) struct Peers {
     /// Selects the preferred committer and the nodes that probe the store.
     table_hash: u64,
     is_store_slow: AtomicBool,
+    /// Shared by the probes that read the store, and exclusive during a pause.
+    probe_lock: RwLock<()>,
 }
 
 impl Peers {
     pub fn new(cluster: Cluster, table: &str) -> Self {
-        Self { cluster, table_hash: xxh3_64(table.as_bytes()), is_store_slow: false.into() }
+        Self {
+            cluster,
+            table_hash: xxh3_64(table.as_bytes()),
+            is_store_slow: false.into(),
+            probe_lock: RwLock::default(),
+        }
+    }
+
+    /// The number of available nodes with `role` that are preferred to this one.
+    pub fn find_own_rank(&self, role: Role) -> usize {
+        let view = self.cluster.get_view();
+        let members = view.rank_members(role, self.table_hash).into_iter();
+        let preferred = members.take_while(|it| it.address != *self.cluster.get_address());
+        preferred.filter(|it| it.is_reachable && it.state == MemberState::Ready).count()
     }
 
     /// The node with `role` that should do the table's work, unless it is this one.
@@ -74,6 +95,16 @@ pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
             let command = table.inner.log.load_command(submission.command.clone()).await?;
             let outcome = table.commit_locally(submission.replace_command(command)).await?;
             Ok((outcome, table.create_update(submission.checked_snapshot)))
+        }
+    });
+    let get_catalog = catalog.create_weak_accessor();
+    cluster.register(&PAUSE_PROBES, move |(name, id)| {
+        let table = get_catalog().map(|catalog| catalog.find_open_table(&name));
+        async move {
+            if let Some(table) = table? {
+                table.pause_own_probes(id).await;
+            }
+            Ok(())
         }
     });
     let get_catalog = catalog.create_weak_accessor();
@@ -122,6 +153,63 @@ impl Table {
         });
     }
 
+    /// Runs `put`, the put of entry `id`. On a store whose reads block writes, it pauses the probes
+    /// meanwhile: they all read that entry, and overlap without a gap. See
+    /// journal/catalog-freshness.md.
+    pub(crate) async fn run_without_probes<T>(
+        &self,
+        id: SnapshotId,
+        put: impl Future<Output = T>,
+    ) -> T {
+        let has_blocking_reads = self.inner.log.objects.store.has_blocking_reads();
+        let Some(peers) = self.inner.peers.as_ref().filter(|_| has_blocking_reads) else {
+            return put.await;
+        };
+        self.pause_all_probes(&peers.cluster, id).await;
+        // A put that has met a read tries again later, and must not meet the next one.
+        let renew_pause = async {
+            loop {
+                sleep(self.get_options().max_probe_pause).await;
+                self.pause_all_probes(&peers.cluster, id).await;
+            }
+        };
+        future::select(pin!(put), pin!(renew_pause)).await.factor_first().0
+    }
+
+    /// Waits only for the query nodes. The others seldom probe.
+    async fn pause_all_probes(&self, cluster: &Cluster, id: SnapshotId) {
+        let mut calls = Vec::new();
+        for member in cluster.get_view().members.iter().filter(|member| member.is_reachable) {
+            let (cluster, address) = (cluster.clone(), member.address.clone());
+            let request = (self.get_name().to_owned(), id);
+            let call = async move {
+                cluster.call(&address, &PAUSE_PROBES, &request, PAUSE_CALL_TIMEOUT).await.ok();
+            };
+            match member.roles.contains(&Role::Query) {
+                true => calls.push(call),
+                false => self.get_environment().spawn(call),
+            }
+        }
+        future::join_all(calls).await;
+    }
+
+    /// Returns when the probes in flight have ended. New ones wait until the head reaches `id`.
+    async fn pause_own_probes(&self, id: SnapshotId) {
+        let (table, (sender, has_paused)) = (self.clone(), oneshot::channel());
+        self.get_environment().spawn(async move {
+            let Some(peers) = &table.inner.peers else { return };
+            let pause = async {
+                let _guard = peers.probe_lock.write().await;
+                sender.send(()).ok();
+                future::pending::<()>().await;
+            };
+            let end = table.inner.head.wait_for_id(id);
+            let max_duration = table.get_options().max_probe_pause;
+            timeout(max_duration, future::select(pin!(end), pin!(pause))).await.ok();
+        });
+        has_paused.await.ok();
+    }
+
     /// Returns `None` if this node must commit directly. The peer may then still commit it too.
     pub(crate) async fn forward_commit(&self, submission: &Submission) -> Option<Outcome> {
         let peers = self.inner.peers.as_ref()?;
@@ -153,6 +241,7 @@ impl Table {
         {
             return Ok(());
         }
+        let _guard = peers.probe_lock.read().await;
         let started_at = Instant::now();
         self.inner.head.probe_store().await?;
         let is_slow = started_at.elapsed() > MAX_FAST_PROBE_DURATION;

@@ -120,6 +120,9 @@ impl Table {
     /// Starts probes while callers wait, and ends when the last probe has.
     async fn drive_probes(self, mut probes: FuturesUnordered<Probe>) {
         let (prober, options) = (&self.inner.prober, self.get_options());
+        // Locking a read takes the store several round trips, and a commit waits for all of them.
+        let has_blocking_reads = self.inner.log.objects.store.has_blocking_reads();
+        let probe_interval = options.probe_interval * if has_blocking_reads { 2 } else { 1 };
         let mut last_start = Instant::now();
         let mut failure_count = 0;
         loop {
@@ -134,7 +137,7 @@ impl Table {
                 let start = if probes.is_empty() && failure_count == 0 {
                     last_start
                 } else if progress.requested > progress.started && failure_count == 0 {
-                    last_start + options.probe_interval
+                    last_start + probe_interval
                 } else {
                     last_start + options.probe_hedge_delay
                 };

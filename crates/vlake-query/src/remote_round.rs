@@ -14,7 +14,7 @@ use crate::index_search::scan_round;
 use crate::index_view::IndexView;
 use crate::table::TableState;
 
-const SCAN_ROUND: Service<RoundRequest, Reply<RoundOutput>> = Service::new("query.scan_round.v2");
+const SCAN_ROUND: Service<RoundRequest, Reply<RoundOutput>> = Service::new("query.scan_round.v3");
 
 /// What every request to an owner names. The owner answers for exactly this snapshot.
 #[derive(Clone, Serialize, Deserialize)]

@@ -43,6 +43,7 @@ struct Shared {
 struct Injection {
     latency: Option<LatencyProfile>,
     is_outage: bool,
+    has_blocking_reads: bool,
     hook: Option<FaultHook>,
 }
 
@@ -68,6 +69,11 @@ impl InstrumentedStore {
         self.shared.injection.write().is_outage = is_outage;
     }
 
+    /// Changes only what [`Store::has_blocking_reads`] reports.
+    pub fn declare_blocking_reads(&self) {
+        self.shared.injection.write().has_blocking_reads = true;
+    }
+
     /// `hook` sees each request before it is sent, outages aside. It replaces the previous hook.
     pub fn set_fault_hook(
         &self,
@@ -90,7 +96,7 @@ impl InstrumentedStore {
         divert: impl FnOnce(Fault) -> Option<T>,
     ) -> Result<T> {
         let started_at = Instant::now();
-        let Injection { latency, is_outage, hook } = self.shared.injection.read().clone();
+        let Injection { latency, is_outage, hook, .. } = self.shared.injection.read().clone();
         let latency = latency
             .map(|profile| profile.sample(request.kind, &mut self.shared.environment.create_rng()));
         let fault = if is_outage {
@@ -218,6 +224,10 @@ impl Store for InstrumentedStore {
 
     fn get_upload_buffer_size_bytes(&self) -> usize {
         self.shared.inner.get_upload_buffer_size_bytes()
+    }
+
+    fn has_blocking_reads(&self) -> bool {
+        self.shared.injection.read().has_blocking_reads || self.shared.inner.has_blocking_reads()
     }
 
     async fn sync(&self, path: &str) -> Result<()> {

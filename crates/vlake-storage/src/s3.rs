@@ -115,6 +115,7 @@ pub struct S3Store {
     client: Arc<dyn ObjectStore>,
     /// Empty, or ends with a slash.
     key_prefix: String,
+    has_blocking_reads: bool,
 }
 
 impl S3Store {
@@ -125,12 +126,13 @@ impl S3Store {
             Some((bucket, prefix)) => (bucket, format!("{prefix}/")),
             None => (location, String::new()),
         };
-        let client =
-            options.create_builder()?.with_bucket_name(bucket).build().map_err(|error| {
-                Error::invalid_argument(format!("cannot use s3://{location} as a store"))
-                    .with_source(error)
-            })?;
-        Ok(Self { client: Arc::new(client), key_prefix })
+        let builder = options.create_builder()?;
+        let has_blocking_reads = !is_amazon_s3(&builder);
+        let client = builder.with_bucket_name(bucket).build().map_err(|error| {
+            Error::invalid_argument(format!("cannot use s3://{location} as a store"))
+                .with_source(error)
+        })?;
+        Ok(Self { client: Arc::new(client), key_prefix, has_blocking_reads })
     }
 
     fn get_key(&self, path: &str) -> Result<Path> {
@@ -194,7 +196,15 @@ impl Store for S3Store {
 
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
         let key = self.get_key(path)?;
-        match self.client.put_opts(&key, content.into(), PutMode::Create.into()).await {
+        let put = || self.client.put_opts(&key, content.clone().into(), PutMode::Create.into());
+        let result = match put().await {
+            // MinIO closes the connection after a rejection, which fails the next request on it.
+            Err(error @ object_store::Error::Generic { .. }) if get_status(&error).is_none() => {
+                put().await
+            }
+            result => result,
+        };
+        match result {
             Ok(_) => Ok(PutOutcome::Created),
             Err(object_store::Error::AlreadyExists { .. }) => Ok(PutOutcome::Rejected),
             Err(error) => Err(convert_error(path, error)),
@@ -210,6 +220,11 @@ impl Store for S3Store {
 
     fn get_upload_buffer_size_bytes(&self) -> usize {
         (CONCURRENT_PART_COUNT + 1) * PART_SIZE_BYTES
+    }
+
+    /// MinIO locks a key for each read. Other servers may, and Amazon S3 does not.
+    fn has_blocking_reads(&self) -> bool {
+        self.has_blocking_reads
     }
 
     async fn sync(&self, path: &str) -> Result<()> {
@@ -277,6 +292,12 @@ impl Drop for S3Upload {
             runtime.spawn(async move { writer.abort().await });
         }
     }
+}
+
+fn is_amazon_s3(builder: &AmazonS3Builder) -> bool {
+    let keys = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
+    let mut endpoints = keys.iter().filter_map(|key| builder.get_config_value(key));
+    endpoints.all(|endpoint| endpoint.contains(".amazonaws.com"))
 }
 
 fn ignore_absence<T>(path: &str, result: object_store::Result<T>) -> Result<Option<T>> {

@@ -65,6 +65,11 @@ pub trait Store: Send + Sync + 'static {
         0
     }
 
+    /// Whether overlapping reads of a path, even an absent one, can keep a write to it waiting.
+    fn has_blocking_reads(&self) -> bool {
+        false
+    }
+
     /// Makes a visible object durable: on a directory, its writer may have died before its own
     /// fsync. Sends no request to S3. Fails with `ObjectNotFound` if it finds the object absent.
     async fn sync(&self, path: &str) -> Result<()>;

@@ -1,9 +1,12 @@
 //! Freshness probes and announcements.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all, pending};
+use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::CatalogOptions;
 use vlake_cluster::{Partition, Role};
@@ -114,4 +117,37 @@ async fn few_nodes_of_a_large_cluster_probe_the_store_and_all_stay_fresh() {
         }
         node.cluster.as_ref().unwrap().set_partition(partition);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_probe_overlaps_a_commit_on_a_store_whose_reads_block_writes() {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let nodes = join_all((0..8).map(|_| fixture.start_member(&[Role::Query]))).await;
+    let writer = fixture.start_member(&[Role::Ingest]).await;
+    sleep(Duration::from_secs(6)).await;
+    let (key_lock, conflict_count) = (Arc::new(RwLock::new(())), Arc::new(AtomicUsize::new(0)));
+    for node in nodes.iter().chain([&writer]) {
+        node.store.declare_blocking_reads();
+        let (key_lock, conflict_count) = (key_lock.clone(), conflict_count.clone());
+        node.store.set_fault_hook(move |request| {
+            let guard: Option<Box<dyn Send>> = match (is_log_read(&request), is_log_put(&request)) {
+                (true, _) => key_lock.clone().try_read_owned().ok().map(|it| Box::new(it) as _),
+                (_, true) => key_lock.clone().try_write_owned().ok().map(|it| Box::new(it) as _),
+                _ => return None,
+            };
+            conflict_count.fetch_add(guard.is_none().into(), Ordering::Relaxed);
+            Some(Fault::PauseBefore(sleep(Duration::from_millis(20)).map(|()| drop(guard)).boxed()))
+        });
+    }
+    let append_files = async {
+        for id in 0..5 {
+            sleep(Duration::from_millis(100)).await;
+            let snapshot = writer.append(&[id]).await.snapshot;
+            assert_eq!(nodes[id as usize].get_head().await.get_id(), snapshot);
+        }
+    };
+    let started_at = Instant::now();
+    join(join_all(nodes.iter().map(|node| run_queries(node, 1))), append_files).await;
+    assert_eq!(conflict_count.load(Ordering::Relaxed), 0);
+    assert!(started_at.elapsed() < Duration::from_millis(1200), "{:?}", started_at.elapsed());
 }

@@ -1,7 +1,7 @@
 //! Plans the rounds of one search, and collects their results.
 
 use vlake_core::Neighbor;
-use vlake_vector::{QuantizedQuery, get_sort_key, vectorize};
+use vlake_vector::{Bf16, QuantizedQuery, get_sort_key, vectorize};
 
 use super::frontier::Frontier;
 use super::query::Query;
@@ -95,26 +95,28 @@ impl Search {
     /// Takes the merged result of all probes of the last round.
     pub fn absorb(&mut self, mut result: RoundResult) {
         result.segments.sort_unstable_by_key(|segment| (segment.cluster_node, segment.ordinal));
-        let is_adjacent = |left: &OpenedSegment, right: &OpenedSegment| {
-            left.first_cell + left.cell_count == right.first_cell
-        };
-        for segments in result.segments.chunk_by(is_adjacent) {
-            let (start, first_node) = (segments[0].first_cell, self.cells.scores.len() as u32);
-            self.segments.extend(segments.iter().map(|segment| OpenedSegment {
-                first_cell: segment.first_cell - start + first_node,
-                ..*segment
-            }));
-            let last = segments[segments.len() - 1];
-            let cells = start as usize..(last.first_cell + last.cell_count) as usize;
-            self.cells.scores.extend_from_slice(&result.cell_scores[cells.clone()]);
-            self.cells.radii.resize(self.cells.scores.len(), 0.0);
-            let radii =
-                self.cells.radii[first_node as usize..].iter_mut().zip(&result.cell_radii[cells]);
-            vectorize(
-                #[inline(always)]
-                || radii.for_each(|(radius, narrow)| *radius = narrow.widen()),
-            );
-        }
+        let mut first_node = self.cells.scores.len();
+        self.cells.scores.resize(first_node + result.cell_radii.len(), 0.0);
+        self.cells.radii.resize(self.cells.scores.len(), 0.0);
+        vectorize(
+            #[inline(always)]
+            || {
+                for segment in &result.segments {
+                    let (start, count) = (segment.first_cell as usize, segment.cell_count as usize);
+                    let cluster_score = self.clusters.scores[segment.cluster_node as usize];
+                    let scores = self.cells.scores[first_node..][..count].iter_mut();
+                    for (score, offset) in scores.zip(&result.cell_score_offsets[start..]) {
+                        *score = cluster_score + offset.widen();
+                    }
+                    let radii = self.cells.radii[first_node..][..count].iter_mut();
+                    for (radius, narrow) in radii.zip(&result.cell_radii[start..]) {
+                        *radius = narrow.widen();
+                    }
+                    self.segments.push(OpenedSegment { first_cell: first_node as u32, ..*segment });
+                    first_node += count;
+                }
+            },
+        );
         self.scanned_row_count += result.scanned_row_count;
         if result.samples.is_empty() {
             return;
@@ -241,6 +243,7 @@ impl Search {
             self.segments.chunk_by(|left, right| left.cluster_node == right.cluster_node)
         {
             let (cluster_node, start) = (segments[0].cluster_node, cell_probes.len() as u32);
+            let cluster_score = self.clusters.scores[cluster_node as usize];
             for segment in segments {
                 let end = segment.first_cell + segment.cell_count;
                 while let Some(node) = remaining_cells.next_if(|&node| node < end) {
@@ -248,7 +251,7 @@ impl Search {
                         node,
                         segment_ordinal: segment.ordinal,
                         cell_index: node - segment.first_cell,
-                        score: self.cells.scores[node as usize],
+                        score_offset: Bf16::round(self.cells.scores[node as usize] - cluster_score),
                     });
                 }
             }

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 
 use vlake_core::{FileId, Metric, RowIdRef};
 use vlake_vector::{
-    BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob, compute_dot, get_sort_key, prefetch,
-    prefetch_line,
+    BLOCK_ROW_COUNT, Bf16, Hits, LookupTables, ScanJob, compute_dot, get_sort_key, prefetch,
+    prefetch_line, vectorize,
 };
 
 use super::refine::{Refiner, Source};
@@ -163,20 +163,26 @@ impl<'a> Query<'a> {
             }
         }
         let cell_count = opened.iter().map(|(_, scan)| scan.get_radii().len()).sum();
-        result.cell_scores.reserve(cell_count);
+        result.cell_score_offsets.reserve(cell_count);
         result.cell_radii.reserve(cell_count);
         result.segments.reserve(opened.len());
         let mut jobs = Vec::with_capacity(SCORED_SEGMENT_COUNT);
         for batch in opened.chunks(SCORED_SEGMENT_COUNT) {
             jobs.clear();
-            for (probe, scan) in batch {
+            for (_, scan) in batch {
                 let blocks = scan.get_centroid_blocks();
-                jobs.push(ScanJob { blocks, first_index: 0, base_score: probe.score, margin: 0.0 });
+                jobs.push(ScanJob { blocks, first_index: 0, base_score: 0.0, margin: 0.0 });
                 prefetch(bytemuck::cast_slice(scan.get_radii()));
             }
             self.hits.clear();
             self.tables.scan(&jobs, f32::MIN, &mut self.hits);
-            result.cell_scores.extend_from_slice(self.hits.get_bounds());
+            let (bounds, start) = (self.hits.get_bounds(), result.cell_score_offsets.len());
+            result.cell_score_offsets.resize(start + bounds.len(), Bf16::round(0.0));
+            let offsets = result.cell_score_offsets[start..].iter_mut().zip(bounds);
+            vectorize(
+                #[inline(always)]
+                || offsets.for_each(|(offset, bound)| *offset = Bf16::round(*bound)),
+            );
             for (probe, scan) in batch {
                 result.segments.push(OpenedSegment {
                     cluster: probe.cluster,
@@ -189,7 +195,7 @@ impl<'a> Query<'a> {
             }
         }
         // The scan drops a score that is not finite, which no builder writes.
-        result.cell_scores.resize(cell_count, f32::MIN);
+        result.cell_score_offsets.resize(cell_count, Bf16::round(f32::MIN / 2.0));
     }
 
     fn plan_scan<'p>(&self, round: &Round, parts: &[Part<'p>]) -> ScanPlan<'p> {
@@ -223,7 +229,7 @@ impl<'a> Query<'a> {
                 Rows::Segment { scan, .. } => {
                     for cell in cells.iter().filter(|cell| cell.segment_ordinal == scan.ordinal) {
                         let (rows, blocks) = scan.get_cell(cell.cell_index as usize, block_size);
-                        let base_score = probe.score + centroid_share * (cell.score - probe.score);
+                        let base_score = probe.score + centroid_share * cell.score_offset.widen();
                         add_job(
                             blocks,
                             base_score,

@@ -44,7 +44,8 @@ pub(super) struct CellProbe {
     pub node: u32,
     pub segment_ordinal: u32,
     pub cell_index: u32,
-    pub score: f32,
+    /// The cell's score minus its cluster's.
+    pub score_offset: Bf16,
 }
 
 impl Round {
@@ -70,8 +71,11 @@ impl Round {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RoundResult {
     pub(super) segments: Vec<OpenedSegment>,
-    /// The centroid score and the radius of each cell of `segments`.
-    pub(super) cell_scores: Vec<f32>,
+    /// For each cell of `segments`, its score minus its cluster's, and its radius. These are most of
+    /// the bytes that a search sends between nodes.
+    #[serde(with = "super::wire::raw")]
+    pub(super) cell_score_offsets: Vec<Bf16>,
+    #[serde(with = "super::wire::narrow")]
     pub(super) cell_radii: Vec<Bf16>,
     /// Includes every live row that belongs among the best `candidate_count`.
     pub(super) candidates: Vec<Candidate>,
@@ -124,10 +128,10 @@ impl Candidate {
 impl RoundResult {
     /// Adds the result of another part of the same round.
     pub fn merge(&mut self, mut other: Self) {
-        let cell_count = self.cell_scores.len() as u32;
+        let cell_count = self.cell_radii.len() as u32;
         other.segments.iter_mut().for_each(|segment| segment.first_cell += cell_count);
         self.segments.append(&mut other.segments);
-        self.cell_scores.append(&mut other.cell_scores);
+        self.cell_score_offsets.append(&mut other.cell_score_offsets);
         self.cell_radii.append(&mut other.cell_radii);
         self.candidates.append(&mut other.candidates);
         self.samples.append(&mut other.samples);
