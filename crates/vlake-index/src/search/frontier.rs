@@ -82,7 +82,8 @@ impl Frontier {
             #[inline(always)]
             || {
                 for (priority, (score, radius)) in self.priorities[start..].iter_mut().zip(nodes) {
-                    *priority = score + (bonus - weight * radius) * radius;
+                    // A NaN would never be selected, and the search would not end.
+                    *priority = (score + (bonus - weight * radius) * radius).max(f32::MIN);
                 }
             },
         );
