@@ -69,7 +69,10 @@ impl<'a> LocalCluster<'a> {
                 address: format!("127.0.0.1:{}", arguments.port.map_or(0, |port| port + index)),
                 child: None,
             });
-            cluster.start_node(index).await?;
+            cluster.spawn_node(index)?;
+        }
+        for index in 0..cluster.nodes.len() {
+            cluster.wait_until_ready(index).await?;
         }
         Ok(cluster)
     }
@@ -85,6 +88,11 @@ impl<'a> LocalCluster<'a> {
 
     /// Returns once the node is ready. A node that starts again keeps its address.
     pub async fn start_node(&mut self, index: usize) -> Result<()> {
+        self.spawn_node(index)?;
+        self.wait_until_ready(index).await
+    }
+
+    fn spawn_node(&mut self, index: usize) -> Result<()> {
         let binary = match &self.arguments.vlake {
             Some(path) => path.clone(),
             None => std::env::current_exe()?.with_file_name("vlake"),
@@ -99,11 +107,17 @@ impl<'a> LocalCluster<'a> {
             command.args(["--store-latency", "s3"]);
         }
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
-        let child = node.child.insert(command.spawn().context("cannot run taskset")?);
+        node.child = Some(command.spawn().context("cannot run taskset")?);
+        Ok(())
+    }
+
+    async fn wait_until_ready(&mut self, index: usize) -> Result<()> {
+        let node = &mut self.nodes[index];
+        let child = node.child.as_mut().expect("the node was spawned");
         let mut lines = BufReader::new(child.stdout.as_mut().expect("stdout is piped")).lines();
         loop {
             let line = lines.next_line().await?;
-            let line = line.with_context(|| format!("{} exited", binary.display()))?;
+            let line = line.with_context(|| format!("node {index} exited before it was ready"))?;
             if let Some(address) = line.strip_prefix("ready http://") {
                 node.address = address.to_owned();
                 return Ok(());

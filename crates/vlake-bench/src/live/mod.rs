@@ -11,6 +11,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use vlake_client::VectorEncoding;
@@ -138,6 +139,8 @@ struct Output {
 pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let max_file_count = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: max_file_count, maximum: max_file_count })?;
+    // Grows the descriptor table now: during a run, each doubling would stall the senders.
+    fcntl_dupfd_cloexec(std::io::stderr(), 4 * arguments.connections.get() as i32).ok();
     let mut cluster = LocalCluster::start(&arguments.cluster).await?;
     let mut target = arguments.target.create_target();
     target.addresses.extend(cluster.get_query_addresses());

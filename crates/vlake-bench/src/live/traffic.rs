@@ -108,6 +108,11 @@ impl fmt::Display for Traffic {
                 )?;
             }
         }
+        if self.store_requests.is_empty() {
+            return Ok(());
+        }
+        let request_bytes: f64 = self.peer_call_bytes.values().map(|rate| rate.total).sum();
+        writeln!(formatter, "peer request bytes  {:.1} MB/s", request_bytes / 1e6)?;
         writeln!(formatter, "request price       ${:.0} a month", self.dollars_per_month)
     }
 }

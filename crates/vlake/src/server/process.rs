@@ -6,6 +6,7 @@ use std::num::NonZero;
 use anyhow::{Context, Result, ensure};
 use bytesize::{ByteSize, MIB};
 
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -21,6 +22,8 @@ const MEMORY_PER_THREAD_BYTES: usize = 32 << 20;
 const MEMORY_PER_CONNECTION_BYTES: usize = 128 << 10;
 /// Commits must find a thread while uploads wait for the disk.
 const MIN_FILE_THREAD_COUNT: usize = 16;
+/// The kernel takes 8 bytes for each.
+const MAX_PREALLOCATED_DESCRIPTOR_COUNT: u64 = 1 << 16;
 
 pub struct Limits {
     pub memory_bytes: usize,
@@ -53,6 +56,12 @@ impl Limits {
     pub fn configure_process(&self) {
         let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+        // Growing the descriptor table stalls a process with several threads for tens of
+        // milliseconds, at each doubling. So it gets its size before the first thread starts.
+        let descriptor_count =
+            (2 * self.connection_count as u64).min(MAX_PREALLOCATED_DESCRIPTOR_COUNT);
+        let descriptor_count = descriptor_count.min(maximum.unwrap_or(u64::MAX));
+        fcntl_dupfd_cloexec(io::stderr(), descriptor_count as i32 - 1).ok();
         configure_allocator(self.memory_bytes as u64);
     }
 }
