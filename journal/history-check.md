@@ -28,7 +28,7 @@ No run returned a deleted, duplicate or stale row, or lost an acknowledged one.
 | Searches waited 1 s in every round for owners that had lost the store | 3.0 to 3.7 s on healthy nodes in a one-way partition | Fixed: one fallback delay a search. The slowest call of the repeated run took 2.8 s. |
 | Calibration delayed a publication when the index exceeded the caches | A build of 4,000 rows took 67 s, and one of 300,000 rows 124 s, on an overloaded machine | Fixed: calibration has a time limit. |
 | `exact` searches delayed default ones on the same node | 2 million rows, 2 threads: 1.6 to 3.8 s with 2 to 4 exact searches running, and 1.8 s on another, small table | Changed: exact searches run in the background, within half of the read buffers. This run was not repeated. |
-| Cold searches with `k` = 1,000 are slow with S3 latency | 4.1 s on an older generation of 50,000 rows; 3.1 s with `rescore` | Open. docs/guarantees.md exempts searches that no cache serves. |
+| Cold searches with `k` = 1,000 are slow with S3 latency | 4.1 s on an older generation of 50,000 rows; 3.1 s with `rescore` | See the last section. |
 | An index node's memory grew during the soak | See below | Fixed: fewer blocking threads, each of which kept allocator pages. |
 | Searches of the load generator failed with an unexpected end of file | 9 of 720,045 in the soak, on healthy nodes | Open. Probably a pooled connection that the server had closed as idle; not confirmed. |
 | The disk cache keeps superseded generations until it is full | 2.8 GB for an index of 220 MB after a dozen rebuilds | By design; set `--cache-size` on a small disk. |
@@ -37,8 +37,8 @@ No run returned a deleted, duplicate or stale row, or lost an acknowledged one.
 
 About 250 requests with edge cases and bad input, and a bit flip in every byte of a Parquet and an Arrow body, each gave
 a right answer or a clear error. Of 237 cases of damage to stored objects (15 or more kinds, 5 seeds), none gave a wrong
-answer, and every damaged index was rebuilt. One damaged checkpoint or log entry that a cold node must replay makes the
-table answer `data_loss` until the object is restored.
+answer, and every damaged index was rebuilt. One damaged log entry that a cold node must replay makes the
+table answer `data_loss` until the object is restored. So did a checkpoint root, [at first](checkpoint-damage.md).
 
 ## Separate machines
 

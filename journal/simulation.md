@@ -97,6 +97,34 @@ search; a dash means that the batch did not finish.
 Random faults are weakest on the fence and on stale builders, which need a long pause at one request. That is what the
 scripted races are for. The directory store's own `fsync` calls are invisible to the simulator; a unit test lists them.
 
+## Known bugs of other table formats
+
+A survey of the issue trackers of Lance, Iceberg, Delta, Paimon and SlateDB gave these kinds of bugs.
+
+| Kind | Test |
+| --- | --- |
+| A stored commit is taken for a failure, or for another writer's | `put_that_is_stored_but_reports_an_error_commits_once`, `put_that_reports_an_error_and_is_stored_later_commits_once` |
+| A retry adds a file twice | `repeated_key_commits_once_also_while_the_first_write_is_in_flight`, `path_cannot_be_registered_twice_before_or_after_a_checkpoint` |
+| 409 is taken for an existing object | `put_that_is_rejected_with_nothing_stored_is_repeated_for_the_same_entry` |
+| A stalled writer reuses a collected version | `node_that_paused_for_longer_than_the_retention_catches_up_without_collected_objects` |
+| No `fsync`; a rename replaces a commit | `put_and_sync_make_the_file_and_every_unsynced_ancestor_durable`, `directory_store_keeps_the_contract` |
+| Maintenance loses every race, or is aborted by deletes | `builder_with_ten_times_the_latency_publishes_under_constant_ingest_and_gc` |
+| A retry on the old parent loses appends | `commit_on_a_stale_head_keeps_the_appends_that_won` |
+| Compaction brings deleted rows back | `rows_deleted_during_a_rebuild_stay_deleted_although_the_old_generation_folded_them` |
+| Expiry removes a running job's base | `registered_build_keeps_its_objects_and_publishes_after_its_base_has_expired` |
+| A commit's cost grows with the table | `cold_start_reads_no_chunk_and_commits_and_warm_path_lookups_read_nothing` |
+| Index and scan both return a row; a valid delta is dropped | `overlay_rows_beyond_covered_end_have_no_effect`, `merge_replaces_exactly_its_inputs_and_never_crosses_a_fold_cut` |
+| File ids are reused | `file_ids_are_not_reused_after_every_row_is_deleted`, `table_that_was_created_again_shares_nothing_with_the_dropped_one` |
+| A search mixes two snapshots | `pinned_search_repeats_its_result_after_deltas_and_a_rebuild` |
+| Deletes apply after the top k | `search_finds_the_nearest_live_rows_behind_10000_deleted_ones` |
+| Cleanup deletes an uncommitted file | `writer_that_pauses_across_the_fence_and_a_gc_round_is_fenced` |
+| Cleanup goes by a file's age | `replaced_objects_stay_for_the_retention_and_then_go_without_waiting_for_the_fence` |
+| Cleanup deletes a needed checkpoint or sidecar | `every_retained_snapshot_can_be_replayed_after_each_round`, `file_index_of_a_retained_snapshot_stays_after_its_file_has_moved_into_a_chunk` |
+| Cleanup fails a long read | `pinned_query_whose_snapshot_expires_under_it_is_refused` |
+| Files leak after a failed cleanup | `objects_that_a_failed_round_or_a_late_upload_left_go_in_a_later_round` |
+| A builder holds a whole partition | `rebuild_in_little_memory_keeps_every_row_of_a_skewed_table` |
+| Compaction renumbers rows under an index | Cannot occur: no data file is rewritten |
+
 ## Fuzzing
 
 One short run of each target, without a sanitizer. `request_body` ran 406,000 inputs in 200 s with no failure.
