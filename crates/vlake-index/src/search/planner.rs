@@ -14,6 +14,9 @@ const MIN_SAMPLE_COUNT: usize = 48;
 /// A round that would add less than this share of the visited nodes is not worth its cost.
 const NEGLIGIBLE_SHARE: f32 = 0.12;
 
+/// The number of values that one step of a conversion takes.
+pub(super) const CHUNK_SIZE: usize = 32;
+
 /// The coordinator's state of one search:
 /// `while let Some(round) = search.plan_round(&query) { search.absorb(result of the round) }`.
 pub struct Search {
@@ -94,29 +97,7 @@ impl Search {
 
     /// Takes the merged result of all probes of the last round.
     pub fn absorb(&mut self, mut result: RoundResult) {
-        result.segments.sort_unstable_by_key(|segment| (segment.cluster_node, segment.ordinal));
-        let mut first_node = self.cells.scores.len();
-        self.cells.scores.resize(first_node + result.cell_radii.len(), 0.0);
-        self.cells.radii.resize(self.cells.scores.len(), 0.0);
-        vectorize(
-            #[inline(always)]
-            || {
-                for segment in &result.segments {
-                    let (start, count) = (segment.first_cell as usize, segment.cell_count as usize);
-                    let cluster_score = self.clusters.scores[segment.cluster_node as usize];
-                    let scores = self.cells.scores[first_node..][..count].iter_mut();
-                    for (score, offset) in scores.zip(&result.cell_score_offsets[start..]) {
-                        *score = cluster_score + offset.widen();
-                    }
-                    let radii = self.cells.radii[first_node..][..count].iter_mut();
-                    for (radius, narrow) in radii.zip(&result.cell_radii[start..]) {
-                        *radius = narrow.widen();
-                    }
-                    self.segments.push(OpenedSegment { first_cell: first_node as u32, ..*segment });
-                    first_node += count;
-                }
-            },
-        );
+        self.add_cells(&mut result);
         self.scanned_row_count += result.scanned_row_count;
         if result.samples.is_empty() {
             return;
@@ -160,6 +141,40 @@ impl Search {
         neighbors.sort_by(Neighbor::compare_distance);
         neighbors.truncate(self.k);
         neighbors
+    }
+
+    /// Appends the cells of the result's segments to their frontier, in an order that does not depend
+    /// on how the round was split.
+    fn add_cells(&mut self, result: &mut RoundResult) {
+        let RoundResult { segments, cell_score_offsets, cell_radii, .. } = result;
+        segments.sort_unstable_by_key(|segment| (segment.cluster_node, segment.ordinal));
+        let Frontier { scores, radii, .. } = &mut self.cells;
+        let (mut first_node, node_count) = (scores.len(), scores.len() + cell_radii.len());
+        // Each segment is converted in whole chunks, and the next one overwrites the excess.
+        scores.resize(node_count + CHUNK_SIZE, 0.0);
+        radii.resize(node_count + CHUNK_SIZE, 0.0);
+        cell_score_offsets.extend([Bf16::round(0.0); CHUNK_SIZE]);
+        cell_radii.extend([Bf16::round(0.0); CHUNK_SIZE]);
+        vectorize(
+            #[inline(always)]
+            || {
+                for segment in &*segments {
+                    let (start, count) = (segment.first_cell as usize, segment.cell_count as usize);
+                    let cluster_score = self.clusters.scores[segment.cluster_node as usize];
+                    widen_chunks(
+                        &cell_score_offsets[start..],
+                        count,
+                        cluster_score,
+                        &mut scores[first_node..],
+                    );
+                    widen_chunks(&cell_radii[start..], count, 0.0, &mut radii[first_node..]);
+                    self.segments.push(OpenedSegment { first_cell: first_node as u32, ..*segment });
+                    first_node += count;
+                }
+            },
+        );
+        scores.truncate(node_count);
+        radii.truncate(node_count);
     }
 
     fn get_candidate_count(&self) -> usize {
@@ -291,4 +306,18 @@ fn locate_cluster(opened_branches: &[(u32, u32)], node: u32) -> (u32, u32) {
     let index = opened_branches.partition_point(|&(_, first_node)| first_node <= node);
     let (branch, first_node) = opened_branches[index - 1];
     (branch, node - first_node)
+}
+
+/// Writes `base` plus each of the first `count` values, rounded up to a multiple of [`CHUNK_SIZE`].
+#[inline(always)]
+fn widen_chunks(values: &[Bf16], count: usize, base: f32, outputs: &mut [f32]) {
+    for start in (0..count).step_by(CHUNK_SIZE) {
+        let chunk: [u16; CHUNK_SIZE] =
+            bytemuck::pod_read_unaligned(bytemuck::cast_slice(&values[start..start + CHUNK_SIZE]));
+        // `black_box` keeps the optimizer from vectorizing across chunks.
+        let chunk = std::hint::black_box(chunk);
+        for (output, bits) in outputs[start..start + CHUNK_SIZE].iter_mut().zip(chunk) {
+            *output = base + Bf16(bits.to_ne_bytes()).widen();
+        }
+    }
 }

@@ -8,6 +8,7 @@ use vlake_vector::{
     prefetch_line, vectorize,
 };
 
+use super::planner::CHUNK_SIZE;
 use super::refine::{Refiner, Source};
 use super::round::{OpenedSegment, Round, RoundResult};
 use crate::model::DistanceScale;
@@ -163,8 +164,8 @@ impl<'a> Query<'a> {
             }
         }
         let cell_count = opened.iter().map(|(_, scan)| scan.get_radii().len()).sum();
-        result.cell_score_offsets.reserve(cell_count);
-        result.cell_radii.reserve(cell_count);
+        result.cell_score_offsets.reserve(cell_count + CHUNK_SIZE);
+        result.cell_radii.reserve(cell_count + CHUNK_SIZE);
         result.segments.reserve(opened.len());
         let mut jobs = Vec::with_capacity(SCORED_SEGMENT_COUNT);
         for batch in opened.chunks(SCORED_SEGMENT_COUNT) {

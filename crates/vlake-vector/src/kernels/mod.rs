@@ -21,7 +21,7 @@ use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
 const CACHE_LINE_SIZE_BYTES: usize = 64;
 
 /// How far the scan prefetches ahead, across cells: about the memory latency times the bandwidth.
-const PREFETCH_DISTANCE_BYTES: usize = 4096;
+const PREFETCH_DISTANCE_BYTES: usize = 8192;
 
 /// An instruction set that this processor supports. Only detection constructs one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
