@@ -33,7 +33,7 @@ pub(crate) async fn search_index(
     let model = index.load_model(context).await.inspect_err(report_error)?;
     let mut query = Query::new(model, vector);
     let mut search = Search::new(&query, k, effort);
-    while let Some(mut round) = search.plan_round(&query) {
+    while let Some(mut round) = search.plan_round(&mut query) {
         if context.is_inline(index.estimate_value_count(model, &round))
             && let Some(result) = index.scan_resident(model, &mut query, &round, None)
         {
@@ -55,7 +55,7 @@ pub(crate) async fn search_index(
         probed_cluster_count: search.get_probed_cluster_count() as u64,
         scanned_row_count: search.get_scanned_row_count(),
         rescore_count: search.get_rescore_count(&query),
-        neighbors: search.finish(&query),
+        neighbors: search.finish(),
     })
 }
 
@@ -90,7 +90,7 @@ impl PoolJob {
             self.index.scan_resident(&self.model, &mut query, &round, Some(&self.disk))
         {
             search.absorb(result);
-            round = search.plan_round(&query)?;
+            round = search.plan_round(&mut query)?;
         }
         Some(round)
     }

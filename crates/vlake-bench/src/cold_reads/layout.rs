@@ -74,7 +74,7 @@ impl<'a> Layout<'a> {
         let mut search = Search::new(&query, K, effort);
         let mut clusters = BTreeMap::<ClusterId, Vec<_>>::new();
         let mut latency = Duration::ZERO;
-        while let Some(round) = search.plan_round(&query) {
+        while let Some(round) = search.plan_round(&mut query) {
             let probed = round.probes.iter().map(|probe| probe.cluster);
             let absent = probed.filter(|cluster| !clusters.contains_key(cluster));
             let reads = absent.flat_map(|cluster| self.list_segments(cluster));
@@ -95,7 +95,7 @@ impl<'a> Layout<'a> {
             let result = query.scan(&round, &parts, &|_, _| false);
             search.absorb(result.map_err(|missing| anyhow!("{missing:?}"))?);
         }
-        let ids = search.finish(&query).into_iter().map(|result| get_int64(result.id));
+        let ids = search.finish().into_iter().map(|result| get_int64(result.id));
         Ok(Answer {
             ids: ids.collect::<Result<_>>()?,
             probed_cluster_count: clusters.len() as u64,

@@ -42,8 +42,9 @@ pub struct Transform {
 pub(crate) struct DistanceScale {
     factor: f64,
     offset: f64,
-    /// Under dot: the typical norm of a row, and the score of such a row in the query's direction.
-    typical_row: Option<(f32, f32)>,
+    /// The squared distance in the point space is this times the score's gap to `max_score`.
+    point_factor: f32,
+    max_score: f32,
 }
 
 impl DistanceScale {
@@ -54,8 +55,7 @@ impl DistanceScale {
 
     /// In the point space. Under dot, as if the query and the row had the typical norm.
     pub fn get_squared_point_distance(&self, score: f32) -> f32 {
-        let (norm, max_score) = self.typical_row.unwrap_or((1.0, 0.0));
-        2.0 * norm * (max_score - score)
+        self.point_factor * (self.max_score - score)
     }
 }
 
@@ -128,7 +128,10 @@ impl Transform {
         assert_eq!(vector.len(), self.get_dimension());
         if self.metric != Metric::Dot {
             let factor = if self.metric == Metric::L2 { 2.0 } else { 1.0 } / self.scale.powi(2);
-            return (self.apply(vector), DistanceScale { factor, offset: 0.0, typical_row: None });
+            return (
+                self.apply(vector),
+                DistanceScale { factor, offset: 0.0, point_factor: 2.0, max_score: 0.0 },
+            );
         }
         let norm = compute_dot_f64(vector, vector).sqrt().max(f64::MIN_POSITIVE);
         let mut point: Vec<f32> =
@@ -137,8 +140,38 @@ impl Transform {
         self.rotation.apply(&mut point);
         let offset = -compute_dot_f64(vector, &self.center);
         let max_score = (self.typical_norm + offset / norm) * self.scale;
-        let typical_row = Some(((self.typical_norm * self.scale) as f32, max_score as f32));
-        (point, DistanceScale { factor: norm / self.scale, offset, typical_row })
+        let (point_factor, max_score) =
+            ((2.0 * self.typical_norm * self.scale) as f32, max_score as f32);
+        (point, DistanceScale { factor: norm / self.scale, offset, point_factor, max_score })
+    }
+
+    /// Under cosine, the length of a query that brings it nearest to a cluster's centroid, relative
+    /// to that length. The centroid is a mean of unit vectors, so its norm follows from `radius`.
+    pub(crate) fn compute_best_stretch(&self, centroid_score: f32, radius: f32) -> Option<f32> {
+        let squared_scale = self.scale.powi(2) as f32;
+        let squared_norm = 1.0 - radius * radius / squared_scale;
+        let product = (1.0 + squared_norm) / 2.0 + centroid_score / squared_scale;
+        (self.metric == Metric::Cosine).then(|| squared_norm / product.max(f32::MIN_POSITIVE))
+    }
+
+    /// Under cosine, turns the `point` of a query into that of a query of length `stretch`. All rows
+    /// have length 1, so their order stays the same.
+    pub(crate) fn stretch_query(&self, point: &mut [f32], stretch: f32) -> DistanceScale {
+        let mut center: Vec<f32> =
+            self.center.iter().map(|&value| (f64::from(value) * self.scale) as f32).collect();
+        center.resize(point.len(), 0.0);
+        self.rotation.apply(&mut center);
+        for (value, center) in point.iter_mut().zip(center) {
+            *value = stretch * (*value + center) - center;
+        }
+        let max_score = -(f64::from(stretch - 1.0) * self.scale).powi(2) / 2.0;
+        let factor = 1.0 / (f64::from(stretch) * self.scale.powi(2));
+        DistanceScale {
+            factor,
+            offset: factor * max_score,
+            point_factor: 2.0 / stretch,
+            max_score: max_score as f32,
+        }
     }
 
     pub(crate) fn get_scan_codec(&self) -> ScanCodec {

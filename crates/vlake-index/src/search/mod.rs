@@ -11,6 +11,7 @@ mod query;
 mod refine;
 mod round;
 mod stop_rule;
+mod stretch;
 mod wire;
 
 pub use self::calibration::{Calibration, REFERENCE_EFFORT, compute_recall};

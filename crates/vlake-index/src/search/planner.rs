@@ -7,6 +7,8 @@ use super::frontier::Frontier;
 use super::query::Query;
 use super::round::{Candidate, CellProbe, OpenedSegment, Probe, Round, RoundResult, Sample};
 use super::stop_rule::{self, BRANCH_RULE, CELL_RULE, CLUSTER_RULE, StopRule};
+use super::stretch::{MIN_STRETCHED_DISTANCE, choose_stretch};
+use crate::model::DistanceScale;
 
 /// The stop rule needs this many candidates and samples, even for a smaller `k`.
 const MIN_CANDIDATE_COUNT: usize = 10;
@@ -18,10 +20,13 @@ const NEGLIGIBLE_SHARE: f32 = 0.12;
 pub(super) const CHUNK_SIZE: usize = 32;
 
 /// The coordinator's state of one search:
-/// `while let Some(round) = search.plan_round(&query) { search.absorb(result of the round) }`.
+/// `while let Some(round) = search.plan_round(&mut query) { search.absorb(result of the round) }`.
 pub struct Search {
     k: usize,
     rule: StopRule,
+    stretch: f32,
+    is_stretch_chosen: bool,
+    distance_scale: DistanceScale,
     router_query: QuantizedQuery,
     branches: Frontier,
     clusters: Frontier,
@@ -46,6 +51,9 @@ impl Search {
         let mut search = Self {
             k,
             rule: StopRule::new(effort, query.model.get_cluster_count()),
+            stretch: query.stretch,
+            is_stretch_chosen: false,
+            distance_scale: query.distance_scale,
             router_query: QuantizedQuery::new(&query.point),
             branches: Frontier::new(is_dot, query.model.root.len()),
             clusters: Frontier::new(is_dot, 1024),
@@ -68,9 +76,22 @@ impl Search {
     }
 
     /// Returns `None` when the search is complete.
-    pub fn plan_round(&mut self, query: &Query<'_>) -> Option<Round> {
+    pub fn plan_round(&mut self, query: &mut Query<'_>) -> Option<Round> {
+        query.set_stretch(self.stretch);
+        let nearest = self.candidates.first().filter(|_| self.stretch != 1.0);
+        if nearest
+            .is_some_and(|row| self.distance_scale.get_distance(row.score) < MIN_STRETCHED_DISTANCE)
+        {
+            self.restart(query, 1.0);
+        }
         loop {
             let (clusters, cells) = self.find_pending_nodes(query);
+            if !std::mem::replace(&mut self.is_stretch_chosen, true)
+                && let Some(stretch) = choose_stretch(query.model, &self.clusters, &clusters)
+            {
+                self.restart(query, stretch);
+                continue;
+            }
             let is_short = self.candidates.len() < self.get_candidate_count();
             let is_negligible = |pending: &[u32], frontier: &Frontier| {
                 pending.len() as f32 <= NEGLIGIBLE_SHARE * frontier.get_visited_count() as f32
@@ -124,23 +145,32 @@ impl Search {
     /// deleted region, returns how many rows to search for and rescore from the data files.
     pub fn get_rescore_count(&self, query: &Query<'_>) -> Option<usize> {
         let samples = &self.samples[..self.get_best_sample_count()];
-        stop_rule::count_ambiguous_rows(query, samples, self.get_candidate_count())
+        stop_rule::count_ambiguous_rows(&self.rule, query, samples, self.get_candidate_count())
             .map(|count| self.k + count)
     }
 
     /// The nearest `k` live rows, or all if the index has fewer, with estimated distances.
-    pub fn finish(self, query: &Query<'_>) -> Vec<Neighbor> {
+    pub fn finish(self) -> Vec<Neighbor> {
         let create_neighbor = |Candidate { score, id, file_id, row, .. }| Neighbor {
             id,
             file_id,
             row,
-            distance: query.distance_scale.get_distance(score),
+            distance: self.distance_scale.get_distance(score),
         };
         let mut neighbors: Vec<Neighbor> =
             self.candidates.into_iter().map(create_neighbor).collect();
         neighbors.sort_by(Neighbor::compare_distance);
         neighbors.truncate(self.k);
         neighbors
+    }
+
+    fn restart(&mut self, query: &mut Query<'_>, stretch: f32) {
+        query.set_stretch(stretch);
+        *self = Self {
+            is_stretch_chosen: true,
+            scanned_row_count: self.scanned_row_count,
+            ..Self::new(query, self.k, self.rule.effort)
+        };
     }
 
     /// Appends the cells of the result's segments to their frontier, in an order that does not depend
@@ -294,6 +324,7 @@ impl Search {
         Round {
             probes,
             cells: cell_probes,
+            stretch: self.stretch,
             candidate_count: self.get_candidate_count(),
             deviation_count: self.rule.get_deviation_count(query.point.len()),
             best_keys: self.candidates.iter().map(|candidate| candidate.key).collect(),

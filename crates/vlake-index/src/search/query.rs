@@ -67,6 +67,9 @@ pub struct Query<'a> {
     /// `None` under dot.
     pub(super) half_squared_norm: Option<f32>,
     pub(super) distance_scale: DistanceScale,
+    pub(super) stretch: f32,
+    /// The query with a stretch of 1, if this is not it.
+    original: Option<Box<Self>>,
     /// Of the query's part outside the scan space.
     outside_squared_norm: f32,
     tables: LookupTables,
@@ -83,6 +86,10 @@ impl<'a> Query<'a> {
     /// `vector` has the table's dimension, is finite, and is not zero under cosine.
     pub fn new(model: &'a Model, vector: &[f32]) -> Self {
         let (point, distance_scale) = model.transform.apply_to_query(vector);
+        Self::from_point(model, point, distance_scale)
+    }
+
+    fn from_point(model: &'a Model, point: Vec<f32>, distance_scale: DistanceScale) -> Self {
         let codec = model.transform.get_scan_codec();
         let mut coordinates = vec![0.0; codec.get_dimension()];
         model.transform.project(&point, &mut coordinates);
@@ -94,8 +101,26 @@ impl<'a> Query<'a> {
                 - compute_dot(&coordinates, &coordinates),
             point,
             distance_scale,
+            stretch: 1.0,
+            original: None,
             tables: codec.create_tables(&coordinates),
             hits: Hits::default(),
+        }
+    }
+
+    /// Gives a cosine query the length `stretch`; see [`super::stretch`].
+    pub(super) fn set_stretch(&mut self, stretch: f32) {
+        if stretch == self.stretch {
+            return;
+        }
+        if let Some(original) = self.original.take() {
+            *self = *original;
+        }
+        if stretch != 1.0 {
+            let mut point = self.point.clone();
+            let distance_scale = self.model.transform.stretch_query(&mut point, stretch);
+            let stretched = Self { stretch, ..Self::from_point(self.model, point, distance_scale) };
+            self.original = Some(Box::new(std::mem::replace(self, stretched)));
         }
     }
 
@@ -108,6 +133,7 @@ impl<'a> Query<'a> {
         parts: &[Part<'_>],
         is_hidden: &dyn Fn(RowIdRef<'_>, FileId) -> bool,
     ) -> Result<RoundResult, MissingSections> {
+        self.set_stretch(round.stretch);
         for part in parts {
             match part.rows {
                 Rows::Segment { scan, .. } => prefetch_line(scan),

@@ -18,6 +18,8 @@ pub struct Round {
     /// At most one for each cluster.
     pub probes: Vec<Probe>,
     pub(super) cells: Vec<CellProbe>,
+    /// The length of the query, to which all scores refer.
+    pub(super) stretch: f32,
     /// The number of candidates to keep.
     pub(super) candidate_count: usize,
     /// A row's bound lies this many standard deviations above its estimate.

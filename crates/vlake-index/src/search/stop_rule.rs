@@ -67,13 +67,14 @@ const MAX_SHORT_CODE_DIMENSION: usize = 128;
 /// bound misses.
 const DEVIATION_COUNT_PER_DOUBLING: f32 = 0.2;
 
-/// Codes may cost this much recall before a query is rescored.
-const MAX_CODE_RECALL_LOSS: f32 = 0.04;
+/// Codes may cost this much recall before a query is rescored. The scores of a novel query are always
+/// close together, and most such queries must not wait for the store.
+const MAX_CODE_RECALL_LOSS: ByNovelty = ByNovelty(0.022, 0.04);
 const MIN_DENSITY_SAMPLE_COUNT: usize = 32;
 const MAX_AMBIGUOUS_ROW_COUNT: f32 = 2000.0;
 
 pub(super) struct StopRule {
-    effort: f32,
+    pub effort: f32,
     cluster_count: f32,
     novelty: f32,
 }
@@ -139,6 +140,7 @@ impl StopRule {
 /// Returns how many rows beyond the top `k` could belong to it within the error of their codes, if
 /// that error costs too much recall. `samples` are sorted best first.
 pub(super) fn count_ambiguous_rows(
+    rule: &StopRule,
     query: &Query<'_>,
     samples: &[Sample],
     k: usize,
@@ -155,6 +157,6 @@ pub(super) fn count_ambiguous_rows(
         step_sum / coarse_count as f32 * (query.get_squared_error_scale(last) / 12.0).sqrt();
     let rows_per_deviation = deviation * (samples.len() - k / 2) as f32 / (first - last);
     // With normal errors, 1 / sqrt(2 pi) of the rows in one deviation cross a threshold each way.
-    let is_ambiguous = 0.4 * rows_per_deviation > MAX_CODE_RECALL_LOSS * k as f32;
+    let is_ambiguous = 0.4 * rows_per_deviation > rule.interpolate(MAX_CODE_RECALL_LOSS) * k as f32;
     is_ambiguous.then(|| (8.0 * rows_per_deviation).clamp(8.0, MAX_AMBIGUOUS_ROW_COUNT) as usize)
 }

@@ -102,8 +102,8 @@ fn decoders_report_damage_without_panicking() {
     let (model, info) = (&index.model, &index.segments[0].info);
     check_decoder(&model.encode(), |bytes| {
         let model = Model::decode(&bytes)?;
-        let query = Query::new(&model, &vec![1.0; model.get_dimension()]);
-        assert!(Search::new(&query, 10, 1.0).plan_round(&query).is_some());
+        let mut query = Query::new(&model, &vec![1.0; model.get_dimension()]);
+        assert!(Search::new(&query, 10, 1.0).plan_round(&mut query).is_some());
         Ok(())
     });
     check_decoder(&block_directory, |bytes| BlockDirectory::decode(&bytes).map(drop));

@@ -81,9 +81,9 @@ fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>
 }
 
 fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neighbor>, u64) {
-    let query = Query::new(&index.model, vector);
+    let mut query = Query::new(&index.model, vector);
     let mut search = Search::new(&query, request.k, 1.0);
-    while let Some(round) = search.plan_round(&query) {
+    while let Some(round) = search.plan_round(&mut query) {
         let mut result = RoundResult::default();
         for owner in (0..request.owner_count).rev() {
             let part = round.select(|cluster| cluster % request.owner_count == owner);
@@ -92,7 +92,7 @@ fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neigh
         search.absorb(result);
     }
     let scanned_row_count = search.get_scanned_row_count();
-    (search.finish(&query), scanned_row_count)
+    (search.finish(), scanned_row_count)
 }
 
 fn build_index(metric: Metric, rows: &[f32], dimension: usize, base_end: FileId) -> Index {
@@ -205,4 +205,34 @@ fn search_near_identical_rows_scans_few_of_them() {
         run_search(&Index::build(model, &entries, FileId::MAX), &rows[..40], REQUEST);
     assert!(neighbors.len() == 10 && neighbors.iter().all(|neighbor| neighbor.distance < 1e-6));
     assert!(scanned_row_count < 20_000, "{scanned_row_count}");
+}
+
+#[test]
+fn cosine_query_far_from_all_clusters_has_precise_distances() {
+    const DIMENSION: usize = 300;
+    let mut rows = generate_rows(5000, DIMENSION, 1);
+    let model = train_model(Metric::Cosine, &rows, DIMENSION, ShardMap::Hashed);
+    let mut queries = generate_rows(2, DIMENSION, 2);
+    queries.iter_mut().step_by(3).for_each(|value| *value += 8.0);
+    let (lone_query, duplicated_query) = queries.split_at(DIMENSION);
+    for step in 1..=20 {
+        rows.push(duplicated_query[0] + 0.002 * step as f32);
+        rows.extend(&duplicated_query[1..]);
+    }
+    // The near-duplicates of the second query are in an overlay.
+    let entries = encode_rows(&model, &rows, DIMENSION);
+    let index = Index::build(model, &entries, 50);
+    for (query, covered_end, tolerance) in [(lone_query, 50, 1e-3), (duplicated_query, 51, 1e-9)] {
+        let request = Request { covered_end, ..REQUEST };
+        let (neighbors, _) = run_search(&index, query, request);
+        assert_eq!(run_search(&index, query, Request { owner_count: 3, ..request }).0, neighbors);
+        let covered_rows = rows.chunks(DIMENSION).take(covered_end as usize * FILE_ROW_COUNT);
+        let mut expected: Vec<f64> =
+            covered_rows.map(|row| compute_distance(Metric::Cosine, query, row)).collect();
+        expected.sort_by(f64::total_cmp);
+        assert_eq!(neighbors.len(), 10);
+        for (neighbor, expected) in neighbors.iter().zip(expected) {
+            assert!((neighbor.distance - expected).abs() < tolerance, "{neighbor:?}, {expected}");
+        }
+    }
 }
