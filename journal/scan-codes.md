@@ -69,9 +69,7 @@ count took 5% of a query, and the horizontal sum half of a 64-d distance.
 
 ## What to try next
 
-- Refining is 40% of a cross-modal 768-d query. Storing the high nibbles of the code first would halve
-  its bytes, and an integer kernel would need 5 instructions where the float one needs 18.
-- Cell tables are a fifth of the bytes; 4-bit offsets would halve them.
-- Cross-modal queries share an offset. Training centroids in a space stretched along it should make
-  cells thin in the direction that matters to them.
+- Storing the high nibbles of the 8-bit code first would halve the bytes of a refine, and an integer
+  kernel would need 5 instructions where the float one needs 18.
+- [Small cells](small-cells.md) and [a longer query](query-stretch.md) were tried later.
 - A second copy of boundary rows was not tried: at 64 dimensions it does not fit 24 B of RAM.

@@ -71,10 +71,21 @@ text-to-image ones.
 **Recall levels off at 0.98 to 0.99** with 16 times the effort, because of the bound and the 8-bit
 codes. That is why calibration aims at 0.97 against the index's own reference search.
 
+**The live job fell to 0.942 and 0.948** on 2M rows, and the monitor did not notice. Its deletes remove
+the neighbors of the most popular queries, and the reference search shared two losses with the search
+that it judged: the bound, and up to 4% from the codes. The bound now widens with the effort, which alone
+gave 0.971, 0.956 and 0.963 on three seeds. Stored-like queries are now also rescored above a loss of
+2.2%. That is affordable because rescored vectors are cached: before, these searches passed 1% of the
+traffic after 45 s, and took the p99 to 200 ms with S3 latency.
+
+**Wrong guess:** that calibration overshoots because a stored row finds itself. Stored and held-out
+queries have the same recall within 0.001 once the row itself is left out. The overshoot is sampling
+noise, and always taking the passing side.
+
 ## Rounds
 
-A search takes 3 to 6 rounds. Skipping rounds that add less than 40% instead of 15% saves 0.7 rounds and
-costs 6 to 33% more bytes at equal recall; 5% costs 0.7 rounds and saves up to 9%. It is 10%.
+The constants were [fitted again](small-cells.md) for smaller cells. With the first ones, a search took 3 to 6 rounds. Skipping rounds that add less than 40% instead of 15% saves 0.7 rounds and
+costs 6 to 33% more bytes at equal recall; 5% costs 0.7 rounds and saves up to 9%. It is now 12%.
 
 The coordinator gets the scores of the cells and picks them itself. Sending owners a score threshold
 would save about one round, but a rank is not a threshold, and owners would score each cell again in
