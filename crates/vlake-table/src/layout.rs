@@ -74,6 +74,7 @@ impl FileLayout {
         let is_valid = (1..=u64::from(u32::MAX)).contains(&layout.block_size_bytes)
             && layout.checksums.len() as u64 == file.size_bytes.div_ceil(layout.block_size_bytes)
             && layout.ids.values_per_row == 1
+            && (layout.vectors.column_type.value_type.is_float() || file.row_count == 0)
             && [&layout.ids, &layout.vectors].iter().all(|column| column.is_consistent(file));
         let create_error = || Error::corrupt("file layout does not match its size or row count");
         is_valid.then_some(layout).ok_or_else(create_error)

@@ -41,6 +41,10 @@ pub(crate) struct ColumnType {
 }
 
 impl ValueType {
+    pub fn is_float(self) -> bool {
+        matches!(self, Self::Float16 | Self::Float32 | Self::Float64)
+    }
+
     /// `None` for strings.
     pub fn get_size_bytes(self) -> Option<usize> {
         match self {
