@@ -77,13 +77,17 @@ impl Table {
 
     async fn get_gc_interval(&self) -> Duration {
         let collector = self.inner.collector.lock().await;
+        let options = self.get_options();
+        // The next round reads the retention of a table that was dropped since the last one.
+        if self.inner.head.get().get_lifecycle_snapshot() > collector.lifecycle_snapshot {
+            return options.min_gc_interval;
+        }
         let dropped = collector.dropped_tables.iter();
         let waiting = dropped.filter(|it| !collector.emptied_tables.contains(&it.created_snapshot));
         let current = self.get_cached_head().ok();
         let current =
             current.map(|head| Duration::from_secs(head.get_settings().retention_seconds));
         let retention = waiting.map(|table| table.retention).chain(current).min();
-        let options = self.get_options();
         (retention.unwrap_or(Duration::MAX) / 10)
             .min(options.max_gc_interval)
             .max(options.min_gc_interval)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join;
 use tokio::time::sleep;
-use vlake_catalog::{Operation, TableSettings};
+use vlake_catalog::{CatalogOptions, Operation, TableSettings};
 use vlake_core::ErrorKind;
 use vlake_storage::{Fault, Store};
 
@@ -109,6 +109,23 @@ async fn files_of_a_dropped_table_go_after_its_own_retention() {
         assert_eq!(fixture.list_paths("/1/").await, [""; 0]);
         assert_eq!(fixture.list_paths(".parquet").await.len(), usize::from(is_created_again));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn drop_during_a_background_round_does_not_delay_the_next() {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let node = fixture.start_node().await;
+    let catalog = node.catalog.clone();
+    let _task =
+        node.environment.spawn_scoped(async move { catalog.run_garbage_collection().await });
+    node.append(&[1]).await;
+    sleep(RETENTION * 3 + Duration::from_secs(1)).await;
+    let (mut injection, resume) = node.pause_once(|request| request.path.ends_with("/clock"));
+    injection.wait_until_triggered().await;
+    node.catalog.drop_table(TABLE, None).await.unwrap();
+    drop(resume);
+    sleep(RETENTION + Duration::from_secs(3 + 5)).await;
+    assert_eq!(fixture.list_paths(".parquet").await, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
