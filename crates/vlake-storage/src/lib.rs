@@ -25,7 +25,11 @@ pub use store::{ObjectMetadata, PutOutcome, Store, Upload, validate_path};
 
 /// Runs file I/O off the runtime's threads. The job completes even if the future is dropped.
 async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(job).await {
+    join_task(tokio::task::spawn_blocking(job)).await
+}
+
+async fn join_task<T>(task: tokio::task::JoinHandle<T>) -> T {
+    match task.await {
         Ok(output) => output,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and drops this task next.

@@ -147,6 +147,18 @@ impl S3Store {
         })
     }
 
+    /// MinIO can keep the lock of a cancelled request for a minute, which blocks every write to that
+    /// key. So on such a store a request continues when its future is dropped.
+    async fn run_to_completion<T: Send + 'static>(
+        &self,
+        request: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        if !self.has_blocking_reads {
+            return request.await;
+        }
+        crate::join_task(tokio::runtime::Handle::current().spawn(request)).await
+    }
+
     /// `None` for the marker that some tools store under the name of the root.
     fn describe_object(&self, object: ObjectMeta) -> Option<ObjectMetadata> {
         let milliseconds = object.last_modified.timestamp_millis().max(0) as u64;
@@ -162,8 +174,9 @@ impl S3Store {
 #[async_trait]
 impl Store for S3Store {
     async fn get_if_present(&self, path: &str) -> Result<Option<Bytes>> {
-        let key = self.get_key(path)?;
-        ignore_absence(path, async { self.client.get(&key).await?.bytes().await }.await)
+        let (client, key) = (self.client.clone(), self.get_key(path)?);
+        let get = async move { client.get(&key).await?.bytes().await };
+        ignore_absence(path, self.run_to_completion(get).await)
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
@@ -184,7 +197,9 @@ impl Store for S3Store {
     }
 
     async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>> {
-        let object = ignore_absence(path, self.client.head(&self.get_key(path)?).await)?;
+        let (client, key) = (self.client.clone(), self.get_key(path)?);
+        let head = async move { client.head(&key).await };
+        let object = ignore_absence(path, self.run_to_completion(head).await)?;
         Ok(object.and_then(|object| self.describe_object(object)))
     }
 
@@ -196,7 +211,12 @@ impl Store for S3Store {
 
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
         let key = self.get_key(path)?;
-        let put = || self.client.put_opts(&key, content.clone().into(), PutMode::Create.into());
+        let put = || {
+            let (client, key, content) = (self.client.clone(), key.clone(), content.clone());
+            self.run_to_completion(async move {
+                client.put_opts(&key, content.into(), PutMode::Create.into()).await
+            })
+        };
         let result = match put().await {
             // MinIO closes the connection after a rejection, which fails the next request on it.
             Err(error @ object_store::Error::Generic { .. }) if get_status(&error).is_none() => {
