@@ -125,6 +125,9 @@ impl Benchmark<'_> {
         let cache_directory = tempfile::tempdir()?;
         let disk_cache = DiskCache::open(cache_directory.path(), 2 * index_size_bytes as u64)?;
         for (name, divisor, disk_cache) in [
+            ("memory 1/2 of the index, disk cache", 2, Some(disk_cache.clone())),
+            ("memory 1/3 of the index, disk cache", 3, Some(disk_cache.clone())),
+            ("memory 1/4 of the index, disk cache", 4, Some(disk_cache.clone())),
             ("memory 1/5 of the index, disk cache", 5, Some(disk_cache.clone())),
             ("memory 1/20 of the index, disk cache", 20, Some(disk_cache)),
             ("memory 1/5 of the index, no disk cache", 5, None),

@@ -7,7 +7,7 @@
 //! The side that connects sends requests, and the other answers each under its call id. One task
 //! drives a connection, and sends all queued frames with one system call. An odd call id marks a
 //! [`Delivery::Batched`] call: its request waits for the next tick, and its response for the other
-//! responses of the batch, but at most for a tick. See journal/peer-transport.md.
+//! responses of the batch, but at most for 2 ms. See journal/peer-transport.md.
 
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -46,7 +46,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// outlast a partition by up to two minutes.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const TICK_INTERVAL: Duration = Duration::from_millis(2);
+const RESPONSE_DELIVERY: Delivery = Delivery::Batched(Duration::from_millis(2));
 
 struct Frame {
     call_id: u64,
@@ -76,10 +76,10 @@ impl Outbox {
 }
 
 /// All connections share their ticks, so a search that calls several peers waits only once.
-fn get_next_tick() -> Instant {
+fn get_next_tick(interval: Duration) -> Instant {
     static FIRST_TICK: LazyLock<Instant> = LazyLock::new(Instant::now);
-    let tick_count = FIRST_TICK.elapsed().as_micros() / TICK_INTERVAL.as_micros() + 1;
-    *FIRST_TICK + Duration::from_micros((tick_count * TICK_INTERVAL.as_micros()) as u64)
+    let tick_count = FIRST_TICK.elapsed().as_micros() / interval.as_micros().max(1) + 1;
+    *FIRST_TICK + Duration::from_micros((tick_count * interval.as_micros()) as u64)
 }
 
 /// Dropping the transport closes its listener and connections.
@@ -222,7 +222,7 @@ impl Connection {
             if let Some(error) = &calls.error {
                 return Err(error.clone());
             }
-            let call_id = 2 * calls.next_id + u64::from(delivery == Delivery::Batched);
+            let call_id = 2 * calls.next_id + u64::from(delivery != Delivery::Immediate);
             calls.next_id += 1;
             calls.waiters.insert(call_id, sender);
             call_id
@@ -287,7 +287,7 @@ async fn serve_connection(
             let (frame, (outbox, batched_count)) =
                 (Frame { call_id, payload: response.await }, &*shared);
             let is_last = !is_batched || batched_count.fetch_sub(1, Ordering::Relaxed) == 1;
-            outbox.send(frame, if is_last { Delivery::Immediate } else { Delivery::Batched }).await;
+            outbox.send(frame, if is_last { Delivery::Immediate } else { RESPONSE_DELIVERY }).await;
         });
     })
     .await
@@ -339,8 +339,9 @@ async fn write_frames(
         // Created first, so that it sees the request of any frame that is not in `batch`.
         let flush_request = outbox.flush_request.notified();
         batch.extend(std::iter::from_fn(|| frames.try_recv().ok()));
-        if batch.iter().all(|(_, delivery)| *delivery == Delivery::Batched) {
-            timeout_at(get_next_tick(), flush_request).await.ok();
+        if let Some(Delivery::Batched(interval)) = batch.iter().map(|(_, delivery)| *delivery).min()
+        {
+            timeout_at(get_next_tick(interval), flush_request).await.ok();
         } else {
             // The tasks that are ready to run may queue more frames.
             tokio::task::yield_now().await;

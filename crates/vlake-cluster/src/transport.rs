@@ -1,6 +1,7 @@
 //! The contract between a node and the network.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,11 +12,11 @@ use vlake_core::Result;
 pub type Handler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
 /// When a request must leave.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Delivery {
     Immediate,
-    /// The request and its response may each wait about 2 ms, to share a packet with others.
-    Batched,
+    /// The request waits for the next multiple of this interval, to share a packet with others.
+    Batched(Duration),
 }
 
 /// Carries requests and responses between nodes, in any order.

@@ -12,6 +12,8 @@ use vlake_cluster::{Delivery, Handler, PEER_PORT_OFFSET, TcpTransport, Transport
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::MemoryStore;
 
+const BATCHED: Delivery = Delivery::Batched(std::time::Duration::from_millis(2));
+
 struct Endpoint {
     transport: TcpTransport,
     address: String,
@@ -58,7 +60,7 @@ async fn concurrent_calls_of_every_size_get_their_own_responses() {
     let sizes = (0..2000).chain([16_383, 16_384, 32_768, 131_072, 131_073, 5_000_000, 5_000_001]);
     join_all(sizes.map(async |size: usize| {
         let request: Bytes = (0..size).map(|index| (index * 31 + size) as u8).collect();
-        let delivery = if size.is_multiple_of(7) { Delivery::Immediate } else { Delivery::Batched };
+        let delivery = if size.is_multiple_of(7) { Delivery::Immediate } else { BATCHED };
         assert!(
             client.transport.call(&server.address, request.clone(), delivery).await.unwrap()
                 == request
@@ -70,7 +72,7 @@ async fn concurrent_calls_of_every_size_get_their_own_responses() {
 #[tokio::test]
 async fn slow_and_cancelled_calls_do_not_delay_others() {
     check_that_calls_are_independent(Delivery::Immediate).await;
-    check_that_calls_are_independent(Delivery::Batched).await;
+    check_that_calls_are_independent(BATCHED).await;
 }
 
 async fn check_that_calls_are_independent(delivery: Delivery) {

@@ -28,17 +28,26 @@ const HEDGE_LATENCY_FACTOR: u32 = 4;
 const LATENCY_STEP_DIVISOR: u32 = 128;
 const MIN_LATENCY_STEP: Duration = Duration::from_micros(10);
 
+/// More peers get fewer calls each, so a batch takes longer to fill. This holds a node to 4,000
+/// request packets a second, in a cluster of up to 32. See journal/peer-transport.md.
+const NODES_PER_BATCH_MILLISECOND: usize = 4;
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(8);
+
 /// The same in every generation, so that a swap moves no shard to another node.
 fn compute_shard_key(table_uuid: u128, shard: usize) -> u64 {
     xxh3_64_with_seed(&table_uuid.to_le_bytes(), shard as u64)
 }
 
 /// A packet costs more CPU time than a short scan. With few searches in flight, none would share it.
-pub(crate) fn select_delivery(engine: &Engine) -> Delivery {
-    match engine.admission.get_running_count() >= engine.options.min_batched_query_count {
-        true => Delivery::Batched,
-        false => Delivery::Immediate,
+pub(crate) fn select_delivery(engine: &Engine, owners: &OwnerTable) -> Delivery {
+    if engine.admission.get_running_count() < engine.options.min_batched_query_count {
+        return Delivery::Immediate;
     }
+    let milliseconds = (owners.node_count / NODES_PER_BATCH_MILLISECOND) as u64;
+    Delivery::Batched(
+        Duration::from_millis(milliseconds).clamp(MIN_BATCH_INTERVAL, MAX_BATCH_INTERVAL),
+    )
 }
 
 /// Whether this node should have the shard or file with `key` loaded.
@@ -87,6 +96,7 @@ pub(crate) struct ShardOwners(ArcSwapOption<OwnerTable>);
 pub(crate) struct OwnerTable {
     view_version: u64,
     table_uuid: u128,
+    node_count: usize,
     pub placements: Vec<Placement>,
 }
 
@@ -102,7 +112,13 @@ impl ShardOwners {
         let placements = (0..shard_count)
             .map(|shard| Placement::new(engine, &members, compute_shard_key(table_uuid, shard)))
             .collect();
-        let table = Arc::new(OwnerTable { view_version: members.version, table_uuid, placements });
+        let node_count = members.rank_members(Role::Query, 0).len();
+        let table = Arc::new(OwnerTable {
+            view_version: members.version,
+            table_uuid,
+            node_count,
+            placements,
+        });
         self.0.store(Some(table.clone()));
         table
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vlake_cluster::{Address, Service};
+use vlake_cluster::{Address, Delivery, Service};
 use vlake_core::{Error, Priority, Result, SnapshotId};
 use vlake_index::{Model, Round, RoundResult, ShardId};
 
@@ -77,7 +77,8 @@ pub(crate) async fn distribute_round(
         (shard, if is_local { &[] } else { &placement.remote_owners[..] })
     };
     let shards = shards.into_iter().map(locate_shard).collect();
-    let work = RoundWork { context, index, model, vector, round };
+    let delivery = select_delivery(context.engine, &owners);
+    let work = RoundWork { delivery, context, index, model, vector, round };
     let mut results = distribute_work(context, &work, shards, Vec::new()).await?.into_iter();
     let mut merged = results.next().unwrap_or_default();
     results.for_each(|result| merged.merge(result));
@@ -89,6 +90,7 @@ struct RoundWork<'a> {
     index: &'a Arc<IndexView>,
     model: &'a Model,
     vector: &'a [f32],
+    delivery: Delivery,
     round: Round,
 }
 
@@ -125,9 +127,8 @@ impl Work for RoundWork<'_> {
             round: self.create_round(&shards),
         };
         let engine = self.context.engine;
-        let delivery = select_delivery(engine);
         let reply =
-            engine.cluster.call_with_delivery(peer, &SCAN_ROUND, &request, delivery).await?;
+            engine.cluster.call_with_delivery(peer, &SCAN_ROUND, &request, self.delivery).await?;
         self.context.count_reads(reply.read_count);
         Ok(reply.output)
     }
