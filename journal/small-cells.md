@@ -73,7 +73,7 @@ It is larger at 768-d, and when many cores share the memory bandwidth.
 ## Fitting the stop rule again
 
 Coordinate descent over its 22 constants minimized a cost model (clusters, rows, refines, routed
-centroids and rounds) on seven sets at once, three of them real. A round was priced as on a cluster of
+centroids and rounds) on seven sets at once, four of them real. A round was priced as on a cluster of
 nodes, which took a stored-like 64-d search from 3.8 rounds to 2.9, and a cross-modal one from 5.5 to 4.8.
 The first objective rewarded recall too much and ran off to 0.99.
 

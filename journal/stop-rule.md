@@ -73,10 +73,11 @@ codes. That is why calibration aims at 0.97 against the index's own reference se
 
 **The live job fell to 0.942 and 0.948** on 2M rows, and the monitor did not notice. Its deletes remove
 the neighbors of the most popular queries, and the reference search shared two losses with the search
-that it judged: the bound, and up to 4% from the codes. The bound now widens with the effort, which alone
+that it judged: the bound, and up to 4% from the codes. The bound now widens with the effort. With the smaller cells, that
 gave 0.971, 0.956 and 0.963 on three seeds. Stored-like queries are now also rescored above a loss of
 2.2%. That is affordable because rescored vectors are cached: before, these searches passed 1% of the
-traffic after 45 s, and took the p99 to 200 ms with S3 latency.
+traffic after 45 s, and took the p99 to 200 ms with S3 latency. The same seeds then gave 0.972, 0.973
+and 0.958, so the monitor's limit also rose from 0.955 to 0.96 for its larger class.
 
 **Wrong guess:** that calibration overshoots because a stored row finds itself. Stored and held-out
 queries have the same recall within 0.001 once the row itself is left out. The overshoot is sampling

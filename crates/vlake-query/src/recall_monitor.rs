@@ -15,8 +15,11 @@ use crate::calibration::{Evaluator, split_classes};
 use crate::engine::Engine;
 use crate::table::TableState;
 
-/// A little above the promised 0.95, and below the target of a calibration.
-const MIN_RECALL: f64 = 0.955;
+/// A class needs this recall, less its standard error. The reference search shares the loss from the
+/// 8-bit codes, so this is well above the promised 0.95, and just below the target of a calibration.
+const MIN_RECALL: f64 = 0.965;
+/// The typical standard deviation of one query's recall.
+const RECALL_DEVIATION: f64 = 0.07;
 
 /// Until a table's window is full, the monitor gets this multiple of its CPU share.
 const INITIAL_SHARE_FACTOR: f64 = 8.0;
@@ -84,15 +87,15 @@ impl SampleWindow {
         self.new_count == 0
     }
 
-    /// Returns the recall of all samples, and that of their worst class if they are enough.
-    fn compute_recalls(&self) -> (f64, Option<f64>) {
+    /// Returns the recall of all samples, and the recall and size of each class that has enough.
+    fn compute_recalls(&self) -> (f64, Vec<(f64, usize)>) {
         let compute_mean = |samples: &[Sample]| {
             samples.iter().map(|sample| sample.recall).sum::<f64>() / samples.len() as f64
         };
         let mut samples: Vec<_> = self.samples.iter().cloned().collect();
         let mean = compute_mean(&samples);
         let classes = split_classes(&mut samples, |sample| sample.radius);
-        (mean, classes.into_iter().map(compute_mean).reduce(f64::min))
+        (mean, classes.into_iter().map(|class| (compute_mean(class), class.len())).collect())
     }
 }
 
@@ -140,13 +143,16 @@ async fn measure_query(
     let mut window = table.samples.lock();
     let is_full =
         window.push(index.snapshot.get_uuid(), sample, engine.options.monitor_window_size);
-    let (mean_recall, min_class_recall) = window.compute_recalls();
+    let (mean_recall, classes) = window.compute_recalls();
     let name = table.handle.get_name().to_owned();
     metrics::gauge!("vlake_query_measured_recall", "table" => name.clone()).set(mean_recall);
-    if let Some(recall) = min_class_recall {
+    if let Some(recall) = classes.iter().map(|(recall, _)| *recall).reduce(f64::min) {
         metrics::gauge!("vlake_query_min_class_recall", "table" => name).set(recall);
     }
-    Ok(is_full && min_class_recall.is_some_and(|recall| recall < MIN_RECALL))
+    let is_low = |&(recall, size): &(f64, usize)| {
+        recall < MIN_RECALL - RECALL_DEVIATION / (size as f64).sqrt()
+    };
+    Ok(is_full && classes.iter().any(is_low))
 }
 
 /// Only raises the effort: another node may see harder queries. The next generation starts anew.
