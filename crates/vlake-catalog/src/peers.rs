@@ -251,7 +251,12 @@ impl Table {
 
     async fn probe_peer(&self, peers: &Peers, address: &str) -> Result<()> {
         let request = (self.get_name().to_owned(), self.inner.head.get_id());
-        let call_timeout = self.get_options().peer_probe_timeout;
+        let mut call_timeout = self.get_options().peer_probe_timeout;
+        if self.inner.log.objects.store.has_blocking_reads() {
+            // The peer may be pausing for a commit. If all nodes then probed the store, their locks
+            // would block that commit, and so prolong the pause.
+            call_timeout += 4 * self.get_options().max_probe_pause;
+        }
         self.apply_update(peers.cluster.call(address, &PROBE, &request, call_timeout).await?).await
     }
 

@@ -120,9 +120,11 @@ impl Table {
     /// Starts probes while callers wait, and ends when the last probe has.
     async fn drive_probes(self, mut probes: FuturesUnordered<Probe>) {
         let (prober, options) = (&self.inner.prober, self.get_options());
-        // Locking a read takes the store several round trips, and a commit waits for all of them.
-        let has_blocking_reads = self.inner.log.objects.store.has_blocking_reads();
-        let probe_interval = options.probe_interval * if has_blocking_reads { 2 } else { 1 };
+        // On a store that locks each read, a commit waits for all probes in flight, and more of them
+        // make each slower.
+        let divisor = if self.inner.log.objects.store.has_blocking_reads() { 3 } else { 1 };
+        let (probe_interval, hedge_delay) =
+            (options.probe_interval * divisor, options.probe_hedge_delay * divisor);
         let mut last_start = Instant::now();
         let mut failure_count = 0;
         loop {
@@ -139,9 +141,10 @@ impl Table {
                 } else if progress.requested > progress.started && failure_count == 0 {
                     last_start + probe_interval
                 } else {
-                    last_start + options.probe_hedge_delay
+                    last_start + hedge_delay
                 };
-                let can_start = is_requested && probes.len() < MAX_CONCURRENT_PROBES;
+                let can_start =
+                    is_requested && probes.len() < MAX_CONCURRENT_PROBES / divisor as usize;
                 if can_start && start <= Instant::now() {
                     progress.started += 1;
                     probes.push(self.create_probe(progress.started));
