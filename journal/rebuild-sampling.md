@@ -15,6 +15,9 @@ was 18.6 s of about 70 s (20 million x 64, bound by the network).
   one in eight of the rows read is kept, which makes the stride 3 at the default sizes. The saving is
   smaller where a slice is shorter than a compressed page or a checksum block.
 
+The sample has since [doubled](cluster-quality.md), and keeps one in four of the rows read, so that
+the stride is still 3.
+
 ## What it costs
 
 2 million x 64, in generated order and sorted by topic (1,000 k-means clusters), which is the worst

@@ -40,7 +40,6 @@ writes in turn, and requires a second node to publish the same build.
 ## Merges and folds
 
 Fixed tiers of 4 give up to 27 deltas at the production size, and tiers of 8 about 40. Instead,
-nothing is merged until there are more than 12 deltas; then the contiguous window is merged that
-multiplies the size of its largest run the most. A unit test bounds the rewrites of a row at 3.5 for
-800 deltas and 10 for 320,000. Folding at 8% of the base costs about 13.5 by formula. Measured at 64
-dimensions, while a table doubles from 1 million rows: 3.7 for deltas and merges, 11.5 for folds.
+nothing was merged until there were more than 12 deltas; then the contiguous window was merged that
+multiplied the size of its largest run the most. That wrote too much at the production size:
+[write amplification](write-amplification.md) has the current policy.
