@@ -7,8 +7,8 @@ use vlake_index::{IndexOptions, ShardMap};
 
 #[derive(Clone, Debug)]
 pub struct IndexerOptions {
-    /// Bounds all buffers of all tables together. Tombstones and models take up to half of the
-    /// share of rebuilds and folds, whose buffers then shrink.
+    /// Bounds all buffers of all tables together. Tombstones and models take up to three
+    /// quarters of the share of rebuilds and folds, whose buffers then shrink.
     pub memory_bytes: usize,
     /// The most rows that one job reads and encodes, in bytes of `f32` values.
     pub batch_size_bytes: usize,

@@ -98,12 +98,12 @@ impl Lane {
         self.subtract_upload(self.get_usable_task_size_bytes())
     }
 
-    /// What the held memory leaves of a task's reservation: at least half.
+    /// What the held memory leaves of a task's reservation: at least a quarter.
     fn get_usable_task_size_bytes(&self) -> usize {
         let held_size_bytes = self.held_size_bytes.load(Ordering::Relaxed);
         let free_bytes = self.budget.get_capacity_bytes().saturating_sub(held_size_bytes);
         let size_bytes = self.get_task_size_bytes();
-        (free_bytes / self.get_task_concurrency()).clamp(size_bytes / 2, size_bytes)
+        (free_bytes / self.get_task_concurrency()).clamp(size_bytes / 4, size_bytes)
     }
 
     /// Counts `size_bytes` that are already allocated, such as tombstones, against later tasks.
@@ -233,14 +233,14 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn held_memory_shrinks_tasks_by_up_to_half() {
+    async fn held_memory_shrinks_tasks_by_up_to_three_quarters() {
         let store = Arc::new(MemoryStore::new());
         let lane = Lane::new(Environment::for_test(0), store, Priority::Background, 240 << 20);
         let measure_task = async || lane.reserve(u64::MAX).await.memory.size_bytes >> 20;
         let held = lane.hold_memory(40 << 20);
         assert_eq!(measure_task().await, 100);
         let excess = lane.hold_memory(1 << 30);
-        assert_eq!(measure_task().await, 60);
+        assert_eq!(measure_task().await, 30);
         drop((held, excess));
         assert_eq!(measure_task().await, 120);
     }

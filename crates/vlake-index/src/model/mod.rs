@@ -179,7 +179,7 @@ impl Model {
     }
 
     /// A cluster with more entries is written as several segments. [`crate::Segment::build`] needs
-    /// up to three times the entries' size.
+    /// up to five times the entries' size.
     pub fn get_max_segment_row_count(&self) -> usize {
         let max_row_count =
             MAX_SEGMENT_ROW_COUNT.min(MAX_SEGMENT_ENTRY_BYTES / self.get_entry_size_bytes());

@@ -34,6 +34,7 @@ const ROOT_ITERATION_COUNT: usize = 8;
 
 /// The most rows that train the transform.
 const TRANSFORM_ROW_COUNT: usize = 8192;
+const MAX_TASK_POINT_COUNT: u64 = 1 << 18;
 const SECTION_READ_CONCURRENCY: usize = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -123,9 +124,13 @@ impl Rebuild {
         Ok(self.run_step(create_step("model", 0.19..0.2, 1), write).await?.remove(0))
     }
 
-    /// Training is a small part of a rebuild, so its steps have a quarter of the usual tasks.
+    /// Training is a small part of a rebuild, so its steps have a quarter of the usual tasks, unless
+    /// the sample is large enough to occupy more nodes.
     fn compute_group_size(&self, item_count: usize) -> usize {
-        item_count.div_ceil(self.plan.parameters.options.preferred_task_count.div_ceil(4) as usize)
+        let point_count = (self.build.row_count as f64 * self.plan.sample_rate) as u64;
+        let task_count = (self.plan.parameters.options.preferred_task_count.div_ceil(4))
+            .max(point_count / MAX_TASK_POINT_COUNT);
+        item_count.div_ceil(task_count as usize)
     }
 
     async fn train_flat_model(

@@ -15,7 +15,7 @@ use super::{Merger, Slice};
 use crate::resources::{Job, Resources};
 
 /// Building a segment takes this many times the size of its entries.
-const SEGMENT_MEMORY_FACTOR: usize = 3;
+const SEGMENT_MEMORY_FACTOR: usize = 5;
 const MAX_SEGMENT_ID_SIZE_BYTES: usize = 2 << 20;
 /// Each write to a directory store changes threads, so blocks are written together.
 const WRITE_SIZE_BYTES: usize = 1 << 20;

@@ -13,7 +13,7 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 /// Below this limit, partly used huge pages would be a large part of it.
 const MIN_HUGE_PAGE_LIMIT_BYTES: u64 = 2 * GIB;
 /// Free pages are returned at once while the resident set is closer than this to the limit.
-const MIN_HEADROOM_BYTES: u64 = 64 << 20;
+const MIN_HEADROOM_BYTES: u64 = 96 << 20;
 /// A bound on how fast the resident set grows, which sets the interval between measurements.
 const MAX_GROWTH_BYTES_PER_SECOND: f64 = 16e9;
 const MIN_INTERVAL: Duration = Duration::from_millis(2);
