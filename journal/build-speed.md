@@ -1,0 +1,67 @@
+# A faster build
+
+## Problem
+
+A row cost 4.6 µs of CPU at 64 dimensions and 24 µs at 768, about 14 times the roofline. The profile
+was flat: each row was scored, rotated and quantized by itself, with allocations and a horizontal
+reduction for each centroid.
+
+## One kernel for all products
+
+Assignment, k-means and the projection all multiply many rows by many others. Three layouts were
+considered:
+
+| SIMD lanes hold | Why, or why not |
+| --- | --- |
+| Dimensions (before) | At 64 dimensions, the reduction costs more than the product |
+| Centroids | Needs a second copy of the model, and a horizontal search for the best score |
+| Rows (chosen) | The model is used as it is, the search is a vertical compare, and k-means packs its points once |
+
+Both operands have 8 bits, which is twice the rate of the earlier 16 x 8 bits and four times that of
+`sgemm`. A centroid was already defined as its 8-bit form, and the rounding of a point moves the
+difference of two scores in proportion to the centroids' distance, so it matters only between ties.
+[Search quality](cluster-quality.md) did not change. Rows of a batch are sorted by branch, so that
+they share its centroids. A batch has four rows for each branch, if memory allows.
+
+The projection multiplies an entry's 8-bit code exactly. Only rows that keep their fine code take the
+16-bit path.
+
+## Steps
+
+CPU seconds of a rebuild on 8 threads, with cells of 80 rows. Other work on the machine changed a
+figure by up to 30%, so the small steps show only in the profile.
+
+| Change | 10M x 64 | 1M x 768 |
+| --- | --- | --- |
+| Before | 46.2, 46.5 | 23.8, 32.0 |
+| Panels, with the top-4 selection left to the auto-vectorizer; bulk appends, 64-bit sort keys, prefetching | 32.6 to 38.0 | 12.1 to 18.6 |
+| The selection as a kernel | 23.8 | 11.9, 12.5 |
+| A Hadamard kernel, scan codes from compare masks, k-means sums updated only for moved points | 22.9, 30.8 | 11.7, 12.9 |
+| Then: [cells of 32 rows](small-cells.md) and [refined clusters](cluster-quality.md) | 31.4 to 32.2 | |
+
+The wrong guess, twice, was that arrays of 16 floats would vectorize. The selection stayed scalar and
+took 26% of the profile, more than the products. The rotation's in-lane stages had compiled to 128-bit
+horizontal adds; a kernel took the rotation from 8% to about 3% at 64 dimensions, and from 14% to
+about 5% at 768. That last step's gain is smaller than the noise of the totals.
+
+Writing a spill's blocks while the next are encoded took the assign step of 10M x 64 at 512 MiB from
+2.35 s to 2.02 s.
+
+## A million files of three rows
+
+The run that never ended was not in the build. The benchmark generated a chunk of 1,000 rows for each
+file, which took 170 s, and registration took 60 s more. The build itself took 52 s and 211 CPU
+seconds, most of them in changes of threads. With small files sharing a job, it took 40 s and 146 CPU
+seconds at 256 MiB. What remains is one blocking read for each file, in each of two passes.
+
+## Fewer, larger tasks under a memory limit
+
+At 512 MiB, four tasks write so many spills that 10M x 768 needs a merge pass. Three tasks avoid it and
+save 16% of the CPU, but the build took the same 82 s, because fewer cores were busy. On 10M x 64,
+four tasks took 5.7 and 5.9 s, three took 6.7 and 6.8 s, and two took 5.9 and 6.5 s. Four stayed.
+
+## Training on many machines
+
+Training steps had 16 tasks at any size. On a billion rows and 40 index nodes, a round took over two
+minutes with 30 nodes idle. There is now a task for every 262,144 sampled points, 244 at that size.
+That run was not repeated.
