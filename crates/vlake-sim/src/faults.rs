@@ -27,6 +27,8 @@ enum Episode {
     Shutdown,
     Pause,
     PauseAtRequest,
+    /// For longer than the staging grace. Other episodes fence a write in only 1 run of 160.
+    PauseAtDataFile,
     StoreOutage,
     FlakyStore,
     SlowStore,
@@ -38,12 +40,13 @@ enum Episode {
 }
 
 impl Episode {
-    const ALL: [Self; 13] = [
+    const ALL: [Self; 14] = [
         Self::Crash,
         Self::CrashAtWrite,
         Self::Shutdown,
         Self::Pause,
         Self::PauseAtRequest,
+        Self::PauseAtDataFile,
         Self::StoreOutage,
         Self::FlakyStore,
         Self::SlowStore,
@@ -154,6 +157,15 @@ impl Simulation {
                 };
                 if let Some(machine) = wait_for_hit(trap).await {
                     sleep(MAX_EPISODE_DURATION.mul_f64(rng.random())).await;
+                    machine.resume();
+                }
+            }
+            Episode::PauseAtDataFile => {
+                let trap = self.set_pause_trap(|_, request| {
+                    request.kind == RequestKind::Put && request.path.ends_with(".parquet")
+                });
+                if let Some(machine) = wait_for_hit(trap).await {
+                    sleep(MAX_EPISODE_DURATION).await;
                     machine.resume();
                 }
             }
