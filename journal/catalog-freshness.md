@@ -28,3 +28,36 @@ A result names its data file, and results are spread over all files. Looking up 
 the whole file list in every node's memory, so paths have their own compressed chunks. At first they were loaded on
 demand and one after the other, which put up to `k` store reads in series on a new node's queries. Query nodes now
 prefetch them, and a result's lookups run together. The gain of that change was not measured by itself.
+
+## Probes starve commits on MinIO
+
+One append on 250M rows had taken 21 s. In a rehearsal it took 20 s, which was the length of the search load: it could not
+succeed at all. A distributed MinIO takes a read lock for each GET, also of an absent key, and gives writers no priority. The
+probes of the next log entry overlap without a gap, and a writer that fails tries again only after 250 ms or more.
+
+| Option | Verdict |
+| --- | --- |
+| Probe with a listing, which takes no lock | 12 times the price on S3, and MinIO walks every drive |
+| Probe another key than the one that is written | Whatever key proves a commit must be written by it |
+| Switch to pausing after slow puts | A brownout of S3 would switch it on, and a pause costs S3 a write's 150 ms tail |
+| Pause the probes during a put, on every endpoint that is not Amazon's | Chosen. The pause is a hint with a timeout, so freshness does not depend on it |
+
+It took four more steps. Each failure showed only with dozens of machines.
+
+1. With the pause alone, 4 nodes: appends p50 171 ms, but up to 1.3 s, because the committer waited only 30 ms for the probes
+   in flight. It waits 80 ms now, and renews the pause while its put is pending.
+2. With 40 index nodes, appends took up to 45 s. Every standby collector ran a GC round in the same second, their
+   forwarded commits timed out, and 40 direct committers raced: 1,121 retries for 123 entries. Each further standby now runs a
+   quarter as many rounds.
+3. One log key stayed unwritable for 50 s with no search load. The guess is that MinIO keeps the lock of a cancelled request,
+   and the read-ahead cancels reads of future entries. Such requests now run to completion. The guess was not confirmed.
+   After steps 2 and 3, on 72 nodes: appends p50 176 ms at 2,000 searches/s, and 426 ms at 10,000.
+4. During a rebuild, commits stopped for minutes. MinIO listed 150 read locks on the next entry. A pause outlasted the 60 ms
+   timeout of a probe through a peer, so all 72 nodes queued 16 direct probes each, and released them together when the pause
+   was renewed. On such a store a node now waits 860 ms for its peer, and has at most 5 probes in flight.
+
+A bulk load through 40 ingest nodes still collapses into direct commits: 4 of 40 loaders gave up after 120 s of retries, and
+had to be run again. That was before steps 2 to 4, and its cause, the 1 s timeout of a forwarded commit, is unchanged.
+
+With all four steps, 67 nodes and 36M rows at 10,000 searches/s: appends p50 166 ms and at most 250 ms; with rebuilds back to
+back, p50 317 ms and at most 5.5 s, and none failed.

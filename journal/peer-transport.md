@@ -42,3 +42,27 @@ Gossip would add a second protocol and a seed list. The store is already the one
 - Suspicion only reorders the two owners of a key. Keys move after 10 s, so that a pause does not cause a reload.
 - After an outage of the store all heartbeats are old. The first node back would see itself alone and load every shard.
   So the first listing after a failed one removes nobody.
+
+## The cost of fan-out
+
+10M x 64, 6 nodes of one core, 4,000 searches/s, from `perf`. Microseconds a search; the machine's other cores were busy.
+
+| | Index | Kernel | Allocator, copies | Runtime | TLS | Serialization |
+| --- | --- | --- | --- | --- | --- | --- |
+| Each node holds the whole index | 488 | 78 | 68 | 12 | 3 | 3 |
+| Fan-out, 10 calls a search | 500 | 279 | 143 | 63 | 36 | 33 |
+
+I expected a busy node to batch by itself through the yield above. It does not: the kernel's share was 305 µs at half the
+rate. So a node with 8 searches in flight now holds its requests for a tick that all connections share, and the owner
+answers a batch with one write. The index's time varied twofold between runs, so only ratios compare: the kernel took 0.75
+of the index's time without the tick and 0.23 with it. The p50 rose from 18 to 26 ms.
+
+On real machines the limits were different, and each showed only there:
+
+| Setup, 10,000 searches/s, no writes | Finding | Change |
+| --- | --- | --- |
+| 100M rows, 16 nodes: p50 60 ms | 224 KB a search, 140 MB/s each way on every node. Two thirds were the scores and radii of 24,000 cells | Scores are 16-bit offsets from the cluster's, also in a local search, so that results stay identical. Radii take one byte on the wire, losslessly. That halves those lists; it was not measured by itself |
+| 1 billion rows, 32 nodes: p50 115 ms, p99 260 ms | A connection had one call in each 2 ms tick | The tick grows with the cluster. At 8 ms: p50 84 ms, p99 180 ms, although a rebuild was training meanwhile |
+
+What is left is 50 calls a search. Two groups of nodes that each hold one copy would cap a round at half the nodes, and an
+owner that drops cells below a threshold from the coordinator would remove most of the bytes. Neither was built.

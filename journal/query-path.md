@@ -106,3 +106,26 @@ runtime's queues before any is counted. The signal is the delay of a timer task.
    offered searches a second. Without it (two runs): p50 161 and 127 ms, p99 1.7 and 1.3 s, 4,033 and 2,953 answers a
    second. With it (three runs): p50 36, 37 and 29 ms, p99 0.85, 0.55 and 0.40 s, and 2,073, 1,738 and 3,095 answers a
    second. The latency gain is clear. Whether it costs goodput needs a run on a quiet machine.
+
+4. On quiet cores that rule kept the goodput but not the latency. A search passes through the runtime's queue for its request,
+   its probe and each of its rounds, so a queue that is held at 25 ms costs it 25 ms many times. New searches now wait in a
+   queue of their own, and start only when a worker has run out of other tasks. Its length gives the wait, so the refusal
+   needs no timer. 10M x 64, 6 nodes of one core, S3 latency, one run each:
+
+   | Offered | Rule | Answered a second | p50 / p99 ms |
+   | --- | --- | --- | --- |
+   | 24,000/s, whole index on each node | Timer and global queue | 10,344 | 117 / 528 |
+   | | Start queue | 11,161 | 39 / 344; p99 81 to 99 after the first second |
+   | 13,000/s, fan-out | Timer and global queue | 3,733 | 181 / 1,122 |
+   | | Start queue, and replicas chosen by their calls in flight | 6,319 | 61 / 199 |
+
+   The queue tolerates 150 ms before its first refusal, so that one stall does not cause any.
+
+## A slow owner
+
+With one node stopped 80% of the time, the p99 was 230 to 500 ms. Its calls raised the mean call time, and so the hedge delay,
+until its late answers won and it was never avoided. The delay now follows the median, and a late peer is avoided whoever
+wins. Probes through a peer rotate over the probing nodes for the same reason.
+
+"Unexpected end of file" on an idle connection was the load generator's: it reused connections that a stopping node had
+closed. It now checks first. A request in flight to a node that is killed still gets that error, and is sent again.

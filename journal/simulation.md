@@ -44,7 +44,7 @@ away. The workload now never gives an id the same position twice.
 | A commit waited for a silent committer again after each checkpoint, up to 4.7 s | Fixed |
 | `verify` answered `snapshot_expired` when it outlasted the retention | Fixed |
 | The simulator panicked if the log was damaged just after a drop | Fixed |
-| With 64 KiB of query memory, a search reads the deltas cluster by cluster, one read after another. About 1 seed in 1,500 exceeds its time limit. Seeds 6864 and 100717 were examined, and both had that memory. | **Open** |
+| With 64 KiB of query memory, a search reads the deltas cluster by cluster, one read after another. About 1 seed in 1,500 exceeds its time limit. Seeds 6864 and 100717 were examined, and both had that memory. | Fixed: [warm-up](warm-up.md) |
 
 Three limits were changed after their first failures, and a second reader checked each. Searches with caches of a few KiB
 on S3 latency get 15 s. No node counts as healthy while a log entry is corrupt. The test with a ten times slower builder
