@@ -10,7 +10,7 @@ shard, and the first two that became ready owned the whole index.
 
 | Change | What it does by itself |
 | --- | --- |
-| A node loads by its rank among all members that are not draining. A previous owner keeps what it has, and loads nothing | The fix. Eight nodes that start together load each shard exactly twice (`nodes_that_start_together_read_only_their_shares`). 16 machines on 100M rows read 1.00 to 1.01 times what they kept |
+| A node loads by its rank among all members that are not draining. A previous owner keeps what it has, and loads nothing | The fix. Eight nodes that start together load each shard exactly twice (`nodes_that_start_together_read_only_their_shares`). 16 machines on 100M rows each read its share, 0.7 to 2.1 GB |
 | Loads are cancelled when the plan changes | The first node, which sees itself alone, no longer finishes 8 shards. Not measured |
 | The pacer: halve the reads in flight when a small request is 40 ms late, else add one | 16 machines ended at limits of 6 to 12. Its effect on probe latency was not measured |
 | An owner declines the shards that it has not loaded | A dead node's successors become owners before they have loaded anything. No search reads the store then (`replica_serves_a_shard_until...`) |
