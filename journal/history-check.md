@@ -87,3 +87,21 @@ shared the machine, whose load varied from 7 to 250. Resident sets are means ove
   first ten minutes, 6.2 ms at load 170, and 2.9 ms in the last ten.
 - Stored bytes followed the rate of rebuilds, because each generation of the last 60 s is retained. They had no trend.
 - Open files grow by two for each 1,000 snapshots: the directory store keeps handles of synced directories, at most 64.
+
+## Second review
+
+A second model that had written no product code listed the promises again. The check lacked five: a refused write
+commits nothing, a reused key gets 409, a GC round expires a snapshot no later than promised, a dropped table's files are
+deleted, and 429 needs a lack of capacity. All runs had `--small-thresholds` and `--latency-limit-seconds 3`, on six busy
+cores.
+
+| Seed | Store | Answers | Slowest call | Result |
+| --- | --- | --- | --- | --- |
+| 31 | Directory, with fan-out and 6 clients | 11,992 | 2.6 s | No violation |
+| 32 | MinIO | 10,030 | 1.7 s | A dropped table's files stayed for over 180 s |
+| 32, after the fix | MinIO | 13,067 | 2.9 s | No violation |
+| 33 | Directory, with S3 latency | 6,021 | 1.7 s | No violation |
+
+A collector that had not yet read a drop knew no retention, and waited for its longest interval, five minutes. The
+simulator missed it because it always creates the table again. The slow cold searches of the first review did not recur,
+but these tables had 20,000 initial rows, and that one had 50,000.

@@ -29,3 +29,13 @@ A single search still adds about 0.3 ms, which is near the server's own time. A 
 
 A forked process opens its own connections: on a shared socket, each process could read the other's
 response, which is a wrong answer and not an error.
+
+## A walk as a user
+
+A second pass over the client, the command line and the HTTP API found these, all fixed:
+
+- `search(frame["vector"])` failed with a NumPy error, because a column of lists is an array of objects.
+- `connect("localhost:7700")` silently started a node on a new directory of that name.
+- A decimal came back from `columns` rounded to a float64. It is now a string.
+- `add-files` could not take the root of a bucket, and the OpenAPI document failed a validator.
+- A query vector of 60 million values was parsed for 4 s before it was refused.

@@ -15,7 +15,7 @@ spreads its waiters over eight lists with an unseeded generator, so it wakes the
 With it, 100 seeds that each ran twice had equal digests. Several waiters of one channel inside one `FuturesUnordered`
 could still differ; `--check-determinism` would show that.
 
-A run took 0.45 s of CPU in a release build. With 8 calibration queries in place of 256 it takes about 0.2 s, and the
+A run took 0.45 s of CPU in a release build. With 8 calibration queries in place of 256 it takes about 0.12 s, and the
 profile is flat.
 
 ## The model
@@ -29,13 +29,17 @@ away. The workload now never gives an id the same position twice.
 
 ## Results
 
-100,000 seeds need about six CPU-hours, which the shared machine did not have. What ran:
+100,000 seeds take a little over three CPU-hours. What ran:
 
 | Runs | Commit | Wrong answers, lost writes, missing progress | Other failures |
 | --- | --- | --- | --- |
 | Seeds 1,000 to 8,999: 446,000 searches, 524,000 writes | shortly before `5856640` | 0 | 1 search over 3 s |
 | Seeds 100,000 to 106,999 | `2bd7a6c` | 0 | 4 slow searches, and 3 failures from the last two fixed items below |
 | A crash at each of the 320 store writes of seed 1, in four ways | `2bd7a6c` with the last two fixes below | 0 | 0 |
+| About 43,000 seeds from 1,000,000 | `9e9e080` | 0, apart from the simulator's own bug below | 14 slow searches |
+| Seeds 2,000,000 to 2,099,999: 5.6 million searches, 17 million log entries | `3f8980e` with the checkpoint repair | 0 | 29 slow searches, from the last two items below |
+| Seeds 3,000,000 to 3,002,999 | `aeb45ac` | 0 | 0 |
+| Seeds 4,000,000 to 4,001,999 | `2d1bfd4` with the pause at data files | 0 | 0 |
 
 | Found | State |
 | --- | --- |
@@ -45,11 +49,15 @@ away. The workload now never gives an id the same position twice.
 | `verify` answered `snapshot_expired` when it outlasted the retention | Fixed |
 | The simulator panicked if the log was damaged just after a drop | Fixed |
 | With 64 KiB of query memory, a search reads the deltas cluster by cluster, one read after another. About 1 seed in 1,500 exceeds its time limit. Seeds 6864 and 100717 were examined, and both had that memory. | Fixed: [warm-up](warm-up.md) |
+| The simulator restored a damaged log entry after a power failure had removed it, over a new entry of that name | Fixed |
+| Only 3 of 480 seeds fenced a write, so the fixed seeds missed that case after one change of the schedule in three | Fixed: a fault that pauses a writer at its data file. The 160 seeds now fence 12 writes. |
+| A request to a shard's first owner was lost, and the hedge then failed on an expired snapshot. The search waited for the lost request without a limit. | Fixed: 28 of the 29 seeds pass with that change |
+| Seed 2077998 has 64 KiB of query memory, S3 latency and a retention of 1 s. A search exceeds its 15 s, apparently in repeated attempts that each outlast the retention. | **Open.** The guarantees assume a retention that is longer than a search. |
 
 Three limits were changed after their first failures, and a second reader checked each. Searches with caches of a few KiB
 on S3 latency get 15 s. No node counts as healthy while a log entry is corrupt. The test with a ten times slower builder
 has a retention of 10 s: at 2 s, that node could never load a snapshot before GC had deleted its checkpoint, which is a
-real limit and is in the guarantees.
+real limit and is in the guarantees. `rescore` had 15 s too, and now has 3 s like any search.
 
 ## The checks can fail
 
@@ -129,4 +137,14 @@ A survey of the issue trackers of Lance, Iceberg, Delta, Paimon and SlateDB gave
 
 One short run of each target, without a sanitizer. `request_body` ran 406,000 inputs in 200 s with no failure.
 `stored_object` runs about 40 inputs a second, and panicked after 1,816: a data file's layout with a valid checksum and a
-reversed byte range. That range is now an error. The target has not had a long run since.
+reversed byte range. That range is now an error.
+
+Longer runs of `stored_object`, at about 400 inputs a second, showed that most decoders trusted a valid checksum. None of
+these needs less than a forged checksum or a bug in a writer, but the endless search would have held a thread forever.
+
+| Inputs | Found | Fix |
+| --- | --- | --- |
+| 10,000 | 7 panics: index errors in the model, a reversed range in a segment directory, a division by zero in a layout | Each of the three decoders checks its structure |
+| 44,000 | A checkpoint root with fewer files than its count; a search that never ended | The root is checked |
+| 42,000 | The same endless search. I had guessed an invalid search effort in the root. It was a NaN priority, which no selection takes. | A NaN ranks last |
+| 346,000 in 15 minutes | A layout whose vectors are no floats | Refused. The target has not run since. |
