@@ -101,7 +101,14 @@ cores.
 | 32 | MinIO | 10,030 | 1.7 s | A dropped table's files stayed for over 180 s |
 | 32, after the fix | MinIO | 13,067 | 2.9 s | No violation |
 | 33 | Directory, with S3 latency | 6,021 | 1.7 s | No violation |
+| 34 | As 31, beside a compiler on the same cores | 7,544 | 7.7 s | 4 searches over 3 s; no wrong answer |
+| 34 | The same on idle cores | 13,098 | 1.2 s | No violation |
 
 A collector that had not yet read a drop knew no retention, and waited for its longest interval, five minutes. The
 simulator missed it because it always creates the table again. The slow cold searches of the first review did not recur,
 but these tables had 20,000 initial rows, and that one had 50,000.
+
+**Open:** the slow searches of seed 34 were on one node, while its `exact` searches took 10 to 13 s. The likely cause, not
+confirmed: with 1 MiB of query memory, the read of one file for an `exact` search can reserve the whole read budget. It
+runs at nice 10, so other programs starve it, and cold default searches wait for its reservation. A separate budget for
+`exact` searches would remove that inversion.
