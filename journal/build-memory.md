@@ -37,13 +37,32 @@ First builds with 8 threads, one run each, on a machine so loaded that only CPU 
 
 The chosen row was measured on a later commit, with clusters of half the size. Any fixed delay
 doubles the resident set, which would break a limit of 256 MiB. So a thread measures the resident set
-and switches to immediate purging within 128 MiB of the limit. A node at 256 MiB is mostly in that
-state, and still pays about three times the CPU. Reusing buffers across the store, the Parquet reader
+and switches to immediate purging near the limit. A node at 256 MiB is mostly in that
+state, and then paid about three times the CPU. Reusing buffers across the store, the Parquet reader
 and the encoder would remove the cause; that is the next thing to try.
 
 In a soak, an index node grew from 158 to 853 MiB over 280 rebuilds, in step with its blocking I/O
 threads (53 to 165). Each keeps allocator pages of the buffers that it read into. Their number is now
 capped by the memory limit. The soak was not repeated with the cap.
+
+## String ids, tombstones and the headroom
+
+A job now reserves for its ids' pages and their two copies, a spill buffer never grows, and a segment
+holds at most 2 MiB of ids beyond its entries. With ids of 16,000 bytes at 256 MiB, the peak was 251 MiB
+before the last of these, and 213 MiB after it.
+
+Tombstones belong to the catalog's snapshots, so the indexer can only make room for them. That was not
+enough. With 2 million at 256 MiB:
+
+| Headroom below the limit | Tasks shrink to | Peak, MiB |
+| --- | --- | --- |
+| 128 MiB | a half | 254 |
+| 64 MiB | a half | 277, 279 |
+| 96 MiB (chosen), segments counted at 5 times their entries | a quarter | 266 |
+
+The guess that the threads' allocator pages were the cause was wrong: 2 threads still reached 245 MiB
+in the build alone. The cause was not found. Older snapshots that keep replaced hash tables are the next
+thing to check. The smaller headroom was meant to save purging, and its gain was not measured by itself.
 
 ## A k-means kernel that lost
 
@@ -57,4 +76,4 @@ centroids and keeps the products in registers, written for the auto-vectorizer, 
 | 16,000 x 768 x 250 | 4,277 | 5,215 |
 
 Its first form, with a loop over the tile's points, was not vectorized at all (1,020 ns in the first
-row). Intrinsics could gain at most that 14%, in three more kernels, and were not tried.
+row). An [8-bit kernel](build-speed.md) has since replaced it.
