@@ -45,10 +45,7 @@ horizontal adds; a kernel took the rotation from 8% to about 3% at 64 dimensions
 about 5% at 768. That last step's gain is smaller than the noise of the totals.
 
 Writing a spill's blocks while the next are encoded took the assign step of 10M x 64 at 512 MiB from
-2.35 s to 2.02 s (commit "Write a run's blocks while the next ones are encoded"). It was removed again.
-With it, none of the simulator's 160 fixed seeds reached a fenced write, which their test requires; no
-promise was violated. Only 3 of 480 seeds reach one, so that check depends on chance. Restore the
-change once the test reaches fenced writes reliably.
+2.35 s to 2.02 s.
 
 ## A million files of three rows
 

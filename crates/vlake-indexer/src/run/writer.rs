@@ -34,6 +34,9 @@ impl RunUpload {
     }
 
     async fn write(&mut self, content: Bytes) -> Result<()> {
+        if content.is_empty() {
+            return Ok(());
+        }
         self.size_bytes += content.len() as u64;
         self.upload.write(content).await
     }
@@ -57,6 +60,7 @@ pub(super) async fn write_block_run(
     let mut upload = RunUpload::start(&*resources.spill_store, path).await?;
     let mut writer = BlockWriter::new(block_size_bytes);
     let mut batches = pin!(batches);
+    let mut content = Bytes::new();
     while let Some(batch) = batches.try_next().await? {
         let mut slices = VecDeque::from(batch);
         while !slices.is_empty() {
@@ -65,14 +69,15 @@ pub(super) async fn write_block_run(
                 let content = encode_blocks(&model, &mut writer, &mut slices);
                 (writer, slices, content)
             };
-            let content;
-            (writer, slices, content) = resources.compute(encode).await;
-            if !content.is_empty() {
-                upload.write(content).await?;
-            }
+            // The previous blocks are written while the next ones are encoded.
+            let outcome;
+            ((writer, slices, content), outcome) =
+                futures::join!(resources.compute(encode), upload.write(content));
+            outcome?;
         }
     }
-    let (content, directory_size_bytes) = writer.finish();
+    let (tail, directory_size_bytes) = writer.finish();
+    let content = [content, tail].concat().into();
     upload.finish(content, directory_size_bytes).await
 }
 
