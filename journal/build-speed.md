@@ -45,7 +45,8 @@ horizontal adds; a kernel took the rotation from 8% to about 3% at 64 dimensions
 about 5% at 768. That last step's gain is smaller than the noise of the totals.
 
 Writing a spill's blocks while the next are encoded took the assign step of 10M x 64 at 512 MiB from
-2.35 s to 2.02 s.
+2.35 s to 2.02 s. It was out for a few commits, because it shifted the simulator's schedules until none
+of the fixed seeds reached a fenced write. The simulator now has a fault that causes those.
 
 ## A million files of three rows
 

@@ -103,21 +103,28 @@ pub async fn build_index(environment: &Environment, store: Arc<dyn Store>) -> Re
     Ok(duration)
 }
 
+/// A stall of the machine or a long search can cause a refusal. The wait counts as search time.
+pub async fn retry_refusals<T, Call: Future<Output = vlake_core::Result<T>>>(
+    call: impl Fn() -> Call,
+) -> Result<T> {
+    loop {
+        match call().await {
+            Err(error) if error.kind() == ErrorKind::Overloaded => {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
 /// Returns the ids of the `K` results.
 pub async fn search_query(
     node: &Node,
     queries: &Vectors,
     index: usize,
 ) -> Result<(Vec<i64>, SearchStats)> {
-    let response = loop {
-        match node.search(TABLE, SearchRequest::new(queries.row(index).to_vec(), K)).await {
-            // A stall of the machine can cause a refusal. The wait counts as search time.
-            Err(error) if error.kind() == ErrorKind::Overloaded => {
-                tokio::time::sleep(Duration::from_millis(1)).await;
-            }
-            result => break result?,
-        }
-    };
+    let search = || node.search(TABLE, SearchRequest::new(queries.row(index).to_vec(), K));
+    let response = retry_refusals(search).await?;
     let ids = response.results.into_iter().map(|result| get_int64(result.id));
     Ok((ids.collect::<Result<_>>()?, response.stats))
 }

@@ -210,11 +210,10 @@ async fn run_client(
         let stats = if let [_] = request.vectors[..] {
             let BatchSearchRequest { mut vectors, k, snapshot, exact, rescore, columns } = request;
             let vector = vectors.remove(0);
-            node.search(TABLE, SearchRequest { vector, k, snapshot, exact, rescore, columns })
-                .await?
-                .stats
+            let request = SearchRequest { vector, k, snapshot, exact, rescore, columns };
+            embedded::retry_refusals(|| node.search(TABLE, request.clone())).await?.stats
         } else {
-            node.search_batch(TABLE, request).await?.stats
+            embedded::retry_refusals(|| node.search_batch(TABLE, request.clone())).await?.stats
         };
         (call_count, read_count) = (call_count + 1, read_count + stats.storage_read_count);
         // A warm search never waits, so this task would keep the thread to itself.
