@@ -326,7 +326,7 @@ impl Search {
             cells: cell_probes,
             stretch: self.stretch,
             candidate_count: self.get_candidate_count(),
-            deviation_count: self.rule.get_deviation_count(query.point.len()),
+            deviation_count: self.rule.get_deviation_count(query),
             best_keys: self.candidates.iter().map(|candidate| candidate.key).collect(),
         }
     }

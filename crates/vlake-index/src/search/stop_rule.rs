@@ -9,6 +9,7 @@
 use super::frontier::Frontier;
 use super::query::Query;
 use super::round::Sample;
+use super::stretch::MAX_STRETCH;
 
 /// Of one level: `target = max(initial * clusters ^ size_exponent, multiplier * rank ^ exponent)`,
 /// times `effort ^ effort_exponent`.
@@ -58,10 +59,12 @@ const NOVELTY_END: f32 = 2.6;
 /// duplicates would be novel.
 const MIN_CELL_RADIUS_RATIO: f32 = 0.5;
 
-/// A row's bound lies this many standard deviations above its estimate. A novel query has thousands
-/// of rows near its threshold; if their codes are long, more cells are a cheaper way to recall.
-const SHORT_CODE_DEVIATION_COUNT: ByNovelty = ByNovelty(2.3, 2.4);
-const LONG_CODE_DEVIATION_COUNT: ByNovelty = ByNovelty(2.2, 1.6);
+/// A row's bound lies this many standard deviations above its estimate. The best rows of a novel
+/// query, such as one inside a deleted region, all lie near the threshold, where the bound loses most.
+const DEVIATION_COUNT: ByNovelty = ByNovelty(2.4, 2.6);
+/// A query with the greatest stretch has thousands of rows near its threshold. If their codes are
+/// long, more cells are a cheaper way to recall.
+const LONG_CODE_DEVIATION_COUNT: ByNovelty = ByNovelty(2.4, 1.6);
 const MAX_SHORT_CODE_DIMENSION: usize = 128;
 /// Added for each doubling of the effort, so that a reference search finds the rows that the usual
 /// bound misses.
@@ -101,11 +104,12 @@ impl StopRule {
         self.novelty = if novelty > 0.0 { novelty.min(1.0) } else { 0.0 };
     }
 
-    pub fn get_deviation_count(&self, dimension: usize) -> f32 {
-        let base_count = self.interpolate(if dimension <= MAX_SHORT_CODE_DIMENSION {
-            SHORT_CODE_DEVIATION_COUNT
-        } else {
-            LONG_CODE_DEVIATION_COUNT
+    pub fn get_deviation_count(&self, query: &Query<'_>) -> f32 {
+        let is_refine_costly =
+            query.point.len() > MAX_SHORT_CODE_DIMENSION && query.stretch == MAX_STRETCH;
+        let base_count = self.interpolate(match is_refine_costly {
+            true => LONG_CODE_DEVIATION_COUNT,
+            false => DEVIATION_COUNT,
         });
         base_count + DEVIATION_COUNT_PER_DOUBLING * self.effort.log2().max(0.0)
     }
