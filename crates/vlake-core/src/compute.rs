@@ -85,6 +85,23 @@ impl Compute {
         unwrap_outcome(receiver.await)
     }
 
+    /// As [`Self::run`], and also returns the job's CPU time. On a busy machine the elapsed time of a
+    /// background job is ten times that. Work that runs in the calling task counts as zero.
+    pub async fn run_timed<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> (T, Duration) {
+        if self.pools.is_none() {
+            return (job(), Duration::ZERO);
+        }
+        let timed_job = || {
+            let start = read_thread_cpu_time();
+            (job(), read_thread_cpu_time() - start)
+        };
+        self.run(priority, timed_job).await
+    }
+
     /// Runs a job of milliseconds on a core that no other thread of any process needs. If there is
     /// none, it runs at background priority. See journal/build-priority.md.
     pub async fn run_when_idle<T: Send + 'static>(
@@ -142,6 +159,11 @@ fn unwrap_outcome<T>(outcome: Result<Outcome<T>, oneshot::error::RecvError>) -> 
     outcome.expect("the pool runs every job").unwrap_or_else(|panic| resume_unwind(panic))
 }
 
+fn read_thread_cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().expect("CPU time is not negative")
+}
+
 /// Linux wakes other threads on the core of a `SCHED_IDLE` thread as if it were free, which it does
 /// for no niceness. A failure leaves the background priority.
 fn select_idle_policy() {
@@ -167,6 +189,18 @@ mod tests {
 
     fn get_thread_name() -> String {
         std::thread::current().name().unwrap_or_default().to_owned()
+    }
+
+    #[tokio::test]
+    async fn timed_job_reports_its_own_cpu_time() {
+        const DURATION: Duration = Duration::from_millis(5);
+        let spin = || {
+            let end = read_thread_cpu_time() + DURATION;
+            while read_thread_cpu_time() < end {}
+        };
+        let compute = Compute::with_threads(1);
+        assert!(compute.run_timed(Priority::Background, spin).await.1 >= DURATION);
+        assert_eq!(Compute::inline().run_timed(Priority::Background, spin).await.1, Duration::ZERO);
     }
 
     #[tokio::test]

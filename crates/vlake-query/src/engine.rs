@@ -295,12 +295,14 @@ pub(crate) struct Context<'a> {
     pub engine: &'a Arc<Engine>,
     pub priority: Priority,
     read_count: AtomicU64,
+    cpu_nanos: AtomicU64,
     first_call_at: OnceLock<Instant>,
 }
 
 impl<'a> Context<'a> {
     pub fn new(engine: &'a Arc<Engine>, priority: Priority) -> Self {
-        Self { engine, priority, read_count: AtomicU64::new(0), first_call_at: OnceLock::new() }
+        let (read_count, cpu_nanos, first_call_at) = Default::default();
+        Self { engine, priority, read_count, cpu_nanos, first_call_at }
     }
 
     /// Counts store reads that the query waited for, on this node or another.
@@ -324,9 +326,19 @@ impl<'a> Context<'a> {
     }
 
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let compute = self.engine.environment.compute();
         if self.priority == Priority::Foreground {
             self.engine.admission.record_pool_job();
+            return compute.run(self.priority, job).await;
         }
-        self.engine.environment.compute().run(self.priority, job).await
+        let (output, cpu_time) = compute.run_timed(self.priority, job).await;
+        self.cpu_nanos.fetch_add(cpu_time.as_nanos() as u64, Ordering::Relaxed);
+        output
+    }
+
+    /// The CPU time of a background context's pool jobs on this node. Peers' work is not included.
+    #[allow(dead_code)]
+    pub fn get_cpu_time(&self) -> Duration {
+        Duration::from_nanos(self.cpu_nanos.load(Ordering::Relaxed))
     }
 }

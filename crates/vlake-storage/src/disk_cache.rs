@@ -14,10 +14,13 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use vlake_core::{Error, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -31,6 +34,8 @@ const PAYLOAD_SIZE_BYTES: usize = BLOCK_SIZE_BYTES - CHECKSUM_SIZE_BYTES;
 /// The allocation unit of common file systems.
 const PAGE_SIZE_BYTES: u64 = 4096;
 const IO_BUFFER_SIZE_BYTES: usize = 256 << 10;
+/// A healthy SSD reads several times as fast.
+const MIN_SLOW_READ_TIME: Duration = Duration::from_millis(2);
 
 /// Names the part of an immutable object that starts at an offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +63,8 @@ pub struct DiskCache {
 struct Shared {
     directory: PathBuf,
     index: Mutex<Index>,
+    slow_read_micros: AtomicU64,
+    injected_delay_micros: AtomicU64,
     /// Keeps other processes out, which would break the size bound.
     _lock: File,
 }
@@ -122,6 +129,16 @@ impl DiskCache {
 
     pub fn get_used_bytes(&self) -> u64 {
         self.shared.index.lock().used_bytes
+    }
+
+    /// The total time of all reads that were slower than a healthy disk.
+    pub fn get_slow_read_time(&self) -> Duration {
+        Duration::from_micros(self.shared.slow_read_micros.load(Ordering::Relaxed))
+    }
+
+    /// The fault hook of benchmarks and tests: each read takes `delay` longer.
+    pub fn set_read_delay(&self, delay: Duration) {
+        self.shared.injected_delay_micros.store(delay.as_micros() as u64, Ordering::Relaxed);
     }
 
     /// Does no I/O, so a read may still find the value damaged. Counts as a use.
@@ -207,7 +224,22 @@ impl Shared {
             index.sizes.put(entry.key_hash, entry.size_bytes);
             index.used_bytes += entry.get_disk_usage_bytes();
         }
-        Ok(Self { directory, index: Mutex::new(index), _lock: lock })
+        let (index, (slow_read_micros, injected_delay_micros)) = (index.into(), Default::default());
+        Ok(Self { directory, index, slow_read_micros, injected_delay_micros, _lock: lock })
+    }
+
+    /// Runs one read system call, after the injected delay.
+    fn time_read<T>(&self, read: impl FnOnce() -> T) -> T {
+        let started_at = Instant::now();
+        let delay_micros = self.injected_delay_micros.load(Ordering::Relaxed);
+        if delay_micros > 0 {
+            std::thread::sleep(Duration::from_micros(delay_micros));
+        }
+        let (result, duration) = (read(), started_at.elapsed());
+        if duration >= MIN_SLOW_READ_TIME {
+            self.slow_read_micros.fetch_add(duration.as_micros() as u64, Ordering::Relaxed);
+        }
+        result
     }
 
     fn get_path(&self, entry: Entry) -> PathBuf {
@@ -317,7 +349,7 @@ impl CacheReader {
         let start = first_block * BLOCK_SIZE_BYTES;
         let end = (end_block * BLOCK_SIZE_BYTES).min(self.entry.get_file_size_bytes() as usize);
         let mut blocks = vec![0; end - start];
-        if self.file.read_exact_at(&mut blocks, start as u64).is_err() {
+        if self.shared.time_read(|| self.file.read_exact_at(&mut blocks, start as u64)).is_err() {
             return false;
         }
         let mut skip_bytes = offset % PAYLOAD_SIZE_BYTES;

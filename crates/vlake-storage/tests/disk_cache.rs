@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -158,4 +159,15 @@ async fn retain_objects_keeps_all_parts_of_the_named_objects_only() {
     cache.retain_objects(&keys[..1]).await;
     assert_eq!(keys.map(|key| cache.contains(&key)), [true, true, false, false]);
     assert_eq!(list_files(directory.path()).len(), 2);
+}
+
+#[tokio::test]
+async fn injected_delay_counts_as_slow_read_time() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
+    let (key, value, delay) = (create_key(0), create_value(0, 100), Duration::from_millis(5));
+    assert!(cache.put(&key, value.clone()).await);
+    cache.set_read_delay(delay);
+    assert_eq!(cache.get(&key).await.unwrap(), value);
+    assert!(cache.get_slow_read_time() >= delay);
 }
