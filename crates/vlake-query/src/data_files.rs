@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde_json::{Map, Value};
 use vlake_catalog::DataFile;
-use vlake_core::{FileId, Neighbor, Priority, Result, RowIdRef};
+use vlake_core::{FileId, Neighbor, Result, RowIdRef};
 use vlake_table::{DistanceFunction, Reader};
 
 use crate::engine::Context;
@@ -28,6 +28,13 @@ pub(crate) fn merge_neighbors(neighbors: &mut Vec<Neighbor>, others: Vec<Neighbo
         neighbors.sort_by(Neighbor::compare_distance);
         neighbors.truncate(k);
     }
+}
+
+/// Counts a read of `file`, and returns the reservation of its buffers.
+async fn begin_read(context: &Context<'_>, file: &DataFile) -> impl Sized + use<> {
+    context.count_reads(1);
+    let size_bytes = Reader::estimate_read_memory_bytes(file);
+    context.engine.read_budget.reserve(context.priority, size_bytes).await
 }
 
 /// Returns the `k` nearest live rows of the files `file_ids` for each vector, in one pass.
@@ -51,16 +58,7 @@ pub(crate) async fn search_files(
                     deleted_rows.contains(row) || snapshot.is_hidden(id, file_id)
                 });
                 async move {
-                    let (engine, size_bytes) =
-                        (context.engine, Reader::estimate_read_memory_bytes(&file));
-                    let _limit = match context.priority {
-                        Priority::Background => {
-                            Some(engine.exact_read_limit.reserve(size_bytes).await)
-                        }
-                        Priority::Foreground => None,
-                    };
-                    let _reservation = engine.read_budget.reserve(size_bytes).await;
-                    context.count_reads(1);
+                    let _reservation = begin_read(context, &file).await;
                     let reader = view.reader.clone().with_priority(context.priority);
                     reader.search_file(file_id, &file, vectors.clone(), k, is_hidden).await
                 }
@@ -134,9 +132,7 @@ async fn read_rows<T, Read: Future<Output = Result<Vec<T>>>>(
     let mut reads = stream::iter(indexes_by_file)
         .map(|(file_id, indexes)| async move {
             let file = view.snapshot.get_file(file_id).await?;
-            let budget = &context.engine.read_budget;
-            let _reservation = budget.reserve(Reader::estimate_read_memory_bytes(&file)).await;
-            context.count_reads(1);
+            let _reservation = begin_read(context, &file).await;
             let values = read(file, indexes.iter().map(|&index| positions[index].1).collect());
             let values = values.await?;
             Result::<_>::Ok(indexes.into_iter().zip(values))

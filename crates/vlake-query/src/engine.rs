@@ -23,6 +23,7 @@ use crate::hints::Change;
 use crate::index_view::ModelSlot;
 use crate::loader::Loader;
 use crate::pacer::ReadPacer;
+use crate::read_budget::ReadBudget;
 use crate::recall_monitor::Sampler;
 use crate::residency::{MemoryUsage, Need, Planner};
 use crate::shard::ShardSlot;
@@ -64,8 +65,7 @@ impl QueryEngine {
             file_code_budget: MemoryBudget::new(memory.file_code_bytes),
             overlay_budget: MemoryBudget::new(memory.max_overlay_bytes),
             warm_up_budget: MemoryBudget::new(memory.warm_up_buffer_bytes),
-            read_budget: MemoryBudget::new(memory.read_buffer_bytes),
-            exact_read_limit: MemoryBudget::new(memory.read_buffer_bytes / 2),
+            read_budget: ReadBudget::new(memory.read_buffer_bytes),
             planner: Planner::default(),
             pacer: ReadPacer::new(),
             peer_loads: PeerLoads::default(),
@@ -185,9 +185,7 @@ pub(crate) struct Engine {
     pub file_vector_budget: MemoryBudget,
     pub file_code_budget: MemoryBudget,
     pub overlay_budget: MemoryBudget,
-    pub read_budget: MemoryBudget,
-    /// The part of `read_budget` that `exact` searches may hold or wait for.
-    pub exact_read_limit: MemoryBudget,
+    pub read_budget: ReadBudget,
     /// Apart from `read_budget`, so that a cold probe does not wait behind the load of a shard.
     pub warm_up_budget: MemoryBudget,
     pub planner: Planner,

@@ -23,6 +23,7 @@ mod index_view;
 mod loader;
 mod options;
 mod pacer;
+mod read_budget;
 mod recall_monitor;
 mod remote_round;
 mod residency;

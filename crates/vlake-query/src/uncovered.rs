@@ -66,8 +66,9 @@ impl FileSlot {
                     Some((residency, budget.try_reserve(size)?))
                 })
                 .ok_or(None)?;
-            let _buffers =
-                engine.read_budget.reserve(Reader::estimate_read_memory_bytes(file)).await;
+            // Searches wait for this load, whoever has started it.
+            let size_bytes = Reader::estimate_read_memory_bytes(file);
+            let _buffers = engine.read_budget.reserve(Priority::Foreground, size_bytes).await;
             let loaded = match (content, residency) {
                 (Some(content), Residency::CodesAndVectors) => {
                     reader.load_content(file, content).await?

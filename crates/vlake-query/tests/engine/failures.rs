@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{SearchRequest, SearchResult};
 use vlake_cluster::{Partition, Role};
 use vlake_core::ErrorKind;
@@ -160,5 +160,26 @@ async fn damaged_index_gives_an_error_and_is_rebuilt() {
             .wait_for_head(|head| head.get_generation().unwrap().number > generation.number)
             .await;
         assert_eq!(node.node.search(TABLE, request).await.unwrap().results.len(), 100 * K);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_exact_search_does_not_hold_the_read_buffers_of_other_searches() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    // The read of one data file exceeds the read buffers.
+    let node = cluster.start_query_nodes(1, 64 << 10).await.remove(0);
+    node.store.set_fault_hook(|request| {
+        let is_data_file = request.path.ends_with(".parquet");
+        is_data_file.then(|| Fault::PauseBefore(Box::pin(std::future::pending())))
+    });
+    let request =
+        SearchRequest { exact: true, ..SearchRequest::new(cluster.queries[0].clone(), K) };
+    let search_later = async {
+        sleep(Duration::from_secs(1)).await;
+        timeout(Duration::from_secs(1), node.search(&cluster.queries[1])).await
+    };
+    tokio::select! {
+        _ = node.node.search(TABLE, request) => panic!("the exact search read no data file"),
+        response = search_later => assert!(response.unwrap().stats.storage_read_count > 0),
     }
 }
