@@ -16,12 +16,14 @@ pub struct History {
     pub episodes: Vec<Episode>,
     pub faults_ended_at: Duration,
     pub file_reads: Vec<FileRead>,
-    /// The data files that stayed in the store after the last drop of their table.
+    /// The objects that stayed in the store after the last drop of their table.
     pub uncollected_files: Vec<String>,
     pub processes: Vec<ProcessReport>,
     pub damage: Option<Damage>,
     /// Scans that the nodes' last processes sent to shard owners, according to their metrics.
     pub peer_scan_count: usize,
+    /// Successful searches of the load clients that `calls` omits.
+    pub unrecorded_answer_count: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,6 +106,8 @@ pub enum Request {
     ListFiles {
         offset: usize,
     },
+    ListSnapshots,
+    Sample,
     Rebuild,
     Gc,
     Verify,
@@ -144,6 +148,8 @@ pub enum Response {
     Answer(Answer),
     Status(Status),
     Listing(Listing),
+    SnapshotListing(SnapshotListing),
+    Sample(Sample),
     Gc(GcRound),
     Verification {
         problems: Vec<String>,
@@ -180,6 +186,8 @@ impl Response {
             Self::Answer(answer) => Some(answer.snapshot),
             Self::Status(status) => Some(status.snapshot),
             Self::Listing(listing) => Some(listing.snapshot),
+            Self::SnapshotListing(listing) => Some(listing.snapshots.first()?.snapshot),
+            Self::Sample(sample) => Some(sample.snapshot),
             _ => None,
         }
     }
@@ -196,6 +204,7 @@ impl Response {
     pub fn get_oldest_snapshot(&self) -> Option<u64> {
         match self {
             Self::Status(status) => Some(status.oldest_snapshot),
+            Self::SnapshotListing(listing) => Some(listing.oldest_snapshot),
             Self::Gc(round) => Some(round.oldest_snapshot),
             _ => None,
         }
@@ -247,6 +256,33 @@ pub struct ListedFile {
     pub path: String,
     /// Positions in the file.
     pub deleted_rows: Vec<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotListing {
+    pub oldest_snapshot: u64,
+    /// Newest first.
+    pub snapshots: Vec<ListedSnapshot>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListedSnapshot {
+    pub snapshot: u64,
+    pub operations: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    pub snapshot: u64,
+    pub rows: Vec<SampledRow>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SampledRow {
+    pub file: String,
+    pub row: usize,
+    /// In base64.
+    pub vector: String,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

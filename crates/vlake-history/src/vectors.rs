@@ -10,6 +10,7 @@ use crate::history::Table;
 /// The number of children and the offset's scale at each level of the topic tree.
 const TOPIC_LEVELS: [(u64, f32); 3] = [(32, 1.0), (16, 0.7), (16, 0.45)];
 const ROW_NOISE_SCALE: f32 = 0.45;
+const POPULAR_QUERY_NOISE_SCALE: f32 = 0.15;
 /// The most popular top-level topic changes after this many rows.
 const DRIFT_ROW_COUNT: u64 = 5000;
 
@@ -29,6 +30,8 @@ pub enum Query {
     Similar(u64),
     /// As `Similar`, with more noise and an offset that no row has.
     CrossModal(u64),
+    /// One of a fixed set of `Similar` or `CrossModal` queries, with a little fresh noise.
+    Popular { rank: u32, is_cross_modal: bool, noise_seed: u32 },
 }
 
 #[derive(Clone, Copy)]
@@ -44,6 +47,12 @@ impl Table {
         self.sample_vector(Stream::Row, serial, ROW_NOISE_SCALE)
     }
 
+    /// Returns base64 of the little-endian float32 values.
+    pub fn encode_row_vector(&self, serial: u64) -> String {
+        let bytes = self.generate_row_vector(serial).into_iter().flat_map(f32::to_le_bytes);
+        base64_simd::STANDARD.encode_to_string(Vec::from_iter(bytes))
+    }
+
     pub fn generate_query_vector(&self, query: Query) -> Vec<f32> {
         match query {
             Query::Row(serial) => self.generate_row_vector(serial),
@@ -51,6 +60,13 @@ impl Table {
             Query::CrossModal(serial) => {
                 let mut vector = self.sample_vector(Stream::Query, serial, 2.0 * ROW_NOISE_SCALE);
                 add_noise(&mut vector, &mut self.create_rng(Stream::Modality, 0), 1.2);
+                vector
+            }
+            Query::Popular { rank, is_cross_modal, noise_seed } => {
+                let class = if is_cross_modal { Query::CrossModal } else { Query::Similar };
+                let mut vector = self.generate_query_vector(class(rank.into()));
+                let mut rng = Xoshiro256PlusPlus::seed_from_u64(noise_seed.into());
+                add_noise(&mut vector, &mut rng, POPULAR_QUERY_NOISE_SCALE);
                 vector
             }
         }

@@ -221,6 +221,8 @@ fn check_recall(
                 Query::Row(_) => "written or deleted rows",
                 Query::Similar(_) => "similar to the rows",
                 Query::CrossModal(_) => "cross-modal",
+                Query::Popular { is_cross_modal: false, .. } => "popular",
+                Query::Popular { is_cross_modal: true, .. } => "popular cross-modal",
             };
             recalls_by_class.entry(class).or_default().push(compute_recall(model, answer));
         }

@@ -15,6 +15,7 @@ type Paths<'a> = BTreeMap<(usize, usize), &'a str>;
 pub fn check_files(table: &TableHistory, model: &Model, report: &mut Report) {
     let paths = check_paths(table, model, report);
     check_listings(table, model, &paths, report);
+    check_samples(table, model, &paths, report);
     check_bytes(table, paths.into_values().collect(), report);
     if !table.table.is_recreated {
         check_file_counts(table, model, report);
@@ -46,9 +47,35 @@ fn check_paths<'a>(table: &TableHistory<'a>, model: &Model, report: &mut Report)
     paths
 }
 
+fn invert_paths<'a>(paths: &Paths<'a>) -> FxHashMap<&'a str, (usize, usize)> {
+    paths.iter().map(|(&file, &path)| (path, file)).collect()
+}
+
+/// Checks that a sampled row is in the snapshot, and has the bytes of the vector that was written.
+fn check_samples(table: &TableHistory, model: &Model, paths: &Paths, report: &mut Report) {
+    let files_by_path = invert_paths(paths);
+    for call in &table.calls {
+        let Response::Sample(sample) = &call.response else { continue };
+        for sampled in &sample.rows {
+            let Some(&(write, file)) = files_by_path.get(sampled.file.as_str()) else { continue };
+            report.add_count("sampled rows", 1);
+            if model.writes[write].is_in_snapshot(sample.snapshot) == Some(false) {
+                let problem = format!("{sampled:?} is not in the snapshot");
+                report.add_call_violation(Guarantee::SnapshotIsolation, call, problem);
+            }
+            let row = table.writes[write].write.files[file].rows.get(sampled.row);
+            let expected = row.map(|row| table.table.encode_row_vector(row.serial));
+            if expected.as_ref() != Some(&sampled.vector) {
+                let problem = format!("{sampled:?} was written as {expected:?}");
+                report.add_call_violation(Guarantee::ResultValues, call, problem);
+            }
+        }
+    }
+}
+
 /// Checks that a listing's `deleted_rows` are exactly the hidden rows.
 fn check_listings(table: &TableHistory, model: &Model, paths: &Paths, report: &mut Report) {
-    let files_by_path: FxHashMap<_, _> = paths.iter().map(|(&file, &path)| (path, file)).collect();
+    let files_by_path = invert_paths(paths);
     for call in &table.calls {
         let Response::Listing(listing) = &call.response else { continue };
         for listed in &listing.files {

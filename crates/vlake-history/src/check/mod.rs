@@ -4,6 +4,7 @@ mod answers;
 mod availability;
 mod damage;
 mod files;
+mod inspection;
 mod model;
 mod retention;
 mod snapshots;
@@ -83,6 +84,8 @@ pub fn check_history(history: &History, latency_limit: Option<Duration>) -> Repo
         answers::check_answers(&table, &mut model, &mut report);
         files::check_files(&table, &model, &mut report);
         retention::check_retention(&table, &mut report);
+        inspection::check_snapshot_listings(&table, &mut report);
+        inspection::check_verifications(&table, &mut report);
         snapshots::check_repeated_searches(&table, &mut report);
         availability::check_errors(&table, &mut report);
         match &history.damage {
@@ -94,6 +97,7 @@ pub fn check_history(history: &History, latency_limit: Option<Duration>) -> Repo
     availability::check_dropped_files(history, &mut report);
     availability::check_processes(history, &mut report);
     report.add_count("scans sent to peers", history.peer_scan_count);
+    report.add_count("answers to load clients, unchecked", history.unrecorded_answer_count);
     report
 }
 
@@ -122,6 +126,7 @@ fn describe_call(call: &Call) -> String {
             format!("snapshot {}, generation {:?}", answer.snapshot, answer.generation)
         }
         Response::Listing(listing) => format!("snapshot {}", listing.snapshot),
+        Response::Sample(sample) => format!("snapshot {}", sample.snapshot),
         response => format!("{response:?}"),
     };
     format!("{sent_at:.3?}..{returned_at:.3?} node {node} table {table} {request:?} -> {response}")

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use super::{Guarantee, check_history};
 use crate::history::{
-    CacheState, Damage, Direction, Episode, Fault, FileRead, GcRound, ListedFile, Listing,
-    Neighbor, ProcessReport, Request, Response, Search, WriteKind,
+    CacheState, Damage, Direction, Episode, Fault, FileRead, GcRound, ListedFile, ListedSnapshot,
+    Listing, Neighbor, ProcessReport, Request, Response, Sample, SampledRow, Search,
+    SnapshotListing, WriteKind,
 };
 use crate::vectors::Query;
 use script::{Script, create_error};
@@ -298,6 +299,63 @@ fn low_recall_of_one_query_class_is_detected() {
             script.get_last_call().request = Request::Search(search);
             script.get_last_answer().results.remove(0);
         }
+    });
+}
+
+#[test]
+fn wrong_snapshot_listing_is_detected() {
+    let mut script = Script::new();
+    script.add_write(WriteKind::Delete, &[1]);
+    let add_listing = |script: &mut Script, snapshots: &[(u64, &str)]| {
+        let describe = |&(snapshot, name): &(u64, &str)| ListedSnapshot {
+            snapshot,
+            operations: vec![name.to_owned()],
+        };
+        let snapshots = snapshots.iter().map(describe).collect();
+        let listing = SnapshotListing { oldest_snapshot: 0, snapshots };
+        script.add_call(Request::ListSnapshots, Response::SnapshotListing(listing));
+    };
+    add_listing(&mut script, &[(3, "delete"), (2, "append"), (1, "create_table")]);
+    for (expected, snapshots) in [
+        (Guarantee::Freshness, [(2, "append"), (1, "create_table")]),
+        (Guarantee::Protocol, [(3, "delete"), (1, "create_table")]),
+        (Guarantee::NoLostRow, [(3, "checkpoint"), (2, "append")]),
+    ] {
+        assert_detects(expected, &script, |script| add_listing(script, &snapshots));
+    }
+}
+
+#[test]
+fn wrong_sampled_row_is_detected() {
+    let mut script = Script::new();
+    let add_sample = |script: &mut Script, file: &str, row, serial| {
+        let vector = script.history.tables[0].encode_row_vector(serial);
+        let rows = vec![SampledRow { file: file.to_owned(), row, vector }];
+        let sample = Sample { snapshot: script.snapshot, rows };
+        script.add_call(Request::Sample, Response::Sample(sample));
+    };
+    let add_second_file = |script: &mut Script| {
+        script.add_write(WriteKind::Append, &[100]);
+        script.add_search(Search::new(Query::Row(100)));
+    };
+    script.add_search(Search::new(Query::Row(0)));
+    add_sample(&mut script, "table/data/0", 7, 7);
+    assert_detects(Guarantee::ResultValues, &script, |script| {
+        add_sample(script, "table/data/0", 7, 8);
+    });
+    assert_detects(Guarantee::SnapshotIsolation, &script, |script| {
+        add_sample(script, "table/data/1", 0, 100);
+        add_second_file(script);
+    });
+}
+
+#[test]
+fn problem_that_verify_finds_during_the_faults_is_detected() {
+    assert_detects(Guarantee::Retention, &Script::new(), |script| {
+        let problems = vec!["missing".to_owned()];
+        script.history.faults_ended_at = Duration::from_millis(1);
+        script.add_call(Request::Verify, Response::Verification { problems });
+        script.get_last_call().sent_at = Duration::ZERO;
     });
 }
 

@@ -87,7 +87,8 @@ impl<'a> TableHistory<'a> {
     pub fn iterate_fresh_reads(&self) -> impl Iterator<Item = (&'a Call, u64)> {
         let is_fresh = |call: &&&Call| match call.request {
             Request::Search(search) => search.snapshot.is_none(),
-            request => matches!(request, Request::Status | Request::ListFiles { .. }),
+            Request::Status | Request::ListFiles { .. } => true,
+            request => matches!(request, Request::ListSnapshots | Request::Sample),
         };
         let fresh_calls = self.calls.iter().filter(is_fresh);
         fresh_calls.filter_map(|&call| Some((call, call.response.get_snapshot()?)))

@@ -58,16 +58,17 @@ impl Workload {
         Ok(())
     }
 
-    /// Records the table's data files that are not deleted before a timeout.
+    /// Records the table's data files and index objects that are not deleted before a timeout.
     pub async fn drop_table_and_wait(&self, table: usize) -> Result<()> {
         let Some(store) = &self.store else { return Ok(()) };
         let mut session = self.create_session();
         let drop = self.prepare_write(table, WriteKind::Drop, 0, false, &mut session.rng).await?;
         session.send_with_retries(&drop.message).await;
-        let directory = format!("{}/data", self.recorder.tables[table].name);
+        let name = &self.recorder.tables[table].name;
         let deadline = Instant::now() + PROGRESS_TIMEOUT;
         loop {
-            let paths = store.list_files(&directory).await?;
+            let mut paths = store.list_files(&format!("{name}/data")).await?;
+            paths.extend(store.list_files(&format!("{name}/objects")).await?);
             if paths.is_empty() || Instant::now() > deadline {
                 self.recorder.lock_history().uncollected_files = paths;
                 return Ok(());

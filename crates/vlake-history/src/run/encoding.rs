@@ -34,6 +34,11 @@ pub fn encode_id(table: &Table, id: u64) -> Value {
     if table.has_string_ids { json!(format_string_id(id)) } else { json!(id.cast_signed()) }
 }
 
+pub fn encode_delete(table: &Table, ids: &[u64]) -> Body {
+    let ids: Value = ids.iter().map(|&id| encode_id(table, id)).collect();
+    encode_json(&json!({"ids": ids}))
+}
+
 pub fn decode_id(table: &Table, id: &Value) -> Option<u64> {
     if table.has_string_ids {
         id.as_str()?.strip_prefix(STRING_ID_PREFIX)?.parse().ok()

@@ -8,6 +8,7 @@ mod faults;
 mod files;
 mod node;
 mod options;
+mod popular;
 mod recorder;
 mod row_pool;
 mod session;
@@ -19,6 +20,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{join, join_all, try_join_all};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
 use rustix::process::Signal;
 use tokio::task::JoinSet;
 
@@ -101,6 +104,7 @@ async fn run_phases(
     try_join_all(loads.map(|(table, row_count)| load_table(workload, table, row_count))).await?;
 
     let mut clients = start_clients(workload, options.client_count);
+    start_further_clients(workload, options, &mut clients);
     let duration = Duration::from_secs(options.duration_seconds);
     eprintln!("the load has started");
     if nodes.is_empty() {
@@ -175,6 +179,26 @@ fn start_clients(workload: &Arc<Workload>, client_count: usize) -> JoinSet<Resul
     let (workload, session) = create_context();
     clients.spawn(async move { workload.run_file_reader(session).await });
     clients
+}
+
+/// These have their own seeds, so that the faults of a seed do not depend on the load.
+fn start_further_clients(
+    workload: &Arc<Workload>,
+    options: &RunOptions,
+    clients: &mut JoinSet<Result<()>>,
+) {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(options.seed);
+    let mut create_context = || (workload.clone(), workload.create_session_from(rng.fork()));
+    let (workload, session) = create_context();
+    clients.spawn(async move { workload.run_inspector(session).await });
+    let (workload, session) = create_context();
+    clients.spawn(async move { workload.run_popular_searcher(session).await });
+    let (workload, session) = create_context();
+    clients.spawn(async move { workload.run_result_deleter(session).await });
+    for _ in 0..options.load_client_count {
+        let (workload, session) = create_context();
+        clients.spawn(async move { workload.run_load_client(session).await });
+    }
 }
 
 /// Records one episode in which the nodes from `first_faulty_node` on may fail in any way.

@@ -22,6 +22,9 @@ pub struct RunOptions {
     /// Number of writing clients, and also of searching clients.
     #[arg(long, default_value_t = 3)]
     pub client_count: usize,
+    /// Number of further clients that search back to back. One in 20 of their answers is checked.
+    #[arg(long, default_value_t = 0)]
+    pub load_client_count: usize,
     /// The store: a directory or s3://BUCKET/PREFIX. With --binary, the default is a directory in
     /// the output directory. With --url and no store, no file is registered or read directly.
     #[arg(long)]

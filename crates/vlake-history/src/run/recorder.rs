@@ -22,6 +22,8 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Message {
     pub table: usize,
     pub request: Request,
+    /// A failure is always recorded.
+    pub is_success_recorded: bool,
     method: Method,
     path: String,
     body: Option<Body>,
@@ -81,6 +83,7 @@ impl Recorder {
         let message = Message {
             table: write.table,
             request: Request::Write(index),
+            is_success_recorded: true,
             method,
             path: format!("/v1/tables/{name}{suffix}"),
             body,
@@ -107,6 +110,8 @@ impl Recorder {
             Request::ListFiles { offset } => {
                 (Method::GET, format!("{table_path}/files?offset={offset}&limit=20"), None)
             }
+            Request::ListSnapshots => (Method::GET, table_path + "/snapshots", None),
+            Request::Sample => (Method::GET, table_path + "/sample?limit=5", None),
             Request::Rebuild => (Method::POST, table_path + "/rebuild", None),
             Request::Gc => (Method::POST, table_path + "/gc", None),
             Request::Verify => (Method::POST, table_path + "/verify", None),
@@ -116,13 +121,18 @@ impl Recorder {
             Request::ReusedKey(index) => Some(format_key(index)),
             _ => None,
         };
-        Message { table: table_index, request, method, path, body, idempotency_key }
+        let (table, is_success_recorded) = (table_index, true);
+        Message { table, request, is_success_recorded, method, path, body, idempotency_key }
     }
 
     pub async fn call_node(&self, node: usize, message: &Message) -> Response {
         let sent_at = self.get_time();
         let response = (self.send_message(node, message).await)
             .unwrap_or_else(|error| Response::Lost(format!("{:#}", anyhow::Error::from(error))));
+        if response.is_success() && !message.is_success_recorded {
+            self.lock_history().unrecorded_answer_count += 1;
+            return response;
+        }
         let call = Call {
             node,
             table: message.table,
@@ -237,6 +247,8 @@ fn decode_success(table: &Table, message: &Message, body: &[u8]) -> Result<Respo
         Request::Write(_) => Response::Commit(serde_json::from_slice(body)?),
         Request::Search(search) => Response::Answer(decode_answer(table, search, body)?),
         Request::ListFiles { .. } => Response::Listing(serde_json::from_slice(body)?),
+        Request::ListSnapshots => Response::SnapshotListing(serde_json::from_slice(body)?),
+        Request::Sample => Response::Sample(serde_json::from_slice(body)?),
         Request::Status => Response::Status(serde_json::from_slice(body)?),
         Request::Gc => Response::Gc(serde_json::from_slice(body)?),
         Request::Verify => {

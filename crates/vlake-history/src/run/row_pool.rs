@@ -51,9 +51,13 @@ impl RowPool {
         let mut ids = FxHashSet::default();
         let rows = (0..row_count).filter_map(|_| self.choose_row(rng));
         let rows = rows.filter(|row| ids.insert(row.id)).collect();
+        self.record_reuse(ids);
+        rows
+    }
+
+    pub fn record_reuse(&mut self, ids: impl IntoIterator<Item = u64>) {
         let next_serial = self.rows.len() as u64;
         self.reuse_serials_by_id.extend(ids.into_iter().map(|id| (id, next_serial)));
-        rows
     }
 
     /// Generates the rows of a file, as many of them as possible with the ids of `reused_rows`.

@@ -9,11 +9,11 @@ use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt, SeedableRng};
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::encoding::{RowFormat, encode_id, encode_json, encode_rows};
+use super::encoding::{RowFormat, encode_delete, encode_json, encode_rows};
 use super::recorder::{Message, Recorder};
 use super::row_pool::RowPool;
 use super::session::Session;
@@ -52,6 +52,11 @@ impl Workload {
 
     pub fn create_session(&self) -> Session {
         self.create_session_on(0..self.recorder.get_node_count())
+    }
+
+    pub fn create_session_from(&self, rng: Xoshiro256PlusPlus) -> Session {
+        let nodes = 0..self.recorder.get_node_count();
+        Session::new(self.recorder.clone(), self.pending_calls.clone(), nodes, rng)
     }
 
     pub fn create_session_on(&self, nodes: impl IntoIterator<Item = usize>) -> Session {
@@ -119,14 +124,20 @@ impl Workload {
                 let paths = self.put_files(table_index, &mut files).await?;
                 Some(encode_json(&json!({"paths": paths})))
             }
-            WriteKind::Delete => {
-                let ids: Value = hidden_ids.iter().map(|&id| encode_id(table, id)).collect();
-                Some(encode_json(&json!({"ids": ids})))
-            }
+            WriteKind::Delete => Some(encode_delete(table, &hidden_ids)),
             WriteKind::Drop => None,
         };
         let write = Write { table: table_index, kind, has_idempotency_key, files, hidden_ids };
         Ok(PreparedWrite { message: self.recorder.prepare_write(write, body), affected_rows })
+    }
+
+    /// Prepares a delete of `hidden_ids`, with an idempotency key.
+    pub fn prepare_delete(&self, table: usize, hidden_ids: Vec<u64>) -> Message {
+        self.row_pools[table].lock().record_reuse(hidden_ids.iter().copied());
+        let body = encode_delete(&self.recorder.tables[table], &hidden_ids);
+        let (kind, files) = (WriteKind::Delete, Vec::new());
+        let write = Write { table, kind, has_idempotency_key: true, files, hidden_ids };
+        self.recorder.prepare_write(write, Some(body))
     }
 
     /// Writes `files` to the store, outside any table's directory, and returns their paths.
@@ -285,6 +296,20 @@ impl Workload {
             if let Some(Response::Status(status)) = session.request_once(table, request).await {
                 file_counts[table] = status.file_count;
             }
+        }
+        Ok(())
+    }
+
+    /// Lists snapshots, samples rows and verifies tables.
+    pub async fn run_inspector(&self, mut session: Session) -> Result<()> {
+        while self.wait_for_turn(&mut session.rng, 50).await {
+            let table = session.rng.random_range(0..self.recorder.tables.len());
+            let request = match session.rng.random_range(0..21) {
+                0 => Request::Verify,
+                1..11 => Request::ListSnapshots,
+                _ => Request::Sample,
+            };
+            session.request_once(table, request).await;
         }
         Ok(())
     }
