@@ -1,6 +1,7 @@
 //! Finds the smallest `search_effort` at which each class of queries keeps the recall promise.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,7 +14,7 @@ use vlake_index::{Calibration, REFERENCE_EFFORT, compute_recall};
 use crate::engine::{Context, Engine};
 use crate::fan_out::CALL_TIMEOUT;
 use crate::hints::{Origin, call_while_reachable};
-use crate::index_search::search_index;
+use crate::index_search::{Answer, search_index};
 use crate::index_view::IndexView;
 use crate::table::TableState;
 
@@ -30,11 +31,15 @@ pub(crate) const MIN_CLASS_SIZE: usize = 16;
 const VALUE_COUNT_PER_TIMEOUT: u64 = 1 << 30;
 const MAX_TIMEOUT_FACTOR: u64 = 6;
 
+/// The least CPU time that a search takes for each row that it scans.
+const MIN_NANOSECONDS_PER_ROW: u64 = 5;
+
 /// Measures recall on one index, at background priority.
 pub(crate) struct Evaluator<'a> {
     context: Context<'a>,
     table: &'a Arc<TableState>,
     index: &'a Arc<IndexView>,
+    scanned_row_count: AtomicU64,
 }
 
 /// A query with its true neighbors.
@@ -67,7 +72,16 @@ impl<'a> Evaluator<'a> {
         table: &'a Arc<TableState>,
         index: &'a Arc<IndexView>,
     ) -> Self {
-        Self { context: Context::new(engine, Priority::Background), table, index }
+        let context = Context::new(engine, Priority::Background);
+        Self { context, table, index, scanned_row_count: AtomicU64::new(0) }
+    }
+
+    /// Estimates the CPU time of the searches so far, on this node and on its peers. Returns `None`
+    /// if they read the store, whose cost is not CPU time.
+    pub fn estimate_cpu_time(&self) -> Option<Duration> {
+        let row_count = self.scanned_row_count.load(Ordering::Relaxed);
+        let scan_time = Duration::from_nanos(row_count * MIN_NANOSECONDS_PER_ROW);
+        (self.context.get_read_count() == 0).then(|| scan_time.max(self.context.get_cpu_time()))
     }
 
     pub async fn create_trial(&self, vector: Arc<[f32]>, is_stored_row: bool) -> Result<Trial> {
@@ -159,7 +173,9 @@ impl<'a> Evaluator<'a> {
         let skipped_count = usize::from(trial.is_stored_row);
         let k = PROMISED_K + skipped_count;
         let answer = search_index(&self.context, self.table, self.index, &trial.vector, k, effort);
-        Ok(answer.await?.neighbors.into_iter().skip(skipped_count).collect())
+        let Answer { neighbors, scanned_row_count, .. } = answer.await?;
+        self.scanned_row_count.fetch_add(scanned_row_count, Ordering::Relaxed);
+        Ok(neighbors.into_iter().take(k).skip(skipped_count).collect())
     }
 }
 

@@ -181,11 +181,9 @@ async fn search_view(
     validate_vector(snapshot.get_settings(), vector)?;
     let mut answer = Answer::default();
     if let Some(index) = &view.index {
-        let search =
-            |k| search_index(context, table, index, vector, k, index.generation.search_effort);
-        answer = search(k).await?;
-        if let Some(rescore_count) = answer.rescore_count {
-            answer = Box::pin(search(rescore_count)).await?;
+        let effort = index.generation.search_effort;
+        answer = search_index(context, table, index, vector, k, effort).await?;
+        if answer.is_ambiguous {
             Box::pin(rescore_neighbors(context, view, vector, &mut answer.neighbors)).await?;
             answer.neighbors.truncate(k);
         }

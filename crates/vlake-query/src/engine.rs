@@ -335,7 +335,6 @@ impl<'a> Context<'a> {
     }
 
     /// The CPU time of a background context's pool jobs on this node. Peers' work is not included.
-    #[allow(dead_code)]
     pub fn get_cpu_time(&self) -> Duration {
         Duration::from_nanos(self.cpu_nanos.load(Ordering::Relaxed))
     }

@@ -17,8 +17,8 @@ pub(crate) struct Answer {
     pub neighbors: Vec<Neighbor>,
     pub probed_cluster_count: u64,
     pub scanned_row_count: u64,
-    /// See [`Search::get_rescore_count`].
-    pub rescore_count: Option<usize>,
+    /// If so, `neighbors` has more than `k` rows. See [`Search::is_ambiguous`].
+    pub is_ambiguous: bool,
 }
 
 pub(crate) async fn search_index(
@@ -54,8 +54,8 @@ pub(crate) async fn search_index(
     Ok(Answer {
         probed_cluster_count: search.get_probed_cluster_count() as u64,
         scanned_row_count: search.get_scanned_row_count(),
-        rescore_count: search.get_rescore_count(&query),
-        neighbors: search.finish(),
+        is_ambiguous: search.is_ambiguous(&query),
+        neighbors: search.finish(&query),
     })
 }
 

@@ -13,6 +13,7 @@ use vlake_core::Result;
 
 use crate::calibration::{Evaluator, split_classes};
 use crate::engine::Engine;
+use crate::index_view::IndexView;
 use crate::table::TableState;
 
 /// A class needs this recall, less its standard error. The reference search shares the loss from the
@@ -20,6 +21,10 @@ use crate::table::TableState;
 const MIN_RECALL: f64 = 0.965;
 /// The typical standard deviation of one query's recall.
 const RECALL_DEVIATION: f64 = 0.07;
+
+/// Before a window is full, the monitor decides at each quarter of it, and a class may lie this many
+/// standard errors below the limit.
+const EARLY_ERROR_COUNT: f64 = 3.0;
 
 /// Until a table's window is full, the monitor gets this multiple of its CPU share.
 const INITIAL_SHARE_FACTOR: f64 = 8.0;
@@ -52,7 +57,6 @@ impl Sampler {
     }
 }
 
-#[derive(Clone)]
 struct Sample {
     vector: Arc<[f32]>,
     radius: f64,
@@ -74,8 +78,7 @@ impl SampleWindow {
         samples.map(|sample| sample.vector.clone()).collect()
     }
 
-    /// Returns whether the window has been filled since this last returned true.
-    fn push(&mut self, table_uuid: u128, sample: Sample, capacity: usize) -> bool {
+    fn push(&mut self, table_uuid: u128, sample: Sample, capacity: usize) {
         if self.table_uuid != table_uuid {
             *self = Self { table_uuid, ..Self::default() };
         }
@@ -83,20 +86,47 @@ impl SampleWindow {
             self.samples.pop_front();
         }
         self.samples.push_back(sample);
-        self.new_count = (self.new_count + 1) % capacity;
-        self.new_count == 0
+        self.new_count += 1;
     }
 
-    /// Returns the recall of all samples, and the recall and size of each class that has enough.
-    fn compute_recalls(&self) -> (f64, Vec<(f64, usize)>) {
-        let compute_mean = |samples: &[Sample]| {
-            samples.iter().map(|sample| sample.recall).sum::<f64>() / samples.len() as f64
-        };
-        let mut samples: Vec<_> = self.samples.iter().cloned().collect();
-        let mean = compute_mean(&samples);
-        let classes = split_classes(&mut samples, |sample| sample.radius);
-        (mean, classes.into_iter().map(|class| (compute_mean(class), class.len())).collect())
+    /// Returns the recall and the size of each class of the newest `count` samples.
+    fn compute_class_recalls(&self, count: usize) -> Vec<(f64, usize)> {
+        let mut samples: Vec<_> = self.samples.iter().rev().take(count).collect();
+        let classes = split_classes(&mut samples, |sample| sample.radius).into_iter();
+        classes.map(|class| (compute_mean_recall(class.iter().copied()), class.len())).collect()
     }
+
+    /// Judges the samples since the last decision, and returns whether their recall is too low.
+    fn decide_calibration(&mut self, capacity: usize) -> bool {
+        let is_full = self.new_count >= capacity;
+        if !is_full && !self.new_count.is_multiple_of(capacity.div_ceil(4)) {
+            return false;
+        }
+        let error_count = if is_full { 1.0 } else { EARLY_ERROR_COUNT };
+        let is_low =
+            self.compute_class_recalls(self.new_count).into_iter().any(|(recall, size)| {
+                recall < MIN_RECALL - error_count * RECALL_DEVIATION / (size as f64).sqrt()
+            });
+        if is_full || is_low {
+            self.new_count = 0;
+        }
+        is_low
+    }
+
+    fn export_recalls(&self, table_name: &str) {
+        let labels = [("table", table_name.to_owned())];
+        let mean_recall = compute_mean_recall(self.samples.iter());
+        metrics::gauge!("vlake_query_measured_recall", &labels).set(mean_recall);
+        let classes = self.compute_class_recalls(self.samples.len()).into_iter();
+        if let Some(recall) = classes.map(|(recall, _)| recall).reduce(f64::min) {
+            metrics::gauge!("vlake_query_min_class_recall", &labels).set(recall);
+        }
+    }
+}
+
+fn compute_mean_recall<'a>(samples: impl ExactSizeIterator<Item = &'a Sample>) -> f64 {
+    let count = samples.len() as f64;
+    samples.map(|sample| sample.recall).sum::<f64>() / count
 }
 
 pub(crate) async fn run_monitor(engine: Arc<Engine>) {
@@ -105,54 +135,55 @@ pub(crate) async fn run_monitor(engine: Arc<Engine>) {
     while options.monitor_cpu_share > 0.0
         && let Some((table, vector)) = engine.sampler.take_query().await
     {
-        let started_at = Instant::now();
-        let result = measure_query(&engine, &table, vector).await;
-        // The elapsed time is an upper bound of the CPU time.
-        let mut core_count = options.monitor_cpu_share * thread_count as f64;
-        if table.samples.lock().samples.len() < options.monitor_window_size {
-            core_count *= INITIAL_SHARE_FACTOR;
-        }
-        let pause = started_at.elapsed().div_f64(core_count);
-        let result = match result {
-            Ok(true) => recalibrate(&engine, &table).await,
-            other => other.map(drop),
+        let Some(index) = table.get_head_view(&engine).and_then(|view| view.index.clone()) else {
+            sleep(options.monitor_interval).await;
+            continue;
+        };
+        let (evaluator, started_at) = (Evaluator::new(&engine, &table, &index), Instant::now());
+        let sample = measure_query(&evaluator, &index, vector).await;
+        // On a busy node the elapsed time is mostly a wait for a core, which must not slow the monitor.
+        let cost = evaluator.estimate_cpu_time().unwrap_or_else(|| started_at.elapsed());
+        let result = match sample {
+            Ok(sample) => record_sample(&engine, &table, &index.snapshot, sample).await,
+            Err(error) => Err(error),
         };
         if let Err(error) = result {
             tracing::warn!(table = table.handle.get_name(), %error, "recall monitor failed");
         }
-        sleep(pause.max(options.monitor_interval)).await;
+        drop(index);
+        let mut core_count = options.monitor_cpu_share * thread_count as f64;
+        if table.samples.lock().samples.len() < options.monitor_window_size {
+            core_count *= INITIAL_SHARE_FACTOR;
+        }
+        sleep(cost.div_f64(core_count).max(options.monitor_interval)).await;
     }
 }
 
-/// Returns whether the table needs a new calibration.
 async fn measure_query(
-    engine: &Arc<Engine>,
-    table: &Arc<TableState>,
+    evaluator: &Evaluator<'_>,
+    index: &IndexView,
     vector: Arc<[f32]>,
-) -> Result<bool> {
-    let Some(index) = table.get_head_view(engine).and_then(|view| view.index.clone()) else {
-        return Ok(false);
-    };
+) -> Result<Sample> {
     // The table may have been created again since the query.
     vlake_table::validate_vector(index.snapshot.get_settings(), &vector)?;
-    let evaluator = Evaluator::new(engine, table, &index);
     let trial = evaluator.create_trial(vector.clone(), false).await?;
     let recall = evaluator.measure_recall(&trial, index.generation.search_effort).await?;
+    Ok(Sample { vector, radius: trial.get_radius(), recall })
+}
 
-    let sample = Sample { vector, radius: trial.get_radius(), recall };
-    let mut window = table.samples.lock();
-    let is_full =
-        window.push(index.snapshot.get_uuid(), sample, engine.options.monitor_window_size);
-    let (mean_recall, classes) = window.compute_recalls();
-    let name = table.handle.get_name().to_owned();
-    metrics::gauge!("vlake_query_measured_recall", "table" => name.clone()).set(mean_recall);
-    if let Some(recall) = classes.iter().map(|(recall, _)| *recall).reduce(f64::min) {
-        metrics::gauge!("vlake_query_min_class_recall", "table" => name).set(recall);
-    }
-    let is_low = |&(recall, size): &(f64, usize)| {
-        recall < MIN_RECALL - RECALL_DEVIATION / (size as f64).sqrt()
+async fn record_sample(
+    engine: &Arc<Engine>,
+    table: &Arc<TableState>,
+    snapshot: &Snapshot,
+    sample: Sample,
+) -> Result<()> {
+    let is_low = {
+        let (mut window, capacity) = (table.samples.lock(), engine.options.monitor_window_size);
+        window.push(snapshot.get_uuid(), sample, capacity);
+        window.export_recalls(snapshot.get_table_name());
+        window.decide_calibration(capacity)
     };
-    Ok(is_full && classes.iter().any(is_low))
+    if is_low { recalibrate(engine, table).await } else { Ok(()) }
 }
 
 /// Only raises the effort: another node may see harder queries. The next generation starts anew.
@@ -182,4 +213,38 @@ async fn recalibrate(engine: &Arc<Engine>, table: &Arc<TableState>) -> Result<()
         metrics::counter!("vlake_query_recalibrations_total").increment(1);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAPACITY: usize = 256;
+
+    /// Returns the number of samples after which the window first asks for a calibration.
+    fn count_samples_until_low(get_recall: impl Fn(usize) -> f64) -> Option<usize> {
+        let mut window = SampleWindow::default();
+        (1..=4 * CAPACITY).find(|&index| {
+            let radius = (index % 4) as f64;
+            window.push(
+                1,
+                Sample { vector: [].into(), radius, recall: get_recall(index) },
+                CAPACITY,
+            );
+            window.decide_calibration(CAPACITY)
+        })
+    }
+
+    #[test]
+    fn lower_recall_is_detected_sooner() {
+        assert_eq!(count_samples_until_low(|_| 0.91), Some(CAPACITY / 4));
+        assert_eq!(count_samples_until_low(|_| 0.955), Some(CAPACITY));
+        assert_eq!(count_samples_until_low(|_| 0.965), None);
+    }
+
+    #[test]
+    fn low_recall_of_the_farthest_queries_is_not_hidden_by_the_others() {
+        let get_recall = |index| if index % 4 == 3 { 0.9 } else { 1.0 };
+        assert_eq!(count_samples_until_low(get_recall), Some(CAPACITY / 4));
+    }
 }

@@ -95,7 +95,7 @@ impl<'a> Layout<'a> {
             let result = query.scan(&round, &parts, &|_, _| false);
             search.absorb(result.map_err(|missing| anyhow!("{missing:?}"))?);
         }
-        let ids = search.finish().into_iter().map(|result| get_int64(result.id));
+        let ids = search.finish(&query).into_iter().take(K).map(|result| get_int64(result.id));
         Ok(Answer {
             ids: ids.collect::<Result<_>>()?,
             probed_cluster_count: clusters.len() as u64,

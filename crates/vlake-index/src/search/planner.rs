@@ -5,8 +5,10 @@ use vlake_vector::{Bf16, QuantizedQuery, get_sort_key, vectorize};
 
 use super::frontier::Frontier;
 use super::query::Query;
-use super::round::{Candidate, CellProbe, OpenedSegment, Probe, Round, RoundResult, Sample};
-use super::stop_rule::{self, BRANCH_RULE, CELL_RULE, CLUSTER_RULE, StopRule};
+use super::round::{
+    Candidate, CellProbe, OpenedSegment, Probe, Round, RoundResult, Sample, select_candidates,
+};
+use super::stop_rule::{BRANCH_RULE, CELL_RULE, CLUSTER_RULE, StopRule};
 use super::stretch::{MIN_STRETCHED_DISTANCE, choose_stretch};
 use crate::model::DistanceScale;
 
@@ -125,10 +127,11 @@ impl Search {
         }
         self.candidates.append(&mut result.candidates);
         self.candidates.sort_by(Candidate::compare_best_first);
-        self.candidates.truncate(self.get_candidate_count());
         self.samples.append(&mut result.samples);
-        if let Some(last) = self.candidates.get(self.get_candidate_count() - 1) {
-            self.samples.retain(|sample| sample.bound >= last.key);
+        let count = self.get_candidate_count();
+        if let Some(threshold) = self.candidates.get(count - 1).map(|last| last.key) {
+            select_candidates(&mut self.candidates, count, threshold);
+            self.samples.retain(|sample| sample.bound >= threshold);
         }
         self.sort_best_samples();
     }
@@ -141,16 +144,18 @@ impl Search {
         self.scanned_row_count
     }
 
-    /// If the best rows lie too close together for their codes to order them, as they do around a
-    /// deleted region, returns how many rows to search for and rescore from the data files.
-    pub fn get_rescore_count(&self, query: &Query<'_>) -> Option<usize> {
-        let samples = &self.samples[..self.get_best_sample_count()];
-        stop_rule::count_ambiguous_rows(&self.rule, query, samples, self.get_candidate_count())
-            .map(|count| self.k + count)
+    /// Whether the best rows lie too close together for their codes to order them, as they do around
+    /// a deleted region. They must then be rescored from the data files.
+    pub fn is_ambiguous(&self, query: &Query<'_>) -> bool {
+        let (samples, count) =
+            (&self.samples[..self.get_best_sample_count()], self.get_candidate_count());
+        self.candidates.len() > self.k && self.rule.is_ambiguous(query, samples, count)
     }
 
-    /// The nearest `k` live rows, or all if the index has fewer, with estimated distances.
-    pub fn finish(self) -> Vec<Neighbor> {
+    /// The nearest `k` live rows, or all if the index has fewer, with estimated distances. If the
+    /// search [is ambiguous](Self::is_ambiguous), also every row that could replace one of them.
+    pub fn finish(self, query: &Query<'_>) -> Vec<Neighbor> {
+        let count = if self.is_ambiguous(query) { self.candidates.len() } else { self.k };
         let create_neighbor = |Candidate { score, id, file_id, row, .. }| Neighbor {
             id,
             file_id,
@@ -160,7 +165,7 @@ impl Search {
         let mut neighbors: Vec<Neighbor> =
             self.candidates.into_iter().map(create_neighbor).collect();
         neighbors.sort_by(Neighbor::compare_distance);
-        neighbors.truncate(self.k);
+        neighbors.truncate(count);
         neighbors
     }
 
@@ -327,7 +332,12 @@ impl Search {
             stretch: self.stretch,
             candidate_count: self.get_candidate_count(),
             deviation_count: self.rule.get_deviation_count(query),
-            best_keys: self.candidates.iter().map(|candidate| candidate.key).collect(),
+            best_keys: self
+                .candidates
+                .iter()
+                .take(self.get_candidate_count())
+                .map(|row| row.key)
+                .collect(),
         }
     }
 }

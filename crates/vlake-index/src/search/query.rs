@@ -178,6 +178,12 @@ impl<'a> Query<'a> {
         self.half_squared_norm.map_or(1.0, |_| (-2.0 * score).max(0.0))
     }
 
+    /// The standard deviation of the error in `score` from an 8-bit code with the step `code_step`.
+    #[inline]
+    pub(super) fn compute_code_deviation(&self, code_step: f32, score: f32) -> f32 {
+        code_step * (self.get_squared_error_scale(score) / 12.0).sqrt()
+    }
+
     /// Adds the cells of the clusters that the round opens to `result`.
     fn score_cells(&mut self, round: &Round, parts: &[Part<'_>], result: &mut RoundResult) {
         let mut opened = Vec::with_capacity(parts.len());

@@ -10,7 +10,7 @@ use vlake_vector::{
 };
 
 use super::query::{MissingSections, Part, Query, Refine, Rows};
-use super::round::{Candidate, Round, RoundResult, Sample};
+use super::round::{Candidate, Round, RoundResult, Sample, select_candidates};
 use crate::run::{MAX_CELL_ROW_COUNT, RefineLayout};
 use crate::{Entry, RefineSection};
 
@@ -18,6 +18,10 @@ use crate::{Entry, RefineSection};
 const PREFETCH_SIZE_BYTES: usize = 1024;
 /// The first batch has this many hits beyond the number of candidates.
 const EXTRA_HIT_COUNT: usize = 8;
+
+/// A row stays a candidate for rescoring up to this many deviations of its code's error below the
+/// threshold.
+const CODE_DEVIATION_COUNT: f32 = 4.0;
 
 /// The rows of one scan job.
 pub(super) struct Source {
@@ -102,8 +106,7 @@ impl<'a> Refiner<'a> {
             return Err(MissingSections { part_indexes });
         }
         self.samples.retain(|sample| sample.bound >= threshold);
-        self.candidates.sort_unstable_by(Candidate::compare_best_first);
-        self.candidates.truncate(self.round.candidate_count);
+        select_candidates(&mut self.candidates, self.round.candidate_count, threshold);
         Ok(RoundResult { candidates: self.candidates, samples: self.samples, ..result })
     }
 
@@ -179,14 +182,20 @@ impl<'a> Refiner<'a> {
             cluster_node: probe.node,
             cell_node: source.cell_node,
         });
-        if key >= threshold {
+        let deviation = self.query.compute_code_deviation(code_step, score);
+        let max_key = bound.min(score + CODE_DEVIATION_COUNT * deviation);
+        if max_key >= threshold {
+            let Entry { file_id, row, .. } = entry;
             self.candidates.push(Candidate {
                 key,
                 score,
+                max_key,
                 id: entry.id.into(),
-                file_id: entry.file_id,
-                row: entry.row,
+                file_id,
+                row,
             });
+        }
+        if key >= threshold {
             self.best_keys.insert(self.best_keys.partition_point(|&best| best >= key), key);
             self.best_keys.truncate(self.round.candidate_count);
         }

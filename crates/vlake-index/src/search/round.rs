@@ -12,6 +12,9 @@ use vlake_vector::Bf16;
 
 use crate::ClusterId;
 
+/// Bounds the candidates beyond [`Round::candidate_count`], and so the rows that are rescored.
+const MAX_AMBIGUOUS_ROW_COUNT: usize = 2000;
+
 /// One step of a search. [`Round::select`] splits it among owners.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Round {
@@ -113,6 +116,8 @@ pub(super) struct Sample {
 pub(super) struct Candidate {
     pub key: f32,
     pub score: f32,
+    /// The highest key that the row could have without the error of its code.
+    pub max_key: f32,
     pub id: RowId,
     pub file_id: FileId,
     pub row: u32,
@@ -125,6 +130,16 @@ impl Candidate {
             .total_cmp(&self.key)
             .then((self.file_id, self.row).cmp(&(other.file_id, other.row)))
     }
+}
+
+/// Sorts `candidates` best first. Keeps `count` of them, and further ones that could belong among
+/// those within the error of their codes.
+pub(super) fn select_candidates(candidates: &mut Vec<Candidate>, count: usize, threshold: f32) {
+    candidates.retain(|candidate| candidate.max_key >= threshold);
+    candidates.sort_unstable_by(Candidate::compare_best_first);
+    let mut ranks = 1..;
+    candidates.retain(|row| ranks.next() <= Some(count) || row.max_key > row.key);
+    candidates.truncate(count + MAX_AMBIGUOUS_ROW_COUNT);
 }
 
 impl RoundResult {

@@ -74,7 +74,6 @@ const DEVIATION_COUNT_PER_DOUBLING: f32 = 0.2;
 /// close together, and most such queries must not wait for the store.
 const MAX_CODE_RECALL_LOSS: ByNovelty = ByNovelty(0.022, 0.04);
 const MIN_DENSITY_SAMPLE_COUNT: usize = 32;
-const MAX_AMBIGUOUS_ROW_COUNT: f32 = 2000.0;
 
 pub(super) struct StopRule {
     pub effort: f32,
@@ -135,32 +134,25 @@ impl StopRule {
         frontier.target_count = frontier.target_count.max(target_count.ceil() as usize);
     }
 
+    /// Whether the error of the 8-bit codes costs the top `k` too much recall. `samples` are sorted
+    /// best first.
+    pub fn is_ambiguous(&self, query: &Query<'_>, samples: &[Sample], k: usize) -> bool {
+        let coarse_steps = samples.iter().map(|sample| sample.code_step).filter(|&step| step > 0.0);
+        let (step_sum, coarse_count) =
+            coarse_steps.fold((0.0, 0), |(sum, count), step| (sum + step, count + 1));
+        if coarse_count < MIN_DENSITY_SAMPLE_COUNT.max(k / 2 + 1) {
+            return false;
+        }
+        // The span starts at the middle of the top k, so that a few much nearer rows do not hide it.
+        let (first, last) = (samples[k / 2].key, samples[samples.len() - 1].key);
+        let deviation = query.compute_code_deviation(step_sum / coarse_count as f32, last);
+        let rows_per_deviation = deviation * (samples.len() - k / 2) as f32 / (first - last);
+        // With normal errors, 1 / sqrt(2 pi) of the rows in one deviation cross a threshold each way.
+        0.4 * rows_per_deviation > self.interpolate(MAX_CODE_RECALL_LOSS) * k as f32
+    }
+
     /// Geometrically.
     fn interpolate(&self, ByNovelty(familiar, novel): ByNovelty) -> f32 {
         familiar * (novel / familiar).powf(self.novelty)
     }
-}
-
-/// Returns how many rows beyond the top `k` could belong to it within the error of their codes, if
-/// that error costs too much recall. `samples` are sorted best first.
-pub(super) fn count_ambiguous_rows(
-    rule: &StopRule,
-    query: &Query<'_>,
-    samples: &[Sample],
-    k: usize,
-) -> Option<usize> {
-    let coarse_steps = samples.iter().map(|sample| sample.code_step).filter(|&step| step > 0.0);
-    let (step_sum, coarse_count) =
-        coarse_steps.fold((0.0, 0), |(sum, count), step| (sum + step, count + 1));
-    if coarse_count < MIN_DENSITY_SAMPLE_COUNT.max(k / 2 + 1) {
-        return None;
-    }
-    // The span starts at the middle of the top k, so that a few much nearer rows do not hide it.
-    let (first, last) = (samples[k / 2].key, samples[samples.len() - 1].key);
-    let deviation =
-        step_sum / coarse_count as f32 * (query.get_squared_error_scale(last) / 12.0).sqrt();
-    let rows_per_deviation = deviation * (samples.len() - k / 2) as f32 / (first - last);
-    // With normal errors, 1 / sqrt(2 pi) of the rows in one deviation cross a threshold each way.
-    let is_ambiguous = 0.4 * rows_per_deviation > rule.interpolate(MAX_CODE_RECALL_LOSS) * k as f32;
-    is_ambiguous.then(|| (8.0 * rows_per_deviation).clamp(8.0, MAX_AMBIGUOUS_ROW_COUNT) as usize)
 }

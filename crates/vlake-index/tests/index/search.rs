@@ -92,7 +92,7 @@ fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neigh
         search.absorb(result);
     }
     let scanned_row_count = search.get_scanned_row_count();
-    (search.finish(), scanned_row_count)
+    (search.finish(&query), scanned_row_count)
 }
 
 fn build_index(metric: Metric, rows: &[f32], dimension: usize, base_end: FileId) -> Index {
