@@ -17,8 +17,8 @@ pub use run::{
     Segment, SegmentDirectory, SegmentInfo,
 };
 pub use search::{
-    Calibration, MissingSections, Part, Probe, Query, REFERENCE_EFFORT, Refine, Round, RoundResult,
-    Rows, Search, compute_recall,
+    Calibration, MissingSections, PROMISED_K, Part, Probe, Query, REFERENCE_EFFORT, Refine, Round,
+    RoundResult, Rows, Search, compute_recall,
 };
 
 pub type ClusterId = u32;

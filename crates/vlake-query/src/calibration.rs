@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout};
 use vlake_catalog::{Generation, Snapshot};
 use vlake_cluster::{Role, Service};
 use vlake_core::{Error, Neighbor, Priority, Result};
-use vlake_index::{Calibration, REFERENCE_EFFORT, compute_recall};
+use vlake_index::{Calibration, PROMISED_K, REFERENCE_EFFORT, compute_recall};
 
 use crate::engine::{Context, Engine};
 use crate::fan_out::CALL_TIMEOUT;
@@ -19,9 +19,6 @@ use crate::index_view::IndexView;
 use crate::table::TableState;
 
 const CALIBRATE: Service<(Origin, Generation), f32> = Service::new("query.calibrate.v1");
-
-/// The `k` of the recall promise.
-const PROMISED_K: usize = 10;
 
 /// Fewer live queries than this say too little about the recall of their class.
 pub(crate) const MIN_CLASS_SIZE: usize = 16;

@@ -2,6 +2,9 @@
 
 use vlake_core::Neighbor;
 
+/// The `k` of the recall promise.
+pub const PROMISED_K: usize = 10;
+
 /// A search with this effort stands in for brute force.
 pub const REFERENCE_EFFORT: f32 = 16.0;
 

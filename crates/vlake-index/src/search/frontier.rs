@@ -49,14 +49,18 @@ impl Frontier {
         self.visited_nodes.len() == self.scores.len()
     }
 
+    /// How far a row's `score` lies above the mean score of the rows of `node`.
+    pub fn compute_excess(&self, score: f32, node: u32) -> f32 {
+        let radius = self.radii[node as usize];
+        score - self.scores[node as usize] + self.variance_weight * radius * radius
+    }
+
     /// Returns the bonus that `best_rows`, given as (score, node), suggest.
     pub fn measure_bonus(&self, best_rows: impl Iterator<Item = (f32, u32)>) -> Option<f32> {
         let (mut excess_sum, mut radius_sum) = (0.0, 0.0);
         for (score, node) in best_rows {
-            let radius = self.radii[node as usize];
-            excess_sum +=
-                score - self.scores[node as usize] + self.variance_weight * radius * radius;
-            radius_sum += radius;
+            excess_sum += self.compute_excess(score, node);
+            radius_sum += self.radii[node as usize];
         }
         (radius_sum > 0.0).then(|| (excess_sum / radius_sum).clamp(0.0, 1e15))
     }

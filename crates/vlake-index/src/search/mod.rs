@@ -14,7 +14,7 @@ mod stop_rule;
 mod stretch;
 mod wire;
 
-pub use self::calibration::{Calibration, REFERENCE_EFFORT, compute_recall};
+pub use self::calibration::{Calibration, PROMISED_K, REFERENCE_EFFORT, compute_recall};
 pub use self::planner::Search;
 pub use self::query::{MissingSections, Part, Query, Refine, Rows};
 pub use self::round::{Probe, Round, RoundResult};

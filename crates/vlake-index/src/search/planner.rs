@@ -3,6 +3,7 @@
 use vlake_core::Neighbor;
 use vlake_vector::{Bf16, QuantizedQuery, get_sort_key, vectorize};
 
+use super::calibration::PROMISED_K;
 use super::frontier::Frontier;
 use super::query::Query;
 use super::round::{
@@ -12,8 +13,7 @@ use super::stop_rule::{BRANCH_RULE, CELL_RULE, CLUSTER_RULE, StopRule};
 use super::stretch::{MIN_STRETCHED_DISTANCE, choose_stretch};
 use crate::model::DistanceScale;
 
-/// The stop rule needs this many candidates and samples, even for a smaller `k`.
-const MIN_CANDIDATE_COUNT: usize = 10;
+/// The stop rule needs this many samples, even for a smaller `k`.
 const MIN_SAMPLE_COUNT: usize = 48;
 /// A round that would add less than this share of the visited nodes is not worth its cost.
 const NEGLIGIBLE_SHARE: f32 = 0.12;
@@ -52,7 +52,7 @@ impl Search {
         let is_dot = query.half_squared_norm.is_none();
         let mut search = Self {
             k,
-            rule: StopRule::new(effort, query.model.get_cluster_count()),
+            rule: StopRule::new(effort, k.max(PROMISED_K), query.model.get_cluster_count()),
             stretch: query.stretch,
             is_stretch_chosen: false,
             distance_scale: query.distance_scale,
@@ -147,9 +147,8 @@ impl Search {
     /// Whether the best rows lie too close together for their codes to order them, as they do around
     /// a deleted region. They must then be rescored from the data files.
     pub fn is_ambiguous(&self, query: &Query<'_>) -> bool {
-        let (samples, count) =
-            (&self.samples[..self.get_best_sample_count()], self.get_candidate_count());
-        self.candidates.len() > self.k && self.rule.is_ambiguous(query, samples, count)
+        let samples = &self.samples[..self.get_best_sample_count()];
+        self.candidates.len() > self.k && self.rule.is_ambiguous(query, samples)
     }
 
     /// The nearest `k` live rows, or all if the index has fewer, with estimated distances. If the
@@ -213,7 +212,7 @@ impl Search {
     }
 
     fn get_candidate_count(&self) -> usize {
-        self.k.max(MIN_CANDIDATE_COUNT)
+        self.rule.k
     }
 
     fn get_best_sample_count(&self) -> usize {
@@ -245,6 +244,7 @@ impl Search {
             .clone()
             .map(|(key, node)| (key, locate_cluster(&self.opened_branches, node).0));
         self.rule.measure_novelty(query, [&self.clusters, &self.cells], samples);
+        self.rule.measure_flatness(&self.clusters, samples);
 
         if !self.branches.is_exhausted() {
             self.rule.update_target(&BRANCH_RULE, &mut self.branches, branch_rows);
@@ -331,7 +331,7 @@ impl Search {
             cells: cell_probes,
             stretch: self.stretch,
             candidate_count: self.get_candidate_count(),
-            deviation_count: self.rule.get_deviation_count(query),
+            deviation_count: self.rule.get_deviation_count(),
             best_keys: self
                 .candidates
                 .iter()

@@ -3,21 +3,23 @@
 //! The best rows found so far show how well centroids predict this query's neighbors: if they come
 //! from the first few nodes of a level, later nodes hold few more. So at each level the search
 //! visits a multiple of those rows' mean rank, and repeats until that target stops growing. A *novel*
-//! query, one that lies farther from its neighbors than a stored row would, gets larger targets.
+//! query, one that lies farther from its neighbors than a stored row would, gets larger targets. So
+//! does a *flat* one, whose results are hardly nearer than the other rows from which the rank comes.
 //! journal/stop-rule.md has the measurements behind the constants.
 
+use super::calibration::PROMISED_K;
 use super::frontier::Frontier;
 use super::query::Query;
 use super::round::Sample;
-use super::stretch::MAX_STRETCH;
 
 /// Of one level: `target = max(initial * clusters ^ size_exponent, multiplier * rank ^ exponent)`,
-/// times `effort ^ effort_exponent`.
+/// times `effort ^ effort_exponent` and `flatness ^ flatness_exponent`.
 pub(super) struct LevelRule {
     initial: ByNovelty,
     size_exponent: f32,
     multiplier: ByNovelty,
     effort_exponent: f32,
+    flatness_exponent: f32,
 }
 
 /// A constant's value at novelty 0 and at novelty 1.
@@ -29,18 +31,21 @@ pub(super) const BRANCH_RULE: LevelRule = LevelRule {
     size_exponent: 0.1,
     multiplier: ByNovelty(8.0, 39.0),
     effort_exponent: 0.5,
+    flatness_exponent: 0.2,
 };
 pub(super) const CLUSTER_RULE: LevelRule = LevelRule {
     initial: ByNovelty(6.0, 38.0),
     size_exponent: 0.3,
     multiplier: ByNovelty(15.0, 17.0),
     effort_exponent: 0.5,
+    flatness_exponent: 0.65,
 };
 pub(super) const CELL_RULE: LevelRule = LevelRule {
-    initial: ByNovelty(23.0, 122.0),
+    initial: ByNovelty(19.0, 95.0),
     size_exponent: 0.35,
     multiplier: ByNovelty(26.0, 30.0),
     effort_exponent: 1.0,
+    flatness_exponent: 0.75,
 };
 
 /// Below 1, because rows that are hard to find are worth less effort each.
@@ -59,13 +64,20 @@ const NOVELTY_END: f32 = 2.6;
 /// duplicates would be novel.
 const MIN_CELL_RADIUS_RATIO: f32 = 0.5;
 
-/// A row's bound lies this many standard deviations above its estimate. The best rows of a novel
-/// query, such as one inside a deleted region, all lie near the threshold, where the bound loses most.
-const DEVIATION_COUNT: ByNovelty = ByNovelty(2.4, 2.6);
-/// A query with the greatest stretch has thousands of rows near its threshold. If their codes are
-/// long, more cells are a cheaper way to recall.
-const LONG_CODE_DEVIATION_COUNT: ByNovelty = ByNovelty(2.4, 1.6);
-const MAX_SHORT_CODE_DIMENSION: usize = 128;
+/// Flatness is above 1 if the best rows' scores fall by less than this for each e-fold of their rank,
+/// in units of how far they lie above the means of their clusters. Deleting a query's nearest rows
+/// does that.
+const FLAT_SLOPE: f32 = 0.145;
+const MAX_FLATNESS: f32 = 4.5;
+/// A larger `k` takes more of the rows from which the rank comes, so its flatness is at least the
+/// square root of `k` over the calibrated one, up to this.
+const MAX_FLATNESS_OF_K: f32 = 2.4;
+/// Every novel query is flat, so its constants already allow for most of that.
+const NOVEL_FLATNESS_WEIGHT: f32 = 0.22;
+
+/// A row's bound lies this many standard deviations above its estimate. A novel query has thousands of
+/// rows near its threshold, and more cells are a cheaper way to recall than refining them.
+const DEVIATION_COUNT: ByNovelty = ByNovelty(2.3, 1.7);
 /// Added for each doubling of the effort, so that a reference search finds the rows that the usual
 /// bound misses.
 const DEVIATION_COUNT_PER_DOUBLING: f32 = 0.2;
@@ -77,13 +89,29 @@ const MIN_DENSITY_SAMPLE_COUNT: usize = 32;
 
 pub(super) struct StopRule {
     pub effort: f32,
+    /// The number of rows that the search keeps. A smaller `k` is searched as the calibrated one.
+    pub k: usize,
     cluster_count: f32,
     novelty: f32,
+    flatness: f32,
 }
 
 impl StopRule {
-    pub fn new(effort: f32, cluster_count: usize) -> Self {
-        Self { effort, cluster_count: cluster_count as f32, novelty: 0.0 }
+    pub fn new(effort: f32, k: usize, cluster_count: usize) -> Self {
+        Self { effort, k, cluster_count: cluster_count as f32, novelty: 0.0, flatness: 1.0 }
+    }
+
+    pub fn measure_flatness(&mut self, clusters: &Frontier, best_samples: &[Sample]) {
+        self.flatness = (self.k as f32 / PROMISED_K as f32).sqrt().min(MAX_FLATNESS_OF_K);
+        let Some([middle, .., last]) = best_samples.get(self.k / 2..) else { return };
+        let count = best_samples.len() as f32;
+        let slope = (middle.key - last.key) / (count / (self.k / 2 + 1) as f32).ln();
+        let get_excess = |sample: &Sample| clusters.compute_excess(sample.key, sample.cluster_node);
+        let mean_excess = best_samples.iter().map(get_excess).sum::<f32>() / count;
+        // Identical rows have no slope, and any of them is a right result.
+        if slope > 0.0 {
+            self.flatness = self.flatness.max(MAX_FLATNESS.min(FLAT_SLOPE * mean_excess / slope));
+        }
     }
 
     pub fn measure_novelty(
@@ -103,13 +131,8 @@ impl StopRule {
         self.novelty = if novelty > 0.0 { novelty.min(1.0) } else { 0.0 };
     }
 
-    pub fn get_deviation_count(&self, query: &Query<'_>) -> f32 {
-        let is_refine_costly =
-            query.point.len() > MAX_SHORT_CODE_DIMENSION && query.stretch == MAX_STRETCH;
-        let base_count = self.interpolate(match is_refine_costly {
-            true => LONG_CODE_DEVIATION_COUNT,
-            false => DEVIATION_COUNT,
-        });
+    pub fn get_deviation_count(&self) -> f32 {
+        let base_count = self.interpolate(DEVIATION_COUNT);
         base_count + DEVIATION_COUNT_PER_DOUBLING * self.effort.log2().max(0.0)
     }
 
@@ -130,13 +153,17 @@ impl StopRule {
         // Calibration on stored rows says little about a novel query, and never that it needs less.
         let novel_exponent = if self.effort > 1.0 { NOVEL_EFFORT_EXPONENT } else { 0.0 };
         let effort = self.effort.powf(1.0 + self.novelty * (novel_exponent - 1.0));
-        let target_count = ranked_count.max(initial_count) * effort.powf(rule.effort_exponent);
+        let flatness_weight = 1.0 - (1.0 - NOVEL_FLATNESS_WEIGHT) * self.novelty;
+        let target_count = ranked_count.max(initial_count)
+            * effort.powf(rule.effort_exponent)
+            * self.flatness.powf(rule.flatness_exponent * flatness_weight);
         frontier.target_count = frontier.target_count.max(target_count.ceil() as usize);
     }
 
     /// Whether the error of the 8-bit codes costs the top `k` too much recall. `samples` are sorted
     /// best first.
-    pub fn is_ambiguous(&self, query: &Query<'_>, samples: &[Sample], k: usize) -> bool {
+    pub fn is_ambiguous(&self, query: &Query<'_>, samples: &[Sample]) -> bool {
+        let k = self.k;
         let coarse_steps = samples.iter().map(|sample| sample.code_step).filter(|&step| step > 0.0);
         let (step_sum, coarse_count) =
             coarse_steps.fold((0.0, 0), |(sum, count), step| (sum + step, count + 1));

@@ -10,7 +10,7 @@ use crate::Model;
 
 /// A smaller stretch gains less than routing the query again costs.
 const MIN_STRETCH: f32 = 1.4;
-pub(super) const MAX_STRETCH: f32 = 4.0;
+const MAX_STRETCH: f32 = 4.0;
 /// Most scanned rows lie farther from the query than the nearest cluster does.
 const STRETCH_EXPONENT: f32 = 2.0;
 

@@ -1,6 +1,7 @@
 use vlake_core::{FileId, Metric, Neighbor, RowId, RowIdRef};
 use vlake_index::{Part, Query, Refine, Round, RoundResult, Rows, Search, ShardMap};
 use vlake_vector::{compute_dot_f64, compute_squared_distance_f64};
+use vlake_workload::{Generator, GroundTruth, Stream};
 
 use crate::fixture::{FILE_ROW_COUNT, Index, encode_rows, generate_rows, train_model};
 
@@ -15,6 +16,7 @@ enum Residency {
 #[derive(Clone, Copy)]
 struct Request<'a> {
     k: usize,
+    effort: f32,
     covered_end: FileId,
     owner_count: u32,
     residency: Residency,
@@ -23,6 +25,7 @@ struct Request<'a> {
 
 const REQUEST: Request<'_> = Request {
     k: 10,
+    effort: 1.0,
     covered_end: FileId::MAX,
     owner_count: 1,
     residency: Residency::Resident,
@@ -82,7 +85,7 @@ fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>
 
 fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neighbor>, u64) {
     let mut query = Query::new(&index.model, vector);
-    let mut search = Search::new(&query, request.k, 1.0);
+    let mut search = Search::new(&query, request.k, request.effort);
     while let Some(round) = search.plan_round(&mut query) {
         let mut result = RoundResult::default();
         for owner in (0..request.owner_count).rev() {
@@ -235,4 +238,29 @@ fn cosine_query_far_from_all_clusters_has_precise_distances() {
             assert!((neighbor.distance - expected).abs() < tolerance, "{neighbor:?}, {expected}");
         }
     }
+}
+
+/// Calibration measures only the first case, and the others rely on it.
+#[test]
+fn recall_holds_with_the_nearest_rows_deleted_and_with_a_larger_k() {
+    let generator = Generator::new(1, 64);
+    let rows = generator.generate_rows(Stream::Base, 0..100_000);
+    let queries = generator.generate_rows(Stream::Query, 0..500);
+    let index = build_index(Metric::Cosine, rows.as_slice().unwrap(), 64, FileId::MAX);
+    let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, 60, |_, _| true);
+    let measure_recall = |deleted_count: usize, k: usize| {
+        let mut match_count = 0;
+        for (query_index, query) in queries.outer_iter().enumerate() {
+            let nearest: Vec<usize> = truth.get_ids(query_index).map(|id| id as usize).collect();
+            let (deleted, live) = nearest.split_at(deleted_count);
+            let is_hidden = |number| deleted.contains(&number);
+            let request = Request { k, effort: 0.6, is_hidden: &is_hidden, ..REQUEST };
+            let neighbors = run_search(&index, query.as_slice().unwrap(), request).0;
+            let numbers = neighbors.iter().map(|neighbor| parse_number((&neighbor.id).into()));
+            match_count += numbers.filter(|number| live[..k].contains(number)).count();
+        }
+        match_count as f64 / (k * queries.nrows()) as f64
+    };
+    let recalls = [(0, 10), (30, 10), (0, 50)].map(|(count, k)| measure_recall(count, k));
+    assert!(recalls.iter().all(|recall| *recall >= recalls[0] - 0.015), "{recalls:?}");
 }
