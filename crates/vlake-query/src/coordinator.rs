@@ -2,8 +2,10 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use tokio::time::Instant;
 use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse, SearchResult,
     SearchStats,
@@ -27,6 +29,10 @@ const TASKS_PER_THREAD: usize = 4;
 /// How often a query starts on the newest snapshot because the one it read has expired under it.
 const MAX_ATTEMPT_COUNT: usize = 3;
 
+/// A pause of the node explains one slow attempt. If the attempts after it are this slow too, the
+/// search is longer than the retention, and further ones would only delay the error.
+const MAX_RETRY_TIME: Duration = Duration::from_secs(3);
+
 /// What the searches of one request have in common.
 struct Parameters {
     k: usize,
@@ -49,6 +55,7 @@ pub(crate) async fn search(
     validate_k(k)?;
     let table = engine.open_table(table_name).await?;
     let vector = vector.values;
+    let mut expired_at = None;
     if snapshot.is_none() && !exact {
         let context = Context::new(engine, Priority::Foreground);
         let (view, answer) = search_fresh_head(&context, &table, &vector, k).await?;
@@ -67,11 +74,12 @@ pub(crate) async fn search(
                 if error.kind() != ErrorKind::SnapshotExpired {
                     return Err(error);
                 }
+                expired_at = Some(Instant::now());
             }
         }
     }
     let BatchSearchResponse { snapshot, generation, mut results, stats } =
-        Box::pin(search_one_snapshot(engine, &table, vec![vector], parameters)).await?;
+        Box::pin(search_one_snapshot(engine, &table, vec![vector], parameters, expired_at)).await?;
     Ok(SearchResponse { snapshot, generation, results: results.remove(0), stats })
 }
 
@@ -92,7 +100,7 @@ pub(crate) async fn search_batch(
     }
     let table = engine.open_table(table_name).await?;
     let vectors = vectors.into_iter().map(|vector| vector.values).collect();
-    search_one_snapshot(engine, &table, vectors, parameters).await
+    search_one_snapshot(engine, &table, vectors, parameters, None).await
 }
 
 fn validate_k(k: usize) -> Result<()> {
@@ -194,12 +202,13 @@ async fn search_view(
 }
 
 /// Waits for the probe first: a batch, a brute-force search or a pinned one gains little from
-/// overlapping it.
+/// overlapping it. `expired_at` is when an earlier attempt failed on an expired snapshot.
 async fn search_one_snapshot(
     engine: &Arc<Engine>,
     table: &Arc<TableState>,
     vectors: Vec<Vec<f32>>,
     parameters: Parameters,
+    mut expired_at: Option<Instant>,
 ) -> Result<BatchSearchResponse> {
     let (vectors, parameters) = (Arc::new(vectors), Arc::new(parameters));
     for _ in 0..MAX_ATTEMPT_COUNT {
@@ -215,11 +224,14 @@ async fn search_one_snapshot(
         if error.kind() != ErrorKind::SnapshotExpired || parameters.snapshot.is_some() {
             return Err(error);
         }
+        if expired_at.get_or_insert_with(Instant::now).elapsed() > MAX_RETRY_TIME {
+            break;
+        }
     }
-    Err(Error::unavailable(format!(
-        "the newest snapshot expired during each of {MAX_ATTEMPT_COUNT} attempts; \
-         retention_seconds is shorter than this search"
-    )))
+    Err(Error::unavailable(
+        "the newest snapshot expired during each attempt; \
+         retention_seconds is shorter than this search",
+    ))
 }
 
 async fn search_vectors(

@@ -6,9 +6,9 @@ use tokio::time::{Instant, sleep};
 use vlake_api::{CreateTableRequest, SearchRequest};
 use vlake_cluster::{Partition, Role};
 use vlake_core::ErrorKind;
-use vlake_storage::LatencyProfile;
+use vlake_storage::{Fault, LatencyProfile};
 
-use crate::harness::{DIMENSION, K, TABLE, TestCluster, TestNode, list_ids};
+use crate::harness::{BASE_ROW_COUNT, DIMENSION, K, TABLE, TestCluster, TestNode, list_ids};
 
 const ISOLATED: Partition = Partition { blocks_incoming: true, blocks_outgoing: true };
 
@@ -132,4 +132,29 @@ async fn table_that_was_created_again_shares_nothing_with_the_dropped_one() {
     cluster.live_ids.clear();
     cluster.append_rows(6000..6100).await;
     assert_eq!(cluster.compute_recall(&cluster.search_all(&node).await), 1.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_that_is_longer_than_the_retention_fails_after_two_attempts() {
+    const READ_TIME: Duration = Duration::from_secs(30);
+    let mut cluster = TestCluster::create_empty(1).await;
+    cluster.append_rows(0..BASE_ROW_COUNT).await;
+    let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+    cluster.wait_until_covered().await;
+    cluster.writer.store.set_fault_hook(|request| {
+        request.path.ends_with(".base").then(|| Fault::PauseBefore(Box::pin(sleep(READ_TIME))))
+    });
+    let rebuild_repeatedly = async {
+        loop {
+            cluster.rebuild_index().await;
+            sleep(READ_TIME / 3).await;
+        }
+    };
+    let (request, started_at) = (SearchRequest::new(cluster.queries[0].clone(), K), Instant::now());
+    let error = tokio::select! {
+        response = cluster.writer.node.search(TABLE, request) => response.unwrap_err(),
+        () = rebuild_repeatedly => unreachable!(),
+    };
+    assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
+    assert_eq!(started_at.elapsed().as_secs() / READ_TIME.as_secs(), 2);
 }
