@@ -15,7 +15,7 @@ pub struct NodeStatus {
     pub address: String,
     /// Any of `query`, `ingest` and `index`.
     pub roles: Vec<String>,
-    /// `warming`, `ready`, `draining` or `unreachable`.
+    /// `warming`, `ready`, `degraded`, `draining` or `unreachable`.
     pub state: String,
 }
 
@@ -49,4 +49,6 @@ pub struct Faults {
     pub drop_incoming_peer_calls: bool,
     /// Added to this node's wall clock.
     pub clock_offset_seconds: i64,
+    /// Added to each read of the disk cache.
+    pub disk_read_delay_ms: u16,
 }

@@ -19,7 +19,7 @@ use crate::peers::{Announcement, Peers};
 use crate::service::Registry;
 use crate::{Address, Delivery, MemberState, Role, Service, Transport, View, heartbeat};
 
-const PING: Service<Announcement, Announcement> = Service::new("cluster.ping.v1");
+const PING: Service<Announcement, Announcement> = Service::new("cluster.ping.v2");
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -99,6 +99,7 @@ impl Cluster {
             address: address.into(),
             roles: roles.to_vec(),
             state: MemberState::Ready,
+            is_degraded: false,
             has_heartbeat: false,
             has_left: false,
             incarnation: environment.generate_u64(),
@@ -147,6 +148,12 @@ impl Cluster {
     /// Changes the local view at once. Returns when each peer knows or has timed out.
     pub async fn set_state(&self, state: MemberState) {
         self.update_announcement(|local| local.state = state);
+        self.announce().await;
+    }
+
+    /// As [`Self::set_state`], for [`Member::is_degraded`](crate::Member::is_degraded).
+    pub async fn set_degraded(&self, is_degraded: bool) {
+        self.update_announcement(|local| local.is_degraded = is_degraded);
         self.announce().await;
     }
 

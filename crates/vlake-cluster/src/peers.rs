@@ -19,6 +19,7 @@ pub struct Announcement {
     pub address: Address,
     pub roles: Vec<Role>,
     pub state: MemberState,
+    pub is_degraded: bool,
     /// False after a failed heartbeat, and after the node has left.
     pub has_heartbeat: bool,
     pub has_left: bool,
@@ -31,7 +32,7 @@ pub struct Announcement {
 impl Announcement {
     fn to_member(&self, is_reachable: bool) -> Member {
         let (address, roles) = (self.address.clone(), self.roles.clone());
-        Member { address, roles, state: self.state, is_reachable }
+        Member { address, roles, state: self.state, is_reachable, is_degraded: self.is_degraded }
     }
 }
 

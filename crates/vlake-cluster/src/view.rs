@@ -40,6 +40,8 @@ pub struct Member {
     /// False from the first failed call or ping until the next response. An unreachable member
     /// keeps its keys for `ClusterOptions::removal_timeout`, so a short outage moves no data.
     pub is_reachable: bool,
+    /// The member has found its own machine slow. It keeps its keys, but is the last choice.
+    pub is_degraded: bool,
 }
 
 /// Immutable. A change of membership, state or reachability makes a new view.
@@ -94,6 +96,17 @@ impl View {
         assignees.retain(|assignee| !holders.contains(assignee));
         holders.append(&mut assignees);
         holders
+    }
+
+    /// Whether clients should avoid the member at `address`: it is degraded, and at most a third of
+    /// the members with `role` are degraded or unavailable. A common cause thus removes none of them.
+    pub fn is_outlier(&self, role: Role, address: &str) -> bool {
+        let members = self.members.iter().filter(|member| member.roles.contains(&role));
+        let is_impaired = |member: &&Member| {
+            member.is_degraded || !member.is_reachable || member.state != MemberState::Ready
+        };
+        self.find_member(address).is_some_and(|member| member.is_degraded)
+            && 3 * members.clone().filter(is_impaired).count() <= members.count()
     }
 
     /// The one member that should do the work named by `key`, such as committing for a table: the

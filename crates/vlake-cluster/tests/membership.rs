@@ -187,6 +187,7 @@ fn create_view(states: &[MemberState]) -> View {
         roles: vec![Role::Query],
         state,
         is_reachable: true,
+        is_degraded: false,
     };
     View { version: 0, members: states.iter().enumerate().map(create_member).collect() }
 }
@@ -248,4 +249,22 @@ fn unreachable_owner_keeps_its_key_but_is_tried_last() {
     view.members.iter_mut().for_each(|member| member.is_reachable = *member.address != owners[0]);
     assert_eq!(list_owners(&view, 0), [owners[1].clone(), owners[0].clone()]);
     assert_eq!(*view.select_leader(Role::Query, 0).unwrap().address, owners[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn degraded_member_is_an_outlier_only_while_most_are_healthy() {
+    let nodes = Fixture::new().start_nodes(4).await;
+    let count_outliers = || {
+        let view = nodes[3].cluster.get_view();
+        view.members.iter().filter(|member| view.is_outlier(Role::Query, &member.address)).count()
+    };
+    assert_eq!(count_outliers(), 0);
+    nodes[0].cluster.set_degraded(true).await;
+    assert_eq!(count_outliers(), 1);
+    nodes[1].cluster.set_degraded(true).await;
+    assert_eq!(count_outliers(), 0);
+    nodes[0].cluster.set_degraded(false).await;
+    assert_eq!(count_outliers(), 1);
+    nodes[2].cluster.set_state(MemberState::Draining).await;
+    assert_eq!(count_outliers(), 0);
 }

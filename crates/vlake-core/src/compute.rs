@@ -22,7 +22,7 @@ const FALLBACK_DURATION: Duration = Duration::from_secs(5);
 pub enum Priority {
     /// A client waits for the result, or index lag depends on it.
     Foreground,
-    /// Loading, calibration and training. The operating system prefers other threads.
+    /// Training and brute force. The operating system prefers other threads.
     Background,
 }
 
@@ -85,11 +85,10 @@ impl Compute {
         unwrap_outcome(receiver.await)
     }
 
-    /// As [`Self::run`], and also returns the job's CPU time. On a busy machine the elapsed time of a
-    /// background job is ten times that. Work that runs in the calling task counts as zero.
-    pub async fn run_timed<T: Send + 'static>(
+    /// As [`Self::run_when_idle`], and also returns the job's CPU time. On a busy machine its elapsed
+    /// time is ten times that. Work that runs in the calling task counts as zero.
+    pub async fn run_timed_when_idle<T: Send + 'static>(
         &self,
-        priority: Priority,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> (T, Duration) {
         if self.pools.is_none() {
@@ -99,7 +98,7 @@ impl Compute {
             let start = read_thread_cpu_time();
             (job(), read_thread_cpu_time() - start)
         };
-        self.run(priority, timed_job).await
+        self.run_when_idle(timed_job).await
     }
 
     /// Runs a job of milliseconds on a core that no other thread of any process needs. If there is
@@ -199,8 +198,8 @@ mod tests {
             while read_thread_cpu_time() < end {}
         };
         let compute = Compute::with_threads(1);
-        assert!(compute.run_timed(Priority::Background, spin).await.1 >= DURATION);
-        assert_eq!(Compute::inline().run_timed(Priority::Background, spin).await.1, Duration::ZERO);
+        assert!(compute.run_timed_when_idle(spin).await.1 >= DURATION);
+        assert_eq!(Compute::inline().run_timed_when_idle(spin).await.1, Duration::ZERO);
     }
 
     #[tokio::test]

@@ -140,9 +140,12 @@ impl Node {
         Ok(Self { shared: Arc::new(shared) })
     }
 
-    /// True once the node has loaded its shards, until it drains.
+    /// True once the node has loaded its shards, until it drains. False also while it is degraded
+    /// and the other query nodes can take its traffic.
     pub fn is_ready(&self) -> bool {
+        let cluster = &self.shared.cluster;
         *self.shared.is_ready.borrow()
+            && !cluster.get_view().is_outlier(Role::Query, cluster.get_address())
     }
 
     pub async fn wait_until_ready(&self) {
@@ -224,6 +227,7 @@ fn describe_member(member: &Member) -> NodeStatus {
     let state = match member.state {
         _ if !member.is_reachable => "unreachable",
         MemberState::Warming => "warming",
+        MemberState::Ready if member.is_degraded => "degraded",
         MemberState::Ready => "ready",
         MemberState::Draining => "draining",
     };

@@ -31,9 +31,8 @@ pub(crate) fn merge_neighbors(neighbors: &mut Vec<Neighbor>, others: Vec<Neighbo
 }
 
 /// Counts a read of `file`, and returns the reservation of its buffers.
-async fn begin_read(context: &Context<'_>, file: &DataFile) -> impl Sized + use<> {
+async fn begin_read(context: &Context<'_>, size_bytes: usize) -> impl Sized + use<> {
     context.count_reads(1);
-    let size_bytes = Reader::estimate_read_memory_bytes(file);
     context.engine.read_budget.reserve(context.priority, size_bytes).await
 }
 
@@ -58,7 +57,8 @@ pub(crate) async fn search_files(
                     deleted_rows.contains(row) || snapshot.is_hidden(id, file_id)
                 });
                 async move {
-                    let _reservation = begin_read(context, &file).await;
+                    let _reservation =
+                        begin_read(context, Reader::estimate_read_memory_bytes(&file)).await;
                     let reader = view.reader.clone().with_priority(context.priority);
                     reader.search_file(file_id, &file, vectors.clone(), k, is_hidden).await
                 }
@@ -74,9 +74,9 @@ pub(crate) async fn search_files(
 }
 
 /// Replaces the distances of `neighbors` by exact ones, and sorts them again. The rows' vectors are
-/// cached, so that popular queries do not wait for the store.
-pub(crate) async fn rescore_neighbors(
-    context: &Context<'_>,
+/// cached and concurrent searches share their reads, so that popular queries do not wait for the store.
+pub(crate) async fn rescore_neighbors<'a>(
+    context: &Context<'a>,
     view: &View,
     vector: &[f32],
     neighbors: &mut [Neighbor],
@@ -85,24 +85,55 @@ pub(crate) async fn rescore_neighbors(
     let function = DistanceFunction::new(snapshot.get_settings().metric, vector);
     let paths = neighbors.iter().map(|neighbor| snapshot.get_file_path(neighbor.file_id));
     let paths = future::try_join_all(paths).await?;
-    let mut misses = Vec::new();
+    let (mut claimed, mut shared) = (Vec::new(), Vec::new());
     for (neighbor, path) in neighbors.iter_mut().zip(paths) {
         let object_key = ObjectKey { table_uuid: snapshot.get_uuid(), path: Arc::from(path) };
         let key = (object_key, Item::Vector(neighbor.row));
-        match cache.get::<Vec<f32>>(&key) {
-            Some(row_vector) => neighbor.distance = function.compute_distance(&row_vector),
-            None => misses.push((neighbor, key)),
+        if let Some(row_vector) = cache.get::<Vec<f32>>(&key) {
+            neighbor.distance = function.compute_distance(&row_vector);
+        } else if let Some(insert) = cache.claim_load(&key) {
+            claimed.push((neighbor, insert));
+        } else {
+            shared.push((neighbor, key));
         }
     }
-    let read = |file, rows: Vec<u32>| async move { view.reader.read_vectors(&file, &rows).await };
-    let positions = misses.iter().map(|(neighbor, _)| (neighbor.file_id, neighbor.row)).collect();
-    let row_vectors = read_rows(context, view, positions, read).await?;
-    for ((neighbor, key), row_vector) in misses.into_iter().zip(row_vectors) {
+    let size_bytes = size_of_val(vector) as u64;
+    let positions = claimed.iter().map(|(neighbor, _)| (neighbor.file_id, neighbor.row)).collect();
+    for ((neighbor, insert), row_vector) in
+        claimed.into_iter().zip(read_vectors(context, view, positions).await?)
+    {
         neighbor.distance = function.compute_distance(&row_vector);
-        cache.insert(key, Arc::new(row_vector), size_of_val(vector) as u64);
+        insert(row_vector, size_bytes);
     }
+    // Only now, without a claim of its own, does a search wait for those of others.
+    let (function, mut waits) = (&function, Vec::new());
+    for (neighbor, key) in shared {
+        let positions = vec![(neighbor.file_id, neighbor.row)];
+        let load = move |context: Arc<Context<'a>>| async move {
+            Ok((read_vectors(&context, view, positions).await?.remove(0), size_bytes))
+        };
+        waits.push(async move {
+            let row_vector = cache.get_or_load(context, key, load).await?;
+            neighbor.distance = function.compute_distance(&row_vector);
+            Result::<_>::Ok(())
+        });
+    }
+    future::try_join_all(waits).await?;
     neighbors.sort_by(Neighbor::compare_distance);
     Ok(())
+}
+
+async fn read_vectors(
+    context: &Context<'_>,
+    view: &View,
+    positions: Vec<(FileId, u32)>,
+) -> Result<Vec<Vec<f32>>> {
+    let read = |file, rows: Vec<u32>| async move {
+        let size_bytes = Reader::estimate_vector_read_memory_bytes(&file, &rows);
+        let _reservation = begin_read(context, size_bytes).await;
+        view.reader.read_vectors(&file, &rows).await
+    };
+    read_rows(view, positions, read).await
 }
 
 pub(crate) async fn read_columns(
@@ -111,15 +142,16 @@ pub(crate) async fn read_columns(
     neighbors: &[Neighbor],
     columns: &[String],
 ) -> Result<Vec<Map<String, Value>>> {
-    let read =
-        |file, rows: Vec<u32>| async move { view.reader.read_columns(&file, &rows, columns).await };
+    let read = |file, rows: Vec<u32>| async move {
+        let _reservation = begin_read(context, Reader::estimate_read_memory_bytes(&file)).await;
+        view.reader.read_columns(&file, &rows, columns).await
+    };
     let positions = neighbors.iter().map(|neighbor| (neighbor.file_id, neighbor.row)).collect();
-    read_rows(context, view, positions, read).await
+    read_rows(view, positions, read).await
 }
 
 /// Calls `read` once for each file, and returns its values in the order of `positions`.
 async fn read_rows<T, Read: Future<Output = Result<Vec<T>>>>(
-    context: &Context<'_>,
     view: &View,
     positions: Vec<(FileId, u32)>,
     read: impl Fn(DataFile, Vec<u32>) -> Read,
@@ -132,7 +164,6 @@ async fn read_rows<T, Read: Future<Output = Result<Vec<T>>>>(
     let mut reads = stream::iter(indexes_by_file)
         .map(|(file_id, indexes)| async move {
             let file = view.snapshot.get_file(file_id).await?;
-            let _reservation = begin_read(context, &file).await;
             let values = read(file, indexes.iter().map(|&index| positions[index].1).collect());
             let values = values.await?;
             Result::<_>::Ok(indexes.into_iter().zip(values))

@@ -262,7 +262,9 @@ impl Engine {
     }
 
     async fn run_pacer(self: Arc<Self>) {
-        self.pacer.run_sampling(&**self.loader.get_store(), || self.admission.has_backlog()).await;
+        let thread_count = self.environment.compute().get_thread_count();
+        let is_busy = || self.admission.has_backlog() && !self.planner.is_current_index_loading();
+        self.pacer.run_sampling(&**self.loader.get_store(), thread_count, is_busy).await;
     }
 
     async fn run_table_discovery(self: Arc<Self>) {
@@ -329,7 +331,7 @@ impl<'a> Context<'a> {
             self.engine.admission.record_pool_job();
             return compute.run(self.priority, job).await;
         }
-        let (output, cpu_time) = compute.run_timed(self.priority, job).await;
+        let (output, cpu_time) = compute.run_timed_when_idle(job).await;
         self.cpu_nanos.fetch_add(cpu_time.as_nanos() as u64, Ordering::Relaxed);
         output
     }

@@ -1,7 +1,8 @@
 //! Sends the items of one step of a query to their owners, and routes around slow or dead ones.
 //!
 //! Each chosen peer gets one request. If it fails or is late, its items go to their next owners,
-//! and the first complete answer wins. An item with no owner left is done on this node.
+//! and the first complete answer wins. An item with no owner left is done on this node. The first
+//! hedge goes only to owners that have the items loaded: a late answer is faster than a cold one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +24,9 @@ pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
 
 /// A request is hedged when it has taken this many times the median, which a slow peer cannot raise.
 const HEDGE_LATENCY_FACTOR: u32 = 4;
+
+/// An owner that must read the store gets a hedge after this part of `fallback_delay`.
+const COLD_HEDGE_DIVISOR: u32 = 4;
 
 /// Each call moves the estimate of the median towards its latency, by one part in this many.
 const LATENCY_STEP_DIVISOR: u32 = 128;
@@ -215,16 +219,19 @@ pub(crate) trait Work: Sync {
 /// An item with the peers that own it.
 type OwnedItem<'a, W> = (<W as Work>::Item, &'a [Address]);
 
-/// Returns outputs that together cover each of `items` exactly once.
-pub(crate) fn distribute_work<'a, W: Work>(
-    context: &'a Context<'a>,
-    work: &'a W,
+/// The items that each chosen peer gets, and those that have no owner left.
+type Assignment<'a, W> = (Vec<(&'a Address, Vec<OwnedItem<'a, W>>)>, Vec<<W as Work>::Item>);
+
+fn assign_items<'a, W: Work>(
+    engine: &Engine,
     items: Vec<OwnedItem<'a, W>>,
-    tried_peers: Vec<&'a Address>,
-) -> BoxFuture<'a, Result<Vec<W::Output>>> {
+    tried_peers: &[&'a Address],
+) -> Assignment<'a, W> {
     let mut local_items = Vec::new();
     let mut groups: Vec<(&Address, Vec<OwnedItem<'a, W>>)> = Vec::new();
-    let (state, now) = (context.engine.peer_loads.0.lock(), Instant::now());
+    let view = engine.cluster.get_view();
+    let degraded_members: Vec<_> = view.members.iter().filter(|it| it.is_degraded).collect();
+    let (state, now) = (engine.peer_loads.0.lock(), Instant::now());
     for (item, owners) in items {
         // A peer that gets a request anyway is preferred, which keeps the fan-out small, unless it
         // has more than twice as many calls in flight as the other owner.
@@ -233,7 +240,8 @@ pub(crate) fn distribute_work<'a, W: Work>(
             let is_penalized = load.is_some_and(|load| load.penalized_until > Some(now));
             let is_new = groups.iter().all(|(chosen, _)| chosen != peer);
             let call_count = load.map_or(0, |load| load.call_count);
-            (is_penalized, if is_new { 2 * call_count + 3 } else { call_count })
+            let is_degraded = degraded_members.iter().any(|member| member.address == **peer);
+            (is_degraded, is_penalized, if is_new { 2 * call_count + 3 } else { call_count })
         };
         let untried_owners = owners.iter().filter(|peer| !tried_peers.contains(peer));
         let Some(peer) = untried_owners.min_by_key(compute_cost) else {
@@ -245,8 +253,17 @@ pub(crate) fn distribute_work<'a, W: Work>(
             None => groups.push((peer, vec![(item, owners)])),
         }
     }
-    drop(state);
+    (groups, local_items)
+}
 
+/// Returns outputs that together cover each of `items` exactly once.
+pub(crate) fn distribute_work<'a, W: Work>(
+    context: &'a Context<'a>,
+    work: &'a W,
+    items: Vec<OwnedItem<'a, W>>,
+    tried_peers: Vec<&'a Address>,
+) -> BoxFuture<'a, Result<Vec<W::Output>>> {
+    let (groups, local_items) = assign_items::<W>(context.engine, items, &tried_peers);
     let calls: Vec<_> = groups
         .into_iter()
         .map(|(peer, group)| call_with_hedging(context, work, peer, group, tried_peers.clone()))
@@ -267,6 +284,29 @@ pub(crate) fn distribute_work<'a, W: Work>(
         .boxed()
 }
 
+/// Never returns if an owner fails, or has not loaded one of its items.
+async fn call_warm_owners<'a, W: Work>(
+    context: &Context<'_>,
+    work: &W,
+    items: Vec<OwnedItem<'a, W>>,
+    tried_peers: &[&'a Address],
+) -> Result<Vec<W::Output>> {
+    let (groups, _) = assign_items::<W>(context.engine, items, tried_peers);
+    let mut calls = Vec::new();
+    for (peer, group) in groups {
+        calls.push(async move {
+            let _call = context.engine.peer_loads.start_call(peer, context.priority);
+            let items = group.into_iter().map(|(item, _)| item).collect();
+            match work.offer_to_peer(peer, items, Vec::new()).await {
+                Ok((output, declined_items)) if declined_items.is_empty() => Ok(output),
+                _ => Err(()),
+            }
+        });
+    }
+    let Ok(outputs) = future::try_join_all(calls).await else { return future::pending().await };
+    Ok(outputs)
+}
+
 async fn call_with_hedging<'a, W: Work>(
     context: &'a Context<'a>,
     work: &'a W,
@@ -282,14 +322,15 @@ async fn call_with_hedging<'a, W: Work>(
         group.iter().filter(lacks_replica).map(|(item, _)| *item).collect();
     let has_replica = required_items.is_empty();
     let call = context.engine.peer_loads.start_call(peer, context.priority);
+    // All rounds of a query share one `fallback_delay`.
+    let limit_delay = |delay: Duration| {
+        let remaining = options.fallback_delay.saturating_sub(context.measure_fan_out_time());
+        delay.min(remaining).max(options.min_hedge_delay)
+    };
     let hedge_delay = match context.priority {
         Priority::Background => options.fallback_delay,
-        Priority::Foreground => {
-            // All rounds of a query share one `fallback_delay`.
-            let remaining = options.fallback_delay.saturating_sub(context.measure_fan_out_time());
-            let delay = if has_replica { call.hedge_delay.min(remaining) } else { remaining };
-            delay.max(options.min_hedge_delay)
-        }
+        Priority::Foreground if has_replica => limit_delay(call.hedge_delay),
+        Priority::Foreground => limit_delay(options.fallback_delay),
     };
     let items = group.iter().map(|(item, _)| *item).collect();
     let mut primary = std::pin::pin!(async {
@@ -307,7 +348,20 @@ async fn call_with_hedging<'a, W: Work>(
     });
     let call_next_owners = || distribute_work(context, work, group.clone(), tried_peers.clone());
 
-    match timeout(hedge_delay, &mut primary).await {
+    let mut outcome = timeout(hedge_delay, &mut primary).await;
+    if outcome.is_err() {
+        metrics::counter!("vlake_query_hedges_total").increment(1);
+    }
+    if outcome.is_err() && context.priority == Priority::Foreground {
+        call.penalize_peer(options.peer_penalty);
+        if has_replica {
+            let hedge = Box::pin(call_warm_owners(context, work, group.clone(), &tried_peers));
+            let first = future::select(&mut primary, hedge).map(|first| first.factor_first().0);
+            outcome =
+                timeout(limit_delay(options.fallback_delay / COLD_HEDGE_DIVISOR), first).await;
+        }
+    }
+    match outcome {
         Ok(Ok(outputs)) => Ok(outputs),
         // Reading the store instead would add load to a cluster that has too much.
         Ok(Err(error)) if error.kind() == ErrorKind::Overloaded && !has_replica => Err(error),
@@ -318,10 +372,6 @@ async fn call_with_hedging<'a, W: Work>(
             call_next_owners().await
         }
         Err(_late) => {
-            metrics::counter!("vlake_query_hedges_total").increment(1);
-            if context.priority == Priority::Foreground {
-                call.penalize_peer(options.peer_penalty);
-            }
             match future::select(primary, call_next_owners()).await {
                 Either::Left((Ok(outputs), _)) => Ok(outputs),
                 Either::Left((Err(_), hedge)) => hedge.await,

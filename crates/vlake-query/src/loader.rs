@@ -3,10 +3,11 @@
 use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future;
-use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 use vlake_catalog::RunObject;
@@ -136,6 +137,21 @@ impl MemoryCache {
         size_bytes: u64,
     ) {
         self.0.insert(key, CacheEntry { value, size_bytes, read_count: 0 });
+    }
+
+    /// For a caller that loads many keys with one read. Returns the function that inserts the value
+    /// and its size, or `None` if the key is present or being loaded. [`Self::get_or_load`] waits
+    /// until that function is called or dropped.
+    pub fn claim_load<T: Any + Send + Sync>(
+        &self,
+        key: &(ObjectKey, Item),
+    ) -> Option<impl FnOnce(T, u64) + use<'_, T>> {
+        let GuardResult::Guard(guard) = self.0.get_value_or_guard(key, Some(Duration::ZERO)) else {
+            return None;
+        };
+        Some(|value: T, size_bytes| {
+            guard.insert(CacheEntry { value: Arc::new(value), size_bytes, read_count: 1 }).ok();
+        })
     }
 
     /// `load` returns the value and its size. Its reads count for every query that waits for it.

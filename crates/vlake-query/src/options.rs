@@ -94,15 +94,21 @@ impl QueryOptions {
 
     pub(crate) fn split_memory(&self) -> MemoryShares {
         let share = self.memory_bytes / 32;
+        let (file_vector_bytes, file_code_bytes) = (3 * share / 2, 2 * share);
+        // A larger node needs no more of these, so the index gets the rest.
+        let delta_cache_bytes = (share / 2).min(64 << 20);
+        let read_buffer_bytes = (2 * share).min(1 << 30);
+        let warm_up_buffer_bytes = share.min(256 << 20);
+        let buffer_bytes = delta_cache_bytes + read_buffer_bytes + warm_up_buffer_bytes;
         MemoryShares {
-            index_bytes: 25 * share,
-            min_section_cache_bytes: 2 * share,
+            index_bytes: 32 * share - file_vector_bytes - file_code_bytes - buffer_bytes,
+            min_section_cache_bytes: (2 * share).min(256 << 20),
             max_overlay_bytes: 12 * share,
-            delta_cache_bytes: (share / 2).min(64 << 20),
-            file_vector_bytes: 3 * share / 2,
-            file_code_bytes: 2 * share,
-            read_buffer_bytes: 2 * share,
-            warm_up_buffer_bytes: share.min(256 << 20),
+            delta_cache_bytes,
+            file_vector_bytes,
+            file_code_bytes,
+            read_buffer_bytes,
+            warm_up_buffer_bytes,
         }
     }
 }

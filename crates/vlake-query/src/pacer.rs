@@ -2,8 +2,10 @@
 //!
 //! Freshness probes and commits wait in the same queues as those reads. So while reads are in
 //! flight, the pacer times a request like a probe. A late one halves the number of concurrent reads,
-//! as do queries that wait for a thread, and a prompt one adds a read. Nodes that load at the same time
-//! thereby share the bandwidth.
+//! and a prompt one adds a read. Nodes that load at the same time thereby share the bandwidth.
+//!
+//! Queries that wait for a thread also halve the reads, but only down to one for each thread. That is
+//! less than a tenth of the CPU, and without it a saturated node would never load the next generation.
 
 use std::time::Duration;
 
@@ -86,7 +88,12 @@ impl ReadPacer {
         }
     }
 
-    pub async fn run_sampling(&self, store: &dyn Store, is_node_busy: impl Fn() -> bool) {
+    pub async fn run_sampling(
+        &self,
+        store: &dyn Store,
+        thread_count: usize,
+        is_node_busy: impl Fn() -> bool,
+    ) {
         let mut idle_latency = MAX_QUEUE_DELAY;
         loop {
             self.first_read.notified().await;
@@ -99,15 +106,20 @@ impl ReadPacer {
                 if let Ok(Ok(_)) = response {
                     idle_latency = idle_latency.min(started_at.elapsed());
                 }
-                self.adjust_read_limit(response.is_err() || is_node_busy());
+                let is_busy = is_node_busy();
+                self.adjust_read_limit(|limit| match response {
+                    Err(_late) => limit / 2,
+                    Ok(_) if is_busy && limit >= thread_count => thread_count.max(limit / 2),
+                    Ok(_) => MAX_READ_LIMIT.min(limit + 1),
+                });
                 sleep(SAMPLE_INTERVAL).await;
             }
         }
     }
 
-    fn adjust_read_limit(&self, is_late: bool) {
+    fn adjust_read_limit(&self, adjust: impl FnOnce(usize) -> usize) {
         let limit = &mut self.state.lock().read_limit;
-        *limit = if is_late { *limit / 2 } else { MAX_READ_LIMIT.min(*limit + 1) };
+        *limit = adjust(*limit);
         metrics::gauge!("vlake_query_warm_up_read_limit").set(*limit as f64);
         self.has_changed.notify_one();
     }
@@ -115,6 +127,7 @@ impl ReadPacer {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
     use std::sync::Arc;
 
     use futures::FutureExt;
@@ -123,15 +136,17 @@ mod tests {
 
     use super::*;
 
+    const THREAD_COUNT: usize = 2;
+
     /// Returns the permits that are free now.
     fn acquire_all(pacer: &ReadPacer, is_optional: bool) -> Vec<ReadPermit<'_>> {
         std::iter::from_fn(|| pacer.acquire_permit(is_optional).now_or_never()).collect()
     }
 
     #[tokio::test(start_paused = true)]
-    async fn slow_store_leaves_one_read_for_owned_shards_and_none_for_optional_ones() {
+    async fn only_a_slow_store_stops_optional_reads() {
         let store = InstrumentedStore::new(Arc::new(MemoryStore::new()), Environment::for_test(0));
-        let pacer = ReadPacer::new();
+        let (pacer, is_busy) = (ReadPacer::new(), Cell::new(false));
         let count_permits_after_loading = async || {
             let permit = pacer.acquire_permit(false).await;
             sleep(20 * SAMPLE_INTERVAL).await;
@@ -145,10 +160,12 @@ mod tests {
             assert_eq!(count_permits_after_loading().await, [1, 0]);
             store.set_fault_hook(|_| None);
             assert_eq!(count_permits_after_loading().await, [MAX_READ_LIMIT; 2]);
+            is_busy.set(true);
+            assert_eq!(count_permits_after_loading().await, [THREAD_COUNT; 2]);
         };
         tokio::select! {
             biased;
-            () = pacer.run_sampling(&store, || false) => {}
+            () = pacer.run_sampling(&store, THREAD_COUNT, || is_busy.get()) => {}
             () = change_latency => {}
         }
     }

@@ -47,6 +47,7 @@ pub(crate) struct Planner {
     completed: [watch::Sender<u64>; 2],
     /// Until all tables are open, the disk cache may hold objects that no view refers to yet.
     knows_all_tables: AtomicBool,
+    is_current_index_loading: AtomicBool,
 }
 
 impl Planner {
@@ -60,6 +61,11 @@ impl Planner {
         let requested = *self.requested.borrow();
         let mut completions = self.completed[need as usize].subscribe();
         drop(completions.wait_for(|completed| *completed >= requested).await);
+    }
+
+    /// Such loads add capacity, so they do not yield to a backlog of queries.
+    pub fn is_current_index_loading(&self) -> bool {
+        self.is_current_index_loading.load(Ordering::Relaxed)
     }
 
     pub fn record_table_listing(&self, is_complete: bool) {
@@ -168,6 +174,8 @@ pub(crate) async fn run_planner(engine: Arc<Engine>) {
             }
         }
         loads.retain(|(demand, _)| Some(demand.need) == first_need);
+        let is_current = loads.iter().any(|(demand, _)| !demand.index.is_pending);
+        engine.planner.is_current_index_loading.store(is_current, Ordering::Relaxed);
         // A member that joins takes shards away, perhaps while they are being loaded.
         abort_handles.retain(|(slot_id, handle)| {
             let is_planned = loads.iter().any(|(it, _)| get_slot_id(it.get_slot()) == *slot_id);

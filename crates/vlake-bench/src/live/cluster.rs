@@ -25,6 +25,9 @@ pub struct ClusterArguments {
     /// Injects S3 latency into every node's store calls, once the table is loaded.
     #[arg(long)]
     s3_latency: bool,
+    /// Gives each query node a disk cache in a subdirectory of this one.
+    #[arg(long, value_name = "DIRECTORY")]
+    cache_root: Option<PathBuf>,
     /// The server binary [default: vlake, beside this binary].
     #[arg(long, value_name = "FILE")]
     vlake: Option<PathBuf>,
@@ -101,8 +104,12 @@ impl<'a> LocalCluster<'a> {
         let roles = if node.is_query_node { "query,ingest" } else { "index" };
         let mut command = Command::new("taskset");
         command.args(["--cpu-list", &node.cores]).arg(&binary);
-        command.args(["serve", "--exit-on-stdin-close", "--listen", &node.address]);
+        command.args(["serve", "--exit-on-stdin-close", "--allow-fault-injection"]);
+        command.args(["--listen", &node.address]);
         command.args(["--roles", roles, "--store"]).args(&self.arguments.store);
+        if let Some(root) = self.arguments.cache_root.as_ref().filter(|_| node.is_query_node) {
+            command.arg("--cache-dir").arg(root.join(index.to_string()));
+        }
         if self.store_latency == LatencyProfile::S3 {
             command.args(["--store-latency", "s3"]);
         }

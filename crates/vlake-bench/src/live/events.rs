@@ -8,6 +8,7 @@ use clap::ValueEnum;
 use rustix::process::Signal;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until};
+use vlake_client::Faults;
 
 use super::cluster::LocalCluster;
 
@@ -15,14 +16,18 @@ use super::cluster::LocalCluster;
 const SLOW_RUN_TIME: Duration = Duration::from_millis(10);
 const SLOW_STOP_TIME: Duration = Duration::from_millis(40);
 const SLOW_CYCLE_COUNT: usize = 300;
+/// A slow disk adds this to each read, for `SLOW_DISK_DURATION`.
+const SLOW_DISK_DELAY_MS: u16 = 10;
+const SLOW_DISK_DURATION: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, ValueEnum, Serialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 enum Action {
     Kill,
     Pause,
     Resume,
     Slow,
+    SlowDisk,
     Drain,
     Start,
     Rebuild,
@@ -73,6 +78,13 @@ pub async fn run_events(
                     cluster.send_signal(node, Signal::CONT)?;
                     sleep(SLOW_RUN_TIME).await;
                 }
+            }
+            Action::SlowDisk => {
+                let client = cluster.connect_node(node)?;
+                let faults = Faults { disk_read_delay_ms: SLOW_DISK_DELAY_MS, ..Faults::default() };
+                client.set_faults(&faults).await?;
+                sleep(SLOW_DISK_DURATION).await;
+                client.set_faults(&Faults::default()).await?;
             }
             Action::Rebuild => {
                 cluster.connect_node(node)?.request_rebuild(table).await?;

@@ -89,7 +89,8 @@ pub struct Arguments {
     #[arg(long, default_value = "4000")]
     connections: NonZeroUsize,
     /// SECONDS:ACTION:NODE for a local node, counted from 0. ACTION is kill, pause, resume, slow
-    /// (stopped 80% of the time for 15 s), drain (SIGTERM), start or rebuild. Repeatable.
+    /// (stopped 80% of the time for 15 s), slow-disk (10 ms for each read of the disk cache, for
+    /// 15 s), drain (SIGTERM), start or rebuild. Repeatable.
     #[arg(long = "event", value_delimiter = ',')]
     events: Vec<Event>,
     /// Gets the result with each second's latencies, which stdout omits.

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::sleep;
+use vlake_api::SearchRequest;
 use vlake_cluster::Role;
 use vlake_node::NodeOptions;
 use vlake_storage::{DiskCache, Fault, InstrumentedStore, LatencyProfile, RequestKind};
 
-use crate::harness::{BASE_ROW_COUNT, TestCluster, TestNode, measure_index_bytes};
+use crate::harness::{BASE_ROW_COUNT, K, TABLE, TestCluster, TestNode, measure_index_bytes};
 
 fn count_read_bytes(node: &TestNode) -> u64 {
     node.store.get_totals(RequestKind::Get).size_bytes
@@ -45,7 +46,7 @@ async fn no_search_waits_for_a_read_during_commits_deltas_folds_and_a_swap() {
         let head = cluster.wait_until_covered().await;
         let generation = head.get_generation().unwrap();
         assert!(generation.number == 1 && generation.bases != first_bases, "no fold happened");
-        cluster.writer.node.request_rebuild(crate::harness::TABLE, None).await.unwrap();
+        cluster.writer.node.request_rebuild(TABLE, None).await.unwrap();
         let mut start = BASE_ROW_COUNT + 600;
         while cluster.get_head().await.get_generation().unwrap().number == 1 {
             cluster.append_rows(start..start + 10).await;
@@ -68,6 +69,28 @@ async fn cold_probe_costs_at_most_two_reads_and_a_repeat_none() {
     let max_read_count = 2 * stats.probed_cluster_count + 1 + shard_count;
     assert!((stats.probed_cluster_count..=max_read_count).contains(&stats.storage_read_count));
     assert_eq!(cluster.writer.search(&cluster.queries[0]).await.stats.storage_read_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_rescores_share_one_round_of_reads() {
+    const READ_TIME: Duration = Duration::from_millis(100);
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let node = &cluster.start_query_nodes(1, 64 << 20).await[0];
+    let read_count = Arc::new(AtomicUsize::new(0));
+    let counter = read_count.clone();
+    node.store.set_fault_hook(move |request| {
+        let is_data_file = request.path.ends_with(".parquet");
+        counter.fetch_add(is_data_file.into(), Ordering::Relaxed);
+        is_data_file.then(|| Fault::PauseBefore(Box::pin(sleep(READ_TIME))))
+    });
+    let request =
+        SearchRequest { rescore: true, ..SearchRequest::new(cluster.queries[0].clone(), K) };
+    let started_at = tokio::time::Instant::now();
+    let searches = (0..50).map(|_| node.node.search(TABLE, request.clone()));
+    let responses = futures::future::try_join_all(searches).await.unwrap();
+    assert!(responses.iter().all(|response| response.results == responses[0].results));
+    assert!((1..=K).contains(&read_count.load(Ordering::Relaxed)), "{read_count:?}");
+    assert_eq!(started_at.elapsed(), READ_TIME);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,7 @@
 //! Slow, dead and departing peers, and damaged objects.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -116,9 +118,12 @@ async fn replica_serves_a_shard_until_the_successor_of_a_dead_owner_has_loaded_i
     let nodes = cluster.start_query_nodes(5, memory_bytes).await;
     let expected = cluster.search_all(&cluster.writer).await;
     sleep(Duration::from_secs(10)).await;
+    let request_count = Arc::new(AtomicUsize::new(0));
     for node in &nodes {
-        node.store.set_fault_hook(|request| {
+        let request_count = request_count.clone();
+        node.store.set_fault_hook(move |request| {
             let is_base = request.path.ends_with(".base");
+            request_count.fetch_add(is_base.into(), Ordering::Relaxed);
             is_base.then(|| Fault::PauseBefore(Box::pin(std::future::pending())))
         });
     }
@@ -126,6 +131,25 @@ async fn replica_serves_a_shard_until_the_successor_of_a_dead_owner_has_loaded_i
     dead_node.node.get_cluster().set_partition(PAUSED);
     sleep(Duration::from_secs(15)).await;
     assert_eq!(cluster.writer.node.get_cluster_status().nodes.len(), 6);
+    assert_eq!(search_remotely(&cluster, &expected).await, (Duration::ZERO, 0));
+
+    // Every call is now late, and no hedge may make a successor read the store.
+    let load_request_count = request_count.load(Ordering::Relaxed);
+    cluster.network.set_link_hook(|_, _| Some(Duration::from_millis(8)));
+    assert_eq!(search_remotely(&cluster, &expected).await.1, 0);
+    assert_eq!(request_count.load(Ordering::Relaxed), load_request_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn degraded_owner_is_not_ready_and_gets_no_scan() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let nodes = cluster.start_query_nodes(3, 64 << 20).await;
+    let expected = cluster.search_all(&cluster.writer).await;
+    nodes[0].node.get_cluster().set_degraded(true).await;
+    assert_eq!(nodes.iter().map(|it| it.node.is_ready()).collect::<Vec<_>>(), [false, true, true]);
+    cluster.network.set_link_hook(|_, target| {
+        Some(if target == "query-0" { Duration::from_millis(5) } else { Duration::ZERO })
+    });
     assert_eq!(search_remotely(&cluster, &expected).await, (Duration::ZERO, 0));
 }
 

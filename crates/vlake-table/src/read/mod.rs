@@ -126,6 +126,20 @@ impl Reader {
         stream_bytes.max(page_bytes + page_bytes / 2)
     }
 
+    /// The buffers of [`Self::read_vectors`]. For a few rows they are a small part of
+    /// [`Self::estimate_read_memory_bytes`].
+    pub fn estimate_vector_read_memory_bytes(file: &DataFile, rows: &[u32]) -> usize {
+        let Ok(layout) = FileLayout::decode(file) else { return 0 };
+        // A read covers whole blocks.
+        let estimate_row = |&row: &u32| {
+            layout.vectors.estimate_memory_bytes(&(row..row + 1))
+                + 2 * layout.block_size_bytes as usize
+        };
+        let size_bytes: usize =
+            rows.iter().filter(|row| **row < file.row_count).map(estimate_row).sum();
+        size_bytes.min(Self::estimate_read_memory_bytes(file))
+    }
+
     /// The value of [`LoadedFile::get_size_bytes`], apart from the text of string ids.
     pub fn estimate_loaded_size_bytes(&self, row_count: u64, residency: Residency) -> usize {
         row_count as usize * residency.get_row_size_bytes(self.dimension)

@@ -11,6 +11,7 @@ mod answers;
 mod connection;
 mod history;
 mod queries;
+mod readiness;
 mod report;
 mod sender;
 mod table;
@@ -21,11 +22,13 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future;
 use tokio::time::Instant;
 use vlake_client::VectorEncoding;
 
 pub use self::history::History;
 use self::queries::QueryMix;
+use self::readiness::Readiness;
 pub use self::report::{Latencies, LatencySummary, NodeReport, Report, SearchSummary};
 use self::sender::SearchLog;
 pub use self::table::{LiveTable, Target, create_record_batch};
@@ -89,6 +92,7 @@ struct Run {
     options: LoadOptions,
     target: Target,
     queries: QueryMix,
+    readiness: Readiness,
     start: Instant,
     /// The newest snapshot in any response so far. No later search may read an older one.
     newest_snapshot: AtomicU64,
@@ -102,11 +106,16 @@ impl LiveTable {
             options: options.clone(),
             target: self.target.clone(),
             queries,
+            readiness: Readiness::new(self.clients.len()),
             start: Instant::now(),
             newest_snapshot: AtomicU64::new(self.history.get_last_snapshot()),
         });
-        let (searches, writes) =
-            tokio::join!(sender::send_searches(&run), Writer::new(self, &run).write_until_end());
+        let load =
+            future::join(sender::send_searches(&run), Writer::new(self, &run).write_until_end());
+        let (searches, writes) = tokio::select! {
+            logs = load => logs,
+            () = run.readiness.run_checks(&self.clients) => unreachable!("the checks never end"),
+        };
         let (writes, history) = writes?;
         self.history = history;
         Ok(Recording { options: options.clone(), searches: searches?, writes })

@@ -145,6 +145,8 @@ pub struct Report {
     pub mean_scanned_row_count: f64,
     pub mean_uncovered_file_count: f64,
     pub mean_storage_read_count: f64,
+    /// The share of answers that waited for a store read.
+    pub cold_answer_fraction: f64,
     pub append_latency: LatencySummary,
     pub delete_latency: LatencySummary,
     /// From the response to an append until the index covers it, polled every 100 ms.
@@ -183,6 +185,7 @@ impl LiveTable {
             mean_scanned_row_count: compute_mean(searches.stats.scanned_row_count),
             mean_uncovered_file_count: compute_mean(searches.stats.uncovered_file_count),
             mean_storage_read_count: compute_mean(searches.stats.storage_read_count),
+            cold_answer_fraction: compute_mean(searches.cold_answer_count),
             append_latency: writes.append_latencies.summarize(),
             delete_latency: writes.delete_latencies.summarize(),
             index_lag: writes.index_lags.summarize(),

@@ -1,7 +1,7 @@
 //! Sends the searches. Each thread has its own schedule, connections and log.
 //!
-//! Nodes are chosen as by a load balancer: the one with the fewest requests in flight. A node whose
-//! connection fails is skipped for a second, and that search goes to another node.
+//! Nodes are chosen as by a load balancer: the ready one with the fewest requests in flight. If a
+//! connection fails, that search goes to another node.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -25,8 +25,6 @@ use super::report::{NodeReport, Window};
 use super::{K, Run};
 use crate::QueryClass;
 
-const NODE_RETRY_DELAY: Duration = Duration::from_secs(1);
-
 /// A search whose recall is measured.
 pub struct Sample {
     pub class: QueryClass,
@@ -40,6 +38,8 @@ pub struct SearchLog {
     pub nodes: Vec<NodeReport>,
     /// Sums over all answers.
     pub stats: SearchStats,
+    /// The answers that waited for a store read.
+    pub cold_answer_count: u64,
     pub samples: Vec<Sample>,
     pub checker: AnswerChecker,
 }
@@ -51,6 +51,7 @@ impl SearchLog {
             windows: vec![Window::default(); window_count],
             nodes: run.target.addresses.iter().map(|address| NodeReport::new(address)).collect(),
             stats: SearchStats::default(),
+            cold_answer_count: 0,
             samples: Vec::new(),
             checker: AnswerChecker::default(),
         }
@@ -66,6 +67,7 @@ impl SearchLog {
     fn merge(&mut self, other: Self) {
         self.windows.iter_mut().zip(&other.windows).for_each(|(sum, window)| sum.merge(window));
         self.add_stats(&other.stats);
+        self.cold_answer_count += other.cold_answer_count;
         self.nodes.iter_mut().zip(other.nodes).for_each(|(sum, node)| sum.merge(node));
         self.samples.extend(other.samples);
         self.checker.merge(other.checker);
@@ -122,7 +124,6 @@ struct Node {
     request_head: String,
     idle_connections: RefCell<Vec<Connection>>,
     in_flight_count: Cell<usize>,
-    skipped_until: Cell<Instant>,
 }
 
 struct Sender {
@@ -153,7 +154,6 @@ impl Sender {
             ),
             idle_connections: RefCell::default(),
             in_flight_count: Cell::new(0),
-            skipped_until: Cell::new(run.start),
         };
         let connection_count = run.options.max_connection_count.div_ceil(run.options.thread_count);
         Self {
@@ -181,6 +181,7 @@ impl Sender {
             Ok(answer) => {
                 window.record_answer(scheduled_time.elapsed());
                 log.add_stats(&answer.stats);
+                log.cold_answer_count += u64::from(answer.stats.storage_read_count > 0);
                 if is_sampled {
                     log.samples.push(Sample { class, vector: request.vector.values, answer });
                 }
@@ -221,7 +222,7 @@ impl Sender {
                 }
                 Err(Failure::Connection(error)) => report.record_error(error.to_string()),
             }
-            node.skipped_until.set(Instant::now() + NODE_RETRY_DELAY);
+            self.run.readiness.record_failure(node_index);
             node.idle_connections.take();
             if attempt_count == self.nodes.len() {
                 return result;
@@ -230,11 +231,11 @@ impl Sender {
     }
 
     fn select_node(&self) -> usize {
-        let (first_index, now) = (self.next_node_index.get(), Instant::now());
+        let first_index = self.next_node_index.get();
         self.next_node_index.set(first_index + 1);
         let indices = (0..self.nodes.len()).map(|offset| (first_index + offset) % self.nodes.len());
         let get_cost = |&index: &usize| {
-            (self.nodes[index].skipped_until.get() > now, self.nodes[index].in_flight_count.get())
+            (!self.run.readiness.is_ready(index), self.nodes[index].in_flight_count.get())
         };
         indices.min_by_key(get_cost).expect("a target has an address")
     }

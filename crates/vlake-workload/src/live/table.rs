@@ -48,7 +48,7 @@ pub struct LiveTable {
     pub(super) target: Target,
     pub(super) dataset: Arc<Dataset>,
     pub(super) history: History,
-    clients: Vec<Client>,
+    pub(super) clients: Vec<Client>,
     call_count: AtomicUsize,
 }
 

@@ -3,7 +3,12 @@
 //! Returning each freed page to the kernel at once doubles the CPU time of an index build, and
 //! keeping them doubles its resident set. So they are kept only while there is room. See
 //! journal/build-memory.md.
+//!
+//! With room, they are kept for minutes, and only this module's thread returns them. Left to itself
+//! the allocator does so after seconds, on any thread, and the next generation of the index then
+//! takes page faults of milliseconds on the cores that serve searches. See journal/stalls.md.
 
+use std::ffi::c_long;
 use std::time::Duration;
 
 use bytesize::GIB;
@@ -20,6 +25,10 @@ const MIN_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the pages are returned at once before the next measurement.
 const PURGE_INTERVAL: Duration = Duration::from_millis(100);
+/// How often free pages are returned while there is room.
+const RETENTION_INTERVAL: Duration = Duration::from_secs(600);
+/// As the allocator's purge delay in milliseconds, this never expires.
+const UNBOUNDED_DELAY: c_long = i32::MAX as c_long;
 
 /// Best effort: if the resident set cannot be measured, free pages are always returned at once.
 pub fn configure_allocator(limit_bytes: u64) {
@@ -27,22 +36,26 @@ pub fn configure_allocator(limit_bytes: u64) {
         #[cfg(target_os = "linux")]
         rustix::thread::disable_transparent_huge_pages(true).ok();
     }
-    let default_delay = mimalloc::option_get(mi_option_purge_delay);
     mimalloc::option_set(mi_option_purge_delay, 0);
     let threshold_bytes = limit_bytes.saturating_sub(MIN_HEADROOM_BYTES.max(limit_bytes / 8));
-    let control = move || control_purging(threshold_bytes, default_delay);
+    let control = move || control_purging(threshold_bytes);
     std::thread::Builder::new().name("allocator".to_owned()).spawn(control).ok();
 }
 
 /// Returns only if a measurement fails.
-fn control_purging(threshold_bytes: u64, default_delay: std::ffi::c_long) -> Option<()> {
+fn control_purging(threshold_bytes: u64) -> Option<()> {
     let (process_id, mut system) = (sysinfo::get_current_pid().ok()?, System::new().ok()?);
     let kind = ProcessRefreshKind::nothing().without_tasks().with_memory();
     let mut measure_free_bytes = || {
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&[process_id]), false, kind);
         Some(threshold_bytes.saturating_sub(system.process(process_id)?.memory()))
     };
+    let mut retention_time = Duration::ZERO;
     loop {
+        if retention_time >= RETENTION_INTERVAL {
+            mimalloc::collect(true);
+            retention_time = Duration::ZERO;
+        }
         let mut free_bytes = measure_free_bytes();
         if free_bytes.unwrap_or(0) == 0 {
             mimalloc::option_set(mi_option_purge_delay, 0);
@@ -52,10 +65,12 @@ fn control_purging(threshold_bytes: u64, default_delay: std::ffi::c_long) -> Opt
         let interval = match free_bytes? {
             0 => PURGE_INTERVAL,
             free_bytes => {
-                mimalloc::option_set(mi_option_purge_delay, default_delay);
+                mimalloc::option_set(mi_option_purge_delay, UNBOUNDED_DELAY);
                 Duration::from_secs_f64(free_bytes as f64 / MAX_GROWTH_BYTES_PER_SECOND)
             }
         };
-        std::thread::sleep(interval.clamp(MIN_INTERVAL, MAX_INTERVAL));
+        let interval = interval.clamp(MIN_INTERVAL, MAX_INTERVAL);
+        std::thread::sleep(interval);
+        retention_time += interval;
     }
 }

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use vlake_api::{Faults, LatencyProfile};
 use vlake_cluster::{Cluster, Partition};
 use vlake_core::{Error, ErrorKind, Host, Result};
-use vlake_storage::{Fault, InstrumentedStore};
+use vlake_storage::{DiskCache, Fault, InstrumentedStore};
 
 /// How long after its failure a delayed write takes effect.
 const LATE_WRITE_DELAY: Duration = Duration::from_millis(500);
@@ -35,6 +35,7 @@ pub struct Injector {
     pub store: InstrumentedStore,
     pub cluster: Cluster,
     pub host: Arc<SkewableHost>,
+    pub disk_cache: Option<DiskCache>,
     pub allows_faults: bool,
 }
 
@@ -53,6 +54,16 @@ impl Injector {
         if !(0.0..=1.0).contains(&error_rate) {
             let message = format!("store_error_rate {error_rate} is not between 0 and 1");
             return Err(Error::invalid_argument(message));
+        }
+        let delay_ms = faults.disk_read_delay_ms;
+        match &self.disk_cache {
+            Some(cache) => cache.set_read_delay(Duration::from_millis(delay_ms.into())),
+            None if delay_ms > 0 => {
+                let message =
+                    format!("disk_read_delay_ms {delay_ms} needs a node with --cache-dir");
+                return Err(Error::invalid_argument(message));
+            }
+            None => {}
         }
         tracing::warn!(?faults, "faults set");
         self.store.set_outage(faults.store_unreachable);

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod arguments;
+mod health;
 mod http;
 mod injection;
 mod process;
@@ -135,12 +136,19 @@ async fn start_services(
     if let Some(directory) = &arguments.cache_dir {
         options.disk_cache = Some(DiskCache::open(directory, arguments.cache_size.0)?);
     }
+    let disk_cache = options.disk_cache.clone();
     let node =
         Node::start(environment, Arc::new(store.clone()), Arc::new(transport), options).await?;
     tokio::spawn(table_metrics::report_all_tables(node.get_catalog().clone()));
     let cluster = node.get_cluster().clone();
-    let injector =
-        Injector { store, cluster, host, allows_faults: arguments.allow_fault_injection };
+    health::start_health_monitor(cluster.clone(), disk_cache.clone(), limits.thread_count);
+    let injector = Injector {
+        store,
+        cluster,
+        host,
+        disk_cache,
+        allows_faults: arguments.allow_fault_injection,
+    };
     Ok(Services { node, compute, injector, metrics })
 }
 

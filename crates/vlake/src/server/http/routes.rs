@@ -405,7 +405,9 @@ async fn check_health() -> Json<Value> {
 )]
 async fn check_readiness(services: Context) -> ApiResult<Json<Value>> {
     if !services.node.is_ready() {
-        return Err(Error::unavailable("the node is loading its shards or draining").into());
+        return Err(
+            Error::unavailable("the node is loading its shards, degraded or draining").into()
+        );
     }
     Ok(check_health().await)
 }
