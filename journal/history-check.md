@@ -108,7 +108,13 @@ A collector that had not yet read a drop knew no retention, and waited for its l
 simulator missed it because it always creates the table again. The slow cold searches of the first review did not recur,
 but these tables had 20,000 initial rows, and that one had 50,000.
 
-**Open:** the slow searches of seed 34 were on one node, while its `exact` searches took 10 to 13 s. The likely cause, not
-confirmed: with 1 MiB of query memory, the read of one file for an `exact` search can reserve the whole read budget. It
-runs at nice 10, so other programs starve it, and cold default searches wait for its reservation. A separate budget for
-`exact` searches would remove that inversion.
+The slow searches of seed 34 were on one node, while its `exact` searches took 10 to 13 s. With 1 MiB of query memory, the
+read of one file for an `exact` search reserved the whole read budget, although `exact` was meant to get half: a request
+above a budget's capacity takes all of it. It runs at nice 10, so other programs starved it, and cold default searches
+waited. A test that stalls the read confirmed this. Calibration and the recall monitor could do the same.
+
+| Option | Verdict |
+| --- | --- |
+| Count an `exact` read as half at most | Not enough: a default search that asks for the whole budget still waits, and all others queue behind it. |
+| A separate budget | Every share of the memory was in use, and a node without `exact` searches would lose that one. |
+| Count any read as half at most, and give all background work one half | Chosen. A node whose single reads exceed its budget now runs two at a time in place of one. |

@@ -50,9 +50,16 @@ away. The workload now never gives an id the same position twice.
 | The simulator panicked if the log was damaged just after a drop | Fixed |
 | With 64 KiB of query memory, a search reads the deltas cluster by cluster, one read after another. About 1 seed in 1,500 exceeds its time limit. Seeds 6864 and 100717 were examined, and both had that memory. | Fixed: [warm-up](warm-up.md) |
 | The simulator restored a damaged log entry after a power failure had removed it, over a new entry of that name | Fixed |
-| Only 3 of 480 seeds fenced a write, so the fixed seeds missed that case after one change of the schedule in three | Fixed: a fault that pauses a writer at its data file. The 160 seeds now fence 12 writes. |
+| Only 3 of 480 seeds fenced a write, so the fixed seeds missed that case after one change of the schedule in three | Fixed: a fault that pauses a writer at its data file. The 160 seeds fenced 12 writes then, and 13 on a later schedule. |
 | A request to a shard's first owner was lost, and the hedge then failed on an expired snapshot. The search waited for the lost request without a limit. | Fixed: 28 of the 29 seeds pass with that change |
-| Seed 2077998 has 64 KiB of query memory, S3 latency and a retention of 1 s. A search exceeds its 15 s, apparently in repeated attempts that each outlast the retention. | **Open.** The guarantees assume a retention that is longer than a search. |
+| Seed 2077998 has 64 KiB of query memory, S3 latency and a retention of 1 s. A search on an index node made four attempts of 4 s, each of which ended on an expired snapshot, and so exceeded its 15 s. | Fixed: see below |
+
+On later commits seed 2077998 passed, but only because its schedule had changed, so it was examined on the commit of its
+first failure. Two bounds were considered. Counting the first attempt among the three would give 12 s, and would cost an
+attempt on a table with no retention, where attempts are short and the last one is useful. The search now gives up once
+its repeats have taken 3 s: a pause of the node explains one slow attempt, but not two. With only that change, the seed
+passes on the old commit. In 3,795 further seeds with that memory and latency and a retention of at most 1 s, run before
+this change but with [two cold reads at a time](history-check.md#second-review), 3 of 122,000 searches took over 9 s, and none 12 s.
 
 Three limits were changed after their first failures, and a second reader checked each. Searches with caches of a few KiB
 on S3 latency get 15 s. No node counts as healthy while a log entry is corrupt. The test with a ten times slower builder
