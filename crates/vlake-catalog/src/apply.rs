@@ -291,7 +291,12 @@ fn publish_generation(state: &mut State, build_id: SnapshotId, output: &BuildOut
     let build = take_build(state, build_id)?;
     check_search_effort(output.search_effort)?;
     require!(!output.bases.is_empty(), "build {build_id} has no base run");
-    let mut covered_end = build.file_id_end;
+    let mut covered_end = build.file_id_end.saturating_add(output.extension.file_count);
+    require!(
+        covered_end <= state.next_file_id,
+        "the base runs end at file_id {covered_end}, after next_file_id {}",
+        state.next_file_id
+    );
     for delta in &output.deltas {
         check_interval(&delta.file_ids, covered_end, state.next_file_id)?;
         covered_end = delta.file_ids.end;

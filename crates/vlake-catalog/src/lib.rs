@@ -54,7 +54,7 @@ pub use paths::{ObjectKind, is_managed_path};
 pub use snapshot::Snapshot;
 pub use table::{SnapshotSummary, Table};
 pub use types::{
-    BaseRun, Build, BuildOutput, DataFile, DeltaRun, FoldRound, Generation, ObjectRef, RunObject,
-    TableSettings,
+    BaseExtension, BaseRun, Build, BuildOutput, DataFile, DeltaRun, FoldRound, Generation,
+    ObjectRef, RunObject, TableSettings,
 };
 pub use verify::VerifyReport;

@@ -124,14 +124,23 @@ pub struct Generation {
     /// In file order. They start at the smallest `file_id_end` of the bases.
     pub deltas: Vec<DeltaRun>,
     pub fold_round: Option<FoldRound>,
-    /// The rows of the files that the build read.
+    /// The rows of the files that the build sampled.
     pub trained_row_count: u64,
-    /// Sums over all deltas that were ever added to this generation, folded or not.
+    /// Sums over the later files that the generation covers, in base runs or in deltas.
     pub added_row_count: u64,
     pub added_squared_error_sum: f64,
 }
 
 impl Generation {
+    /// The entries of all base runs.
+    pub fn count_base_rows(&self) -> u64 {
+        self.bases.iter().map(|base| base.row_count).sum()
+    }
+
+    pub fn count_delta_rows(&self) -> u64 {
+        self.deltas.iter().map(|delta| delta.row_count).sum()
+    }
+
     /// Files below this id are in the index. The others must be scanned.
     pub fn get_covered_end(&self) -> FileId {
         let base_end = self.bases.first().map_or(0, |base| base.file_id_end);
@@ -148,7 +157,7 @@ impl Generation {
 
 /// A registered rebuild.
 ///
-/// Its tasks read the files below `file_id_end`, and take deletes from any snapshot in which the
+/// It trains on the files below `file_id_end`. Its tasks take deletes from any snapshot in which the
 /// build is registered. No tombstone retires meanwhile, so the tasks may use different snapshots.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Build {
@@ -171,10 +180,10 @@ impl Build {
         let create_base = |(object, row_count): &(RunObject, u64)| BaseRun {
             object: object.clone(),
             row_count: *row_count,
-            file_id_end: self.file_id_end,
+            file_id_end: self.file_id_end.saturating_add(output.extension.file_count),
             applied_snapshot: self.id,
         };
-        let deltas = &output.deltas;
+        let BuildOutput { extension, deltas, .. } = output;
         Generation {
             number: self.generation,
             model: output.model.clone(),
@@ -183,10 +192,22 @@ impl Build {
             deltas: deltas.clone(),
             fold_round: None,
             trained_row_count: self.row_count,
-            added_row_count: deltas.iter().map(|delta| delta.row_count).sum(),
-            added_squared_error_sum: deltas.iter().map(|delta| delta.squared_error_sum).sum(),
+            added_row_count: extension.row_count
+                + deltas.iter().map(|delta| delta.row_count).sum::<u64>(),
+            added_squared_error_sum: extension.squared_error_sum
+                + deltas.iter().map(|delta| delta.squared_error_sum).sum::<f64>(),
         }
     }
+}
+
+/// The files from a build's `file_id_end` on that its base runs also hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BaseExtension {
+    pub file_count: FileId,
+    /// The sum of the files' row counts.
+    pub row_count: u64,
+    /// The sum of the live rows' squared distances to their centroids.
+    pub squared_error_sum: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -195,7 +216,8 @@ pub struct BuildOutput {
     pub search_effort: f32,
     /// Each shard's base run and its number of entries.
     pub bases: Vec<(RunObject, u64)>,
-    /// The catch-up deltas: contiguous, from the build's `file_id_end`.
+    pub extension: BaseExtension,
+    /// The catch-up deltas: contiguous, from the end of the base runs.
     pub deltas: Vec<DeltaRun>,
     /// The positions of all rows that the build dropped because a tombstone hid them.
     pub deletion_vectors: Vec<ObjectRef>,

@@ -9,6 +9,7 @@ use vlake_catalog::{DeltaRun, Generation, ObjectKind, Operation, Snapshot};
 use vlake_core::{FileId, Result};
 use vlake_index::Model;
 
+use crate::backlog::has_bulk_backlog;
 use crate::context::{Backoff, Context};
 use crate::resources::Resources;
 use crate::rows::{Boundary, Deletes, RowRange, split_rows};
@@ -21,7 +22,9 @@ impl<F: Fn(&Snapshot) -> Arc<str> + Copy + Send + Sync + 'static> CreatePath for
 pub async fn run_deltas(context: Arc<Context>) {
     let mut backoff = Backoff::new(&context, "delta");
     let has_work = |head: Snapshot| {
-        head.get_generation().is_some() && head.get_covered_end() < head.get_next_file_id()
+        head.get_generation().is_some()
+            && head.get_covered_end() < head.get_next_file_id()
+            && !has_bulk_backlog(&context.node.options, &head)
     };
     loop {
         context.wait_until(|| context.get_head().is_ok_and(has_work) && context.is_leader()).await;
@@ -35,7 +38,8 @@ pub async fn run_deltas(context: Arc<Context>) {
 async fn cover_files(context: &Arc<Context>) -> Result<()> {
     let started_at = Instant::now();
     let head = context.get_head()?;
-    let Some(generation) = head.get_generation() else { return Ok(()) };
+    let is_bulk = |head: &Snapshot| has_bulk_backlog(&context.node.options, head);
+    let Some(generation) = head.get_generation().filter(|_| !is_bulk(&head)) else { return Ok(()) };
     let model = context.get_model(&generation.model).await?;
     let file_ids = head.get_covered_end()..head.get_next_file_id();
     let create_path = |head: &Snapshot| head.create_staged_path(ObjectKind::DeltaRun);
@@ -44,7 +48,7 @@ async fn cover_files(context: &Arc<Context>) -> Result<()> {
     while let Some(delta) = deltas.try_next().await? {
         let head = context.get_head()?;
         let current = head.get_generation().filter(|current| current.number == generation.number);
-        let Some(current) = current else { break };
+        let Some(current) = current.filter(|_| !is_bulk(&head)) else { break };
         announce_delta(context, &head, current, &delta).await;
         context.commit(Operation::PublishDelta { generation: generation.number, delta }).await?;
         metrics::histogram!("vlake_indexer_delta_seconds").record(started_at.elapsed());
@@ -91,7 +95,7 @@ pub async fn build_deltas(
     Ok(tasks.buffered(concurrency).boxed())
 }
 
-async fn build_delta(
+pub async fn build_delta(
     context: &Arc<Context>,
     resources: &Arc<Resources>,
     model: &Arc<Model>,

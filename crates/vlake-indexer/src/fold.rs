@@ -76,8 +76,8 @@ fn is_fold_due(
     generation: &Generation,
     tombstone_age: Duration,
 ) -> bool {
-    let base_row_count: u64 = generation.bases.iter().map(|base| base.row_count).sum();
-    let delta_row_count: u64 = generation.deltas.iter().map(|delta| delta.row_count).sum();
+    let (base_row_count, delta_row_count) =
+        (generation.count_base_rows(), generation.count_delta_rows());
     let threshold = compute_fold_row_count(options, base_row_count);
     if head.get_build().is_some() {
         // No tombstone retires during a build, and deltas that outgrow the bases take about as

@@ -11,6 +11,7 @@
 //! if it no longer applies. Leaders and task claims only avoid duplicate work, so any node may be
 //! killed or paused at any point.
 
+mod backlog;
 mod context;
 mod delta;
 mod fold;

@@ -25,6 +25,10 @@ pub struct IndexerOptions {
     /// Deltas are merged while a table has more than this many. The limit grows up to 16-fold with
     /// the number of files that they cover.
     pub max_delta_count: usize,
+    /// A bulk backlog waits for a rebuild and gets no deltas. Its uncovered rows have entries of at
+    /// least `min_bulk_size_bytes`, and with the deltas exceed this share of the base runs' rows.
+    pub max_delta_ratio: f64,
+    pub min_bulk_size_bytes: u64,
     /// The timeout of [`crate::IndexObserver::observe_delta`].
     pub delta_warm_timeout: Duration,
     /// The timeout of the observer's calls for a base run. A generation gets more, by its size.
@@ -53,6 +57,9 @@ pub struct IndexerOptions {
     pub max_drift_factor: f64,
     /// Imbalance: the mean size of a row's cluster, over the target size.
     pub max_imbalance_factor: f64,
+    /// A build starts again if a bulk backlog grows the table by `rebuild_growth_factor` before the
+    /// build has assigned its rows, but only this long after the generation's first build began.
+    pub max_restart_duration: Duration,
     /// Limits the rows a second that this node rebuilds, to spare the store's bandwidth.
     pub max_rebuild_row_rate: Option<f64>,
     /// Another node takes over a rebuild task whose claim has not been renewed for this long. It
@@ -107,6 +114,8 @@ impl Default for IndexerOptions {
             max_retry_delay: Duration::from_secs(10),
             delta_interval: Duration::from_millis(200),
             max_delta_count: 12,
+            max_delta_ratio: 0.25,
+            min_bulk_size_bytes: 256 << 20,
             delta_warm_timeout: Duration::from_millis(500),
             base_warm_timeout: Duration::from_secs(120),
             fold_ratio: 0.08,
@@ -118,6 +127,7 @@ impl Default for IndexerOptions {
             min_rebuild_growth_factor: 1.2,
             max_drift_factor: 1.3,
             max_imbalance_factor: 4.0,
+            max_restart_duration: Duration::from_secs(10 * 60),
             max_rebuild_row_rate: None,
             claim_timeout: Duration::from_secs(5),
             stall_timeout: Duration::from_secs(30 * 60),
@@ -156,9 +166,11 @@ impl IndexerOptions {
             batch_size_bytes: cluster_size_bytes,
             block_size_bytes: 2 << 10,
             max_delta_count: 3,
+            min_bulk_size_bytes: 32 * cluster_size_bytes as u64,
             min_fold_row_count: cluster_row_count,
             max_tombstone_age: Duration::from_secs(10),
             first_generation_row_count: 2 * cluster_row_count,
+            max_restart_duration: Duration::from_secs(10),
             stall_timeout: Duration::from_secs(60),
             build: BuildOptions {
                 index: IndexOptions {

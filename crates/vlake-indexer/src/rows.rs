@@ -27,6 +27,11 @@ const MIN_JOB_COUNT: usize = 6;
 /// Opening a file costs about as much as this many rows.
 pub const FILE_COST_ROW_COUNT: u64 = 16;
 
+/// The work of reading the files `file_ids`, which hold `row_count` rows, counted in rows.
+pub fn estimate_cost(file_ids: &Range<FileId>, row_count: u64) -> u64 {
+    row_count.max(FILE_COST_ROW_COUNT * file_ids.len() as u64)
+}
+
 /// Consecutive rows: `start_row..` of the first file, whole files, and `..end_row` of the last.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RowRange {

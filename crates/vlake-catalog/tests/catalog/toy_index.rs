@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use vlake_catalog::{BuildOutput, DataFile, DeletionVectors, DeltaRun, ObjectKind, ObjectRef};
+use vlake_catalog::{
+    BaseExtension, BuildOutput, DataFile, DeletionVectors, DeltaRun, ObjectKind, ObjectRef,
+};
 use vlake_catalog::{Operation, RunObject, Snapshot};
 use vlake_core::{FileId, Result, RowIdRef};
 use vlake_storage::Store;
@@ -200,7 +202,9 @@ impl ToyIndex {
             deltas.push(self.write_delta(late, create_path(ObjectKind::DeltaRun), file_ids).await?);
         }
         let model = self.write(create_path(ObjectKind::Model), "model").await?;
-        let output = BuildOutput { model, search_effort: 1.0, bases, deltas, deletion_vectors };
+        let extension = BaseExtension::default();
+        let output =
+            BuildOutput { model, search_effort: 1.0, bases, extension, deltas, deletion_vectors };
         Ok(Operation::PublishGeneration { build_id: build.id, output })
     }
 }

@@ -16,10 +16,12 @@ use vlake_storage::{MemoryStore, Store};
 use super::plan::{PARAMETERS_FORMAT, Parameters, Plan};
 use super::progress::PROGRESS_FORMAT;
 use super::sample::Sample;
+use super::shards::Assignment;
 use super::tasks::{MARKER_FORMAT, Output};
 use super::train::Root;
 use super::{Phase, Progress};
 use crate::BuildOptions;
+use crate::backlog::FilePrefix;
 
 const CASE_COUNT: usize = 3000;
 
@@ -86,7 +88,11 @@ fn plan_is_usable_or_rejected() {
                 is_requested: false,
             };
             let plan = Plan::new(&build, &TableSettings::new(768))?;
-            assert!(plan.task_row_count > 0 && plan.branch_count > 0 && plan.sample_stride > 0);
+            assert!(
+                plan.compute_task_row_count(row_count) > 0
+                    && plan.branch_count > 0
+                    && plan.sample_stride > 0
+            );
             assert!(plan.sample_rate > 0.0 && plan.parameters.max_fan_in >= 2);
             assert!(plan.compute_shard_count(plan.compute_cluster_count(100)) > 0);
             Ok(())
@@ -115,8 +121,10 @@ fn markers_of_training_and_of_runs_are_decoded_or_rejected() {
     let object = ObjectRef { path: "table/model".into(), size_bytes: 1000 };
     let run = RunObject { path: "table/run".into(), size_bytes: 5000, directory_size_bytes: 50 };
     check_marker(&object, drop);
-    check_marker(&(vec![run.clone(); 2], Some(object)), drop);
-    check_marker(&(run, 70u64), drop);
+    let files = FilePrefix { file_id_end: 300, row_count: 9000 };
+    let (spills, deletion_vectors) = (vec![run.clone(); 2], vec![object]);
+    check_marker(&(Assignment { spills, deletion_vectors, squared_error_sum: 0.5 }, files), drop);
+    check_marker(&((run, 70u64), files), drop);
 }
 
 #[tokio::test]

@@ -1,12 +1,13 @@
 //! Builds a new generation while the table keeps changing.
 //!
 //! ```text
-//! BeginBuild -> sample -> train -> assign -> finish -> catch up, warm -> PublishGeneration
+//! BeginBuild -> sample -> train -> assign -> extend -> finish -> catch up -> warm, publish
 //! ```
 //!
 //! Each step but the last is a set of [`tasks`] that all index nodes share. A node that joins late
 //! runs the same steps and finds their outputs in the store.
 
+mod catch_up;
 #[cfg(test)]
 mod decoder_tests;
 mod plan;
@@ -20,16 +21,19 @@ mod trigger;
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 pub use progress::{Phase, Progress, read_progress};
 use tokio::time::{Instant, sleep};
 pub use trigger::request_repair;
-use vlake_catalog::{Build, ObjectKind, Operation, Snapshot};
+use vlake_catalog::{BaseExtension, Build, BuildOutput, ObjectKind, Operation, Snapshot};
 use vlake_core::{Error, Reservation, Result};
 use vlake_storage::{MemoryStore, Store};
 
 use self::plan::Plan;
 use self::progress::ProgressReporter;
-use self::trigger::Trigger;
+use self::tasks::Step;
+use self::trigger::{Trigger, is_outgrown};
+use crate::backlog::FilePrefix;
 use crate::context::{Backoff, Context, is_damage};
 use crate::rows::{Boundary, split_rows};
 
@@ -43,20 +47,28 @@ struct Rebuild {
     progress: ProgressReporter,
     spill_store: Arc<dyn Store>,
     /// Present if `spill_store` is in memory.
-    spill_reservation: Option<Reservation>,
+    spill_reservations: Option<Mutex<Vec<Reservation>>>,
 }
 
 pub async fn run_rebuilds(context: Arc<Context>) {
     let mut backoff = Backoff::new(&context, "rebuild");
     let mut changes = context.watch_changes();
     let mut trigger = Trigger::default();
+    // A generation's number, and the time after which its builds are no longer restarted.
+    let mut restart_limit: Option<(u64, Instant)> = None;
     loop {
         let Ok(head) = context.get_head() else {
             changes.wait_for_change().await;
             continue;
         };
         if let Some(build) = head.get_build() {
-            backoff.record_outcome(join_build(&context, &head, build).await).await;
+            restart_limit = restart_limit.filter(|(number, _)| *number == build.generation);
+            let deadline = Instant::now() + context.node.options.max_restart_duration;
+            let &mut (_, restart_deadline) =
+                restart_limit.get_or_insert((build.generation, deadline));
+            backoff
+                .record_outcome(join_build(&context, &head, build, restart_deadline).await)
+                .await;
             continue;
         }
         match trigger.begin_build_if_due(&context, &head).await {
@@ -68,14 +80,19 @@ pub async fn run_rebuilds(context: Arc<Context>) {
 }
 
 /// Works on `build` until it is published or abandoned.
-async fn join_build(context: &Arc<Context>, head: &Snapshot, build: &Build) -> Result<()> {
+async fn join_build(
+    context: &Arc<Context>,
+    head: &Snapshot,
+    build: &Build,
+    restart_deadline: Instant,
+) -> Result<()> {
     let is_registered = |head: Snapshot| head.get_build().is_some_and(|other| other.id == build.id);
     let started_at = Instant::now();
     let scratch_directory = head.get_scratch_directory(build.id);
     let error = tokio::select! {
         biased;
         () = context.wait_until(|| !context.get_head().is_ok_and(is_registered)) => None,
-        outcome = run_with_retries(context, head, build) => outcome.err(),
+        outcome = run_with_retries(context, head, build, restart_deadline) => outcome.err(),
         error = wait_for_stall(context, &scratch_directory) => Some(error),
     };
     let Some(error) = error else {
@@ -88,52 +105,21 @@ async fn join_build(context: &Arc<Context>, head: &Snapshot, build: &Build) -> R
 }
 
 /// Fails only if an object that the build needs is lost.
-async fn run_with_retries(context: &Arc<Context>, head: &Snapshot, build: &Build) -> Result<()> {
+async fn run_with_retries(
+    context: &Arc<Context>,
+    head: &Snapshot,
+    build: &Build,
+    restart_deadline: Instant,
+) -> Result<()> {
     let mut backoff = Backoff::new(context, "rebuild");
     loop {
-        match run_steps(context, head, build).await {
+        let attempt =
+            async { Rebuild::start(context, head, build).await?.run_steps(restart_deadline).await };
+        match attempt.await {
             Err(error) if !is_damage(&error) => backoff.record_outcome(Err(error)).await,
             outcome => return outcome,
         }
     }
-}
-
-async fn run_steps(context: &Arc<Context>, head: &Snapshot, build: &Build) -> Result<()> {
-    let plan = Plan::new(build, head.get_settings())?;
-    let mut spill_reservation = None;
-    if !plan.is_shared {
-        context.wait_until(|| context.is_leader()).await;
-        let budget = &context.node.spill_budget;
-        spill_reservation =
-            plan.spill_size_bytes.and_then(|size| budget.try_reserve(size as usize));
-    }
-    let spill_store = match spill_reservation {
-        Some(_) => Arc::new(MemoryStore::new()),
-        None => context.node.store.clone(),
-    };
-    let progress = ProgressReporter::start(context.clone(), head.get_scratch_directory(build.id));
-    let (context, build, snapshot) = (context.clone(), build.clone(), head.clone());
-    let rebuild = Arc::new(Rebuild {
-        context,
-        build,
-        plan,
-        snapshot,
-        progress,
-        spill_store,
-        spill_reservation,
-    });
-
-    let file_ids = 0..rebuild.build.file_id_end;
-    let task_row_count = rebuild.plan.task_row_count;
-    let ranges = split_rows(&rebuild.context, file_ids, task_row_count, Boundary::Row).await?;
-    let samples = rebuild.sample_rows(&ranges).await?;
-    let model_object = rebuild.train_model(&samples).await?;
-    rebuild.release_samples(&samples).await?;
-    let model = rebuild.context.read_model(&model_object).await?;
-    let (spills, deletion_vectors) = rebuild.assign_rows(&model, &ranges).await?;
-    let spills = rebuild.merge_spills(&model, spills).await?;
-    let bases = rebuild.finish_shards(&model, spills).await?;
-    rebuild.publish_generation(&model, model_object, bases, deletion_vectors).await
 }
 
 /// Returns when no node has completed a task for `stall_timeout`. It compares the store's markers,
@@ -152,6 +138,98 @@ async fn wait_for_stall(context: &Context, scratch_directory: &str) -> Error {
 }
 
 impl Rebuild {
+    /// Waits until this node is the leader, unless the build is shared.
+    async fn start(context: &Arc<Context>, head: &Snapshot, build: &Build) -> Result<Arc<Self>> {
+        let plan = Plan::new(build, head.get_settings())?;
+        let mut spill_reservation = None;
+        if !plan.is_shared {
+            context.wait_until(|| context.is_leader()).await;
+            let budget = &context.node.spill_budget;
+            spill_reservation =
+                plan.spill_size_bytes.and_then(|size| budget.try_reserve(size as usize));
+        }
+        let spill_store = match spill_reservation {
+            Some(_) => Arc::new(MemoryStore::new()),
+            None => context.node.store.clone(),
+        };
+        Ok(Arc::new(Self {
+            context: context.clone(),
+            build: build.clone(),
+            plan,
+            snapshot: head.clone(),
+            progress: ProgressReporter::start(
+                context.clone(),
+                head.get_scratch_directory(build.id),
+            ),
+            spill_store,
+            spill_reservations: spill_reservation.map(|reservation| Mutex::new(vec![reservation])),
+        }))
+    }
+
+    /// Ends with the build's publication, or with its abandonment if the table outgrows it.
+    async fn run_steps(self: Arc<Self>, restart_deadline: Instant) -> Result<()> {
+        let train_and_assign = async {
+            let file_ids = 0..self.build.file_id_end;
+            let task_row_count = self.plan.compute_task_row_count(self.build.row_count);
+            let ranges = split_rows(&self.context, file_ids, task_row_count, Boundary::Row).await?;
+            let samples = self.sample_rows(&ranges).await?;
+            let model_object = self.train_model(&samples).await?;
+            self.release_samples(&samples).await?;
+            let model = self.context.read_model(&model_object).await?;
+            let (name, task_count) = ("assign".into(), ranges.len());
+            let step = Step { name, phase: Phase::Assign, fractions: 0.2..0.55, task_count };
+            Result::<_>::Ok((self.assign_rows(step, &model, &ranges).await?, model_object, model))
+        };
+        let ((mut assignment, files), model_object, model) = tokio::select! {
+            biased;
+            () = self.wait_until_outgrown(restart_deadline) => return self.abandon_outgrown_build().await,
+            outcome = train_and_assign => outcome?,
+        };
+        let extension = self.extend_assignment(&model, &mut assignment, files).await?;
+        let spills = self.merge_spills(&model, assignment.spills).await?;
+        let (bases, files) =
+            self.finish_shards(&model, spills, self.get_base_files(&extension)).await?;
+        let mut output = BuildOutput {
+            model: model_object,
+            search_effort: 1.0,
+            bases,
+            extension,
+            deltas: Vec::new(),
+            deletion_vectors: assignment.deletion_vectors,
+        };
+        self.catch_up_on_all_nodes(&model, &mut output, files).await?;
+        self.publish_generation(&model, output).await
+    }
+
+    /// Never returns after `deadline`, so a build is published even under endless ingest.
+    async fn wait_until_outgrown(&self, deadline: Instant) {
+        let Self { context, build, .. } = self;
+        let is_outgrown = |head: Snapshot| is_outgrown(&context.node.options, &head, build);
+        let is_due = || {
+            Instant::now() < deadline
+                && context.get_head().is_ok_and(is_outgrown)
+                && context.is_leader()
+        };
+        context.wait_until(is_due).await;
+    }
+
+    async fn abandon_outgrown_build(&self) -> Result<()> {
+        let (table, row_count) = (self.context.table.get_name(), self.build.row_count);
+        tracing::info!(table, row_count, "restarting a build that the table has outgrown");
+        self.context.commit(Operation::AbandonBuild { build_id: self.build.id }).await
+    }
+
+    fn get_trained_files(&self) -> FilePrefix {
+        FilePrefix { file_id_end: self.build.file_id_end, row_count: self.build.row_count }
+    }
+
+    fn get_base_files(&self, extension: &BaseExtension) -> FilePrefix {
+        FilePrefix {
+            file_id_end: self.build.file_id_end + extension.file_count,
+            row_count: self.build.row_count + extension.row_count,
+        }
+    }
+
     /// A new path for an object that the generation will reference.
     fn create_output_path(&self, kind: ObjectKind) -> Arc<str> {
         self.snapshot.create_build_path(self.build.id, kind)

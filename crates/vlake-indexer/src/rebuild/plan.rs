@@ -9,6 +9,7 @@ use vlake_core::{Error, IdType, Result};
 use vlake_vector::DIMENSION_ALIGNMENT;
 
 use crate::BuildOptions;
+use crate::backlog::estimate_entry_size_bytes;
 use crate::context::NodeContext;
 
 pub(super) const PARAMETERS_FORMAT: Format =
@@ -17,8 +18,6 @@ pub(super) const PARAMETERS_FORMAT: Format =
 const MIN_SAMPLE_ROW_COUNT: usize = 8192;
 /// Neighboring rows are often alike, so the sample takes at most this share of those it reads.
 const MAX_READ_SAMPLE_RATE: f64 = 0.25;
-/// An upper bound on what an entry holds besides its code, with its sort key.
-const ENTRY_OVERHEAD_BYTES: usize = 64;
 /// A build of at most this many tasks is faster on one node than with claims and markers.
 const MAX_LOCAL_TASK_COUNT: u64 = 4;
 const MAX_PARAMETER_COUNT: u64 = 1 << 30;
@@ -91,8 +90,9 @@ pub struct Plan {
     pub is_shared: bool,
     /// A bound on the size of the samples and spills that are held at once. String ids have none.
     pub spill_size_bytes: Option<u64>,
-    /// The rows of one sample or assign task.
-    pub task_row_count: u64,
+    /// The rows of one task that reads data files.
+    pub min_task_row_count: u64,
+    max_task_row_count: u64,
     /// The probability that a live row is sampled.
     pub sample_rate: f64,
     /// The sample reads one row in this many.
@@ -115,11 +115,7 @@ impl Plan {
 
         let vector_size_bytes = (settings.dimension * size_of::<f32>()) as u64;
         let min_task_row_count = options.min_task_size_bytes.div_ceil(vector_size_bytes);
-        let entry_size_bytes = point_dimension * size_of::<i16>() + ENTRY_OVERHEAD_BYTES;
-        let task_row_count = row_count
-            .div_ceil(options.preferred_task_count)
-            .max(min_task_row_count)
-            .min((parameters.buffer_size_bytes / entry_size_bytes).max(1) as u64);
+        let entry_size_bytes = estimate_entry_size_bytes(settings);
 
         let cluster_count = (row_count as usize).div_ceil(options.index.cluster_row_count);
         let sample_row_count = (cluster_count.saturating_mul(options.centroid_sample_count))
@@ -140,8 +136,8 @@ impl Plan {
         let sample_rate =
             if branch_count == 1 { root_sample_rate } else { compute_rate(sample_row_count) };
         // The sample is stored twice, as drawn and by branch, and is released before the spills.
-        let spill_size_bytes = (row_count * entry_size_bytes as u64)
-            .max((2 * sample_row_count * point_size_bytes) as u64);
+        let spill_size_bytes =
+            (row_count * entry_size_bytes).max((2 * sample_row_count * point_size_bytes) as u64);
         let spill_size_bytes = (settings.id_type == IdType::Int64).then_some(spill_size_bytes);
         Ok(Self {
             sample_stride: ((MAX_READ_SAMPLE_RATE / sample_rate) as u32)
@@ -149,13 +145,27 @@ impl Plan {
             is_shared: row_count.div_ceil(MAX_LOCAL_TASK_COUNT) > min_task_row_count
                 && spill_size_bytes.is_none_or(|size| size > parameters.max_local_size_bytes),
             spill_size_bytes,
-            task_row_count,
+            min_task_row_count,
+            max_task_row_count: (parameters.buffer_size_bytes as u64 / entry_size_bytes).max(1),
             sample_rate,
             root_sample_rate,
             branch_count,
             point_size_bytes,
             parameters,
         })
+    }
+
+    /// The rows of one task in a step that reads `row_count` rows of data files.
+    pub fn compute_task_row_count(&self, row_count: u64) -> u64 {
+        row_count
+            .div_ceil(self.parameters.options.preferred_task_count)
+            .max(self.min_task_row_count)
+            .min(self.max_task_row_count)
+    }
+
+    /// Whether a step of `row_count` rows is faster on all nodes than on one.
+    pub fn is_step_shared(&self, row_count: u64) -> bool {
+        self.is_shared && row_count.div_ceil(MAX_LOCAL_TASK_COUNT) > self.min_task_row_count
     }
 
     /// The number of clusters for the rows that `point_count` sampled points stand for.

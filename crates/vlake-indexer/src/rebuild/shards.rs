@@ -2,32 +2,84 @@
 
 use std::sync::Arc;
 
-use vlake_catalog::{ObjectKind, ObjectRef, RunObject};
-use vlake_core::Result;
+use serde::{Deserialize, Serialize};
+use vlake_catalog::{BaseExtension, ObjectKind, ObjectRef, RunObject, Snapshot};
+use vlake_core::{FileId, Result};
 use vlake_index::{Model, ShardId};
 
 use super::tasks::Step;
 use super::{Phase, Rebuild};
+use crate::backlog::{FilePrefix, estimate_entry_size_bytes};
 use crate::resources::Resources;
-use crate::rows::{Deletes, RowRange};
-use crate::run::{Merger, encode_rows, merge_block_runs, write_base_run};
+use crate::rows::{Boundary, Deletes, RowRange, estimate_cost, split_rows};
+use crate::run::{EncodedRows, Merger, encode_rows, merge_block_runs, write_base_run};
+
+/// The result of assigning consecutive rows.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Assignment {
+    /// In row order.
+    pub spills: Vec<RunObject>,
+    /// Of the rows that were dropped.
+    pub deletion_vectors: Vec<ObjectRef>,
+    pub squared_error_sum: f64,
+}
+
+impl Assignment {
+    fn append(&mut self, other: Self) {
+        self.spills.extend(other.spills);
+        self.deletion_vectors.extend(other.deletion_vectors);
+        self.squared_error_sum += other.squared_error_sum;
+    }
+}
 
 impl Rebuild {
-    /// Returns the spills in row order, and the deletion vectors of the rows that were dropped.
+    /// Also returns the files that the table had when the step ended.
     pub(super) async fn assign_rows(
         self: &Arc<Self>,
+        step: Step,
         model: &Arc<Model>,
         ranges: &[RowRange],
-    ) -> Result<(Vec<RunObject>, Vec<ObjectRef>)> {
-        let task_count = ranges.len();
-        let step =
-            Step { name: "assign".into(), phase: Phase::Assign, fractions: 0.2..0.55, task_count };
+    ) -> Result<(Assignment, FilePrefix)> {
         let assign = |index: usize, resources| {
             self.clone().assign_range(resources, model.clone(), ranges[index].clone())
         };
-        let outputs = self.run_step(step, assign).await?;
-        let (spills, deletion_vectors): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
-        Ok((spills.concat(), deletion_vectors.into_iter().flatten().collect()))
+        let select_files = |_: &Self, head: &Snapshot| FilePrefix::from_all_files(head);
+        let (outputs, files) = self.run_step_and_select_files(step, select_files, assign).await?;
+        let mut assignment = Assignment::default();
+        outputs.into_iter().for_each(|output| assignment.append(output));
+        Ok((assignment, files))
+    }
+
+    /// Adds the rest of `files`, which were committed since the build began, so that they go into
+    /// the base runs. Fewer rows than one task's are left to the catch-up.
+    pub(super) async fn extend_assignment(
+        self: &Arc<Self>,
+        model: &Arc<Model>,
+        assignment: &mut Assignment,
+        files: FilePrefix,
+    ) -> Result<BaseExtension> {
+        let row_count = files.row_count - self.build.row_count;
+        if row_count < self.plan.min_task_row_count.max(1) || !self.reserve_spills(row_count) {
+            return Ok(BaseExtension::default());
+        }
+        let file_ids = self.build.file_id_end..files.file_id_end;
+        let file_count = file_ids.len() as FileId;
+        let task_row_count = self.plan.compute_task_row_count(estimate_cost(&file_ids, row_count));
+        let ranges = split_rows(&self.context, file_ids, task_row_count, Boundary::Row).await?;
+        let (name, task_count) = ("extend".into(), ranges.len());
+        let step = Step { name, phase: Phase::Assign, fractions: 0.55..0.55, task_count };
+        let (added, _) = self.assign_rows(step, model, &ranges).await?;
+        let squared_error_sum = added.squared_error_sum;
+        assignment.append(added);
+        Ok(BaseExtension { file_count, row_count, squared_error_sum })
+    }
+
+    /// Returns whether the spills of `row_count` more rows fit. In the store they always do.
+    fn reserve_spills(&self, row_count: u64) -> bool {
+        let Some(reservations) = &self.spill_reservations else { return true };
+        let size_bytes = row_count * estimate_entry_size_bytes(self.snapshot.get_settings());
+        let reservation = self.context.node.spill_budget.try_reserve(size_bytes as usize);
+        reservation.map(|reservation| reservations.lock().push(reservation)).is_some()
     }
 
     async fn assign_range(
@@ -35,18 +87,17 @@ impl Rebuild {
         resources: Arc<Resources>,
         model: Arc<Model>,
         range: RowRange,
-    ) -> Result<(Vec<RunObject>, Option<ObjectRef>)> {
+    ) -> Result<Assignment> {
         let create_path = || self.create_scratch_path("spill");
-        let encoded =
+        let EncodedRows { runs, hidden_rows, squared_error_sum } =
             encode_rows(&self.context, &resources, &model, range, Deletes::Apply, create_path)
                 .await?;
-        if encoded.hidden_rows.is_empty() {
-            return Ok((encoded.runs, None));
+        let mut deletion_vectors = Vec::new();
+        if !hidden_rows.is_empty() {
+            let path = self.create_output_path(ObjectKind::DeletionVectors);
+            deletion_vectors.push(self.snapshot.write_deletion_vectors(path, &hidden_rows).await?);
         }
-        let path = self.create_output_path(ObjectKind::DeletionVectors);
-        let deletion_vectors =
-            self.snapshot.write_deletion_vectors(path, &encoded.hidden_rows).await?;
-        Ok((encoded.runs, Some(deletion_vectors)))
+        Ok(Assignment { spills: runs, deletion_vectors, squared_error_sum })
     }
 
     /// Reduces the spills to as many as one task can merge. Most builds need no such pass.
@@ -83,12 +134,14 @@ impl Rebuild {
         Ok(spills)
     }
 
-    /// Returns each shard's base run and its number of entries.
+    /// Returns each shard's base run with its number of entries, and the files that catch-up deltas
+    /// should reach. `spills` hold `base_files`.
     pub(super) async fn finish_shards(
         self: &Arc<Self>,
         model: &Arc<Model>,
         spills: Vec<RunObject>,
-    ) -> Result<Vec<(RunObject, u64)>> {
+        base_files: FilePrefix,
+    ) -> Result<(Vec<(RunObject, u64)>, FilePrefix)> {
         let spills: Arc<[RunObject]> = spills.into();
         let finish = |shard: usize, resources| {
             let (model, spills) = (model.clone(), spills.clone());
@@ -103,6 +156,9 @@ impl Rebuild {
         let task_count = model.get_shard_count();
         let step =
             Step { name: "finish".into(), phase: Phase::Finish, fractions: 0.55..0.97, task_count };
-        self.run_step(step, finish).await
+        let select_files = move |rebuild: &Self, head: &Snapshot| {
+            rebuild.select_catch_up_files(head, base_files, base_files)
+        };
+        self.run_step_and_select_files(step, select_files, finish).await
     }
 }

@@ -21,11 +21,13 @@ use rand::seq::SliceRandom;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, sleep_until};
+use vlake_catalog::Snapshot;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
 use vlake_storage::{ObjectMetadata, PutOutcome, Store};
 
 use super::{Phase, Rebuild};
+use crate::backlog::FilePrefix;
 use crate::context::is_damage;
 use crate::resources::{REQUEST_CONCURRENCY, Resources};
 
@@ -65,6 +67,30 @@ impl Rebuild {
         tracing::debug!(step = step.name, task_count = step.task_count, ?elapsed, "step ended");
         metrics::histogram!("vlake_indexer_step_seconds", "step" => step.name).record(elapsed);
         Ok(outputs)
+    }
+
+    /// As [`Self::run_step`], and returns the files that the next step should reach. Each task
+    /// records `select_files` of its head when it ends, so all nodes derive the same maximum.
+    pub(super) async fn run_step_and_select_files<T: Output, F>(
+        self: &Arc<Self>,
+        step: Step,
+        select_files: impl Fn(&Rebuild, &Snapshot) -> FilePrefix + Copy + Send + Sync + 'static,
+        create_task: impl Fn(usize, Arc<Resources>) -> F + Send + Sync,
+    ) -> Result<(Vec<T>, FilePrefix)>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let create_task = |index, resources| {
+            let (rebuild, task) = (self.clone(), create_task(index, resources));
+            async move { Ok((task.await?, select_files(&rebuild, &rebuild.context.get_head()?))) }
+        };
+        let outputs = self.run_step(step, create_task).await?;
+        let (outputs, selections): (Vec<T>, Vec<FilePrefix>) = outputs.into_iter().unzip();
+        let files = selections.into_iter().fold(self.get_trained_files(), FilePrefix::max);
+        if self.context.get_head()?.get_next_file_id() < files.file_id_end {
+            self.context.table.get_fresh_head().await?;
+        }
+        Ok((outputs, files))
     }
 }
 

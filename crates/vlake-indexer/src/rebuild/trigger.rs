@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use vlake_catalog::{BaseRun, Generation, Operation, Snapshot, Table};
+use vlake_catalog::{BaseRun, Build, Generation, Operation, Snapshot, Table};
 use vlake_core::Result;
 
 use super::plan::Parameters;
+use crate::IndexerOptions;
+use crate::backlog::{RowCounts, has_bulk_backlog};
 use crate::context::Context;
 use crate::resources::REQUEST_CONCURRENCY;
 use crate::rows::FILE_COST_ROW_COUNT;
@@ -24,6 +26,16 @@ pub async fn request_repair(table: &Table, model_path: &str) -> Result<()> {
         table.commit(&head, Operation::RequestRebuild).await?;
     }
     Ok(())
+}
+
+/// Whether `build` would be replaced as soon as it is published, and no index serves the new rows
+/// meanwhile. A build that the current generation's deltas keep up with is never outgrown.
+pub(super) fn is_outgrown(options: &IndexerOptions, head: &Snapshot, build: &Build) -> bool {
+    let added_row_count = head.get_row_count() - build.row_count;
+    let row_counts = RowCounts { base: build.row_count, delta: 0, uncovered: added_row_count };
+    head.get_row_count() as f64 >= options.rebuild_growth_factor * build.row_count as f64
+        && row_counts.is_bulk_backlog(options, head.get_settings())
+        && has_bulk_backlog(options, head)
 }
 
 #[derive(Default)]
@@ -71,6 +83,8 @@ impl Trigger {
         let growth_factor = head.get_row_count() as f64 / trained_row_count as f64;
         Ok(if growth_factor >= options.rebuild_growth_factor {
             Some("growth")
+        } else if has_bulk_backlog(options, head) {
+            Some("backlog")
         } else if growth_factor < options.min_rebuild_growth_factor {
             None
         } else if has_drifted(context, generation).await? {
@@ -91,8 +105,7 @@ impl Trigger {
             generation.bases.iter().map(|base| sum_squared_cluster_sizes(context, base)).collect();
         let sums: Vec<f64> =
             stream::iter(reads).buffered(REQUEST_CONCURRENCY).try_collect().await?;
-        let row_count: u64 = generation.bases.iter().map(|base| base.row_count).sum();
-        let mean_size = sums.iter().sum::<f64>() / row_count.max(1) as f64;
+        let mean_size = sums.iter().sum::<f64>() / generation.count_base_rows().max(1) as f64;
         let options = &context.node.options;
         let target_size = options.build.index.cluster_row_count as f64;
         let is_imbalanced = mean_size > options.max_imbalance_factor * target_size;

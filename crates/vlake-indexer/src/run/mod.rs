@@ -13,7 +13,7 @@ mod writer;
 use std::ops::Range;
 use std::sync::Arc;
 
-pub use encoder::encode_rows;
+pub use encoder::{EncodedRows, encode_rows};
 pub use merger::{Merger, merge_block_runs};
 pub use reader::{read_model, read_segment_directory};
 use vlake_index::{ClusterId, Entries, Entry};

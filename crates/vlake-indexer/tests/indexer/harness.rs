@@ -36,6 +36,7 @@ pub fn create_manual_options() -> IndexerOptions {
     IndexerOptions {
         rebuild_growth_factor: f64::INFINITY,
         min_rebuild_growth_factor: f64::INFINITY,
+        min_bulk_size_bytes: u64::MAX,
         ..create_options()
     }
 }

@@ -1,5 +1,6 @@
 //! Runs indexers on an in-memory store in simulated time, and checks the stored index itself.
 
+mod bulk_load;
 mod contents;
 mod faults;
 mod harness;

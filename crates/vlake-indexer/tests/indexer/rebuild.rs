@@ -85,7 +85,11 @@ async fn rebuild_in_little_memory_keeps_every_row_of_a_skewed_table() {
 async fn doubling_starts_a_rebuild() {
     let mut harness = Harness::new(5).await;
     harness.append(1000).await;
-    let options = IndexerOptions { max_drift_factor: f64::INFINITY, ..create_options() };
+    let options = IndexerOptions {
+        max_drift_factor: f64::INFINITY,
+        max_delta_ratio: 1.0,
+        ..create_options()
+    };
     let _node = harness.start_node(options).await;
     harness.wait_for_generation(1).await;
     harness.append(999).await;
@@ -120,6 +124,7 @@ async fn is_rebuilt_after_growth(
 async fn drift_and_imbalance_each_start_one_rebuild() {
     let mut options = IndexerOptions::default().with_small_thresholds(4000, DIMENSION);
     options.build.centroid_sample_count = 64;
+    options.max_delta_ratio = 1.0;
     assert!(!is_rebuilt_after_growth(options.clone(), |vector| vector).await);
 
     let drift_options = IndexerOptions { max_imbalance_factor: f64::INFINITY, ..options.clone() };
