@@ -268,64 +268,29 @@ impl Search {
     }
 
     fn create_round(&mut self, query: &Query<'_>, clusters: &[u32], cells: &[u32]) -> Round {
+        let (mut probes, cell_probes) = self.create_cell_probes(cells);
+        let create_probe = |node: u32| {
+            let (branch, child) = locate_cluster(&self.opened_branches, node);
+            let cluster = query.model.cluster_ids[branch as usize][child as usize];
+            Probe::new(cluster, node, self.clusters.scores[node as usize])
+        };
+        // In the second round, the segments are sorted by their cluster's node.
+        let scanned_count = probes.len();
+        for node in self.deferred_clusters.drain(..) {
+            match probes[..scanned_count].binary_search_by_key(&node, |probe| probe.node) {
+                Ok(index) => probes[index].scans_overlay = true,
+                Err(_) => probes.push(Probe { scans_overlay: true, ..create_probe(node) }),
+            }
+        }
         // The first round has no threshold, so it would refine many rows of its overlays in vain.
-        let is_first = self.clusters.get_visited_count() == 0;
-        let mut deferred_clusters =
-            std::mem::take(&mut self.deferred_clusters).into_iter().peekable();
-        if is_first {
+        let scans_overlay = self.clusters.get_visited_count() > 0;
+        if !scans_overlay {
             self.deferred_clusters = clusters.to_vec();
         }
+        let open_cluster = |&node| Probe { opens: true, scans_overlay, ..create_probe(node) };
+        probes.extend(clusters.iter().map(open_cluster));
         self.clusters.mark_visited(clusters);
         self.cells.mark_visited(cells);
-        let find_cluster = |node: u32| {
-            let (branch, child) = locate_cluster(&self.opened_branches, node);
-            query.model.cluster_ids[branch as usize][child as usize]
-        };
-        let create_probe = |cluster, node: u32, opens, scans_overlay, cells| {
-            let score = self.clusters.scores[node as usize];
-            Probe { cluster, node, score, opens, scans_overlay, cells }
-        };
-        let probe_overlay = |node| create_probe(find_cluster(node), node, false, true, 0..0);
-        let mut probes = Vec::with_capacity(clusters.len() + self.segments.len());
-        let mut cell_probes = Vec::with_capacity(cells.len());
-        let mut remaining_cells = cells.iter().copied().peekable();
-        for segments in
-            self.segments.chunk_by(|left, right| left.cluster_node == right.cluster_node)
-        {
-            let (cluster_node, start) = (segments[0].cluster_node, cell_probes.len() as u32);
-            let cluster_score = self.clusters.scores[cluster_node as usize];
-            for segment in segments {
-                let end = segment.first_cell + segment.cell_count;
-                while let Some(node) = remaining_cells.next_if(|&node| node < end) {
-                    cell_probes.push(CellProbe {
-                        node,
-                        segment_ordinal: segment.ordinal,
-                        cell_index: node - segment.first_cell,
-                        score_offset: Bf16::round(self.cells.scores[node as usize] - cluster_score),
-                    });
-                }
-            }
-            while let Some(node) = deferred_clusters.next_if(|&node| node < cluster_node) {
-                probes.push(probe_overlay(node));
-            }
-            let scans_overlay = deferred_clusters.next_if_eq(&cluster_node).is_some();
-            let cells = start..cell_probes.len() as u32;
-            if scans_overlay || !cells.is_empty() {
-                probes.push(create_probe(
-                    segments[0].cluster,
-                    cluster_node,
-                    false,
-                    scans_overlay,
-                    cells,
-                ));
-            }
-        }
-        probes.extend(deferred_clusters.map(probe_overlay));
-        probes.extend(
-            clusters
-                .iter()
-                .map(|&node| create_probe(find_cluster(node), node, true, !is_first, 0..0)),
-        );
         Round {
             probes,
             cells: cell_probes,
@@ -339,6 +304,38 @@ impl Search {
                 .map(|row| row.key)
                 .collect(),
         }
+    }
+
+    /// Groups the sorted nodes `cells` into one probe for each cluster, in the order of `segments`.
+    fn create_cell_probes(&self, mut cells: &[u32]) -> (Vec<Probe>, Vec<CellProbe>) {
+        let mut probes: Vec<Probe> = Vec::with_capacity(2 * self.segments.len());
+        let mut cell_probes = Vec::with_capacity(cells.len());
+        for segment in &self.segments {
+            let end = segment.first_cell + segment.cell_count;
+            let (node, start) = (segment.cluster_node, cell_probes.len() as u32);
+            let cluster_score = self.clusters.scores[node as usize];
+            while let [cell_node, remaining @ ..] = cells
+                && *cell_node < end
+            {
+                let score = self.cells.scores[*cell_node as usize];
+                cell_probes.push(CellProbe {
+                    node: *cell_node,
+                    segment_ordinal: segment.ordinal,
+                    cell_index: cell_node - segment.first_cell,
+                    score_offset: Bf16::round(score - cluster_score),
+                });
+                cells = remaining;
+            }
+            let cells = start..cell_probes.len() as u32;
+            match probes.last_mut() {
+                Some(last) if last.node == node => last.cells.end = cells.end,
+                _ if cells.is_empty() => {}
+                _ => {
+                    probes.push(Probe { cells, ..Probe::new(segment.cluster, node, cluster_score) })
+                }
+            }
+        }
+        (probes, cell_probes)
     }
 }
 

@@ -53,6 +53,13 @@ pub(super) struct CellProbe {
     pub score_offset: Bf16,
 }
 
+impl Probe {
+    /// A probe that does nothing yet.
+    pub(super) fn new(cluster: ClusterId, node: u32, score: f32) -> Self {
+        Self { cluster, node, score, opens: false, scans_overlay: false, cells: 0..0 }
+    }
+}
+
 impl Round {
     /// The part of the round that concerns the selected clusters.
     pub fn select(&self, mut is_selected: impl FnMut(ClusterId) -> bool) -> Self {

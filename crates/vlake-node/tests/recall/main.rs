@@ -11,8 +11,12 @@ use vlake_workload::{Generator, Stream, Vectors};
 use crate::table::TestTable;
 
 const METRICS: [Metric; 3] = [Metric::Cosine, Metric::L2, Metric::Dot];
-const ROW_COUNT: usize = 20_000;
-const QUERY_COUNT: usize = 100;
+/// A search skips a far larger share of a large table, but its tests take minutes.
+const IS_LARGE: bool = option_env!("VLAKE_LARGE_RECALL_TESTS").is_some();
+const ROW_COUNT: usize = if IS_LARGE { 1_000_000 } else { 20_000 };
+const QUERY_COUNT: usize = if IS_LARGE { 400 } else { 100 };
+/// Too few rows to start a rebuild.
+const ADDED_ROW_COUNT: usize = ROW_COUNT * 3 / 20;
 
 /// Unit vectors in topics.
 struct Data {
@@ -86,10 +90,10 @@ async fn values_whose_squares_leave_the_range_of_f32() {
 #[tokio::test(start_paused = true)]
 async fn a_few_rows_a_million_times_longer_than_the_others() {
     let mut data = Data::generate(4, ROW_COUNT);
-    data.rows.slice_mut(s![..;5000, ..]).mapv_inplace(|value| value * 1e6);
+    data.rows.slice_mut(s![..;ROW_COUNT / 4, ..]).mapv_inplace(|value| value * 1e6);
     let mut table = TestTable::build(Metric::L2, data.rows.clone()).await;
     // They are never results, and would raise the tolerance for ties above every distance.
-    table.exclude_from_truth((0..ROW_COUNT).step_by(5000));
+    table.exclude_from_truth((0..ROW_COUNT).step_by(ROW_COUNT / 4));
     data.check_recall("outliers", &table).await;
 }
 
@@ -195,21 +199,21 @@ async fn bursts_of_near_duplicates() {
 #[tokio::test(start_paused = true)]
 async fn deleted_neighborhoods_down_to_an_empty_table() {
     let data = Data::generate(19, ROW_COUNT);
-    let queries = data.queries.slice(s![..20, ..]).to_owned();
+    let queries = data.queries.slice(s![..QUERY_COUNT / 5, ..]).to_owned();
     let mut table = TestTable::build(Metric::Cosine, data.rows.clone()).await;
     let truth = table.compute_truth(&queries, 500);
     table.delete((0..queries.nrows()).flat_map(|index| truth.get_ids(index))).await;
     table.check_recall("nearest 500 deleted", &queries, 10).await;
     table.wait_until(|status| status.tombstone_count == 0).await;
     table.check_recall("nearest 500 deleted and folded", &queries, 10).await;
-    for (label, stride) in [("99% deleted", 100), ("fewer than k left", 4000)] {
+    for (label, stride) in [("99% deleted", 100), ("fewer than k left", ROW_COUNT as i64 / 5)] {
         table.delete((0..ROW_COUNT as i64).filter(|id| id % stride != 0)).await;
         data.check_recall(label, &table).await;
     }
     table.delete(0..ROW_COUNT as i64).await;
     table.rebuild().await;
     data.check_recall("all deleted", &table).await;
-    table.append(&data.rows.slice(s![..3000, ..]).to_owned()).await;
+    table.append(&data.rows.slice(s![..ADDED_ROW_COUNT, ..]).to_owned()).await;
     table.wait_until(|status| status.uncovered_row_count == 0).await;
     data.check_recall("appended after all were deleted", &table).await;
 }
@@ -219,11 +223,11 @@ async fn growth_by_new_topics_before_and_after_the_automatic_rebuild() {
     let (old, new) = (Data::generate(20, ROW_COUNT), Data::generate(21, ROW_COUNT));
     let mut table = TestTable::build(Metric::Cosine, old.rows.clone()).await;
     let generation = table.wait_until(|_| true).await.generation;
-    table.append(&new.rows.slice(s![..3000, ..]).to_owned()).await;
+    table.append(&new.rows.slice(s![..ADDED_ROW_COUNT, ..]).to_owned()).await;
     let status = table.wait_until(|status| status.uncovered_row_count == 0).await;
     assert_eq!(status.generation, generation);
     new.check_recall("new topics", &table).await;
-    table.append(&new.rows.slice(s![3000.., ..]).to_owned()).await;
+    table.append(&new.rows.slice(s![ADDED_ROW_COUNT.., ..]).to_owned()).await;
     table
         .wait_until(|status| status.generation > generation && status.uncovered_row_count == 0)
         .await;
@@ -235,7 +239,7 @@ async fn growth_by_new_topics_before_and_after_the_automatic_rebuild() {
 async fn rows_of_another_scale_than_the_training_rows() {
     let data = Data::generate(22, ROW_COUNT);
     let mut table = TestTable::build(Metric::L2, &data.rows * 1e-6).await;
-    table.append(&data.rows.slice(s![..3000, ..]).to_owned()).await;
+    table.append(&data.rows.slice(s![..ADDED_ROW_COUNT, ..]).to_owned()).await;
     table.wait_until(|status| status.uncovered_row_count == 0).await;
     data.check_recall("a million times longer than the training rows", &table).await;
 }

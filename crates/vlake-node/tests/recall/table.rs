@@ -17,6 +17,7 @@ use vlake_workload::{GroundTruth, Vectors};
 
 const MIN_RECALL: f64 = 0.95;
 const FILE_ROW_COUNT: usize = 2_500;
+const DELETE_ID_COUNT: usize = 50_000;
 /// In simulated time.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -74,7 +75,10 @@ impl TestTable {
 
     pub async fn delete(&mut self, ids: impl IntoIterator<Item = i64>) {
         let ids: BTreeSet<i64> = ids.into_iter().collect();
-        self.node.delete("t", ids.iter().copied().map(RowId::Int64).collect(), None).await.unwrap();
+        let row_ids: Vec<RowId> = ids.iter().copied().map(RowId::Int64).collect();
+        for chunk in row_ids.chunks(DELETE_ID_COUNT) {
+            self.node.delete("t", chunk.to_vec(), None).await.unwrap();
+        }
         self.deleted_ids.extend(ids);
     }
 
