@@ -79,13 +79,13 @@ impl PoolJob {
     }
 
     fn scan_round(self, round: &Round) -> Option<RoundResult> {
-        let mut query = Query::new(&self.model, &self.vector);
+        let mut query = Query::for_round(&self.model, &self.vector, round);
         self.index.scan_resident(&self.model, &mut query, round, Some(&self.disk))
     }
 
     /// Runs `round` and all that follow. Returns the first one that this node cannot complete.
     fn continue_search(self, search: &mut Search, mut round: Round) -> Option<Round> {
-        let mut query = Query::new(&self.model, &self.vector);
+        let mut query = Query::for_round(&self.model, &self.vector, &round);
         while let Some(result) =
             self.index.scan_resident(&self.model, &mut query, &round, Some(&self.disk))
         {
@@ -108,7 +108,8 @@ pub(crate) async fn scan_round(
     if context.is_inline(index.estimate_value_count(model, &round))
         && index.is_round_resident(model, &round, false)
     {
-        result = index.scan_resident(model, &mut Query::new(model, vector), &round, None);
+        result =
+            index.scan_resident(model, &mut Query::for_round(model, vector, &round), &round, None);
     } else if index.is_round_resident(model, &round, context.engine.loader.disk.is_some()) {
         let job = PoolJob::new(context, index, model, vector);
         (result, round) = context.compute(move || (job.scan_round(&round), round)).await;

@@ -68,8 +68,8 @@ pub struct Query<'a> {
     pub(super) half_squared_norm: Option<f32>,
     pub(super) distance_scale: DistanceScale,
     pub(super) stretch: f32,
-    /// The query with a stretch of 1, if this is not it.
-    original: Option<Box<Self>>,
+    /// `point` and `distance_scale` at a stretch of 1.
+    original: (Vec<f32>, DistanceScale),
     /// Of the query's part outside the scan space.
     outside_squared_norm: f32,
     tables: LookupTables,
@@ -85,11 +85,19 @@ struct ScanPlan<'a> {
 impl<'a> Query<'a> {
     /// `vector` has the table's dimension, is finite, and is not zero under cosine.
     pub fn new(model: &'a Model, vector: &[f32]) -> Self {
-        let (point, distance_scale) = model.transform.apply_to_query(vector);
-        Self::from_point(model, point, distance_scale)
+        Self::prepare(model, model.transform.apply_to_query(vector), 1.0)
     }
 
-    fn from_point(model: &'a Model, point: Vec<f32>, distance_scale: DistanceScale) -> Self {
+    /// As [`Self::new`], but faster if the query has been stretched for `round`.
+    pub fn for_round(model: &'a Model, vector: &[f32], round: &Round) -> Self {
+        Self::prepare(model, model.transform.apply_to_query(vector), round.stretch)
+    }
+
+    fn prepare(model: &'a Model, original: (Vec<f32>, DistanceScale), stretch: f32) -> Self {
+        let (mut point, mut distance_scale) = original.clone();
+        if stretch != 1.0 {
+            distance_scale = model.transform.stretch_query(&mut point, stretch);
+        }
         let codec = model.transform.get_scan_codec();
         let mut coordinates = vec![0.0; codec.get_dimension()];
         model.transform.project(&point, &mut coordinates);
@@ -101,8 +109,8 @@ impl<'a> Query<'a> {
                 - compute_dot(&coordinates, &coordinates),
             point,
             distance_scale,
-            stretch: 1.0,
-            original: None,
+            stretch,
+            original,
             tables: codec.create_tables(&coordinates),
             hits: Hits::default(),
         }
@@ -110,17 +118,8 @@ impl<'a> Query<'a> {
 
     /// Gives a cosine query the length `stretch`; see [`super::stretch`].
     pub(super) fn set_stretch(&mut self, stretch: f32) {
-        if stretch == self.stretch {
-            return;
-        }
-        if let Some(original) = self.original.take() {
-            *self = *original;
-        }
-        if stretch != 1.0 {
-            let mut point = self.point.clone();
-            let distance_scale = self.model.transform.stretch_query(&mut point, stretch);
-            let stretched = Self { stretch, ..Self::from_point(self.model, point, distance_scale) };
-            self.original = Some(Box::new(std::mem::replace(self, stretched)));
+        if stretch != self.stretch {
+            *self = Self::prepare(self.model, self.original.clone(), stretch);
         }
     }
 

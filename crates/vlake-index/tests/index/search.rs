@@ -68,7 +68,7 @@ fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>
                 rows: Rows::Overlay { overlay, covered_end: request.covered_end },
             });
         }
-        match Query::new(&index.model, vector)
+        match Query::for_round(&index.model, vector, round)
             .scan(round, &parts, &|id, _| (request.is_hidden)(parse_number(id)))
         {
             Ok(result) => return result,
