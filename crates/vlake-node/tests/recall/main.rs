@@ -15,6 +15,8 @@ const METRICS: [Metric; 3] = [Metric::Cosine, Metric::L2, Metric::Dot];
 const IS_LARGE: bool = option_env!("VLAKE_LARGE_RECALL_TESTS").is_some();
 const ROW_COUNT: usize = if IS_LARGE { 1_000_000 } else { 20_000 };
 const QUERY_COUNT: usize = if IS_LARGE { 400 } else { 100 };
+/// Brute force is quadratic in the rows that tie.
+const MAX_TIED_ROW_COUNT: usize = 20_000;
 /// Too few rows to start a rebuild.
 const ADDED_ROW_COUNT: usize = ROW_COUNT * 3 / 20;
 
@@ -113,7 +115,8 @@ async fn low_dimensions() {
     for dimension in [1, 3] {
         let queries = generate_noise(6, (QUERY_COUNT, dimension));
         for metric in METRICS {
-            let table = TestTable::build(metric, generate_noise(7, (ROW_COUNT, dimension))).await;
+            let table =
+                TestTable::build(metric, generate_noise(7, (MAX_TIED_ROW_COUNT, dimension))).await;
             table.check_recall(&format!("dimension {dimension}"), &queries, 10).await;
         }
     }
@@ -166,7 +169,7 @@ async fn every_k() {
 async fn identical_rows_and_zero_vectors() {
     let data = Data::generate(15, ROW_COUNT / 2);
     let center = data.rows.slice(s![..1, ..]).to_owned();
-    let duplicates = generate_bursts(0, &center, ROW_COUNT / 2, 0.0);
+    let duplicates = generate_bursts(0, &center, MAX_TIED_ROW_COUNT / 2, 0.0);
     for metric in METRICS {
         data.check_recall("all identical", &TestTable::build(metric, duplicates.clone()).await)
             .await;
@@ -204,6 +207,10 @@ async fn deleted_neighborhoods_down_to_an_empty_table() {
     let truth = table.compute_truth(&queries, 500);
     table.delete((0..queries.nrows()).flat_map(|index| truth.get_ids(index))).await;
     table.check_recall("nearest 500 deleted", &queries, 10).await;
+    if IS_LARGE {
+        // These deletes are too small a share of a large table to start a fold.
+        table.rebuild().await;
+    }
     table.wait_until(|status| status.tombstone_count == 0).await;
     table.check_recall("nearest 500 deleted and folded", &queries, 10).await;
     for (label, stride) in [("99% deleted", 100), ("fewer than k left", ROW_COUNT as i64 / 5)] {
