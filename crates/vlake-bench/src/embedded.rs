@@ -15,7 +15,7 @@ use vlake_storage::Store;
 use vlake_workload::live::K;
 use vlake_workload::{Dataset, RowSource, Vectors};
 
-use crate::data::{FloatType, write_parquet};
+use crate::data::{FloatType, write_parquet_with_ids};
 
 pub const TABLE: &str = "bench";
 const ADDRESS: &str = "embedded:0";
@@ -50,33 +50,41 @@ pub async fn ingest_rows(
 ) -> Result<()> {
     let node = &start_node(environment, store, create_node_options(&[Role::Ingest])).await?;
     node.create_table(CreateTableRequest::new(TABLE, dataset.get_dimension()), None).await?;
-    append_rows(environment, node, dataset, 0..row_count, file_row_count).await?;
+    let appender = Appender { environment, dataset, file_row_count, id_size_bytes: None };
+    appender.append_rows(node, 0..row_count).await?;
     node.stop().await;
     Ok(())
 }
 
-/// Appends those of `rows` that the data set has.
-pub async fn append_rows(
-    environment: &Environment,
-    node: &Node,
-    dataset: &Arc<Dataset>,
-    rows: Range<usize>,
-    file_row_count: usize,
-) -> Result<()> {
-    let row_end = rows.end.min(dataset.get_row_count());
-    let append_file = |start: usize| async move {
-        let (dataset, rows) = (dataset.clone(), start..row_end.min(start + file_row_count));
-        let encode_file = move || {
-            let mut content = Vec::new();
-            write_parquet(&*dataset, rows, FloatType::Float32, &mut content).map(|()| content)
+/// Appends a data set's rows to [`TABLE`].
+pub struct Appender<'a> {
+    pub environment: &'a Environment,
+    pub dataset: &'a Arc<Dataset>,
+    pub file_row_count: usize,
+    /// Makes the ids strings.
+    pub id_size_bytes: Option<usize>,
+}
+
+impl Appender<'_> {
+    /// Appends those of `rows` that the data set has.
+    pub async fn append_rows(&self, node: &Node, rows: Range<usize>) -> Result<()> {
+        let Self { environment, dataset, file_row_count, id_size_bytes } = *self;
+        let row_end = rows.end.min(dataset.get_row_count());
+        let append_file = |start: usize| async move {
+            let (dataset, rows) = (dataset.clone(), start..row_end.min(start + file_row_count));
+            let encode_file = move || {
+                let (mut content, float_type) = (Vec::new(), FloatType::Float32);
+                write_parquet_with_ids(&*dataset, rows, float_type, id_size_bytes, &mut content)
+                    .map(|()| content)
+            };
+            let content = environment.compute().run(Priority::Foreground, encode_file).await?;
+            node.append(TABLE, RowFormat::Parquet, content.into(), None).await?;
+            anyhow::Ok(())
         };
-        let content = environment.compute().run(Priority::Foreground, encode_file).await?;
-        node.append(TABLE, RowFormat::Parquet, content.into(), None).await?;
-        anyhow::Ok(())
-    };
-    let starts = (rows.start..row_end).step_by(file_row_count);
-    let concurrency = 2 * environment.compute().get_thread_count();
-    stream::iter(starts).map(append_file).buffer_unordered(concurrency).try_collect().await
+        let starts = (rows.start..row_end).step_by(file_row_count);
+        let concurrency = 2 * environment.compute().get_thread_count();
+        stream::iter(starts).map(append_file).buffer_unordered(concurrency).try_collect().await
+    }
 }
 
 /// Builds the next generation of [`TABLE`], and returns the time until it is published.

@@ -27,8 +27,10 @@ enum Command {
     Static(static_search::Arguments),
     /// Searches a cluster over HTTP during appends, deletes and rebuilds, and checks the answers.
     Live(Box<live::Arguments>),
-    /// Times large k, batches, exact, pinned and other searches, also with little memory.
+    /// Times large k, batches, exact, pinned and other searches.
     Paths(paths::Arguments),
+    /// Times default searches on a node whose memory is a fraction of the index.
+    MemoryLimit(paths::memory_limit::Arguments),
     /// Appends one part of a table's rows to a running cluster.
     Load(live::load::Arguments),
     /// Measures the time, CPU and peak memory of index builds on a local cluster.
@@ -51,6 +53,7 @@ fn main() -> Result<()> {
         Command::Static(arguments) => static_search::run_benchmark(&arguments),
         Command::Live(arguments) => live::run_benchmark(&arguments),
         Command::Paths(arguments) => paths::run_benchmark(&arguments),
+        Command::MemoryLimit(arguments) => paths::memory_limit::run_benchmark(&arguments),
         Command::Load(arguments) => live::load::load_part(&arguments),
         Command::Build(arguments) => build::run_benchmark(&arguments),
         Command::Amplification(arguments) => build::amplification::run_benchmark(&arguments),
