@@ -6,10 +6,12 @@ pub mod envelope;
 mod environment;
 mod error;
 mod memory;
+mod read_mode;
 mod types;
 
 pub use compute::{Compute, Priority};
 pub use environment::{Environment, Host};
 pub use error::{Error, ErrorKind, Result};
 pub use memory::{MemoryBudget, Reservation};
+pub use read_mode::ReadMode;
 pub use types::{FileId, IdType, MAX_DIMENSION, Metric, Neighbor, RowId, RowIdRef, SnapshotId};

@@ -5,16 +5,17 @@ use std::sync::Arc;
 
 use futures::future;
 use tokio::sync::OnceCell;
-use vlake_core::{Error, Result};
+use vlake_core::{Error, ReadMode, Result};
 use vlake_index::{
     MissingSections, Model, Part, Probe, Query, Refine, RefineSection, Round, RoundResult, Rows,
     ScanSection, SegmentInfo,
 };
+use vlake_storage::DiskCache;
 
+use crate::disk_segment::{DiskAccess, DiskSegment};
 use crate::engine::Context;
 use crate::index_view::IndexView;
 use crate::loader::{Item, Loader, MemoryCache, get_range_size, split_by_size};
-use crate::resident_scan::DiskReaders;
 use crate::shard::{Overlays, Shard};
 use crate::weak_map::ObjectKey;
 
@@ -106,17 +107,24 @@ struct Batch {
 
 impl Batch {
     /// The parts' indexes in an error are indexes into `segments`.
-    fn scan(&self, disk: &DiskReaders) -> Result<RoundResult, MissingSections> {
+    fn scan(&self, disk: Option<&DiskCache>) -> Result<RoundResult, MissingSections> {
+        let access = disk.map(|disk| DiskAccess::new(disk, ReadMode::Blocking));
         let disk_readers: Vec<_> = self
             .segments
             .iter()
-            .map(|it| disk.create_reader(&it.shard, it.segment_index))
+            .map(|it| {
+                Some(DiskSegment {
+                    access: access.as_ref()?,
+                    shard: &it.shard,
+                    segment_index: it.segment_index,
+                })
+            })
             .collect();
         let segments = self.segments.iter().zip(&disk_readers).map(|(segment, disk_reader)| {
-            let refine = match segment.get_refine() {
-                Some(refine) => Refine::Resident(refine),
-                None if segment.is_refine_on_disk => Refine::Cached(disk_reader),
-                None => Refine::Absent,
+            let refine = match (segment.get_refine(), disk_reader) {
+                (Some(refine), _) => Refine::Resident(refine),
+                (None, Some(reader)) if segment.is_refine_on_disk => Refine::Cached(reader),
+                _ => Refine::Absent,
             };
             let scan = segment.get_scan().expect("the scan sections of a batch are loaded");
             Part { probe_index: segment.probe_index, rows: Rows::Segment { scan, refine } }
@@ -163,8 +171,8 @@ impl Batch {
             future::try_join_all(scan_loads).await?;
             let engine = engine.clone();
             let scan = move || {
-                let disk = DiskReaders::new(engine.loader.disk.clone());
-                (self.read_disk_scans(&engine.loader).then(|| self.scan(&disk)), self)
+                let disk = engine.loader.disk.as_ref();
+                (self.read_disk_scans(&engine.loader).then(|| self.scan(disk)), self)
             };
             let result;
             (result, self) = context.compute(scan).await;

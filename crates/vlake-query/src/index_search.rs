@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use vlake_core::{Error, Neighbor, Result};
+use vlake_core::{Error, Neighbor, ReadMode, Result};
 use vlake_index::{Model, Query, Round, RoundResult, Search};
+use vlake_storage::DiskCache;
 
 use crate::engine::Context;
 use crate::index_view::IndexView;
 use crate::remote_round::distribute_round;
-use crate::resident_scan::DiskReaders;
 use crate::table::TableState;
 
 #[derive(Default)]
@@ -33,14 +33,16 @@ pub(crate) async fn search_index(
     let model = index.load_model(context).await.inspect_err(report_error)?;
     let mut query = Query::new(model, vector);
     let mut search = Search::new(&query, k, effort);
+    let disk = context.engine.loader.disk.as_ref();
     while let Some(mut round) = search.plan_round(&mut query) {
         if context.is_inline(index.estimate_value_count(model, &round))
-            && let Some(result) = index.scan_resident(model, &mut query, &round, None)
+            && let Some(result) =
+                index.scan_resident(model, &mut query, &round, disk, ReadMode::NonBlocking)
         {
             search.absorb(result);
             continue;
         }
-        if index.is_round_resident(model, &round, context.engine.loader.disk.is_some()) {
+        if index.is_round_resident(model, &round, disk.is_some()) {
             let job = PoolJob::new(context, index, model, vector);
             let remaining_round;
             (remaining_round, search) =
@@ -59,12 +61,12 @@ pub(crate) async fn search_index(
     })
 }
 
-/// A scan of resident sections that is too long for an I/O thread, or reads the disk cache.
+/// A scan of resident sections that is too long for an I/O thread, or waits for the disk.
 struct PoolJob {
     index: Arc<IndexView>,
     model: Arc<Model>,
     vector: Vec<f32>,
-    disk: DiskReaders,
+    disk: Option<DiskCache>,
 }
 
 impl PoolJob {
@@ -74,21 +76,22 @@ impl PoolJob {
         model: &Arc<Model>,
         vector: &[f32],
     ) -> Self {
-        let disk = DiskReaders::new(context.engine.loader.disk.clone());
+        let disk = context.engine.loader.disk.clone();
         Self { index: index.clone(), model: model.clone(), vector: vector.to_vec(), disk }
     }
 
     fn scan_round(self, round: &Round) -> Option<RoundResult> {
-        let mut query = Query::for_round(&self.model, &self.vector, round);
-        self.index.scan_resident(&self.model, &mut query, round, Some(&self.disk))
+        self.scan_blocking(&mut Query::for_round(&self.model, &self.vector, round), round)
+    }
+
+    fn scan_blocking(&self, query: &mut Query<'_>, round: &Round) -> Option<RoundResult> {
+        self.index.scan_resident(&self.model, query, round, self.disk.as_ref(), ReadMode::Blocking)
     }
 
     /// Runs `round` and all that follow. Returns the first one that this node cannot complete.
     fn continue_search(self, search: &mut Search, mut round: Round) -> Option<Round> {
         let mut query = Query::for_round(&self.model, &self.vector, &round);
-        while let Some(result) =
-            self.index.scan_resident(&self.model, &mut query, &round, Some(&self.disk))
-        {
+        while let Some(result) = self.scan_blocking(&mut query, &round) {
             search.absorb(result);
             round = search.plan_round(&mut query)?;
         }
@@ -104,17 +107,17 @@ pub(crate) async fn scan_round(
     mut round: Round,
 ) -> Result<RoundResult> {
     let model = index.load_model(context).await?;
-    let result;
-    if context.is_inline(index.estimate_value_count(model, &round))
-        && index.is_round_resident(model, &round, false)
-    {
-        result =
-            index.scan_resident(model, &mut Query::for_round(model, vector, &round), &round, None);
-    } else if index.is_round_resident(model, &round, context.engine.loader.disk.is_some()) {
-        let job = PoolJob::new(context, index, model, vector);
-        (result, round) = context.compute(move || (job.scan_round(&round), round)).await;
-    } else {
-        result = None;
+    let disk = context.engine.loader.disk.as_ref();
+    let mut result = None;
+    if index.is_round_resident(model, &round, disk.is_some()) {
+        if context.is_inline(index.estimate_value_count(model, &round)) {
+            let query = &mut Query::for_round(model, vector, &round);
+            result = index.scan_resident(model, query, &round, disk, ReadMode::NonBlocking);
+        }
+        if result.is_none() {
+            let job = PoolJob::new(context, index, model, vector);
+            (result, round) = context.compute(move || (job.scan_round(&round), round)).await;
+        }
     }
     match result {
         Some(result) => Ok(result),

@@ -16,7 +16,7 @@ use crate::weak_map::ObjectKey;
 
 pub(crate) type ModelSlot = OnceCell<Arc<Model>>;
 
-/// For each shard, a version that has resident scan sections and covers the view.
+/// For each shard, a version that has resident scan sections or heads, and covers the view.
 pub(crate) type ResolvedShards = Vec<OnceLock<Arc<Shard>>>;
 
 pub(crate) struct IndexView {

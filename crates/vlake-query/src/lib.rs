@@ -15,6 +15,7 @@ mod calibration;
 mod cold_scan;
 mod coordinator;
 mod data_files;
+mod disk_segment;
 mod engine;
 mod fan_out;
 mod hints;

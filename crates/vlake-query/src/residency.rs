@@ -3,7 +3,8 @@
 //! Memory is granted in this order, in each step to current base runs before pending ones:
 //!
 //! 1. the scan sections of the shards that are assigned to this node, and of those that it has
-//!    loaded and serves until their assignees are ready;
+//!    loaded and serves until their assignees are ready. With a disk cache, all of them first get the
+//!    heads of these sections;
 //! 2. their refine sections, which otherwise come from the disk cache;
 //! 3. all other shards, if every table's whole index fits, so that no query needs a peer;
 //! 4. what is loaded already for superseded snapshots that are still in use.
@@ -21,7 +22,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use vlake_core::{Priority, Result};
-use vlake_index::SegmentInfo;
+use vlake_index::{ScanSection, SegmentInfo};
 
 use crate::engine::{Context, Engine};
 use crate::index_view::IndexView;
@@ -91,6 +92,7 @@ pub(crate) fn measure_memory(engine: &Engine) -> MemoryUsage {
     for shard in engine.shards.list_values().iter().filter_map(|slot| slot.get()) {
         usage.routing_bytes += size_of_val(shard.directory.get_segments()) as u64;
         usage.overlay_bytes += shard.overlays.size_bytes;
+        usage.scan_bytes += u64::from(shard.heads.is_some()) * shard.head_bytes;
         usage.scan_bytes += u64::from(shard.scans.is_some()) * shard.scan_bytes;
         usage.refine_bytes += u64::from(shard.refines.is_some()) * shard.refine_bytes;
     }
@@ -100,6 +102,8 @@ pub(crate) fn measure_memory(engine: &Engine) -> MemoryUsage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Level {
     Directory,
+    /// Searches read the cells that they select from the disk cache.
+    Heads,
     Scan,
     ScanAndRefine,
 }
@@ -109,6 +113,7 @@ impl Level {
         match (&shard.scans, &shard.refines) {
             (Some(_), Some(_)) => Self::ScanAndRefine,
             (Some(_), None) => Self::Scan,
+            (None, _) if shard.heads.is_some() => Self::Heads,
             (None, _) => Self::Directory,
         }
     }
@@ -116,9 +121,19 @@ impl Level {
     fn get_size_bytes(self, shard: &Shard) -> u64 {
         match self {
             Self::Directory => 0,
+            Self::Heads => shard.head_bytes,
             Self::Scan => shard.scan_bytes,
             Self::ScanAndRefine => shard.scan_bytes + shard.refine_bytes,
         }
+    }
+
+    /// Frees what `shard` holds above this level, which is lower than its current one.
+    fn release_sections(self, shard: &mut Shard) {
+        shard.refines = None;
+        let scans = shard.scans.take_if(|_| self < Self::Scan);
+        shard.heads = scans
+            .filter(|_| self == Self::Heads)
+            .map(|scans| scans.iter().map(ScanSection::copy_head).collect());
     }
 }
 
@@ -278,11 +293,12 @@ fn plan_loads(engine: &Engine) -> Vec<(Demand, Level)> {
             *granted = level;
         }
     };
-    for (need, level) in [
+    let heads = engine.loader.disk.as_ref().map(|_| (Need::Owned, Level::Heads));
+    for (need, level) in heads.into_iter().chain([
         (Need::Owned, Level::Scan),
         (Need::Owned, Level::ScanAndRefine),
         (Need::Optional, Level::ScanAndRefine),
-    ] {
+    ]) {
         for demand in demands.iter().filter(|demand| demand.need == need) {
             let slot = demand.get_slot();
             grant_level(slot, if demand.is_loadable { level } else { level.min(slot.get_level()) });
@@ -298,10 +314,7 @@ fn plan_loads(engine: &Engine) -> Vec<(Demand, Level)> {
         let Some(&level) = levels.get(&get_slot_id(slot)) else { continue };
         if slot.get_level() > level {
             has_released = true;
-            slot.update(|shard| {
-                shard.refines = None;
-                shard.scans.take_if(|_| level == Level::Directory);
-            });
+            slot.update(|shard| level.release_sections(shard));
         }
     }
     if has_released {
@@ -377,14 +390,19 @@ async fn load_level(context: &Context<'_>, demand: &Demand, level: Level) -> Res
     let (mut scans, mut refines) = (Vec::new(), Vec::new());
     let mut loads = stream::iter(loads).buffered(CONCURRENT_READ_COUNT);
     while let Some((more_scans, more_refines)) = loads.try_next().await? {
-        scans.extend(more_scans);
+        match level {
+            Level::Heads => scans.extend(more_scans.iter().map(ScanSection::copy_head)),
+            _ => scans.extend(more_scans),
+        }
         refines.extend(more_refines);
     }
     demand.get_slot().update(|shard| {
-        shard.scans = Some(scans.into());
+        let sections = Some(scans.into());
+        (shard.heads, shard.scans) =
+            if level == Level::Heads { (sections, None) } else { (None, sections) };
         shard.refines = keeps_refine.then(|| refines.into());
     });
-    if shard.scans.is_some() {
+    if Level::get_current(&shard) > Level::Directory {
         reset_resolved_shards(engine);
     }
     Ok(())

@@ -1,56 +1,19 @@
-//! The warm path: scans a round whose scan sections and overlays are all in memory.
+//! The warm path: scans a round whose overlays and scan sections, or at least their heads, are all
+//! in memory.
 //!
 //! With resident refine sections it takes no lock, reference count or allocation for a cluster.
 
-use std::cell::RefCell;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
-use vlake_core::{FileId, RowIdRef};
+use vlake_core::{FileId, ReadMode, RowIdRef};
 use vlake_index::{
     ClusterId, MissingSections, Model, Part, Query, Refine, Round, RoundResult, Rows,
 };
-use vlake_storage::{CacheReader, DiskCache};
+use vlake_storage::DiskCache;
 
+use crate::disk_segment::{DiskAccess, DiskSegment};
 use crate::index_view::{IndexView, ResolvedShards};
-use crate::loader::format_disk_key;
 use crate::shard::{Overlays, Shard};
-
-/// Reads refine sections from the disk cache, and keeps those that it has touched open. It blocks,
-/// so it belongs on the compute pool.
-pub(crate) struct DiskReaders {
-    disk: Option<DiskCache>,
-    /// By the segment's cluster and its index in its shard.
-    readers: RefCell<FxHashMap<(ClusterId, usize), Option<CacheReader>>>,
-}
-
-/// Each reader holds a file descriptor.
-const MAX_READER_COUNT: usize = 128;
-
-impl DiskReaders {
-    pub fn new(disk: Option<DiskCache>) -> Self {
-        Self { disk, readers: RefCell::default() }
-    }
-
-    /// Returns the function of a [`Refine::Cached`].
-    pub fn create_reader<'a>(
-        &'a self,
-        shard: &'a Shard,
-        segment_index: usize,
-    ) -> impl Fn(u64, &mut [u8]) -> bool + 'a {
-        move |offset, output| {
-            let info = &shard.directory.get_segments()[segment_index];
-            let open =
-                || self.disk.as_ref()?.open_reader(&format_disk_key(&shard.key, &info.refine));
-            let mut readers = self.readers.borrow_mut();
-            if readers.len() >= MAX_READER_COUNT {
-                readers.clear();
-            }
-            let reader = readers.entry((info.cluster, segment_index)).or_insert_with(open);
-            reader.as_ref().is_some_and(|reader| reader.read_at(offset as usize, output))
-        }
-    }
-}
 
 impl IndexView {
     /// An estimate of the vector components in the round's clusters.
@@ -74,14 +37,16 @@ impl IndexView {
         model: &Model,
         query: &mut Query<'_>,
         round: &Round,
-        disk: Option<&DiskReaders>,
+        disk: Option<&DiskCache>,
+        mode: ReadMode,
     ) -> Option<RoundResult> {
+        let access = disk.map(|disk| DiskAccess::new(disk, mode));
         let resolved = self.resolved.load();
         let mut disk_segments = Vec::new();
         let mut parts = Vec::with_capacity(2 * round.probes.len());
         for (probe_index, probe) in round.probes.iter().enumerate() {
             let shard = self.resolve_shard(&resolved, model, probe.cluster)?;
-            let scans = shard.scans.as_ref()?;
+            let scans = shard.scans.as_ref().or(shard.heads.as_ref())?;
             for index in shard.find_segments(probe.cluster) {
                 let scan = &scans[index];
                 match &shard.refines {
@@ -90,7 +55,9 @@ impl IndexView {
                         parts.push(Part { probe_index, rows: Rows::Segment { scan, refine } });
                     }
                     None => {
-                        disk_segments.push((probe_index, scan, disk?.create_reader(shard, index)))
+                        let reader =
+                            DiskSegment { access: access.as_ref()?, shard, segment_index: index };
+                        disk_segments.push((probe_index, scan, reader));
                     }
                 }
             }
@@ -114,8 +81,8 @@ impl IndexView {
         let index = model.get_shard(cluster) as usize;
         resolved[index].get().or_else(|| {
             let shard = self.slots[index].get()?;
-            let is_usable =
-                shard.scans.is_some() && shard.overlays.file_ids.end >= self.covered_end;
+            let is_usable = (shard.scans.is_some() || shard.heads.is_some())
+                && shard.overlays.file_ids.end >= self.covered_end;
             is_usable.then(|| resolved[index].get_or_init(|| shard))
         })
     }

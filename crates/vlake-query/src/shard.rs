@@ -29,11 +29,14 @@ pub(crate) struct Shard {
     /// The first segment of each of the shard's clusters, then the segment count.
     segment_starts: Arc<[u32]>,
     /// The sizes of all sections of each kind.
+    pub head_bytes: u64,
     pub scan_bytes: u64,
     pub refine_bytes: u64,
     /// If resident, one for each segment of `directory`.
     pub scans: Option<Arc<[ScanSection]>>,
     pub refines: Option<Arc<[RefineSection]>>,
+    /// In place of `scans`, if the cells come from the disk cache.
+    pub heads: Option<Arc<[ScanSection]>>,
     pub overlays: Arc<Overlays>,
 }
 
@@ -296,12 +299,17 @@ impl IndexView {
         let find_start = |cluster| directory.find_cluster(cluster).start as u32;
         Ok(Shard {
             segment_starts: (clusters.start..=clusters.end).map(find_start).collect(),
+            head_bytes: segments
+                .iter()
+                .map(|info| ScanSection::estimate_head_size_bytes(model, info))
+                .sum(),
             scan_bytes: segments.iter().map(|info| get_range_size(&info.scan)).sum(),
             refine_bytes: segments.iter().map(|info| get_range_size(&info.refine)).sum(),
             key: self.create_key(&base.object.path),
             directory: Arc::new(directory),
             scans: None,
             refines: None,
+            heads: None,
             overlays: Arc::new(Overlays::new(clusters, base.file_id_end)),
         })
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use tokio::time::Instant;
-use vlake_core::{Environment, Result};
+use vlake_core::{Environment, ReadMode, Result};
 use vlake_storage::{CacheKey, DiskCache, S3Options, open_store};
 
 const VALUE_SIZE_BYTES: usize = 4 << 20;
@@ -43,11 +43,14 @@ async fn main() -> Result<()> {
     .await;
     let key = CacheKey::new(0, "key", 0);
     cache.put(&key, value).await;
-    time_calls("cache reader", async |_| cache.open_reader(&key)).await;
-    let reader = cache.open_reader(&key).expect("the value fits");
-    let (mut rng, mut row) = (Environment::for_test(0).create_rng(), [0; 700]);
+    time_calls("cache reader", async |_| cache.open_reader(&key, ReadMode::Blocking)).await;
+    let reader = cache.open_reader(&key, ReadMode::Blocking).expect("the value fits");
+    let (mut rng, mut row) = (Environment::for_test(0).create_rng(), Vec::new());
     time_calls("700 B cache read", async |_| {
-        assert!(reader.read_at(rng.random_range(0..VALUE_SIZE_BYTES - row.len()), &mut row));
+        let start = rng.random_range(0..VALUE_SIZE_BYTES - 700);
+        let range = start..start + 700;
+        row.clear();
+        assert!(reader.read_ranges(&[range], ReadMode::Blocking, &mut row));
     })
     .await;
     Ok(())

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use vlake_core::Environment;
+use vlake_core::{Environment, ReadMode};
 use vlake_storage::{CacheKey, DiskCache};
 
 const CAPACITY_BYTES: u64 = 1 << 20;
@@ -43,14 +43,24 @@ async fn any_range_reads_back_after_a_restart() {
     for size in sizes {
         let (key, value) = (create_key(size), create_value(size as u64, size));
         assert_eq!(cache.get(&key).await.unwrap(), value);
-        let reader = cache.open_reader(&key).unwrap();
-        for _ in 0..200 {
-            let start = rng.random_range(0..=size);
-            let mut output = vec![0; rng.random_range(0..=size - start)];
-            assert!(reader.read_at(start, &mut output));
-            assert!(output == value[start..start + output.len()]);
+        let reader = cache.open_reader(&key, ReadMode::Blocking).unwrap();
+        for range_count in (0..200).map(|index| index % 40) {
+            let mut bounds: Vec<_> =
+                (0..2 * range_count).map(|_| rng.random_range(0..=size)).collect();
+            bounds.sort_unstable();
+            let ranges: Vec<_> = bounds.chunks(2).map(|pair| pair[0]..pair[1]).collect();
+            let mut expected = vec![7];
+            ranges.iter().for_each(|range| expected.extend_from_slice(&value[range.clone()]));
+            let mut output = vec![7];
+            assert!(
+                reader.read_ranges(&ranges, ReadMode::NonBlocking, &mut output)
+                    || reader.read_ranges(&ranges, ReadMode::Blocking, &mut output)
+            );
+            assert!(output == expected);
         }
-        assert!(!reader.read_at(size, &mut [0]));
+        let mut output = Vec::new();
+        assert!(!reader.read_ranges(&[0..size, size..size + 1], ReadMode::Blocking, &mut output));
+        assert!(output.is_empty());
     }
 }
 
@@ -79,6 +89,44 @@ async fn least_recently_used_values_leave_and_the_size_stays_bounded() {
     drop(cache);
     DiskCache::open(directory.path(), CAPACITY_BYTES / 4).unwrap();
     assert!(get_disk_usage() <= CAPACITY_BYTES / 4);
+}
+
+#[tokio::test]
+async fn reader_keeps_its_value_cached_and_no_evicted_value_stays_open() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
+    for index in 0..30 {
+        assert!(cache.put(&create_key(index), create_value(index, 100_000)).await);
+        assert!(cache.open_reader(&create_key(index), ReadMode::Blocking).is_some());
+        if index > 12 {
+            assert!(cache.open_reader(&create_key(12), ReadMode::Blocking).is_some());
+        }
+    }
+    assert!(cache.open_reader(&create_key(1), ReadMode::NonBlocking).is_none());
+}
+
+#[tokio::test]
+async fn open_file_is_verified_on_every_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
+    let (key, ranges) = (create_key("key"), [10..20, 1500..1600]);
+    let read = |mode| {
+        cache.open_reader(&key, ReadMode::Blocking).unwrap().read_ranges(
+            &ranges,
+            mode,
+            &mut Vec::new(),
+        )
+    };
+    for damage in [|file: &mut Vec<u8>| file[1550] ^= 1, |file: &mut Vec<u8>| file.truncate(1000)] {
+        assert!(cache.put(&key, create_value(0, 2000)).await);
+        assert!(read(ReadMode::Blocking));
+        let path = list_files(directory.path()).remove(0);
+        let mut file = fs::read(&path).unwrap();
+        damage(&mut file);
+        fs::write(path, file).unwrap();
+        assert!(!read(ReadMode::NonBlocking) && !read(ReadMode::Blocking));
+        assert!(cache.open_reader(&key, ReadMode::Blocking).is_none());
+    }
 }
 
 #[tokio::test]

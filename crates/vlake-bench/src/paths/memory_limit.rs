@@ -73,7 +73,10 @@ async fn measure_limits(arguments: &Arguments) -> Result<()> {
         ("engine 1/5 of the index, disk cache", limit_engine(5)),
         ("process 1/5 of the index, disk cache", limited_process),
         ("engine 1/20 of the index, disk cache", limit_engine(20)),
-        ("engine 1/5 of the index, store only", NodeOptions { disk_cache: None, ..limit_engine(5) }),
+        (
+            "engine 1/5 of the index, store only",
+            NodeOptions { disk_cache: None, ..limit_engine(5) },
+        ),
     ] {
         if meter.is_selected(name) {
             let node = start_ready_node(environment, &store, options).await?;

@@ -66,7 +66,8 @@ impl<'a> Meter<'a> {
     }
 
     pub async fn search_exactly(&self, node: &Node, k: usize) -> Result<ExactResults> {
-        let request = BatchSearchRequest { exact: true, ..BatchSearchRequest::new([Vec::new()], k) };
+        let request =
+            BatchSearchRequest { exact: true, ..BatchSearchRequest::new([Vec::new()], k) };
         Ok(ExactResults(self.search_first_queries(node, request).await?))
     }
 

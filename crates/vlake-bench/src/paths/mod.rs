@@ -98,7 +98,9 @@ async fn measure_paths(arguments: &Arguments) -> Result<()> {
     let node = start_node(Role::Query).await?;
     meter.measure_searches("pinned, replaced generation", &node, &pinned, &original).await?;
     let pinned = BatchSearchRequest { snapshot: Some(snapshot), ..largest };
-    meter.measure_searches("pinned, replaced generation, k=1000", &node, &pinned, &original).await?;
+    meter
+        .measure_searches("pinned, replaced generation, k=1000", &node, &pinned, &original)
+        .await?;
     appender.append_rows(&node, rows..rows + uncovered_rows).await?;
     let extended = meter.search_exactly(&node, K).await?;
     meter.measure_searches("no index node", &node, &default, &extended).await?;

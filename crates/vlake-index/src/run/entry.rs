@@ -8,7 +8,7 @@ use std::mem::size_of;
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use vlake_core::{FileId, RowIdRef};
-use vlake_vector::{ScaledCode, prefetch};
+use vlake_vector::{Bf16, ScaledCode, prefetch};
 
 use crate::ClusterId;
 
@@ -40,8 +40,7 @@ pub(super) struct Header {
     id: u64,
     file_id: FileId,
     row: u32,
-    /// A bf16.
-    scale: u16,
+    scale: Bf16,
     /// [`STRING_ID_FLAG`], plus the position of the fine code counted from 1, or 0 without one.
     flags: u16,
 }
@@ -54,7 +53,7 @@ impl Header {
                 ((string_offset << 32 | id.len()) as u64, fine_number | STRING_ID_FLAG)
             }
         };
-        let scale = (entry.residual.scale.to_bits() >> 16) as u16;
+        let scale = Bf16::round(entry.residual.scale);
         Self { id, file_id: entry.file_id, row: entry.row, scale, flags }
     }
 
@@ -88,10 +87,7 @@ impl Header {
             0 => RowIdRef::Int64(self.id as i64),
             _ => RowIdRef::String(str::from_utf8(string).ok()?),
         };
-        let residual = ScaledCode {
-            scale: f32::from_bits(u32::from(self.scale) << 16),
-            code: cast_slice(code),
-        };
+        let residual = ScaledCode { scale: self.scale.widen(), code: cast_slice(code) };
         Some(Entry {
             cluster,
             file_id: self.file_id,

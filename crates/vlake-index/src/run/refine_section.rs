@@ -10,11 +10,11 @@ use std::ops::Range;
 use bytemuck::cast_slice;
 use bytes::Bytes;
 use vlake_core::envelope::Format;
-use vlake_core::{Error, Result};
+use vlake_core::{Error, ReadMode, Result};
 
 use super::entry::Header;
 use super::seal_section;
-use crate::{ClusterId, Entry, Model, SegmentInfo};
+use crate::{ClusterId, Entry, Model, SectionKind, SegmentInfo, SegmentReader};
 
 const FORMAT: Format = Format { name: "refine section", magic: *b"VLRF", version: 1 };
 
@@ -59,13 +59,12 @@ impl RefineLayout {
     pub fn read_entry<'a>(
         &self,
         row: usize,
-        read: &dyn Fn(u64, &mut [u8]) -> bool,
+        reader: &dyn SegmentReader,
+        mode: ReadMode,
         buffer: &'a mut Vec<u8>,
     ) -> Option<Entry<'a>> {
         let append = |buffer: &mut Vec<u8>, range: Range<usize>| {
-            let start = buffer.len();
-            buffer.resize(start + range.len(), 0);
-            (range.is_empty() || read(range.start as u64, &mut buffer[start..]))
+            (range.is_empty() || reader.read_ranges(SectionKind::Refine, &[range], mode, buffer))
                 .then_some(buffer.len())
         };
         buffer.clear();

@@ -3,6 +3,9 @@
 //! ```text
 //! | blocks of the cells' centroids | radii | starts | zeros | blocks of each cell | zeros | cell count |
 //! ```
+//!
+//! The *head* is all that precedes the blocks of the cells, about 4% of the section. A node with too
+//! little memory keeps only that, and reads the cells that a search selects.
 
 use std::ops::Range;
 
@@ -11,6 +14,7 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
 use vlake_vector::{BLOCK_ROW_COUNT, Bf16};
 
+use super::segment::MAX_BUILT_CELL_ROW_COUNT;
 use super::{MAX_CELL_ROW_COUNT, seal_section};
 use crate::{Model, SegmentInfo};
 
@@ -59,9 +63,7 @@ impl ScanSection {
         let create_error =
             || Error::corrupt(format!("scan section does not match cluster {}", info.cluster));
         let cell_count = u32::from_le_bytes(*payload.last_chunk().ok_or_else(create_error)?);
-        let radii_start = (cell_count as usize).div_ceil(BLOCK_ROW_COUNT) * block_size;
-        let table_size = (size_of::<Bf16>() + size_of::<CellStart>()) * cell_count as usize;
-        let blocks_start = (radii_start + table_size + size_of::<CellStart>()).next_multiple_of(64);
+        let (radii_start, blocks_start) = locate_parts(cell_count as usize, block_size);
         let max_block_count =
             payload.len().checked_sub(blocks_start).ok_or_else(create_error)? / block_size;
         let section = Self {
@@ -73,6 +75,25 @@ impl ScanSection {
             ordinal: info.ordinal,
         };
         section.is_tiled(max_block_count).then_some(section).ok_or_else(create_error)
+    }
+
+    /// A copy without the blocks of the cells, which a scan then gets from a [`crate::SegmentReader`].
+    pub fn copy_head(&self) -> Self {
+        let bytes = Bytes::copy_from_slice(&self.bytes[..self.blocks_start as usize]);
+        Self { bytes, ..*self }
+    }
+
+    /// An upper bound on the size of [`Self::copy_head`].
+    pub fn estimate_head_size_bytes(model: &Model, info: &SegmentInfo) -> u64 {
+        let row_count = info.row_count as usize;
+        let cell_count =
+            row_count.div_ceil(model.options.cell_row_count) + row_count / MAX_BUILT_CELL_ROW_COUNT;
+        locate_parts(cell_count, model.transform.get_scan_codec().get_block_size_bytes()).1 as u64
+    }
+
+    #[inline]
+    pub(crate) fn is_head_only(&self) -> bool {
+        self.bytes.len() == self.blocks_start as usize
     }
 
     /// One scan code for each cell.
@@ -94,14 +115,27 @@ impl ScanSection {
         &self.bytes[start..].as_chunks().0[..=self.cell_count as usize]
     }
 
-    /// The cell's rows in the refine section, and its blocks.
+    /// The cell's rows in the refine section, and its blocks, which are empty in a head.
     #[inline]
     pub(crate) fn get_cell(&self, index: usize, block_size_bytes: usize) -> (Range<u32>, &[u8]) {
-        let (first_row, first_block) = self.get_start(index);
-        let (row_end, block_end) = self.get_start(index + 1);
-        let blocks = &self.bytes[self.blocks_start as usize..];
-        let blocks = &blocks[first_block * block_size_bytes..block_end * block_size_bytes];
-        (first_row as u32..row_end as u32, blocks)
+        let rows = self.get_start(index).0 as u32..self.get_start(index + 1).0 as u32;
+        (rows, self.bytes.get(self.locate_blocks(index, block_size_bytes)).unwrap_or_default())
+    }
+
+    /// The byte range of the blocks of the cell that starts at `first_row`.
+    pub(crate) fn find_blocks(&self, first_row: u32, block_size_bytes: usize) -> Range<usize> {
+        let starts = &self.get_starts()[1..];
+        let index = starts.partition_point(|&[low, high, ..]| {
+            u32::from(u16::from_le_bytes([low, high])) <= first_row
+        });
+        self.locate_blocks(index, block_size_bytes)
+    }
+
+    #[inline]
+    fn locate_blocks(&self, index: usize, block_size_bytes: usize) -> Range<usize> {
+        let locate =
+            |index| self.blocks_start as usize + self.get_start(index).1 * block_size_bytes;
+        locate(index)..locate(index + 1)
     }
 
     #[inline]
@@ -122,4 +156,11 @@ impl ScanSection {
                 row_count == self.row_count as usize && block_count <= max_block_count
             })
     }
+}
+
+/// The offsets of the radii and of the cells' blocks.
+fn locate_parts(cell_count: usize, block_size_bytes: usize) -> (usize, usize) {
+    let radii_start = cell_count.div_ceil(BLOCK_ROW_COUNT) * block_size_bytes;
+    let table_size = (size_of::<Bf16>() + size_of::<CellStart>()) * cell_count;
+    (radii_start, (radii_start + table_size + size_of::<CellStart>()).next_multiple_of(64))
 }

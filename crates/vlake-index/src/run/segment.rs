@@ -9,7 +9,7 @@ use super::scan_section::Cell;
 use crate::{ClusterId, Entries, Entry, Model, RefineSection, ScanSection};
 
 /// k-means cannot divide identical rows. Their cell is cut, because a search counts cells, not rows.
-const MAX_BUILT_CELL_ROW_COUNT: usize = 128;
+pub(super) const MAX_BUILT_CELL_ROW_COUNT: usize = 128;
 
 /// A row keeps its fine code if one neighbor is within this many times the 8-bit code's error, or
 /// four are within four times that distance.

@@ -4,6 +4,7 @@
 //! executes such a [`Round`], or any part of it, on the node that holds the clusters. Every result
 //! is a function of the set of scanned rows, so an answer does not depend on how rounds were split.
 
+mod cached_cells;
 mod calibration;
 mod frontier;
 mod planner;

@@ -8,12 +8,13 @@ use vlake_vector::{
     prefetch_line, vectorize,
 };
 
+use super::cached_cells::scan_cached_cells;
 use super::planner::CHUNK_SIZE;
 use super::refine::{Refiner, Source};
 use super::round::{OpenedSegment, Round, RoundResult};
 use crate::model::DistanceScale;
 use crate::run::{MAX_CELL_ROW_COUNT, get_centroid_share};
-use crate::{Model, Overlay, RefineSection, ScanSection};
+use crate::{Model, Overlay, RefineSection, ScanSection, SegmentReader};
 
 /// The query's part outside the scan space meets only the little variance that rows have there, so
 /// its squared norm adds this much to a code's error, relative to the part inside.
@@ -49,12 +50,12 @@ pub enum Rows<'a> {
 /// Where a segment's refine section is.
 pub enum Refine<'a> {
     Resident(&'a RefineSection),
-    /// Fills the buffer with verified bytes from an offset in the section, or returns false.
-    Cached(&'a dyn Fn(u64, &mut [u8]) -> bool),
+    /// The reader also supplies the cells if the scan section is only a head.
+    Cached(&'a dyn SegmentReader),
     Absent,
 }
 
-/// The parts whose refine section is needed and was not readable.
+/// The parts with a section that is needed and was not readable.
 #[derive(Debug)]
 pub struct MissingSections {
     pub part_indexes: Vec<usize>,
@@ -162,7 +163,10 @@ impl<'a> Query<'a> {
         let mut start = 0;
         for end in batch_ends.into_iter().rev() {
             hits.clear();
-            self.tables.scan(&jobs[start..end], refiner.get_threshold(), &mut hits);
+            let (jobs, threshold) = (&jobs[start..end], refiner.get_threshold());
+            let mut scan = |jobs: &[ScanJob<'_>]| self.tables.scan(jobs, threshold, &mut hits);
+            scan(jobs);
+            scan_cached_cells(self.model, parts, &sources, jobs, &mut scan)?;
             refiner.refine_hits(&mut hits);
             start = end;
         }

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use vlake_core::{FileId, RowIdRef};
+use vlake_core::{FileId, ReadMode, RowIdRef};
 use vlake_vector::{
     Hits, compute_decoded_dot, compute_decoded_squared_distance, compute_dot,
     compute_squared_distance, prefetch, prefetch_line,
@@ -42,6 +42,8 @@ pub(super) struct Refiner<'a> {
     samples: Vec<Sample>,
     /// The part and bound of each hit whose entry was not readable.
     unreadable_hits: Vec<(usize, f32)>,
+    /// The hits of the current batch whose entries the disk is reading.
+    deferred_hits: Vec<(f32, u32)>,
     decoded_point: Vec<f32>,
 }
 
@@ -63,6 +65,7 @@ impl<'a> Refiner<'a> {
             candidates: Vec::with_capacity(64),
             samples: Vec::with_capacity(128),
             unreadable_hits: Vec::new(),
+            deferred_hits: Vec::new(),
             decoded_point: Vec::new(),
         }
     }
@@ -77,7 +80,7 @@ impl<'a> Refiner<'a> {
     }
 
     /// Works in batches of growing size: each raises the threshold for the rest, and is large enough
-    /// to overlap its cache misses.
+    /// to overlap its cache misses and disk reads.
     pub fn refine_hits(&mut self, hits: &mut Hits) {
         let (mut batch, mut buffer) = (Vec::with_capacity(256), Vec::new());
         let mut batch_size = self.round.candidate_count + EXTRA_HIT_COUNT;
@@ -89,7 +92,12 @@ impl<'a> Refiner<'a> {
             self.prefetch_entries(groups.peek().copied());
             while let Some(group) = groups.next() {
                 self.prefetch_entries(groups.peek().copied());
-                group.iter().for_each(|&(bound, index)| self.refine_hit(bound, index, &mut buffer));
+                for &hit in group {
+                    self.refine_hit(hit, ReadMode::NonBlocking, &mut buffer);
+                }
+            }
+            for hit in std::mem::take(&mut self.deferred_hits) {
+                self.refine_hit(hit, ReadMode::Blocking, &mut buffer);
             }
             hits.retain_at_least(self.get_threshold());
             batch_size *= 4;
@@ -149,7 +157,7 @@ impl<'a> Refiner<'a> {
     }
 
     #[inline]
-    fn refine_hit(&mut self, bound: f32, index: u32, buffer: &mut Vec<u8>) {
+    fn refine_hit(&mut self, (bound, index): (f32, u32), mode: ReadMode, buffer: &mut Vec<u8>) {
         let threshold = self.get_threshold();
         let Some((source, row)) = self.locate_hit(index).filter(|_| bound >= threshold) else {
             return;
@@ -159,10 +167,14 @@ impl<'a> Refiner<'a> {
         let entry = match part.rows {
             Rows::Overlay { overlay, .. } => Some(overlay.get(row)),
             Rows::Segment { refine: Refine::Resident(section), .. } => section.get(row),
-            Rows::Segment { scan, refine: Refine::Cached(read) } => {
-                let dimension = self.query.point.len() as u32;
-                RefineLayout { cluster: probe.cluster, row_count: scan.row_count, dimension }
-                    .read_entry(row, read, buffer)
+            Rows::Segment { scan, refine: Refine::Cached(reader) } => {
+                let (cluster, dimension) = (probe.cluster, self.query.point.len() as u32);
+                let layout = RefineLayout { cluster, row_count: scan.row_count, dimension };
+                let entry = layout.read_entry(row, reader, mode, buffer);
+                if entry.is_none() && mode == ReadMode::NonBlocking {
+                    return self.deferred_hits.push((bound, index));
+                }
+                entry
             }
             Rows::Segment { refine: Refine::Absent, .. } => None,
         };

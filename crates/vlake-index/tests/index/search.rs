@@ -1,5 +1,10 @@
-use vlake_core::{FileId, Metric, Neighbor, RowId, RowIdRef};
-use vlake_index::{Part, Query, Refine, Round, RoundResult, Rows, Search, ShardMap};
+use std::ops::Range;
+
+use vlake_core::{FileId, Metric, Neighbor, ReadMode, RowId, RowIdRef};
+use vlake_index::{
+    Part, Query, Refine, Round, RoundResult, Rows, Search, SectionKind, SegmentInfo, SegmentReader,
+    ShardMap,
+};
 use vlake_vector::{compute_dot_f64, compute_squared_distance_f64};
 use vlake_workload::{Generator, GroundTruth, Stream};
 
@@ -37,15 +42,37 @@ fn parse_number(id: RowIdRef<'_>) -> usize {
     id.parse().unwrap()
 }
 
-fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>) -> RoundResult {
-    let create_reader = |start: u64| {
-        move |offset: u64, buffer: &mut [u8]| {
-            buffer.copy_from_slice(&index.object[(start + offset) as usize..][..buffer.len()]);
-            true
+/// A third of the ranges are not in the page cache.
+struct SlowReader<'a> {
+    object: &'a [u8],
+    info: &'a SegmentInfo,
+}
+
+impl SegmentReader for SlowReader<'_> {
+    fn read_ranges(
+        &self,
+        section: SectionKind,
+        ranges: &[Range<usize>],
+        mode: ReadMode,
+        output: &mut Vec<u8>,
+    ) -> bool {
+        if mode == ReadMode::NonBlocking && (ranges[0].start / 64).is_multiple_of(3) {
+            return false;
         }
-    };
-    let readers: Vec<_> =
-        index.segments.iter().map(|segment| create_reader(segment.info.refine.start)).collect();
+        let start = match section {
+            SectionKind::Scan => self.info.scan.start,
+            SectionKind::Refine => self.info.refine.start,
+        };
+        let bytes = &self.object[start as usize..];
+        ranges.iter().for_each(|range| output.extend_from_slice(&bytes[range.clone()]));
+        true
+    }
+}
+
+fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>) -> RoundResult {
+    let create_reader = |info| SlowReader { object: &index.object, info };
+    let readers: Vec<_> = index.segments.iter().map(|it| create_reader(&it.info)).collect();
+    let heads: Vec<_> = index.segments.iter().map(|segment| segment.scan.copy_head()).collect();
     let mut loaded_parts = Vec::new();
     loop {
         let mut parts = Vec::new();
@@ -57,10 +84,9 @@ fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>
                     Residency::OnDemand if !loaded_parts.contains(&parts.len()) => Refine::Absent,
                     _ => Refine::Resident(&segment.refine),
                 };
-                parts.push(Part {
-                    probe_index,
-                    rows: Rows::Segment { scan: &segment.scan, refine },
-                });
+                let is_head_only = request.residency == Residency::Cached && position % 4 > 0;
+                let scan = if is_head_only { &heads[position] } else { &segment.scan };
+                parts.push(Part { probe_index, rows: Rows::Segment { scan, refine } });
             }
             let overlay = &index.overlays[probe.cluster as usize];
             parts.push(Part {

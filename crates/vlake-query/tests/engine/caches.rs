@@ -192,6 +192,30 @@ async fn disk_cache_supplies_refine_sections_and_survives_a_restart() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn disk_cache_supplies_cells_when_only_the_heads_fit() {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    indexer.node.stop().await;
+    let expected = cluster.search_all(&cluster.writer).await;
+    let unlimited = cluster.start_node("query", Role::Query, |_| {}).await;
+    let usage = unlimited.node.get_query_engine().get_memory_usage();
+    unlimited.node.stop().await;
+    let directory = tempfile::tempdir().unwrap();
+    let disk_cache = DiskCache::open(directory.path(), 1 << 30).unwrap();
+    let node = cluster
+        .start_node("query", Role::Query, |options| {
+            options.disk_cache = Some(disk_cache.clone());
+            options.query.memory_bytes = (2 * usage.routing_bytes + usage.scan_bytes / 2) as usize;
+        })
+        .await;
+    assert!((1..usage.scan_bytes).contains(&node.get_resident_bytes()));
+    assert_eq!(cluster.count_reads(&node).await, 0);
+    assert_eq!(cluster.search_all(&node).await, expected);
+
+    disk_cache.retain_objects(&[]).await;
+    assert_eq!(cluster.search_all(&node).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn damaged_disk_cache_is_replaced_from_the_store() {
     let (mut cluster, indexer) = TestCluster::create_indexed().await;
     indexer.node.stop().await;

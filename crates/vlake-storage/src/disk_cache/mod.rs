@@ -1,39 +1,37 @@
 //! A size-bounded cache of immutable values on a local disk.
 //!
-//! Each value is one file, named after the hash of its key and its size, that holds blocks:
-//!
-//! ```text
-//! | up to 508 bytes of the value | CRC-32, seeded with the key's hash and the block's index |
-//! ```
-//!
-//! Nothing is synced. Every read verifies its blocks, so a torn, stale or misplaced block is a miss.
+//! Each value is one file of checksummed blocks (`file`). Nothing is synced. Every read verifies its
+//! blocks, so a torn, stale or misplaced block is a miss.
+
+mod file;
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::FileExt;
+use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use rustix::process::{Resource, getrlimit};
 use tokio::time::Instant;
-use vlake_core::{Error, Result};
+use vlake_core::{Error, ReadMode, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use self::file::{Entry, ValueFile};
 use crate::run_blocking;
 
 /// The cache removes files only in this subdirectory. A new file layout takes a new name.
 const SUBDIRECTORY: &str = "vlake-blocks-v1";
-const BLOCK_SIZE_BYTES: usize = 512;
-const CHECKSUM_SIZE_BYTES: usize = 4;
-const PAYLOAD_SIZE_BYTES: usize = BLOCK_SIZE_BYTES - CHECKSUM_SIZE_BYTES;
-/// The allocation unit of common file systems.
-const PAGE_SIZE_BYTES: u64 = 4096;
-const IO_BUFFER_SIZE_BYTES: usize = 256 << 10;
+/// Bounds the kernel's memory for open files, which is 1 to 2 KiB for each.
+const MAX_OPEN_FILE_COUNT: u64 = 1 << 18;
+/// A large value is read in pieces of this size, so that none counts as slow.
+const MAX_READ_SIZE_BYTES: usize = 256 << 10;
 /// A healthy SSD reads several times as fast.
 const MIN_SLOW_READ_TIME: Duration = Duration::from_millis(2);
 
@@ -65,6 +63,9 @@ struct Shared {
     index: Mutex<Index>,
     slow_read_micros: AtomicU64,
     injected_delay_micros: AtomicU64,
+    /// The files of recent readers, by the hash of their key: opening one costs several reads.
+    /// Changed only under the lock of `index`, so that no evicted file stays open.
+    open_files: Cache<u128, Arc<OpenFile>>,
     /// Keeps other processes out, which would break the size bound.
     _lock: File,
 }
@@ -77,38 +78,11 @@ struct Index {
     capacity_bytes: u64,
 }
 
-#[derive(Clone, Copy)]
-struct Entry {
-    key_hash: u128,
-    size_bytes: u64,
-}
-
-impl Entry {
-    fn parse_file_name(name: &str) -> Option<Self> {
-        let (key_hash, size_bytes) = name.split_once('-')?;
-        let key_hash = u128::from_str_radix(key_hash, 16).ok()?;
-        Some(Self { key_hash, size_bytes: size_bytes.parse().ok()? })
-    }
-
-    fn get_file_name(self) -> String {
-        format!("{:032x}-{}", self.key_hash, self.size_bytes)
-    }
-
-    fn get_file_size_bytes(self) -> u64 {
-        let block_count = self.size_bytes.div_ceil(PAYLOAD_SIZE_BYTES as u64);
-        self.size_bytes.saturating_add(block_count * CHECKSUM_SIZE_BYTES as u64)
-    }
-
-    fn get_disk_usage_bytes(self) -> u64 {
-        self.get_file_size_bytes().max(1).next_multiple_of(PAGE_SIZE_BYTES)
-    }
-
-    fn compute_checksum(self, block_index: usize, payload: &[u8]) -> [u8; CHECKSUM_SIZE_BYTES] {
-        let seed = (self.key_hash as u32).wrapping_add(block_index as u32);
-        let mut hasher = crc32fast::Hasher::new_with_initial(seed);
-        hasher.update(payload);
-        hasher.finalize().to_le_bytes()
-    }
+struct OpenFile {
+    file: ValueFile,
+    /// Whether a reader has used it since its last promotion in [`Index::sizes`]. Readers set this
+    /// in place of a promotion, which would take the lock.
+    is_used: AtomicBool,
 }
 
 impl DiskCache {
@@ -164,14 +138,29 @@ impl DiskCache {
 
     /// Blocks.
     pub fn read_value(&self, key: &CacheKey) -> Option<Bytes> {
-        let reader = self.open_reader(key)?;
-        let mut value = vec![0; reader.entry.size_bytes as usize];
-        reader.read_at(0, &mut value).then(|| value.into())
+        let entry = self.shared.find(key)?;
+        let (file, size_bytes) = (self.shared.open_file(entry)?, entry.size_bytes as usize);
+        let mut value = Vec::with_capacity(entry.get_disk_usage_bytes() as usize);
+        let is_intact = (0..size_bytes).step_by(MAX_READ_SIZE_BYTES).all(|start| {
+            let range = start..size_bytes.min(start + MAX_READ_SIZE_BYTES);
+            self.shared.read_ranges(&file, &[range], ReadMode::Blocking, &mut value)
+        });
+        is_intact.then(|| value.into())
     }
 
-    /// Blocks. The reader holds a file descriptor, so keep it for one batch of reads only.
-    pub fn open_reader(&self, key: &CacheKey) -> Option<CacheReader> {
-        self.open_entry(self.shared.find(key)?)
+    /// With `NonBlocking`, finds only a value that had a reader recently. The reader holds a file
+    /// descriptor, so keep it for one batch of reads only.
+    pub fn open_reader(&self, key: &CacheKey, mode: ReadMode) -> Option<CacheReader<'_>> {
+        let shared = &*self.shared;
+        let open_file = match shared.open_files.get(&key.0) {
+            None if mode == ReadMode::Blocking => shared.add_open_file(key)?,
+            open_file => open_file?,
+        };
+        // An unconditional store would move the cache line between cores.
+        if !open_file.is_used.load(Ordering::Relaxed) {
+            open_file.is_used.store(true, Ordering::Relaxed);
+        }
+        Some(CacheReader { shared, open_file })
     }
 
     /// Blocks.
@@ -190,14 +179,6 @@ impl DiskCache {
             .retain(|&key_hash| !kept_objects.contains(&CacheKey(key_hash).get_object_hash()));
         let shared = self.shared.clone();
         run_blocking(move || key_hashes.into_iter().for_each(|key_hash| shared.remove(key_hash)))
-    }
-
-    fn open_entry(&self, entry: Entry) -> Option<CacheReader> {
-        let Ok(file) = File::open(self.shared.get_path(entry)) else {
-            self.shared.remove(entry.key_hash);
-            return None;
-        };
-        Some(CacheReader { shared: self.shared.clone(), entry, file })
     }
 }
 
@@ -224,11 +205,21 @@ impl Shared {
             index.sizes.put(entry.key_hash, entry.size_bytes);
             index.used_bytes += entry.get_disk_usage_bytes();
         }
+        // The other half of the descriptors is for connections and the store.
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let open_files = Cache::new((descriptor_limit / 2).min(MAX_OPEN_FILE_COUNT) as usize);
         let (index, (slow_read_micros, injected_delay_micros)) = (index.into(), Default::default());
-        Ok(Self { directory, index, slow_read_micros, injected_delay_micros, _lock: lock })
+        Ok(Self {
+            directory,
+            index,
+            open_files,
+            slow_read_micros,
+            injected_delay_micros,
+            _lock: lock,
+        })
     }
 
-    /// Runs one read system call, after the injected delay.
+    /// Runs one read, after the injected delay.
     fn time_read<T>(&self, read: impl FnOnce() -> T) -> T {
         let started_at = Instant::now();
         let delay_micros = self.injected_delay_micros.load(Ordering::Relaxed);
@@ -251,8 +242,59 @@ impl Shared {
         Some(Entry { key_hash, size_bytes: *self.index.lock().sizes.get(&key_hash)? })
     }
 
+    fn open_file(&self, entry: Entry) -> Option<ValueFile> {
+        let file = ValueFile::open(&self.get_path(entry), entry);
+        file.inspect_err(|_| self.remove(entry.key_hash)).ok()
+    }
+
+    fn add_open_file(&self, key: &CacheKey) -> Option<Arc<OpenFile>> {
+        let file = self.open_file(self.find(key)?)?;
+        file.disable_readahead();
+        let open_file = Arc::new(OpenFile { file, is_used: AtomicBool::new(false) });
+        let index = self.index.lock();
+        if index.sizes.contains(&key.0) {
+            self.open_files.insert(key.0, open_file.clone());
+        }
+        Some(open_file)
+    }
+
+    /// Evicts the value if a blocking read fails.
+    fn read_ranges(
+        &self,
+        file: &ValueFile,
+        ranges: &[Range<usize>],
+        mode: ReadMode,
+        output: &mut Vec<u8>,
+    ) -> bool {
+        if mode == ReadMode::NonBlocking {
+            let is_slow = self.injected_delay_micros.load(Ordering::Relaxed) > 0;
+            return !is_slow && file.read_ranges(ranges, mode, output);
+        }
+        let is_read = self.time_read(|| file.read_ranges(ranges, mode, output));
+        if !is_read {
+            metrics::counter!("vlake_disk_cache_errors_total", "kind" => "read").increment(1);
+            self.remove(file.entry.key_hash);
+        }
+        is_read
+    }
+
+    /// The least recently used value. One that a reader has used gets a second chance.
+    fn select_victim(&self, index: &mut Index) -> Option<u128> {
+        for _ in 0..index.sizes.len() {
+            let key_hash = *index.sizes.peek_lru()?.0;
+            let open_file = self.open_files.peek(&key_hash);
+            if !open_file.is_some_and(|file| file.is_used.swap(false, Ordering::Relaxed)) {
+                break;
+            }
+            index.sizes.promote(&key_hash);
+        }
+        Some(*index.sizes.peek_lru()?.0)
+    }
+
     fn remove(&self, key_hash: u128) {
         let mut index = self.index.lock();
+        // Closed after the lock is released.
+        let _open_file = self.open_files.remove(&key_hash);
         let Some(size_bytes) = index.sizes.pop(&key_hash) else { return };
         let entry = Entry { key_hash, size_bytes };
         index.used_bytes -= entry.get_disk_usage_bytes();
@@ -270,8 +312,10 @@ impl Shared {
                 metrics::gauge!("vlake_disk_cache_bytes").set(index.used_bytes as f64);
                 return true;
             }
-            let victim = index.sizes.peek_lru().filter(|_| size_bytes <= index.capacity_bytes);
-            let Some((&key_hash, _)) = victim else { return false };
+            if size_bytes > index.capacity_bytes {
+                return false;
+            }
+            let Some(key_hash) = self.select_victim(&mut index) else { return false };
             drop(index);
             self.remove(key_hash);
         }
@@ -297,7 +341,7 @@ impl Shared {
             let excess_bytes = (index.used_bytes / 10).max(usage_bytes);
             let target_bytes = index.used_bytes.saturating_sub(excess_bytes);
             while index.used_bytes > target_bytes
-                && let Some((&key_hash, _)) = index.sizes.peek_lru()
+                && let Some(key_hash) = self.select_victim(&mut index)
             {
                 parking_lot::MutexGuard::unlocked(&mut index, || self.remove(key_hash));
             }
@@ -309,60 +353,31 @@ impl Shared {
         // An operator may wipe the directory of a running node.
         fs::create_dir_all(&self.directory)?;
         let file = tempfile::NamedTempFile::new_in(&self.directory)?;
-        let mut writer = BufWriter::with_capacity(IO_BUFFER_SIZE_BYTES, file.as_file());
-        for (block_index, payload) in value.chunks(PAYLOAD_SIZE_BYTES).enumerate() {
-            writer.write_all(payload)?;
-            writer.write_all(&entry.compute_checksum(block_index, payload))?;
-        }
-        writer.into_inner()?;
+        entry.write_blocks(value, file.as_file())?;
         file.persist(self.get_path(entry))?;
         Ok(())
     }
 }
 
 /// One cached value. It stays readable if the value is evicted meanwhile.
-pub struct CacheReader {
-    shared: Arc<Shared>,
-    entry: Entry,
-    file: File,
+pub struct CacheReader<'a> {
+    shared: &'a Shared,
+    open_file: Arc<OpenFile>,
 }
 
-impl CacheReader {
-    /// Fills `output` from `offset` in the value, with one system call for a small range. Blocks.
-    /// Returns false if the range is outside the value or damaged, and then evicts the value.
+impl CacheReader<'_> {
+    /// Appends the bytes of `ranges`, which ascend and do not overlap, to `output`. Ranges that are
+    /// near each other take one system call.
+    ///
+    /// Returns false, with `output` unchanged, if a range is outside the value or damaged. A
+    /// blocking read then evicts the value.
     #[must_use]
-    pub fn read_at(&self, offset: usize, output: &mut [u8]) -> bool {
-        let is_intact = offset.saturating_add(output.len()) as u64 <= self.entry.size_bytes
-            && output.chunks_mut(IO_BUFFER_SIZE_BYTES).enumerate().all(|(index, piece)| {
-                self.read_piece(offset + index * IO_BUFFER_SIZE_BYTES, piece)
-            });
-        if !is_intact {
-            metrics::counter!("vlake_disk_cache_errors_total", "kind" => "read").increment(1);
-            self.shared.remove(self.entry.key_hash);
-        }
-        is_intact
-    }
-
-    fn read_piece(&self, offset: usize, mut output: &mut [u8]) -> bool {
-        let first_block = offset / PAYLOAD_SIZE_BYTES;
-        let end_block = (offset + output.len()).div_ceil(PAYLOAD_SIZE_BYTES);
-        let start = first_block * BLOCK_SIZE_BYTES;
-        let end = (end_block * BLOCK_SIZE_BYTES).min(self.entry.get_file_size_bytes() as usize);
-        let mut blocks = vec![0; end - start];
-        if self.shared.time_read(|| self.file.read_exact_at(&mut blocks, start as u64)).is_err() {
-            return false;
-        }
-        let mut skip_bytes = offset % PAYLOAD_SIZE_BYTES;
-        for (block_index, block) in (first_block..).zip(blocks.chunks(BLOCK_SIZE_BYTES)) {
-            let (payload, checksum) = block.split_at(block.len() - CHECKSUM_SIZE_BYTES);
-            if self.entry.compute_checksum(block_index, payload) != checksum {
-                return false;
-            }
-            let source = &payload[std::mem::take(&mut skip_bytes)..];
-            let (target, remainder) = output.split_at_mut(source.len().min(output.len()));
-            target.copy_from_slice(&source[..target.len()]);
-            output = remainder;
-        }
-        true
+    pub fn read_ranges(
+        &self,
+        ranges: &[Range<usize>],
+        mode: ReadMode,
+        output: &mut Vec<u8>,
+    ) -> bool {
+        self.shared.read_ranges(&self.open_file.file, ranges, mode, output)
     }
 }
