@@ -37,8 +37,9 @@ const ONSET_DELAY_FACTOR: u32 = 2;
 /// New queries wait in the start queue while the runtime's probe is later than this.
 const MAX_IDLE_DELAY: Duration = Duration::from_millis(3);
 
-/// A node counts as overloaded for this long after a refusal.
-pub(crate) const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
+/// A node counts as overloaded for this long after a refusal. It is shorter than the interval between
+/// commits, whose bursts of work would otherwise keep a node below its capacity refusing.
+pub(crate) const OVERLOAD_DURATION: Duration = Duration::from_millis(250);
 
 /// A peer's query has already cost work, so it is refused later than a new one.
 const PEER_DELAY_FACTOR: u32 = 3;

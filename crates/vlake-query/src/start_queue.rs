@@ -21,6 +21,10 @@ const STARTS_PER_THREAD: usize = 2;
 /// burst or a stall is answered.
 const ONSET_DELAY_FACTOR: u32 = 6;
 
+/// A stall inflates the estimated wait. So the first refusal also needs a query that has really
+/// waited this many times the limit.
+const ONSET_WAIT_FACTOR: u32 = 2;
+
 /// The mean interval between starts is a moving average over about this many.
 const INTERVAL_WINDOW_SIZE: u32 = 256;
 
@@ -39,6 +43,8 @@ struct State {
     advanced_at: Instant,
     mean_interval: Duration,
     interval_count: u32,
+    /// Of the last start since the queue was empty.
+    last_wait: Duration,
     overloaded_until: Instant,
 }
 
@@ -61,6 +67,7 @@ impl StartQueue {
                 advanced_at: now,
                 mean_interval: Duration::ZERO,
                 interval_count: 0,
+                last_wait: Duration::ZERO,
                 overloaded_until: now,
             }),
         }
@@ -77,8 +84,13 @@ impl StartQueue {
             return false;
         }
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let factor = if now < state.overloaded_until { 1 } else { ONSET_DELAY_FACTOR };
-        let is_full = state.mean_interval * waiter_count as u32 > self.max_delay * factor;
+        let estimated_wait = state.mean_interval * waiter_count as u32;
+        let is_full = if now < state.overloaded_until {
+            estimated_wait > self.max_delay
+        } else {
+            estimated_wait > self.max_delay * ONSET_DELAY_FACTOR
+                && state.last_wait > self.max_delay * ONSET_WAIT_FACTOR
+        };
         if is_full {
             state.overloaded_until = now + OVERLOAD_DURATION;
         }
@@ -86,8 +98,10 @@ impl StartQueue {
     }
 
     pub async fn wait_for_turn(&self) {
+        let arrived_at = Instant::now();
         if self.waiter_count.fetch_add(1, Ordering::Relaxed) == 0 {
-            self.state.lock().advanced_at = Instant::now();
+            let mut state = self.state.lock();
+            (state.advanced_at, state.last_wait) = (arrived_at, Duration::ZERO);
         }
         let _waiter = Waiter(self);
         let _turn = self.turns.acquire().await;
@@ -98,35 +112,67 @@ impl StartQueue {
         let count = INTERVAL_WINDOW_SIZE.min(state.interval_count + 1);
         state.mean_interval = (state.mean_interval * (count - 1) + interval) / count;
         (state.advanced_at, state.interval_count) = (now, count);
+        state.last_wait = now - arrived_at;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use futures::FutureExt;
+    use futures::future::LocalBoxFuture;
     use tokio::time::advance;
 
     use super::*;
 
+    const MAX_DELAY: Duration = Duration::from_millis(10);
+
+    /// Each millisecond, offers `arrival_count` queries and starts one. Returns the refusals.
+    async fn count_refusals<'a>(
+        queue: &'a StartQueue,
+        waiters: &mut VecDeque<LocalBoxFuture<'a, ()>>,
+        arrival_count: usize,
+        duration_millis: usize,
+    ) -> usize {
+        let mut refused_count = 0;
+        for _ in 0..duration_millis {
+            for _ in 0..arrival_count {
+                if queue.is_full() {
+                    refused_count += 1;
+                } else {
+                    let mut waiter = queue.wait_for_turn().boxed_local();
+                    assert!((&mut waiter).now_or_never().is_none());
+                    waiters.push_back(waiter);
+                }
+            }
+            advance(Duration::from_millis(1)).await;
+            if let Some(waiter) = waiters.pop_front() {
+                waiter.await;
+            }
+        }
+        refused_count
+    }
+
     #[tokio::test(start_paused = true)]
     async fn burst_may_wait_longer_than_a_standing_queue() {
-        let queue = StartQueue::new(1, Duration::from_millis(10));
-        let mut first_waiter = Box::pin(queue.wait_for_turn());
-        assert!((&mut first_waiter).now_or_never().is_none());
-        advance(Duration::from_millis(1)).await;
-        first_waiter.await;
-        let count_admitted = || {
-            let mut waiters = Vec::new();
-            while !queue.is_full() {
-                let mut waiter = Box::pin(queue.wait_for_turn());
-                assert!((&mut waiter).now_or_never().is_none());
-                waiters.push(waiter);
-            }
-            waiters.len()
-        };
-        assert_eq!([count_admitted(), count_admitted()], [61, 11]);
-        assert!(queue.is_empty());
-        advance(OVERLOAD_DURATION).await;
-        assert_eq!(count_admitted(), 61);
+        let (queue, mut waiters) = (StartQueue::new(1, MAX_DELAY), VecDeque::new());
+        for _ in 0..2 {
+            assert_eq!(count_refusals(&queue, &mut waiters, 3, 30).await, 0);
+            assert_eq!(waiters.len(), 60);
+            assert!(count_refusals(&queue, &mut waiters, 3, 200).await > 400);
+            assert_eq!(waiters.len(), 10);
+            count_refusals(&queue, &mut waiters, 0, OVERLOAD_DURATION.as_millis() as usize).await;
+            assert!(queue.is_empty());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn short_stall_causes_no_refusal() {
+        let (queue, mut waiters) = (StartQueue::new(1, MAX_DELAY), VecDeque::new());
+        count_refusals(&queue, &mut waiters, 2, 1).await;
+        advance(MAX_DELAY * 3 / 2).await;
+        count_refusals(&queue, &mut waiters, 0, 1).await;
+        assert_eq!(count_refusals(&queue, &mut waiters, 30, 1).await, 0);
     }
 }

@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use futures::future;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_catalog::{Operation, Snapshot, Table};
 use vlake_core::{Error, ErrorKind, Priority, Result, SnapshotId};
 use vlake_table::Reader;
@@ -21,6 +22,10 @@ use crate::fan_out::ShardOwners;
 use crate::index_view::IndexView;
 use crate::recall_monitor::SampleWindow;
 use crate::uncovered::{self, FileSlot, UncoveredFile};
+
+/// After a swap, the searches in flight have this long before the memory of their generation may go
+/// to the shards of the new one that did not fit beside it.
+const HANDOVER_DELAY: Duration = Duration::from_millis(250);
 
 /// A snapshot with the cached objects that its queries need.
 pub(crate) struct View {
@@ -239,8 +244,18 @@ pub(crate) async fn follow_head(engine: Arc<Engine>, table: Arc<TableState>) {
         table.get_view(&engine, &head);
         let generation = head.get_generation().cloned();
         if generation != planned_generation {
+            let pending_model =
+                table.get_pending_generation().map(|it| it.generation.model.clone());
+            if generation.as_ref().is_some_and(|it| Some(&it.model) == pending_model.as_ref()) {
+                let task_engine = engine.clone();
+                engine.spawn_background(async move {
+                    sleep(HANDOVER_DELAY).await;
+                    task_engine.planner.request_plan();
+                });
+            } else {
+                engine.planner.request_plan();
+            }
             planned_generation = generation;
-            engine.planner.request_plan();
         }
         table.load_head(&engine).await;
         table.release_unused(&engine);

@@ -169,6 +169,28 @@ async fn replaced_generation_is_released() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nodes_with_room_for_less_than_two_generations_hand_their_memory_over() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let head = cluster.get_head().await;
+    let index_bytes = measure_index_bytes(&head);
+    let nodes = cluster.start_query_nodes(8, index_bytes as usize * 3).await;
+    cluster.rebuild_index().await;
+    assert!(nodes.iter().all(|node| node.get_resident_bytes() < index_bytes * 19 / 10));
+    // Any call to a peer would now take time.
+    cluster.network.set_link_hook(|_, _| Some(Duration::from_millis(1)));
+    for (snapshot, delay) in [(Some(head.get_id()), Duration::ZERO), (None, Duration::from_secs(1))]
+    {
+        sleep(delay).await;
+        let started_at = tokio::time::Instant::now();
+        for (node, query) in nodes.iter().cycle().zip(&cluster.queries) {
+            let request = SearchRequest { snapshot, ..SearchRequest::new(query.clone(), K) };
+            assert_eq!(node.node.search(TABLE, request).await.unwrap().stats.storage_read_count, 0);
+        }
+        assert_eq!(started_at.elapsed(), Duration::ZERO, "snapshot {snapshot:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn disk_cache_supplies_refine_sections_and_survives_a_restart() {
     let (mut cluster, indexer) = TestCluster::create_indexed().await;
     indexer.node.stop().await;
