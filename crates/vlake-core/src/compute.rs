@@ -22,7 +22,7 @@ const FALLBACK_DURATION: Duration = Duration::from_secs(5);
 pub enum Priority {
     /// A client waits for the result, or index lag depends on it.
     Foreground,
-    /// Training and brute force. The operating system prefers other threads.
+    /// Loading, calibration and training. The operating system prefers other threads.
     Background,
 }
 
@@ -85,20 +85,17 @@ impl Compute {
         unwrap_outcome(receiver.await)
     }
 
-    /// As [`Self::run_when_idle`], and also returns the job's CPU time. On a busy machine its elapsed
-    /// time is ten times that. Work that runs in the calling task counts as zero.
-    pub async fn run_timed_when_idle<T: Send + 'static>(
+    /// Makes `job` also return its CPU time. On a busy machine a background job's elapsed time is ten
+    /// times that. Work that runs in the calling task counts as zero.
+    pub fn add_timer<T, Job: FnOnce() -> T>(
         &self,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> (T, Duration) {
-        if self.pools.is_none() {
-            return (job(), Duration::ZERO);
+        job: Job,
+    ) -> impl FnOnce() -> (T, Duration) + use<T, Job> {
+        let read_time = if self.pools.is_some() { read_thread_cpu_time } else { Duration::default };
+        move || {
+            let start = read_time();
+            (job(), read_time() - start)
         }
-        let timed_job = || {
-            let start = read_thread_cpu_time();
-            (job(), read_thread_cpu_time() - start)
-        };
-        self.run_when_idle(timed_job).await
     }
 
     /// Runs a job of milliseconds on a core that no other thread of any process needs. If there is
@@ -190,16 +187,15 @@ mod tests {
         std::thread::current().name().unwrap_or_default().to_owned()
     }
 
-    #[tokio::test]
-    async fn timed_job_reports_its_own_cpu_time() {
+    #[test]
+    fn timed_job_reports_its_own_cpu_time() {
         const DURATION: Duration = Duration::from_millis(5);
         let spin = || {
             let end = read_thread_cpu_time() + DURATION;
             while read_thread_cpu_time() < end {}
         };
-        let compute = Compute::with_threads(1);
-        assert!(compute.run_timed_when_idle(spin).await.1 >= DURATION);
-        assert_eq!(Compute::inline().run_timed_when_idle(spin).await.1, Duration::ZERO);
+        assert!(Compute::with_threads(1).add_timer(spin)().1 >= DURATION);
+        assert_eq!(Compute::inline().add_timer(spin)().1, Duration::ZERO);
     }
 
     #[tokio::test]

@@ -8,12 +8,15 @@
 //! delay of the pool, or of the runtime in spite of that, refuses queries and then peers' requests.
 //! One stall also delays a probe, but the node then catches up by itself. So those refusals begin
 //! only when two probes in a row are very late, and from then on hold the delay at its limit.
+//!
+//! A third probe passes through the queue for read buffers. While that is long, the store or the
+//! disk is the bottleneck, and only a few queries are in flight.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::future;
+use futures::{FutureExt, future};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use vlake_core::{Error, ErrorKind, Priority, Result};
@@ -43,6 +46,10 @@ pub(crate) const OVERLOAD_DURATION: Duration = Duration::from_millis(250);
 
 /// A peer's query has already cost work, so it is refused later than a new one.
 const PEER_DELAY_FACTOR: u32 = 3;
+
+/// Reads queue for buffers if the probe waits this long, and then this many queries may run.
+const MAX_READ_QUEUE_DELAY: Duration = Duration::from_millis(100);
+const MAX_COLD_QUERY_COUNT: usize = 64;
 
 /// Times are in microseconds since `started_at`.
 struct DelayProbe {
@@ -78,11 +85,10 @@ impl DelayProbe {
         }
     }
 
-    fn is_lagging(&self) -> bool {
+    fn is_later_than(&self, max_delay: Duration) -> bool {
         let now = convert_to_micros(self.started_at.elapsed());
         let delay = now.saturating_sub(self.due_micros.load(Ordering::Relaxed));
-        delay.max(self.previous_delay_micros.load(Ordering::Relaxed))
-            > convert_to_micros(MAX_IDLE_DELAY)
+        delay.max(self.previous_delay_micros.load(Ordering::Relaxed)) > convert_to_micros(max_delay)
     }
 
     fn detect_overload(&self, max_delay: Duration) -> bool {
@@ -125,6 +131,7 @@ pub(crate) struct Admission {
     max_concurrent_query_count: usize,
     runtime_probe: DelayProbe,
     pool_probe: DelayProbe,
+    read_probe: DelayProbe,
     start_queue: StartQueue,
     running_count: AtomicUsize,
     refusals: metrics::Counter,
@@ -145,6 +152,7 @@ impl Admission {
             max_concurrent_query_count: options.max_concurrent_query_count,
             runtime_probe: DelayProbe::new(),
             pool_probe: DelayProbe::new(),
+            read_probe: DelayProbe::new(),
             start_queue: StartQueue::new(thread_count, options.max_queue_delay),
             running_count: AtomicUsize::new(0),
             refusals: metrics::counter!("vlake_query_refusals_total"),
@@ -153,8 +161,15 @@ impl Admission {
 
     pub fn check_capacity(&self) -> Result<()> {
         let max_count = self.max_concurrent_query_count;
-        if self.running_count.load(Ordering::Relaxed) >= max_count {
+        let running_count = self.get_running_count();
+        if running_count >= max_count {
             return Err(self.create_refusal(format!("node already runs {max_count} searches")));
+        }
+        if running_count >= MAX_COLD_QUERY_COUNT
+            && self.read_probe.is_later_than(MAX_READ_QUEUE_DELAY)
+        {
+            let message = format!("searches wait longer than {MAX_READ_QUEUE_DELAY:?} to read");
+            return Err(self.create_refusal(message));
         }
         let max_delay = self.max_queue_delay;
         if self.start_queue.is_full()
@@ -171,7 +186,8 @@ impl Admission {
         self.running_count.fetch_add(1, Ordering::Relaxed);
         let permit = Permit(self);
         self.runtime_probe.record_arrival();
-        if self.runtime_probe.is_lagging() || self.has_backlog() {
+        self.read_probe.record_arrival();
+        if self.runtime_probe.is_later_than(MAX_IDLE_DELAY) || self.has_backlog() {
             self.start_queue.wait_for_turn().await;
         }
         Ok(permit)
@@ -211,9 +227,11 @@ impl Admission {
 }
 
 pub(crate) async fn run_delay_probes(engine: Arc<Engine>) {
-    let Admission { runtime_probe, pool_probe, .. } = &engine.admission;
+    let Admission { runtime_probe, pool_probe, read_probe, .. } = &engine.admission;
     let pass_pool = || engine.environment.compute().run(Priority::Foreground, || ());
-    future::join(runtime_probe.run(|| future::ready(())), pool_probe.run(pass_pool)).await;
+    let pass_reads = || engine.read_budget.reserve(Priority::Foreground, 1).map(drop);
+    let runtime_probe = runtime_probe.run(|| future::ready(()));
+    future::join3(runtime_probe, pool_probe.run(pass_pool), read_probe.run(pass_reads)).await;
 }
 
 #[cfg(test)]

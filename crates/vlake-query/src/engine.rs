@@ -331,7 +331,12 @@ impl<'a> Context<'a> {
             self.engine.admission.record_pool_job();
             return compute.run(self.priority, job).await;
         }
-        let (output, cpu_time) = compute.run_timed_when_idle(job).await;
+        // A saturated node has no idle core, and a job that an idle thread has begun cannot move.
+        let job = compute.add_timer(job);
+        let (output, cpu_time) = match self.engine.admission.has_backlog() {
+            true => compute.run(Priority::Background, job).await,
+            false => compute.run_when_idle(job).await,
+        };
         self.cpu_nanos.fetch_add(cpu_time.as_nanos() as u64, Ordering::Relaxed);
         output
     }

@@ -82,3 +82,24 @@ async fn searches_above_the_concurrency_limit_are_refused() {
     assert_eq!(kinds, vec![ErrorKind::Overloaded; cluster.queries.len() - 20]);
     node.search(&cluster.queries[0]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn searches_that_would_queue_for_cold_reads_are_refused() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let node = &cluster.start_query_nodes(1, 1 << 20).await[0];
+    node.store.set_latency(Some(LatencyProfile::S3));
+    let (cluster, started_at) = (&cluster, Instant::now());
+    // Each result's columns take a read.
+    let search = async |index: usize| {
+        sleep(Duration::from_millis(10) * index as u32).await;
+        let query = cluster.queries[index % cluster.queries.len()].clone();
+        let request =
+            SearchRequest { columns: vec!["title".into()], ..SearchRequest::new(query, 1) };
+        node.node.search(TABLE, request).await.map_err(|error| error.kind())
+    };
+    let results = future::join_all((0..1000).map(search)).await;
+    let errors: Vec<_> = results.into_iter().filter_map(Result::err).collect();
+    assert!(errors.iter().all(|kind| *kind == ErrorKind::Overloaded), "{errors:?}");
+    assert!((100..800).contains(&errors.len()), "{} refusals", errors.len());
+    assert!(started_at.elapsed() < Duration::from_secs(13), "{:?}", started_at.elapsed());
+}
