@@ -15,6 +15,9 @@ use crate::{Snapshot, files};
 /// The number of entries that a node asks for at once when it has found that it is behind.
 pub(crate) const READ_AHEAD_COUNT: u64 = 3;
 
+/// Searches in flight name the last few snapshots, so they stay in memory whatever their size.
+const MIN_RECENT_SNAPSHOT_COUNT: usize = 4;
+
 #[derive(Clone, Default)]
 pub(crate) struct Head {
     /// 0 until the first entry is read.
@@ -26,8 +29,23 @@ pub(crate) struct Head {
 #[derive(Default)]
 struct History {
     head: Head,
-    /// Consecutive snapshots up to the head, each with the entry that made it.
-    recent: VecDeque<(Snapshot, Entry)>,
+    /// Consecutive snapshots up to the head.
+    recent: VecDeque<RecentSnapshot>,
+}
+
+struct RecentSnapshot {
+    snapshot: Snapshot,
+    /// The entry that made it.
+    entry: Entry,
+    /// The memory of the previous snapshot's tombstones that this one does not share.
+    replaced_size_bytes: usize,
+}
+
+impl History {
+    /// The memory of tombstones that only the snapshots before the head hold.
+    fn measure_replaced_bytes(&self) -> usize {
+        self.recent.iter().skip(1).map(|recent| recent.replaced_size_bytes).sum()
+    }
 }
 
 pub(crate) struct HeadCache {
@@ -68,24 +86,34 @@ impl HeadCache {
 
     pub fn find_recent(&self, id: SnapshotId) -> Option<Snapshot> {
         let history = self.history.read();
-        let index = id.checked_sub(history.recent.front()?.0.get_id())?;
-        Some(history.recent.get(index as usize)?.0.clone())
+        let index = id.checked_sub(history.recent.front()?.snapshot.get_id())?;
+        Some(history.recent.get(index as usize)?.snapshot.clone())
+    }
+
+    /// The memory that the tombstones of the head and of the recent snapshots take.
+    pub fn measure_tombstone_bytes(&self) -> usize {
+        let history = self.history.read();
+        let head = history.head.snapshot.as_ref();
+        head.map_or(0, Snapshot::get_tombstone_size_bytes) + history.measure_replaced_bytes()
     }
 
     /// The head's id and the entries after `after`, as far as they are in memory.
     pub fn list_entries(&self, after: SnapshotId) -> (SnapshotId, Vec<Entry>) {
         let history = self.history.read();
-        let entries = history.recent.iter().map(|(_, entry)| entry);
+        let entries = history.recent.iter().map(|recent| &recent.entry);
         (history.head.id, entries.filter(|entry| entry.snapshot > after).cloned().collect())
     }
 
     /// Makes the durable snapshot `id` the head, unless a newer one is.
     pub fn install(&self, id: SnapshotId, state: Option<State>, entry: Option<Entry>) {
         let objects = &self.log.objects;
+        let mut replaced_size_bytes = 0;
         if let Some((previous, next)) = self.get().snapshot.zip(state.as_ref())
             && previous.get_uuid() == next.identity.uuid
         {
             files::cache_sealed_paths(objects, previous.get_state(), next);
+            replaced_size_bytes =
+                previous.get_state().tombstones.measure_replaced_bytes(&next.tombstones);
         }
         let snapshot = state.map(|state| Snapshot::new(state, objects.clone()));
         let mut history = self.history.write();
@@ -95,8 +123,15 @@ impl HeadCache {
         let is_consecutive = id == history.head.id + 1 && snapshot.is_some() && entry.is_some();
         let kept_count = if is_consecutive { objects.options.recent_snapshot_count } else { 0 };
         let evicted_count = history.recent.len().saturating_sub(kept_count);
-        let evicted: Vec<_> = history.recent.drain(..evicted_count).collect();
-        history.recent.extend(snapshot.clone().zip(entry));
+        let mut evicted: Vec<_> = history.recent.drain(..evicted_count).collect();
+        let create_recent =
+            |(snapshot, entry)| RecentSnapshot { snapshot, entry, replaced_size_bytes };
+        history.recent.extend(snapshot.clone().zip(entry).map(create_recent));
+        while history.recent.len() > MIN_RECENT_SNAPSHOT_COUNT
+            && history.measure_replaced_bytes() > objects.options.cache_size_bytes
+        {
+            evicted.extend(history.recent.pop_front());
+        }
         history.head = Head { id, snapshot: snapshot.clone() };
         self.watch.send_replace(snapshot);
         self.id_watch.send_replace(id);

@@ -304,6 +304,9 @@ impl Log {
         while let Some(loaded) = entries.try_next().await? {
             state = self.replay(state, &loaded).await?;
         }
+        let tombstones = state.tombstones.clone();
+        let is_large = tombstones.count_ids() > MAX_INLINE_TOMBSTONE_COUNT;
+        self.objects.run_job(is_large, move || tombstones.build_tables()).await;
         Ok(state)
     }
 }

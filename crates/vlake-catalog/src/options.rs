@@ -6,7 +6,8 @@ use std::time::Duration;
 pub struct CatalogOptions {
     /// The capacity of the cache of checkpoint chunks, deletion vectors and side objects.
     pub cache_size_bytes: usize,
-    /// The number of snapshots before the head that stay in memory.
+    /// The number of snapshots before the head that stay in memory. Fewer do while the tombstones
+    /// that only they hold exceed `cache_size_bytes`.
     pub recent_snapshot_count: usize,
 
     /// The number of log entries between checkpoints.

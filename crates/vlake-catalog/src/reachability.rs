@@ -12,6 +12,7 @@ use crate::files::FileChunk;
 use crate::log::Log;
 use crate::paths::Scope;
 use crate::state::{ObjectUse, State};
+use crate::tombstones::Tombstones;
 use crate::{DataFile, Snapshot};
 
 /// File chunks are large, so few are read at a time.
@@ -29,7 +30,7 @@ pub(crate) enum Extent {
 pub(crate) struct Reachability {
     log: Log,
     head: Snapshot,
-    /// The last state that was replayed.
+    /// The last state that was replayed, without its tombstones.
     horizon: State,
     /// What the snapshots from `oldest_snapshot` to the horizon reference, and what their replay
     /// reads, with the recorded sizes. Data files and file indexes are not in it.
@@ -47,14 +48,14 @@ impl Reachability {
     pub async fn compute(log: &Log, head: &Snapshot, extent: Extent) -> Result<Self> {
         let oldest = head.get_oldest_snapshot();
         let start = log.load_start(oldest, None).await?;
-        let mut state =
-            start.ok_or_else(|| Error::corrupt(format!("{oldest} is not a snapshot")))?;
+        let start = start.ok_or_else(|| Error::corrupt(format!("{oldest} is not a snapshot")))?;
+        let mut state = drop_tombstones(start);
         let mut needed: Vec<ObjectUse> = state.checkpoint.root.iter().map(Into::into).collect();
 
         let mut expired = state.list_objects();
         let mut entries = log.stream_entries(state.id + 1..=oldest);
         while let Some(loaded) = entries.try_next().await? {
-            state = log.replay(state, &loaded).await?;
+            state = drop_tombstones(log.replay(state, &loaded).await?);
             expired.extend(loaded.commands.iter().flat_map(Command::list_objects));
             needed.extend(loaded.commands.iter().flat_map(|it| &it.side_object).map(Into::into));
         }
@@ -65,7 +66,7 @@ impl Reachability {
         while (extent == Extent::Head || state.watermarks.fence < oldest)
             && let Some(loaded) = entries.try_next().await?
         {
-            state = log.replay(state, &loaded).await?;
+            state = drop_tombstones(log.replay(state, &loaded).await?);
             needed.extend(loaded.commands.iter().flat_map(Command::list_objects));
         }
         Ok(Self {
@@ -126,4 +127,9 @@ impl Reachability {
         }
         objects
     }
+}
+
+/// Tombstones reference no object and reject no change, and a second copy of them may not fit.
+fn drop_tombstones(state: State) -> State {
+    State { tombstones: Tombstones::default(), ..state }
 }

@@ -111,6 +111,11 @@ impl Table {
         self.inner.head.watch.subscribe()
     }
 
+    /// The memory that the tombstones of the head and of the snapshots just before it take.
+    pub fn measure_tombstone_bytes(&self) -> usize {
+        self.inner.head.measure_tombstone_bytes()
+    }
+
     /// Fails with `SnapshotNotFound` or `SnapshotExpired`. Probes only if `id` is above the cached
     /// head, so a caller that must see a recent expiry calls [`Self::get_fresh_head`] first.
     pub async fn get_snapshot(&self, id: SnapshotId) -> Result<Snapshot> {

@@ -4,7 +4,7 @@
 //! A commit rebuilds only the small ones, and a lookup of a live id touches one cache line of each.
 
 use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
@@ -33,30 +33,51 @@ pub(crate) struct Tombstones {
 struct Layer {
     batches: Vec<TombstoneBatch>,
     id_count: usize,
-    size_bytes: usize,
-    /// For each distinct id, the index of its last batch and its index in that batch.
-    positions: HashTable<(u32, u32)>,
+    batch_size_bytes: usize,
+    /// For each distinct id, the index of its last batch and its index in that batch. A decoded
+    /// layer has none at first, because GC decodes checkpoints and looks up no id.
+    positions: OnceLock<HashTable<(u32, u32)>>,
 }
 
 impl Layer {
     fn new(batches: Vec<TombstoneBatch>) -> Self {
+        let layer = Self::without_table(batches);
+        layer.get_positions();
+        layer
+    }
+
+    fn without_table(batches: Vec<TombstoneBatch>) -> Self {
         let id_count = batches.iter().map(|batch| batch.ids.len()).sum();
-        let mut positions = HashTable::with_capacity(id_count);
-        let get_id = |position: &(u32, u32)| get_id_at(&batches, position);
-        for (batch, batch_index) in batches.iter().zip(0..) {
-            for (id, id_index) in batch.ids.iter().map(RowIdRef::from).zip(0..) {
-                positions
-                    .entry(hash_id(id), |other| get_id(other) == id, |other| hash_id(get_id(other)))
-                    .insert((batch_index, id_index));
+        let batch_size_bytes = batches.iter().map(measure_batch).sum();
+        Self { batches, id_count, batch_size_bytes, positions: OnceLock::new() }
+    }
+
+    fn get_positions(&self) -> &HashTable<(u32, u32)> {
+        self.positions.get_or_init(|| {
+            let mut positions = HashTable::with_capacity(self.id_count);
+            let get_id = |position: &(u32, u32)| get_id_at(&self.batches, position);
+            for (batch, batch_index) in self.batches.iter().zip(0..) {
+                for (id, id_index) in batch.ids.iter().map(RowIdRef::from).zip(0..) {
+                    positions
+                        .entry(
+                            hash_id(id),
+                            |other| get_id(other) == id,
+                            |other| hash_id(get_id(other)),
+                        )
+                        .insert((batch_index, id_index));
+                }
             }
-        }
-        let size_bytes =
-            positions.allocation_size() + batches.iter().map(measure_batch).sum::<usize>();
-        Self { batches, id_count, size_bytes, positions }
+            positions
+        })
+    }
+
+    fn get_table_size_bytes(&self) -> usize {
+        self.positions.get().map_or(0, HashTable::allocation_size)
     }
 
     fn find_file_id_end(&self, hash: u64, id: RowIdRef<'_>) -> Option<FileId> {
-        let position = self.positions.find(hash, |other| get_id_at(&self.batches, other) == id)?;
+        let position =
+            self.get_positions().find(hash, |other| get_id_at(&self.batches, other) == id)?;
         Some(self.batches[position.0 as usize].file_id_end)
     }
 }
@@ -91,7 +112,25 @@ impl Tombstones {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.layers.iter().map(|layer| layer.size_bytes).sum()
+        self.layers.iter().map(|layer| layer.batch_size_bytes + layer.get_table_size_bytes()).sum()
+    }
+
+    /// The memory that `self` holds and `next`, the tombstones of a later snapshot, does not share.
+    pub fn measure_replaced_bytes(&self, next: &Self) -> usize {
+        let is_replaced =
+            |layer: &&Arc<Layer>| !next.layers.iter().any(|it| Arc::ptr_eq(it, layer));
+        let tables =
+            self.layers.iter().filter(is_replaced).map(|layer| layer.get_table_size_bytes());
+        let kept_snapshot = next.iterate_batches().next().map_or(SnapshotId::MAX, |it| it.snapshot);
+        let retired = self.iterate_batches().take_while(|batch| batch.snapshot < kept_snapshot);
+        tables.chain(retired.map(measure_batch)).sum()
+    }
+
+    /// Spares the first lookup after decoding the time for this.
+    pub fn build_tables(&self) {
+        for layer in &self.layers {
+            layer.get_positions();
+        }
     }
 
     pub fn iterate_batches(&self) -> impl Iterator<Item = &TombstoneBatch> {
@@ -133,7 +172,7 @@ impl Tombstones {
 
 impl From<Vec<TombstoneBatch>> for Tombstones {
     fn from(batches: Vec<TombstoneBatch>) -> Self {
-        let layer = (!batches.is_empty()).then(|| Arc::new(Layer::new(batches)));
+        let layer = (!batches.is_empty()).then(|| Arc::new(Layer::without_table(batches)));
         Self { layers: layer.into_iter().collect() }
     }
 }

@@ -127,8 +127,11 @@ async fn count_held_memory(context: Arc<Context>) {
                 head.get_generation().map_or(0, |current| current.model.size_bytes);
             // A rebuild adds a model of up to twice the size.
             let model_count = if head.get_build().is_some() { 3 } else { 1 };
-            // A commit can rebuild the tombstones' hash table, which is half of their size.
-            head.get_tombstone_size_bytes() / 2 * 3 + model_count * model_size_bytes as usize
+            // A commit can rebuild the tombstones' hash table, and GC can decode their ids again.
+            // Each is half of their size.
+            context.table.measure_tombstone_bytes()
+                + head.get_tombstone_size_bytes() / 2
+                + model_count * model_size_bytes as usize
         });
         let _held = context.node.background.hold_memory(size_bytes);
         changes.wait_for_change().await;

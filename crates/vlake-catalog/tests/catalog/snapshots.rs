@@ -204,3 +204,22 @@ async fn damaged_path_tables_and_file_chunks_are_restored_by_verify() {
         assert_eq!(cold.get_head().await.get_files(0..60).await.unwrap(), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn recent_snapshots_hold_a_bounded_size_of_replaced_tombstones() {
+    let mut sizes = Vec::new();
+    for cache_size_bytes in [1 << 30, 100 << 10] {
+        let options = CatalogOptions { cache_size_bytes, ..CatalogOptions::default() };
+        let node = Fixture::with_options(0, options, RETENTION).await.start_node().await;
+        node.append(&[-1]).await;
+        for start in (0..60_000).step_by(1000) {
+            node.delete(&Vec::from_iter(start..start + 1000)).await;
+        }
+        for _ in 0..4 {
+            node.append(&[-1]).await;
+        }
+        let head_size_bytes = node.get_head().await.get_tombstone_size_bytes();
+        sizes.push(node.table.measure_tombstone_bytes() - head_size_bytes);
+    }
+    assert!(sizes[0] > 4 << 20 && sizes[1] <= 100 << 10, "{sizes:?}");
+}
