@@ -88,15 +88,20 @@ fn is_fold_due(
     let can_retire =
         !generation.deltas.is_empty() || head.get_covered_end() == head.get_next_file_id();
     let has_many_tombstones = head.get_tombstone_count() as u64
-        >= threshold.min(options.max_tombstone_count)
+        >= compute_fold_tombstone_count(options, base_row_count)
         || head.get_tombstone_size_bytes() >= options.memory_bytes / TOMBSTONE_MEMORY_DIVISOR;
     let has_old_tombstone = tombstone_age >= compute_max_tombstone_age(options, base_row_count);
     delta_row_count >= threshold || (can_retire && (has_many_tombstones || has_old_tombstone))
 }
 
-/// The number of delta rows or tombstones that begins a fold round.
+/// The number of delta rows that begins a fold round.
 pub fn compute_fold_row_count(options: &IndexerOptions, base_row_count: u64) -> u64 {
     ((options.fold_ratio * base_row_count as f64) as u64).max(options.min_fold_row_count)
+}
+
+/// The number of tombstones that begins a fold round, unless they exceed their share of the memory.
+fn compute_fold_tombstone_count(options: &IndexerOptions, base_row_count: u64) -> u64 {
+    compute_fold_row_count(options, base_row_count).min(options.max_tombstone_count)
 }
 
 /// A round rewrites the whole index, so a few old tombstones must not begin one often.
@@ -174,4 +179,25 @@ async fn fold_shard(context: Arc<Context>, round: FoldRound, shard: usize) -> Re
         deletion_vectors,
     };
     context.commit(operation).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The bounds that docs/performance/build.md states for the default options.
+    #[test]
+    fn entries_written_for_deletes_are_bounded_at_any_size() {
+        let options = IndexerOptions::default();
+        for row_count in (4..=10).flat_map(|exponent| [1, 3].map(|it| it * 10u64.pow(exponent))) {
+            let entry_count = row_count as f64;
+            let tombstone_count = compute_fold_tombstone_count(&options, row_count) as f64;
+            assert!(
+                entry_count / tombstone_count <= f64::max(12.5, entry_count / 2e6),
+                "{row_count}"
+            );
+            let day_count = compute_max_tombstone_age(&options, row_count).as_secs_f64() / 86_400.0;
+            assert!((entry_count / day_count).round() <= 16e6, "{row_count}");
+        }
+    }
 }

@@ -69,6 +69,33 @@ async fn folds_absorb_deltas_and_retire_tombstones() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn folds_that_deletes_begin_write_a_bounded_number_of_entries_for_each() {
+    // With a limit of 100 tombstones, 4,000 rows stand for a table of 80 million.
+    for (max_tombstone_count, max_entry_count) in [(2_000_000, 12.5), (100, 40.0)] {
+        let mut harness = Harness::new(7).await;
+        harness.append(4000).await;
+        let max_tombstone_age = IndexerOptions::default().max_tombstone_age;
+        let options =
+            IndexerOptions { max_tombstone_count, max_tombstone_age, ..create_manual_options() };
+        let _node = harness.start_node(options).await;
+        harness.wait_for_generation(1).await;
+        let (mut bases, mut entry_count) = (harness.get_generation().bases.clone(), 0);
+        for start in (0..2000).step_by(10) {
+            harness.delete(start..start + 10).await;
+            sleep(Duration::from_secs(1)).await;
+            let generation = harness.get_generation();
+            assert!(generation.fold_round.is_none());
+            if generation.bases != bases {
+                entry_count += generation.count_base_rows();
+                bases = generation.bases.clone();
+            }
+        }
+        let mean_count = entry_count as f64 / 2000.0;
+        assert!((max_entry_count / 2.0..=max_entry_count).contains(&mean_count), "{mean_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn single_tombstone_is_folded_only_when_old() {
     let mut harness = Harness::new(4).await;
     harness.append(1000).await;
