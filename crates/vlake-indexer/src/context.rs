@@ -39,6 +39,11 @@ impl NodeContext {
         self.background.get_task_memory().get_max_fan_in(self.options.block_size_bytes)
     }
 
+    pub fn count_index_nodes(&self) -> usize {
+        let view = self.cluster.get_view();
+        view.members.iter().filter(|member| member.roles.contains(&Role::Index)).count()
+    }
+
     /// The lane for work that reads `input_size_bytes`.
     pub fn select_lane(&self, input_size_bytes: u64) -> &Lane {
         let is_small =

@@ -14,6 +14,8 @@ use vlake_storage::Store;
 const MIN_TASK_SIZE_BYTES: usize = 56 << 20;
 /// Above this size a task is no faster, and a crash loses more work.
 const MAX_TASK_SIZE_BYTES: usize = 1 << 30;
+/// Verifying and parsing this many bytes takes about 50 µs.
+const MAX_INLINE_SIZE_BYTES: usize = 512 << 10;
 /// Store requests that one task keeps in flight.
 pub const REQUEST_CONCURRENCY: usize = 32;
 /// A merge holds one read in flight and one that it is consuming, for each of its inputs.
@@ -180,6 +182,16 @@ impl Resources {
             return self.compute_long(function).await;
         }
         self.environment.compute().run_when_idle(self.attach_reservation(function)).await
+    }
+
+    /// For a job that passes once over `size_bytes`. A short one runs in the calling task, because a
+    /// change of threads would cost more.
+    pub async fn compute_unless_small<T: Send + 'static>(
+        self: &Arc<Self>,
+        size_bytes: usize,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if size_bytes <= MAX_INLINE_SIZE_BYTES { function() } else { self.compute(function).await }
     }
 
     /// For a job that would take minutes if it began on an idle core and then lost it.

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_catalog::{Build, TableSettings};
-use vlake_cluster::Role;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, IdType, Result};
 use vlake_vector::DIMENSION_ALIGNMENT;
@@ -39,12 +38,9 @@ impl Parameters {
         let buffer_size_bytes = node.background.get_task_memory().get_buffer_size_bytes();
         let options = node.options.build.clone();
 
-        let view = node.cluster.get_view();
-        let is_alone =
-            view.members.iter().filter(|member| member.roles.contains(&Role::Index)).count() <= 1;
         let thread_count = node.environment.compute().get_thread_count() as u64;
         let mut max_local_size_bytes = 0;
-        if is_alone && node.options.max_rebuild_row_rate.is_none() {
+        if node.count_index_nodes() <= 1 && node.options.max_rebuild_row_rate.is_none() {
             let capacity_bytes = node.spill_budget.get_capacity_bytes() as u64;
             max_local_size_bytes =
                 capacity_bytes.min(thread_count * options.local_spill_size_bytes);

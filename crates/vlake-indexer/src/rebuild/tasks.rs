@@ -34,9 +34,11 @@ use crate::resources::{REQUEST_CONCURRENCY, Resources};
 pub(super) const MARKER_FORMAT: Format =
     Format { name: "task marker", magic: *b"VLTM", version: 1 };
 const MARKER_EXTENSION: &str = "done";
-/// A node that waits for others lists the step at intervals that double between these bounds.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A node that waits for others lists the step at intervals that grow between these bounds.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A node begins the next step late by up to this factor, less 1, of the time that it waited.
+const POLL_GROWTH_FACTOR: f64 = 1.2;
 
 pub(super) struct Step {
     pub name: String,
@@ -136,7 +138,7 @@ impl<'a, T: Output> StepRunner<'a, T> {
         let mut next_start = Instant::now();
         self.fill_queue();
         while self.done_count < self.step.task_count {
-            if self.queue.is_empty() || running.len() >= node.background.get_task_concurrency() {
+            if self.queue.is_empty() || running.len() >= self.compute_concurrency() {
                 reservation = None;
             } else if reservation.is_none() {
                 let (start, spill_store) = (next_start, self.rebuild.spill_store.clone());
@@ -150,8 +152,10 @@ impl<'a, T: Output> StepRunner<'a, T> {
             tokio::select! {
                 biased;
                 Some((index, outcome)) = running.next() => {
+                    // A lost claim shows that the queue is out of date.
+                    let is_claim_lost = matches!(outcome, Ok(None));
                     self.record_outcome(index, outcome)?;
-                    if self.queue.is_empty() {
+                    if self.queue.is_empty() || is_claim_lost {
                         poll_interval = MIN_POLL_INTERVAL;
                         next_poll = next_poll.min(Instant::now() + poll_interval);
                     }
@@ -160,8 +164,10 @@ impl<'a, T: Output> StepRunner<'a, T> {
                     let started_at = Instant::now();
                     self.read_states().await?;
                     let has_queue = !self.queue.is_empty();
-                    poll_interval = if has_queue { MAX_POLL_INTERVAL } else { 2 * poll_interval };
-                    poll_interval = poll_interval.min(MAX_POLL_INTERVAL);
+                    poll_interval = match has_queue {
+                        true => MAX_POLL_INTERVAL,
+                        false => poll_interval.mul_f64(POLL_GROWTH_FACTOR).min(MAX_POLL_INTERVAL),
+                    };
                     next_poll = Instant::now() + poll_interval.max(2 * started_at.elapsed());
                 }
                 Some(resources) = OptionFuture::from(reservation.as_mut()) => {
@@ -176,6 +182,13 @@ impl<'a, T: Output> StepRunner<'a, T> {
             _ => unreachable!("done_count counts the tasks that are done"),
         };
         Ok(self.states.into_iter().map(get_output).collect())
+    }
+
+    /// A busy node leaves a step's last tasks to the nodes that run out of work first.
+    fn compute_concurrency(&self) -> usize {
+        let node = &self.rebuild.context.node;
+        let is_ending = self.rebuild.plan.is_shared && self.queue.len() < node.count_index_nodes();
+        node.background.get_task_concurrency().div_ceil(if is_ending { 2 } else { 1 })
     }
 
     /// The delay before each task that keeps this node within `max_rebuild_row_rate`.

@@ -16,6 +16,9 @@ use vlake_storage::Store;
 use super::Slice;
 use crate::resources::{READS_PER_SOURCE, Resources};
 
+/// A directory's variable-length integers take this many times longer to parse than entries.
+const DIRECTORY_COST_FACTOR: usize = 16;
+
 /// Yields the entries of one store read at a time. Each slice lies within one cluster.
 pub(super) type Source = BoxStream<'static, Result<Vec<Slice>>>;
 
@@ -53,12 +56,15 @@ pub(super) async fn open_block_run(
 ) -> Result<Source> {
     let store = resources.spill_store.clone();
     let bytes = read_directory(&*store, &run).await?;
+    let size_bytes = bytes.len();
     let list_blocks = move || -> Result<_> {
         let directory = BlockDirectory::decode(&bytes)?;
         Ok(directory.get_blocks(clusters).iter().map(|block| (block.range.clone(), ())).collect())
     };
-    let blocks =
-        resources.compute(list_blocks).await.map_err(|error| error.with_context(&run.path));
+    let blocks = resources
+        .compute_unless_small(DIRECTORY_COST_FACTOR * size_bytes, list_blocks)
+        .await
+        .map_err(|error| error.with_context(&run.path));
     let decode = move |(): &(), bytes| Entries::decode_block(&model, bytes);
     Ok(stream_sections(resources, store, run, blocks?, read_size_bytes, decode))
 }
@@ -113,7 +119,10 @@ fn stream_sections<Info: Send + 'static>(
                 }
                 Ok(slices)
             };
-            owner.compute(decode_group).await.map_err(|error| error.with_context(&path))
+            owner
+                .compute_unless_small((end - start) as usize, decode_group)
+                .await
+                .map_err(|error| error.with_context(&path))
         }))
     });
     stream::iter(reads).buffered(READS_PER_SOURCE).boxed()

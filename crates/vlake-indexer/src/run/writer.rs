@@ -17,7 +17,7 @@ use crate::resources::{Job, Resources};
 /// Building a segment takes this many times the size of its entries.
 const SEGMENT_MEMORY_FACTOR: usize = 5;
 const MAX_SEGMENT_ID_SIZE_BYTES: usize = 2 << 20;
-/// Each write to a directory store changes threads, so blocks are written together.
+/// Each write to a directory store changes threads, so blocks and segments are written together.
 const WRITE_SIZE_BYTES: usize = 1 << 20;
 /// The entries of a sorted buffer are scattered, so they are loaded this many entries ahead.
 const PREFETCH_DISTANCE: usize = 8;
@@ -26,11 +26,18 @@ struct RunUpload {
     upload: Box<dyn Upload>,
     path: Arc<str>,
     size_bytes: u64,
+    /// Follows the first `size_bytes` of the object.
+    buffer: Vec<u8>,
 }
 
 impl RunUpload {
     async fn start(store: &dyn Store, path: Arc<str>) -> Result<Self> {
-        Ok(Self { upload: store.start_upload(&path).await?, path, size_bytes: 0 })
+        Ok(Self {
+            upload: store.start_upload(&path).await?,
+            path,
+            size_bytes: 0,
+            buffer: Vec::new(),
+        })
     }
 
     async fn write(&mut self, content: Bytes) -> Result<()> {
@@ -41,8 +48,27 @@ impl RunUpload {
         self.upload.write(content).await
     }
 
+    /// Joins small parts into writes of up to [`WRITE_SIZE_BYTES`].
+    async fn write_buffered(&mut self, content: Bytes) -> Result<()> {
+        if self.buffer.len() + content.len() > WRITE_SIZE_BYTES {
+            self.flush_buffer().await?;
+        }
+        if content.len() > WRITE_SIZE_BYTES / 2 && self.buffer.is_empty() {
+            return self.write(content).await;
+        }
+        self.buffer.reserve_exact(WRITE_SIZE_BYTES - self.buffer.len());
+        self.buffer.extend_from_slice(&content);
+        Ok(())
+    }
+
+    async fn flush_buffer(&mut self) -> Result<()> {
+        let content = std::mem::take(&mut self.buffer);
+        self.write(content.into()).await
+    }
+
     async fn finish(mut self, content: Bytes, directory_size_bytes: u64) -> Result<RunObject> {
-        self.write(content).await?;
+        self.write_buffered(content).await?;
+        self.flush_buffer().await?;
         self.upload.finish().await?;
 
         Ok(RunObject { path: self.path, size_bytes: self.size_bytes, directory_size_bytes })
@@ -137,8 +163,8 @@ pub async fn write_base_run(
         for segment in segments {
             directory.push(&segment);
             row_count += u64::from(segment.row_count);
-            upload.write(segment.scan).await?;
-            upload.write(segment.refine).await?;
+            upload.write_buffered(segment.scan).await?;
+            upload.write_buffered(segment.refine).await?;
         }
         for (file_id, row) in positions {
             hidden_rows.entry(file_id).or_default().insert(row);
