@@ -1,0 +1,191 @@
+//! Every release must open the tables that release 0.1.0 wrote, in format version 1.
+//!
+//! `examples/write_format_fixture.rs` wrote them. The tests copy them into a store with a simulated
+//! clock, so neither today's date nor the files' timestamps matter.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+use vlake_api::{RowFormat, SearchRequest};
+use vlake_cluster::{LocalNetwork, Role};
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
+use vlake_core::{Environment, RowId};
+use vlake_node::{Node, NodeOptions};
+use vlake_storage::{MemoryStore, Store};
+
+const K: usize = 10;
+
+#[derive(Deserialize)]
+struct ExpectedTable {
+    name: String,
+    queries: Vec<Vec<f32>>,
+    /// One of the first generation, and the newest.
+    snapshots: [ExpectedSnapshot; 2],
+}
+
+#[derive(Deserialize)]
+struct ExpectedSnapshot {
+    snapshot: u64,
+    generation: u64,
+    /// The ids of the `K` nearest rows of each query, by brute force.
+    results: Vec<Vec<Value>>,
+}
+
+fn get_fixture_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1")
+}
+
+fn read_expected_tables() -> Vec<ExpectedTable> {
+    let content = fs::read(get_fixture_directory().join("expected.json")).unwrap();
+    serde_json::from_slice(&content).unwrap()
+}
+
+async fn copy_store() -> Arc<MemoryStore> {
+    let (root, store) = (get_fixture_directory().join("store"), MemoryStore::new());
+    let mut paths = vec![root.clone()];
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+        } else {
+            let object_path = path.strip_prefix(&root).unwrap().to_str().unwrap();
+            store.put(object_path, fs::read(&path).unwrap().into()).await.unwrap();
+        }
+    }
+    Arc::new(store)
+}
+
+async fn start_node(store: Arc<MemoryStore>, roles: &[Role]) -> Node {
+    let environment = Environment::for_test(3);
+    let transport = LocalNetwork::new().create_transport(&environment, "node:1");
+    let options = NodeOptions::new("node:1", roles, 1 << 30);
+    Node::start(environment, store, transport, options).await.unwrap()
+}
+
+async fn search_ids(node: &Node, table: &str, request: SearchRequest) -> Vec<Value> {
+    let results = node.search(table, request).await.unwrap().results.into_iter();
+    let format_id = |id| match id {
+        RowId::Int64(id) => json!(id),
+        RowId::String(id) => json!(id),
+    };
+    results.map(|result| format_id(result.id)).collect()
+}
+
+/// An exact search must return `expected`, and the index at least 95% of it.
+async fn check_searches(
+    node: &Node,
+    table: &ExpectedTable,
+    snapshot: Option<u64>,
+    expected: &ExpectedSnapshot,
+) {
+    let mut hit_count = 0;
+    for (query, expected_ids) in table.queries.iter().zip(&expected.results) {
+        let request = SearchRequest { snapshot, ..SearchRequest::new(query.clone(), K) };
+        let exact_request = SearchRequest { exact: true, ..request.clone() };
+        assert_eq!(search_ids(node, &table.name, exact_request).await, *expected_ids);
+        let ids = search_ids(node, &table.name, request).await;
+        hit_count += expected_ids.iter().filter(|id| ids.contains(id)).count();
+    }
+    assert!(100 * hit_count >= 95 * K * table.queries.len(), "{}: {hit_count}", table.name);
+}
+
+async fn check_objects(node: &Node, table: &str) {
+    assert_eq!(node.verify_table(table).await.unwrap().problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_tables_are_verified_and_searched() {
+    let node = start_node(copy_store().await, &[Role::Query]).await;
+    for table in read_expected_tables() {
+        let head = node.get_catalog().open_table(&table.name).await.unwrap();
+        let head = head.get_fresh_head().await.unwrap();
+        let generation = head.get_generation().unwrap();
+        assert_eq!(table.snapshots.each_ref().map(|it| it.generation), [1, generation.number]);
+        assert!(
+            generation.number == 2 && generation.bases.len() > 1 && generation.deltas.len() > 1
+        );
+        assert!(head.get_tombstone_count() > 0 && head.get_uncovered_row_count() > 0);
+        assert!(!head.get_deletion_vectors(0..head.get_covered_end()).await.unwrap().is_empty());
+
+        check_objects(&node, &table.name).await;
+        for expected in &table.snapshots {
+            check_searches(&node, &table, Some(expected.snapshot), expected).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_tables_are_rebuilt_collected_and_appended_to() {
+    let node = start_node(copy_store().await, &Role::ALL).await;
+    for table in read_expected_tables() {
+        let (name, expected) = (&table.name, &table.snapshots[1]);
+        node.request_rebuild(name, None).await.unwrap();
+        let retention_seconds = node.get_table_status(name).await.unwrap().retention_seconds;
+        sleep(Duration::from_secs(retention_seconds + 10)).await;
+        assert!(node.collect_garbage(name).await.unwrap().oldest_snapshot > expected.snapshot);
+        let status = node.get_table_status(name).await.unwrap();
+        assert_eq!((status.generation, status.tombstone_count), (Some(3), 0));
+        check_searches(&node, &table, None, expected).await;
+
+        let id = if expected.results[0][0].is_string() { json!("new") } else { json!(-1) };
+        let content = json!({"rows": [{"id": id, "vector": table.queries[0]}]}).to_string();
+        node.append(name, RowFormat::Json, content.into(), None).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(node.get_table_status(name).await.unwrap().uncovered_row_count, 0);
+        let request = SearchRequest::new(table.queries[0].clone(), 1);
+        assert_eq!(search_ids(&node, name, request).await, [id]);
+        check_objects(&node, name).await;
+    }
+}
+
+fn split_envelope(content: &[u8]) -> (&[u8], Format) {
+    let (payload, trailer) = content.split_last_chunk::<TRAILER_SIZE_BYTES>().unwrap();
+    let fields = trailer.as_chunks().0;
+    (payload, Format { name: "", magic: fields[0], version: u32::from_le_bytes(fields[1]) })
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_stored_object_has_format_version_1() {
+    let store = copy_store().await;
+    let mut magics = BTreeSet::new();
+    for table in read_expected_tables() {
+        for object in store.list_all(&table.name).await.unwrap() {
+            if !object.path.ends_with(".parquet") {
+                let (_, format) = split_envelope(&store.get(&object.path).await.unwrap());
+                assert_eq!(format.version, 1, "{}", object.path);
+                magics.insert(String::from_utf8(format.magic.to_vec()).unwrap());
+            }
+        }
+    }
+    let expected = "VLBD VLCP VLDV VLFC VLFI VLKY VLMD VLMK VLOG VLPT VLSD VLSO";
+    assert_eq!(Vec::from_iter(magics).join(" "), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn newer_format_version_is_named_in_the_error() {
+    let table = read_expected_tables().remove(0);
+    for pattern in ["/log/", ".checkpoint", ".model", ".base", ".delta"] {
+        let store = copy_store().await;
+        let objects = store.list_all(&table.name).await.unwrap().into_iter();
+        for object in objects.filter(|object| object.path.contains(pattern)) {
+            let content = store.get(&object.path).await.unwrap();
+            let (payload, format) = split_envelope(&content);
+            // A run's last envelope holds only its directory, whose start the test does not know.
+            let is_valid = |start: &usize| format.open(&content[*start..]).is_ok();
+            let start = (0..=payload.len()).find(is_valid).unwrap();
+            let newer = Format { version: 2, ..format }.seal(payload[start..].to_vec());
+            store.put(&object.path, [&payload[..start], &newer].concat().into()).await.unwrap();
+        }
+        let node = start_node(store, &[Role::Query]).await;
+        let request = SearchRequest::new(table.queries[0].clone(), K);
+        let message = node.search(&table.name, request).await.unwrap_err().to_string();
+        let expected = "has format version 2, but this release reads version 1";
+        assert!(message.contains(expected), "{pattern}: {message}");
+        node.stop().await;
+    }
+}
