@@ -19,6 +19,9 @@ pub struct ClusterArguments {
     /// Starts a node with the index role on these cores. Repeatable.
     #[arg(long = "index-node", value_name = "CORES", requires = "store")]
     index_nodes: Vec<String>,
+    /// Gives the query nodes the index role too.
+    #[arg(long)]
+    all_roles: bool,
     /// The cluster's store. If it is a directory, the data files are compared after the run.
     #[arg(long)]
     pub store: Option<PathBuf>,
@@ -101,7 +104,11 @@ impl<'a> LocalCluster<'a> {
             None => std::env::current_exe()?.with_file_name("vlake"),
         };
         let node = &mut self.nodes[index];
-        let roles = if node.is_query_node { "query,ingest" } else { "index" };
+        let roles = match (node.is_query_node, self.arguments.all_roles) {
+            (true, true) => "query,ingest,index",
+            (true, false) => "query,ingest",
+            (false, _) => "index",
+        };
         let mut command = Command::new("taskset");
         command.args(["--cpu-list", &node.cores]).arg(&binary);
         command.args(["serve", "--exit-on-stdin-close", "--allow-fault-injection"]);

@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Writes those files into the store and registers them in place, instead of appending.
     #[arg(long, value_name = "FLOAT_TYPE")]
     adopt: Option<FloatType>,
+    /// Searches a second from the table's creation until it is indexed. They are counted, not checked.
+    #[arg(long, default_value_t = 0)]
+    setup_rate: u32,
     /// The table already holds exactly those rows, from `vlake-bench load`.
     #[arg(long, conflicts_with = "adopt")]
     loaded: bool,

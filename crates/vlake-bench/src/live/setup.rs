@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use rayon::prelude::*;
 use serde::Serialize;
-use vlake_workload::Dataset;
+use tokio::time::{sleep, timeout};
+use vlake_client::{Client, ClientOptions, SearchRequest};
 use vlake_workload::live::{History, LiveTable, Target};
+use vlake_workload::{Dataset, RowSource};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::Arguments;
@@ -18,6 +21,8 @@ use crate::data::{FloatType, write_parquet};
 
 /// Adopted files are in this directory of the store.
 const IMPORT_DIRECTORY: &str = "import";
+const SETUP_QUERY_COUNT: usize = 1000;
+const SETUP_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default, Serialize)]
 pub struct SetupReport {
@@ -25,6 +30,9 @@ pub struct SetupReport {
     load_seconds: f64,
     /// From the first append or registration until the index covers all files.
     covered_seconds: f64,
+    /// The searches of `--setup-rate` that were sent, and those that were answered in time.
+    setup_search_count: usize,
+    setup_answer_count: usize,
 }
 
 pub async fn prepare_table(
@@ -42,20 +50,60 @@ pub async fn prepare_table(
     let paths = arguments.adopt.map(|float_type| write_files(arguments, &dataset, float_type));
     let paths = paths.transpose()?;
     let start = Instant::now();
+    let searches = create_searches(&target, &dataset, arguments.setup_rate)?;
     let mut table = LiveTable::create(target, dataset).await?;
     let row_count = table.get_status().await?.row_count;
     ensure!(row_count == 0, "the table already has {row_count} rows; pass --history or --loaded");
-    match paths {
-        None => table.load_rows(0..arguments.rows, arguments.file_rows.get()).await?,
-        Some(paths) => table.register_files(&paths, arguments.rows).await?,
-    }
-    let load_seconds = start.elapsed().as_secs_f64();
-    eprintln!("loaded {} rows in {load_seconds:.1} s", arguments.rows);
-    save_history(arguments, &table)?;
-    table.wait_until_indexed().await?;
-    let covered_seconds = start.elapsed().as_secs_f64();
+    let load = async {
+        match paths {
+            None => table.load_rows(0..arguments.rows, arguments.file_rows.get()).await?,
+            Some(paths) => table.register_files(&paths, arguments.rows).await?,
+        }
+        let load_seconds = start.elapsed().as_secs_f64();
+        eprintln!("loaded {} rows in {load_seconds:.1} s", arguments.rows);
+        save_history(arguments, &table)?;
+        table.wait_until_indexed().await?;
+        anyhow::Ok((load_seconds, start.elapsed().as_secs_f64()))
+    };
+    let mut searches = searches.take_until(Box::pin(load)).buffer_unordered(usize::MAX);
+    let outcomes: Vec<bool> = searches.by_ref().collect().await;
+    let times = searches.into_inner().take_result().expect("the searches end with the load");
+    let (load_seconds, covered_seconds) = times?;
     eprintln!("indexed after {covered_seconds:.1} s");
-    Ok((table, SetupReport { load_seconds, covered_seconds }))
+    let report = SetupReport {
+        load_seconds,
+        covered_seconds,
+        setup_search_count: outcomes.len(),
+        setup_answer_count: outcomes.into_iter().filter(|is_answered| *is_answered).count(),
+    };
+    Ok((table, report))
+}
+
+/// An endless stream of `rate` searches a second, each of which yields whether it was answered.
+fn create_searches(
+    target: &Target,
+    dataset: &Dataset,
+    rate: u32,
+) -> Result<impl Stream<Item = impl Future<Output = bool> + use<>> + Unpin + use<>> {
+    let options = ClientOptions { token: target.token.clone(), ..ClientOptions::default() };
+    let client = Client::with_options(&format!("http://{}", target.addresses[0]), options)?;
+    let (table, queries) = (
+        target.table.clone(),
+        dataset.read_rows(0..SETUP_QUERY_COUNT.min(dataset.get_row_count())),
+    );
+    let create_search = move |index: usize| {
+        let (client, table) = (client.clone(), table.clone());
+        let request = SearchRequest::new(queries.row(index % queries.nrows()).to_vec(), 10);
+        async move {
+            matches!(
+                timeout(SETUP_SEARCH_TIMEOUT, client.search(&table, &request)).await,
+                Ok(Ok(_))
+            )
+        }
+    };
+    let interval = Duration::from_secs(1).checked_div(rate).unwrap_or(Duration::MAX);
+    let ticks = stream::iter(0..).then(move |index| sleep(interval).map(move |()| index));
+    Ok(ticks.map(create_search).boxed())
 }
 
 /// Returns `None` if the table is yet to be created.
