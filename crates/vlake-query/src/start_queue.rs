@@ -21,9 +21,10 @@ const STARTS_PER_THREAD: usize = 2;
 /// burst or a stall is answered.
 const ONSET_DELAY_FACTOR: u32 = 6;
 
-/// A stall inflates the estimated wait. So the first refusal also needs a query that has really
-/// waited this many times the limit.
-const ONSET_WAIT_FACTOR: u32 = 2;
+/// For `RECOVERY_DURATION` after an overload, the wait may be this many times the limit. That admits
+/// the burst of work after a commit, and keeps the queue short at a load just above the capacity.
+const RECOVERY_DELAY_FACTOR: u32 = 2;
+const RECOVERY_DURATION: Duration = Duration::from_secs(5);
 
 /// The mean interval between starts is a moving average over about this many.
 const INTERVAL_WINDOW_SIZE: u32 = 256;
@@ -45,7 +46,7 @@ struct State {
     interval_count: u32,
     /// Of the last start since the queue was empty.
     last_wait: Duration,
-    overloaded_until: Instant,
+    refused_at: Option<Instant>,
 }
 
 struct Waiter<'a>(&'a StartQueue);
@@ -68,7 +69,7 @@ impl StartQueue {
                 mean_interval: Duration::ZERO,
                 interval_count: 0,
                 last_wait: Duration::ZERO,
-                overloaded_until: now,
+                refused_at: None,
             }),
         }
     }
@@ -85,14 +86,18 @@ impl StartQueue {
         }
         let (mut state, now) = (self.state.lock(), Instant::now());
         let estimated_wait = state.mean_interval * waiter_count as u32;
-        let is_full = if now < state.overloaded_until {
-            estimated_wait > self.max_delay
-        } else {
-            estimated_wait > self.max_delay * ONSET_DELAY_FACTOR
-                && state.last_wait > self.max_delay * ONSET_WAIT_FACTOR
+        let recovery_delay = self.max_delay * RECOVERY_DELAY_FACTOR;
+        let is_full = match state.refused_at.map(|time| now - time) {
+            Some(elapsed) if elapsed < OVERLOAD_DURATION => estimated_wait > self.max_delay,
+            Some(elapsed) if elapsed < RECOVERY_DURATION => estimated_wait > recovery_delay,
+            // A stall inflates the estimate, so a query must also have waited long.
+            _ => {
+                estimated_wait > self.max_delay * ONSET_DELAY_FACTOR
+                    && state.last_wait > recovery_delay
+            }
         };
         if is_full {
-            state.overloaded_until = now + OVERLOAD_DURATION;
+            state.refused_at = Some(now);
         }
         is_full
     }
@@ -157,13 +162,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn burst_may_wait_longer_than_a_standing_queue() {
         let (queue, mut waiters) = (StartQueue::new(1, MAX_DELAY), VecDeque::new());
-        for _ in 0..2 {
-            assert_eq!(count_refusals(&queue, &mut waiters, 3, 30).await, 0);
-            assert_eq!(waiters.len(), 60);
+        for (burst_size, idle_time) in
+            [(60, OVERLOAD_DURATION), (20, RECOVERY_DURATION), (60, Duration::ZERO)]
+        {
+            assert_eq!(count_refusals(&queue, &mut waiters, 3, burst_size / 2).await, 0);
+            assert!(count_refusals(&queue, &mut waiters, 3, 2).await > 0);
             assert!(count_refusals(&queue, &mut waiters, 3, 200).await > 400);
             assert_eq!(waiters.len(), 10);
-            count_refusals(&queue, &mut waiters, 0, OVERLOAD_DURATION.as_millis() as usize).await;
+            count_refusals(&queue, &mut waiters, 0, 10).await;
             assert!(queue.is_empty());
+            advance(idle_time).await;
         }
     }
 
