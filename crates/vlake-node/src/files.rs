@@ -12,7 +12,7 @@ use vlake_api::{
 use vlake_catalog::{DataFile, Snapshot, is_managed_path};
 use vlake_core::{Error, FileId, Priority, Result};
 
-use crate::{Node, resolve_limit};
+use crate::{Node, explain_expiry, resolve_limit};
 
 pub(crate) const READ_CONCURRENCY: usize = 4;
 const READ_BATCH_SIZE_BYTES: usize = 1 << 20;
@@ -24,8 +24,11 @@ const SAMPLED_FILE_COUNT: usize = 1_000;
 impl Node {
     pub async fn list_files(&self, table: &str, request: ListFilesRequest) -> Result<FileList> {
         let (table, snapshot) = self.open_snapshot(table, request.snapshot).await?;
+        let pinned = request.snapshot;
         match self.list_snapshot_files(&snapshot, request).await {
-            Err(error) => Err(table.explain_read_error(&snapshot, error).await),
+            Err(error) => {
+                Err(explain_expiry(table.explain_read_error(&snapshot, error).await, pinned))
+            }
             list => list,
         }
     }
@@ -35,7 +38,10 @@ impl Node {
         let (table, snapshot) = self.open_snapshot(table, request.snapshot).await?;
         match self.sample_snapshot_rows(&snapshot, limit).await {
             Ok(rows) => Ok(Sample { snapshot: snapshot.get_id(), rows }),
-            Err(error) => Err(table.explain_read_error(&snapshot, error).await),
+            Err(error) => {
+                let error = table.explain_read_error(&snapshot, error).await;
+                Err(explain_expiry(error, request.snapshot))
+            }
         }
     }
 

@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use vlake_api::{ClusterStatus, NodeStatus};
 use vlake_catalog::{Catalog, Snapshot, Table};
 use vlake_cluster::{Cluster, Member, MemberState, Role, Transport};
-use vlake_core::{Environment, Error, MemoryBudget, Result, SnapshotId};
+use vlake_core::{Environment, Error, ErrorKind, MemoryBudget, Result, SnapshotId};
 use vlake_indexer::Indexer;
 use vlake_query::QueryEngine;
 use vlake_storage::Store;
@@ -207,6 +207,14 @@ impl Node {
         let Shared { environment, store, .. } = &*self.shared;
         Reader::new(environment.clone(), store.clone(), snapshot.get_settings())
     }
+}
+
+/// If the caller has pinned no snapshot, an expiry under its call is a reason to retry.
+fn explain_expiry(error: Error, pinned: Option<SnapshotId>) -> Error {
+    if error.kind() != ErrorKind::SnapshotExpired || pinned.is_some() {
+        return error;
+    }
+    Error::unavailable("the call outlasted retention_seconds").with_source(error)
 }
 
 async fn warm_up(query_engine: QueryEngine, cluster: Cluster, is_ready: watch::Sender<bool>) {

@@ -8,7 +8,7 @@ use vlake_indexer::verify_index;
 
 use crate::files::READ_CONCURRENCY;
 use crate::tables::create_key;
-use crate::{Node, Shared};
+use crate::{Node, Shared, explain_expiry};
 
 const MAX_PROBLEM_COUNT: usize = 1_000;
 
@@ -34,13 +34,7 @@ impl Node {
 
     /// Checks that the objects of all retained snapshots exist, and reads those of the newest.
     pub async fn verify_table(&self, table: &str) -> Result<VerifyResponse> {
-        // The caller named no snapshot, so an expiry under the check is a reason to retry.
-        self.verify_head(table).await.map_err(|error| match error.kind() {
-            ErrorKind::SnapshotExpired => {
-                Error::unavailable("verify outlasted the retention").with_source(error)
-            }
-            _ => error,
-        })
+        self.verify_head(table).await.map_err(|error| explain_expiry(error, None))
     }
 
     async fn verify_head(&self, table: &str) -> Result<VerifyResponse> {
@@ -49,8 +43,9 @@ impl Node {
         let mut problems = report.problems;
         let Shared { environment, store, .. } = &*self.shared;
         problems.extend(verify_index(environment, store, &table, &table.get_cached_head()?).await?);
+        let uuid = head.get_uuid();
         let checks =
-            stream::iter(0..head.get_next_file_id()).map(|id| self.verify_file(&table, id));
+            stream::iter(0..head.get_next_file_id()).map(|id| self.verify_file(&table, uuid, id));
         let mut checks = checks.buffered(READ_CONCURRENCY);
         while problems.len() < MAX_PROBLEM_COUNT
             && let Some(problem) = checks.next().await
@@ -66,9 +61,19 @@ impl Node {
     }
 
     /// Starts again if the head expires meanwhile, and GC deletes the file index.
-    async fn verify_file(&self, table: &Table, file_id: FileId) -> Result<Option<String>> {
+    async fn verify_file(
+        &self,
+        table: &Table,
+        uuid: u128,
+        file_id: FileId,
+    ) -> Result<Option<String>> {
         loop {
             let head = table.get_cached_head()?;
+            if head.get_uuid() != uuid {
+                let message =
+                    format!("table {:?} was dropped during verify", head.get_table_name());
+                return Err(Error::new(ErrorKind::TableNotFound, message));
+            }
             let reader = self.create_reader(&head);
             let check = async { reader.verify_file(&head.get_file(file_id).await?).await };
             let Err(error) = check.await else { return Ok(None) };

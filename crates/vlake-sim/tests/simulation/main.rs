@@ -6,6 +6,7 @@
 
 mod corruption;
 mod index_races;
+mod inspection_races;
 mod query_races;
 mod seeds;
 mod support;
