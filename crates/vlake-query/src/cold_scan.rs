@@ -137,6 +137,14 @@ impl Batch {
         self.index.scan_parts(&mut Query::new(&self.model, &self.vector), &self.round, &parts)
     }
 
+    /// Whether the scan is short and reads no file.
+    fn is_inline(&self, context: &Context<'_>) -> bool {
+        let is_in_memory =
+            |segment: &ProbedSegment| segment.get_scan().is_some() && !segment.is_refine_on_disk;
+        context.is_inline(self.index.estimate_value_count(&self.model, &self.round))
+            && self.segments.iter().all(is_in_memory)
+    }
+
     /// Blocks. Returns whether all scan sections are loaded.
     fn read_disk_scans(&mut self, loader: &Loader) -> bool {
         self.segments.iter_mut().filter(|segment| segment.get_scan().is_none()).all(|segment| {
@@ -169,13 +177,17 @@ impl Batch {
                 });
             }
             future::try_join_all(scan_loads).await?;
-            let engine = engine.clone();
-            let scan = move || {
-                let disk = engine.loader.disk.as_ref();
-                (self.read_disk_scans(&engine.loader).then(|| self.scan(disk)), self)
-            };
             let result;
-            (result, self) = context.compute(scan).await;
+            if self.is_inline(context) {
+                result = Some(self.scan(None));
+            } else {
+                let engine = engine.clone();
+                let scan = move || {
+                    let disk = engine.loader.disk.as_ref();
+                    (self.read_disk_scans(&engine.loader).then(|| self.scan(disk)), self)
+                };
+                (result, self) = context.compute(scan).await;
+            }
             let missing_indexes = match result {
                 Some(Ok(result)) => return Ok(result),
                 Some(Err(missing)) => missing.part_indexes,
