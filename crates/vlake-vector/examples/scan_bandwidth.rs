@@ -16,7 +16,10 @@ use vlake_vector::{Hits, InstructionSet, ScanCodec, ScanJob, prefetch, vectorize
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const MEMORY_SIZE_BYTES: usize = 2 << 30;
-const CELL_BLOCK_COUNT: usize = 5;
+/// A typical cell has 32 rows.
+const CELL_BLOCK_COUNT: usize = 2;
+/// The plain read counts with the best of these.
+const PREFETCH_DISTANCES_BYTES: [usize; 3] = [2048, 4096, 8192];
 const BATCH_CELL_COUNT: usize = 256;
 const BATCH_COUNT: usize = 8000;
 
@@ -35,7 +38,11 @@ fn main() {
         let codec = ScanCodec::new(dimension, bit_count);
         let cell_size = CELL_BLOCK_COUNT * codec.get_block_size_bytes();
         let tables = codec.create_tables(&vec![1.0; dimension]);
-        let read_rate = measure_bandwidth(memory, cell_size, thread_count, read_cells);
+        let read_rates = PREFETCH_DISTANCES_BYTES.map(|distance_bytes| {
+            let read = |jobs: &[ScanJob<'_>]| read_cells(jobs, distance_bytes.div_ceil(cell_size));
+            measure_bandwidth(memory, cell_size, thread_count, read)
+        });
+        let read_rate = read_rates.into_iter().fold(0.0, f64::max);
         let scan_rate = measure_bandwidth(memory, cell_size, thread_count, |jobs| {
             tables.scan(jobs, f32::MAX, black_box(&mut Hits::default()));
         });
@@ -46,9 +53,10 @@ fn main() {
     }
 }
 
-fn read_cells(jobs: &[ScanJob<'_>]) {
+fn read_cells(jobs: &[ScanJob<'_>], prefetch_cell_count: usize) {
+    jobs[..prefetch_cell_count].iter().for_each(|job| prefetch(job.blocks));
     for (index, job) in jobs.iter().enumerate() {
-        prefetch(jobs.get(index + 2).map_or(&[], |job| job.blocks));
+        prefetch(jobs.get(index + prefetch_cell_count).map_or(&[], |job| job.blocks));
         let words: &[u64] = bytemuck::cast_slice(job.blocks);
         black_box(vectorize(
             #[inline(always)]
