@@ -19,7 +19,7 @@ use crate::command::{Change, Command, StoredCommand};
 use crate::head::{Head, create_table_not_found_error};
 use crate::log::{Body, Entry, is_large_batch};
 use crate::state::State;
-use crate::{Receipt, Snapshot, Table};
+use crate::{CatalogOptions, Receipt, Snapshot, Table};
 
 const MAX_BATCH_SIZE: usize = 256;
 
@@ -31,6 +31,11 @@ const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// A competitor needs the rest of a lost put, a read and a put, which take about this many puts.
 const PAUSE_PUT_COUNT: u32 = 4;
+
+/// A direct commit that took longer than `forward_timeout` shows a slow store or a race, and more
+/// direct commits make both worse. The timeout is then extended by this multiple of its duration.
+/// See journal/commit-forwarding.md.
+const TIMEOUT_EXTENSION_FACTOR: u32 = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Submission<C = Command> {
@@ -79,6 +84,8 @@ pub(crate) struct Committer {
     /// Held while the node plans and puts an entry.
     pub streak: tokio::sync::Mutex<Streak>,
     is_checkpoint_running: AtomicBool,
+    /// The end and the duration of the last batch that took longer than `forward_timeout`.
+    last_slow_batch: Mutex<Option<(Instant, Duration)>>,
 }
 
 impl Committer {
@@ -86,7 +93,22 @@ impl Committer {
         let now = Instant::now();
         let streak =
             Streak { started_at: now, last_put_end: now, mean_put_duration: Duration::ZERO };
-        Self { queue: Mutex::default(), streak: streak.into(), is_checkpoint_running: false.into() }
+        Self {
+            queue: Mutex::default(),
+            streak: streak.into(),
+            is_checkpoint_running: false.into(),
+            last_slow_batch: Mutex::default(),
+        }
+    }
+
+    /// How long to wait for a preferred committer that stays reachable, beyond `forward_timeout`.
+    pub fn compute_timeout_extension(&self, options: &CatalogOptions) -> Duration {
+        match *self.last_slow_batch.lock() {
+            Some((ended_at, duration)) if ended_at.elapsed() < options.operation_timeout => {
+                (duration * TIMEOUT_EXTENSION_FACTOR).min(options.operation_timeout / 3)
+            }
+            _ => Duration::ZERO,
+        }
     }
 }
 
@@ -196,11 +218,15 @@ impl Table {
                 }
             }
             streak.pause_if_due(self.get_options().max_busy_duration).await;
-            let mut replies = Vec::new();
+            let (mut replies, started_at) = (Vec::new(), Instant::now());
             let outcomes: Vec<_> = match self.commit_batch(&mut streak, &mut replies).await {
                 Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),
                 Err(error) => replies.iter().map(|_| Err(error.clone())).collect(),
             };
+            let duration = started_at.elapsed();
+            if duration > self.get_options().forward_timeout {
+                *self.inner.committer.last_slow_batch.lock() = Some((Instant::now(), duration));
+            }
             for (reply, outcome) in replies.into_iter().zip(outcomes) {
                 reply.send(outcome).ok();
             }

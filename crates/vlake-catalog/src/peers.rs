@@ -9,8 +9,8 @@ use futures::future;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, oneshot};
 use tokio::time::{Instant, sleep, timeout};
-use vlake_cluster::{Address, Cluster, MemberState, Role, Service};
-use vlake_core::{Result, SnapshotId};
+use vlake_cluster::{Address, Cluster, Delivery, MemberState, Role, Service};
+use vlake_core::{Error, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::command::StoredCommand;
@@ -216,8 +216,20 @@ impl Table {
         let address = peers.find_other_leader(Role::Ingest)?;
         let stored = submission.replace_command(StoredCommand::from(&submission.command));
         let request = (self.get_name().to_owned(), stored);
-        let call_timeout = self.get_options().forward_timeout;
-        match peers.cluster.call(&address, &COMMIT, &request, call_timeout).await {
+        let call =
+            peers.cluster.call_with_delivery(&address, &COMMIT, &request, Delivery::Immediate);
+        let wait_for_timeout = async {
+            sleep(self.get_options().forward_timeout).await;
+            let extension = self.inner.committer.compute_timeout_extension(self.get_options());
+            let mut views = peers.cluster.watch_view();
+            let leader_change = views.wait_for(|view| {
+                let leader = view.select_leader(Role::Ingest, peers.table_hash);
+                leader.is_none_or(|leader| leader.address != address)
+            });
+            timeout(extension, leader_change).await.ok();
+            Err(Error::unavailable("committer did not answer within forward_timeout"))
+        };
+        match future::select(pin!(call), pin!(wait_for_timeout)).await.factor_first().0 {
             Ok((outcome, update)) => {
                 // The outcome holds even if this node cannot read the log.
                 self.apply_update(update).await.ok();

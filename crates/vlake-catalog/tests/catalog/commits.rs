@@ -1,5 +1,7 @@
 //! Ambiguous puts, idempotency keys, group commit, forwarding and durability.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -171,6 +173,62 @@ async fn concurrent_commits_through_three_nodes_share_log_entries() {
     assert!(nodes[0].get_head().await.get_id() <= 4);
     let has_put = |node: &&Node| node.store.get_totals(RequestKind::PutIfAbsent).request_count > 0;
     assert_eq!(nodes.iter().filter(has_put).count(), 1);
+}
+
+/// As on a saturated MinIO, each put of a log entry takes 1.2 s, and holds a lock meanwhile.
+fn serialize_log_puts(nodes: &[Node]) {
+    let locks = Arc::new(Mutex::new(BTreeMap::<String, Arc<tokio::sync::Mutex<()>>>::new()));
+    for node in nodes {
+        let locks = locks.clone();
+        node.store.set_fault_hook(move |request| {
+            let lock = is_log_put(&request)
+                .then(|| locks.lock().entry(request.path.to_string()).or_default().clone())?;
+            Some(Fault::PauseBefore(Box::pin(async move {
+                let _guard = lock.lock().await;
+                sleep(Duration::from_millis(1200)).await;
+            })))
+        });
+    }
+}
+
+async fn start_ingest_nodes_on_slow_store(fixture: &Fixture, count: usize) -> Vec<Node> {
+    let nodes = join_all((0..count).map(|_| fixture.start_member(&[Role::Ingest]))).await;
+    sleep(Duration::from_secs(6)).await;
+    serialize_log_puts(&nodes);
+    nodes
+}
+
+#[tokio::test(start_paused = true)]
+async fn forty_senders_keep_forwarding_when_a_put_outlasts_the_forward_timeout() {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let nodes = start_ingest_nodes_on_slow_store(&fixture, 40).await;
+    let started_at = Instant::now();
+    join_all(nodes.iter().map(async |node| {
+        for id in 0..30 {
+            node.delete(&[id]).await;
+        }
+    }))
+    .await;
+    let count_puts = |node: &Node| node.store.get_totals(RequestKind::PutIfAbsent).request_count;
+    let put_count: u64 = nodes.iter().map(count_puts).sum();
+    assert!(put_count < 300, "{put_count} puts for 1,200 commits");
+    assert!(started_at.elapsed() < Duration::from_secs(100), "{:?}", started_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn extended_forward_timeout_ends_when_the_committer_becomes_unreachable() {
+    let fixture = Fixture::new().await;
+    let committer = fixture.start_member(&[Role::Ingest]).await;
+    let sender = fixture.start_member(&[Role::Index]).await;
+    serialize_log_puts(&[committer.clone(), sender.clone()]);
+    sender.delete(&[1]).await;
+    assert!(sender.store.get_totals(RequestKind::PutIfAbsent).request_count > 0);
+    sender.store.clear_fault_hook();
+    let partition = Partition { blocks_outgoing: true, blocks_incoming: true };
+    committer.cluster.as_ref().unwrap().set_partition(partition);
+    let started_at = Instant::now();
+    sender.delete(&[2]).await;
+    assert!(started_at.elapsed() < MAX_BLOCKED_DURATION);
 }
 
 #[tokio::test(start_paused = true)]
