@@ -17,12 +17,14 @@ use vlake_storage::Store;
 
 use crate::peers::{Announcement, Peers};
 use crate::service::Registry;
-use crate::{Address, Delivery, MemberState, Role, Service, Transport, View, heartbeat};
+use crate::{Address, Delivery, MemberState, Role, Service, Transport, View, Zone, heartbeat};
 
-const PING: Service<Announcement, Announcement> = Service::new("cluster.ping.v2");
+const PING: Service<Announcement, Announcement> = Service::new("cluster.ping.v3");
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
+    /// See [`Member::zone`](crate::Member::zone).
+    pub zone: Option<Zone>,
     pub heartbeat_interval: Duration,
     /// A node whose heartbeat is older is no member.
     pub heartbeat_timeout: Duration,
@@ -37,6 +39,7 @@ pub struct ClusterOptions {
 impl Default for ClusterOptions {
     fn default() -> Self {
         Self {
+            zone: None,
             heartbeat_interval: Duration::from_secs(5),
             heartbeat_timeout: Duration::from_secs(20),
             detection_interval: Duration::from_millis(100),
@@ -98,6 +101,7 @@ impl Cluster {
         let peers = Peers::new(Announcement {
             address: address.into(),
             roles: roles.to_vec(),
+            zone: options.zone.clone(),
             state: MemberState::Ready,
             is_degraded: false,
             has_heartbeat: false,
@@ -175,6 +179,10 @@ impl Cluster {
 
     pub fn get_address(&self) -> &Address {
         &self.shared.address
+    }
+
+    pub fn get_zone(&self) -> &Option<Zone> {
+        &self.shared.options.zone
     }
 
     pub fn get_view(&self) -> Arc<View> {

@@ -13,10 +13,11 @@ mod service;
 mod tcp;
 mod transport;
 mod view;
+mod zones;
 
 pub use cluster::{Cluster, ClusterOptions, Partition};
 pub use local::LocalNetwork;
 pub use service::Service;
 pub use tcp::{PEER_PORT_OFFSET, TcpTransport};
 pub use transport::{Delivery, Handler, Transport};
-pub use view::{Address, Member, MemberState, Role, View};
+pub use view::{Address, Member, MemberState, Role, View, Zone};

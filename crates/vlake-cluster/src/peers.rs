@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{Address, ClusterOptions, Member, MemberState, Role};
+use crate::{Address, ClusterOptions, Member, MemberState, Role, Zone};
 
 /// The healthy peers that one round pings.
 const ROTATION_PING_COUNT: usize = 2;
@@ -18,6 +18,7 @@ const ROTATION_PING_COUNT: usize = 2;
 pub struct Announcement {
     pub address: Address,
     pub roles: Vec<Role>,
+    pub zone: Option<Zone>,
     pub state: MemberState,
     pub is_degraded: bool,
     /// False after a failed heartbeat, and after the node has left.
@@ -31,8 +32,8 @@ pub struct Announcement {
 
 impl Announcement {
     fn to_member(&self, is_reachable: bool) -> Member {
-        let (address, roles) = (self.address.clone(), self.roles.clone());
-        Member { address, roles, state: self.state, is_reachable, is_degraded: self.is_degraded }
+        let Self { address, roles, zone, state, is_degraded, .. } = self.clone();
+        Member { address, roles, zone, state, is_reachable, is_degraded }
     }
 }
 

@@ -10,6 +10,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// owns the keys that its disk cache holds.
 pub type Address = Arc<str>;
 
+pub type Zone = Arc<str>;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
@@ -36,12 +38,19 @@ pub enum MemberState {
 pub struct Member {
     pub address: Address,
     pub roles: Vec<Role>,
+    /// The members of a zone hold one replica of each shard, and prefer to call each other.
+    pub zone: Option<Zone>,
     pub state: MemberState,
     /// False from the first failed call or ping until the next response. An unreachable member
     /// keeps its keys for `ClusterOptions::removal_timeout`, so a short outage moves no data.
     pub is_reachable: bool,
     /// The member has found its own machine slow. It keeps its keys, but is the last choice.
     pub is_degraded: bool,
+}
+
+/// `key` prefers the name with the lowest rank.
+pub(crate) fn compute_rank(name: &str, key: u64) -> Reverse<u64> {
+    Reverse(xxh3_64_with_seed(name.as_bytes(), key))
 }
 
 /// Immutable. A change of membership, state or reachability makes a new view.
@@ -64,9 +73,7 @@ impl View {
     pub fn rank_members(&self, role: Role, key: u64) -> Vec<&Member> {
         let mut members: Vec<&Member> =
             self.members.iter().filter(|member| member.roles.contains(&role)).collect();
-        members.sort_by_cached_key(|member| {
-            Reverse(xxh3_64_with_seed(member.address.as_bytes(), key))
-        });
+        members.sort_by_cached_key(|member| compute_rank(&member.address, key));
         members
     }
 

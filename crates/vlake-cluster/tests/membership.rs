@@ -185,6 +185,7 @@ fn create_view(states: &[MemberState]) -> View {
     let create_member = |(index, &state)| Member {
         address: format!("host:{index}").into(),
         roles: vec![Role::Query],
+        zone: None,
         state,
         is_reachable: true,
         is_degraded: false,

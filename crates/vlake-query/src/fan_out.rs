@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arc_swap::ArcSwapOption;
+use arc_swap::ArcSwap;
 use futures::future::{self, BoxFuture, Either};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
@@ -62,7 +62,8 @@ pub(crate) fn is_holder(engine: &Engine, members: &View, key: u64) -> bool {
 
 /// The reachable owners of `key`, or none if this node is an owner itself.
 pub(crate) fn select_remote_owners(engine: &Engine, members: &View, key: u64) -> Vec<Address> {
-    let placement = Placement::new(engine, members, key);
+    let owners = members.select_owners(Role::Query, key, engine.options.replica_count);
+    let placement = Placement::new(engine, &owners, &[]);
     if placement.is_owner { Vec::new() } else { placement.remote_owners }
 }
 
@@ -77,53 +78,54 @@ pub(crate) struct Placement {
 }
 
 impl Placement {
-    fn new(engine: &Engine, members: &View, key: u64) -> Self {
-        let replica_count = engine.options.replica_count;
+    fn new(engine: &Engine, owners: &[&Member], assignees: &[&Member]) -> Self {
         let is_local = |member: &&Member| member.address == *engine.cluster.get_address();
-        let owners = members.select_owners(Role::Query, key, replica_count);
         let remote_owners = owners.iter().filter(|owner| owner.is_reachable && !is_local(owner));
         Self {
             remote_owners: remote_owners.map(|owner| owner.address.clone()).collect(),
             is_owner: owners.iter().any(is_local),
-            is_assignee: members
-                .select_assignees(Role::Query, key, replica_count)
-                .iter()
-                .any(is_local),
+            is_assignee: assignees.iter().any(is_local),
         }
     }
 }
 
-/// Caches the placements of the shards of one table.
+/// Caches the placements of the shards of one table, for each shard count of its generations.
 #[derive(Default)]
-pub(crate) struct ShardOwners(ArcSwapOption<OwnerTable>);
+pub(crate) struct ShardOwners(ArcSwap<Vec<Arc<OwnerTable>>>);
 
 pub(crate) struct OwnerTable {
     view_version: u64,
     table_uuid: u128,
+    /// The query nodes in this node's zone.
     node_count: usize,
     pub placements: Vec<Placement>,
 }
 
 impl ShardOwners {
     pub fn get(&self, engine: &Engine, table_uuid: u128, shard_count: usize) -> Arc<OwnerTable> {
-        let members = engine.cluster.get_view();
-        if let Some(table) = self.0.load_full()
-            && (table.view_version, table.table_uuid) == (members.version, table_uuid)
-            && table.placements.len() >= shard_count
-        {
-            return table;
+        let (members, tables) = (engine.cluster.get_view(), self.0.load());
+        let current_tables = tables
+            .iter()
+            .filter(|it| (it.view_version, it.table_uuid) == (members.version, table_uuid));
+        if let Some(table) = current_tables.clone().find(|it| it.placements.len() == shard_count) {
+            return table.clone();
         }
-        let placements = (0..shard_count)
-            .map(|shard| Placement::new(engine, &members, compute_shard_key(table_uuid, shard)))
+        let keys: Vec<_> =
+            (0..shard_count).map(|shard| compute_shard_key(table_uuid, shard)).collect();
+        let owners = members.assign_owners(Role::Query, &keys, engine.options.replica_count);
+        let assignees = members.assign_loaders(Role::Query, &keys, engine.options.replica_count);
+        let placements = (owners.iter().zip(&assignees))
+            .map(|(owners, assignees)| Placement::new(engine, owners, assignees))
             .collect();
-        let node_count = members.rank_members(Role::Query, 0).len();
+        let mut nodes = members.rank_members(Role::Query, 0);
+        nodes.retain(|node| node.zone == *engine.cluster.get_zone());
         let table = Arc::new(OwnerTable {
             view_version: members.version,
             table_uuid,
-            node_count,
+            node_count: nodes.len(),
             placements,
         });
-        self.0.store(Some(table.clone()));
+        self.0.store(Arc::new(current_tables.cloned().chain([table.clone()]).collect()));
         table
     }
 }
@@ -230,7 +232,6 @@ fn assign_items<'a, W: Work>(
     let mut local_items = Vec::new();
     let mut groups: Vec<(&Address, Vec<OwnedItem<'a, W>>)> = Vec::new();
     let view = engine.cluster.get_view();
-    let degraded_members: Vec<_> = view.members.iter().filter(|it| it.is_degraded).collect();
     let (state, now) = (engine.peer_loads.0.lock(), Instant::now());
     for (item, owners) in items {
         // A peer that gets a request anyway is preferred, which keeps the fan-out small, unless it
@@ -240,8 +241,11 @@ fn assign_items<'a, W: Work>(
             let is_penalized = load.is_some_and(|load| load.penalized_until > Some(now));
             let is_new = groups.iter().all(|(chosen, _)| chosen != peer);
             let call_count = load.map_or(0, |load| load.call_count);
-            let is_degraded = degraded_members.iter().any(|member| member.address == **peer);
-            (is_degraded, is_penalized, if is_new { 2 * call_count + 3 } else { call_count })
+            let member = view.find_member(peer);
+            let is_degraded = member.is_some_and(|member| member.is_degraded);
+            let is_distant = member.is_some_and(|it| it.zone != *engine.cluster.get_zone());
+            let load_cost = if is_new { 2 * call_count + 3 } else { call_count };
+            (is_degraded, is_penalized, is_distant, load_cost)
         };
         let untried_owners = owners.iter().filter(|peer| !tried_peers.contains(peer));
         let Some(peer) = untried_owners.min_by_key(compute_cost) else {

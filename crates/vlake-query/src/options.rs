@@ -4,7 +4,7 @@ use std::time::Duration;
 pub struct QueryOptions {
     /// Bounds the caches and read buffers of all tables together.
     pub memory_bytes: usize,
-    /// The number of owners of a shard or an uncovered file.
+    /// The number of owners of an uncovered file, and of a shard unless the nodes have zones.
     pub replica_count: usize,
     /// In a cluster of at most this many query nodes, each of them holds all uncovered files.
     pub max_broadcast_node_count: usize,

@@ -38,6 +38,8 @@ pub struct Config {
     pub is_verbose: bool,
     /// The roles of each machine.
     pub roles: Vec<Vec<Role>>,
+    /// The machines are in this many zones, in rotation. Zero: they have no zones.
+    pub zone_count: usize,
     pub table: CreateTableRequest,
     pub latency: LatencyProfile,
     pub client_timeout: Duration,
@@ -57,6 +59,7 @@ impl Config {
             seed,
             is_verbose: std::env::var_os("VLAKE_SIM_VERBOSE").is_some(),
             roles: vec![serving.clone(), serving, indexing.clone(), indexing],
+            zone_count: 0,
             table: CreateTableRequest {
                 retention_seconds: 2,
                 ..CreateTableRequest::new(TABLE, dimension)
@@ -112,6 +115,7 @@ impl Config {
             query.max_cached_file_count = choose(rng, &[2, 1000]);
             config.is_search_cold = config.latency == LatencyProfile::S3;
         }
+        config.zone_count = choose(rng, &[0, 0, 2, 3]);
         config
     }
 }

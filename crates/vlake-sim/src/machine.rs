@@ -77,11 +77,13 @@ impl Machine {
         let (machine, hook_host) = (self.clone(), host.clone());
         store.set_fault_hook(move |request| machine.intercept_request(&hook_host, request));
 
-        let options = NodeOptions {
+        let mut options = NodeOptions {
             address: format!("machine:{}", self.index),
             roles: world.config.roles[self.index].clone(),
             ..world.config.options.clone()
         };
+        let zone_index = self.index.checked_rem(world.config.zone_count);
+        options.cluster.zone = zone_index.map(|index| format!("zone-{index}").into());
         let transport = world.network.create_transport(&environment, &options.address);
         let start = Node::start(environment.clone(), Arc::new(store.clone()), transport, options);
         let node = Arc::new(OnceLock::new());

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{SearchRequest, SearchResult};
 use vlake_cluster::{Partition, Role};
 use vlake_core::ErrorKind;
+use vlake_node::NodeOptions;
 use vlake_storage::{Fault, Store};
 
 use crate::harness::{K, TABLE, TestCluster, measure_index_bytes};
@@ -25,6 +26,31 @@ async fn search_remotely(cluster: &TestCluster, expected: &[Vec<SearchResult>]) 
         read_count += response.stats.storage_read_count;
     }
     (max_latency, read_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_stay_in_their_zone_until_it_fails() {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    indexer.node.stop().await;
+    let set_zone = |zone: &'static str| {
+        move |options: &mut NodeOptions| options.cluster.zone = Some(zone.into())
+    };
+    let mut nodes = Vec::new();
+    for (address, zone) in [("a-0", "a"), ("a-1", "a"), ("b-0", "b"), ("b-1", "b")] {
+        nodes.push(cluster.start_node(address, Role::Query, set_zone(zone)).await);
+    }
+    let expected = cluster.search_all(&cluster.writer).await;
+    cluster.writer = cluster.start_node("coordinator", Role::Ingest, set_zone("a")).await;
+    cluster.search_all(&cluster.writer).await;
+    cluster.network.set_link_hook(|source, destination| {
+        let is_cross_zone = source == "coordinator" && destination.starts_with("b-");
+        Some(Duration::from_millis(if is_cross_zone { 5 } else { 0 }))
+    });
+    assert_eq!(search_remotely(&cluster, &expected).await, (Duration::ZERO, 0));
+
+    nodes[..2].iter().for_each(|node| node.node.get_cluster().set_partition(PAUSED));
+    let (max_latency, read_count) = search_remotely(&cluster, &expected).await;
+    assert!(max_latency < Duration::from_millis(100) && read_count == 0, "{max_latency:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -26,6 +26,10 @@ pub struct ServeArguments {
     #[arg(long, env = "VLAKE_ROLES", default_value = "query,ingest,index")]
     #[arg(value_delimiter = ',', value_parser = parse_variant::<Role>)]
     pub roles: Vec<Role>,
+    /// Each zone holds one copy of the index, and searches stay inside it. Set it on all query nodes
+    /// or on none
+    #[arg(long, env = "VLAKE_ZONE", value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    pub zone: Option<String>,
     /// The PEM certificate chain with which to serve HTTPS
     #[arg(long, env = "VLAKE_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
     pub tls_certificate: Option<PathBuf>,

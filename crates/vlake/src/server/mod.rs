@@ -109,7 +109,7 @@ async fn start_services(
     address: &str,
     peer_socket: TcpListener,
 ) -> Result<Services> {
-    let ServeArguments { roles, node: arguments, .. } = arguments;
+    let ServeArguments { roles, zone, node: arguments, .. } = arguments;
     let metrics = telemetry::install_metrics_recorder()?;
     metrics::gauge!("vlake_memory_limit_bytes").set(limits.memory_bytes as f64);
     let host = Arc::new(SkewableHost::default());
@@ -127,6 +127,7 @@ async fn start_services(
     if arguments.small_thresholds {
         options = options.with_small_thresholds();
     }
+    options.cluster.zone = zone.as_deref().map(Into::into);
     options.indexer.max_rebuild_row_rate =
         arguments.max_rebuild_row_rate.map(|rate| rate.get().into());
     options.indexer.build.shard_map = arguments.shard_map;
