@@ -81,6 +81,22 @@ Two failures of the identical-rows test were real. A cell of duplicates has a ra
 every query near it *novel*; a cell now counts with at least half of its cluster's radius. And the rule
 counts cells, so cells that k-means cannot divide are cut at 128 rows.
 
+## A second copy of boundary rows
+
+SOAR stores a row in a second cluster, chosen so that its residual there is orthogonal to the first. It was measured in
+NumPy with exact scores, on 377,000 real texts, with clusters of 2,000 rows and cells of 32. The cost is the rows scanned
+for a recall of 0.96, plus two for each cell scored, with the best number of clusters.
+
+| Rows copied, those nearest to a boundary first | 64-d | 768-d |
+| --- | --- | --- |
+| None | 7,400 | 17,100 |
+| 10% | 7,000 | 16,600 |
+| 30% | 6,200 | 14,100 |
+| All | 5,700 | 11,100 |
+
+Small cells have already taken most of that gain. Copying 30% would save a sixth of the scan, which is a third of a
+search, and take the RAM of a 64-d row from 22 to 29 bytes, above its target of 24. It was not built.
+
 ## What to try next
 
 Planning is still about 40% of a 64-d search, with no part above 5%. Owners could scan the cells above

@@ -79,14 +79,8 @@ gave 0.971, 0.956 and 0.963 on three seeds. Stored-like queries are now also res
 traffic after 45 s, and took the p99 to 200 ms with S3 latency. The same seeds then gave 0.972, 0.973
 and 0.958, so the monitor's limit also rose from 0.955 to 0.96 for its larger class.
 
-**Open: 0.912 on 10M x 768 at 90% CPU.** The run had Zipf traffic and deletes, and its effort stayed at 1.4.
-On a second build of that table, 200 held-out queries had 0.967, and 60 of them 0.963, 0.948 and 0.962 with
-their nearest 20, 100 and 200 rows deleted. On a third, the same traffic on a node with spare CPU had 0.980,
-because the monitor raised the effort to 2.4 at once and to 4 later. So a few popular queries probably need far more
-than the mean effort. The monitor's pause grows with its searches' elapsed time, queueing included, and it decides
-only once in 256 samples; that it therefore never acted is inferred, not observed. Pacing it by CPU time is the
-next step. The bound of novel queries that are not fully stretched went up to 2.6 deviations, from 1.6 at
-768-d and 2.4 at 64-d, and that of the others to 2.4. The gain and the cost of that were not measured.
+**0.912 on 10M x 768 at 90% CPU** came from deleted neighborhoods, and from a monitor that did not run:
+see [flat queries](flat-queries.md).
 
 **Wrong guess:** that calibration overshoots because a stored row finds itself. Stored and held-out
 queries have the same recall within 0.001 once the row itself is left out. The overshoot is sampling

@@ -1,0 +1,64 @@
+# Flat queries
+
+## Problem
+
+A live run on 10M x 768 had a recall of 0.912 with its query nodes 90% busy. The same traffic on an idle node had
+0.980, after the monitor had raised the effort from 1.2 to 4.
+
+**Wrong guess:** that a few popular queries were unlucky, and only the monitor needed a fix. A first check of 60 queries
+with their nearest rows deleted had seemed to agree. With 1,000 queries the loss is systematic:
+
+| 10M x 768, effort 1.2 | Recall | Lost to unopened clusters; unscanned cells; codes |
+| --- | --- | --- |
+| No deletes | 0.970 | 0.013; 0.015; 0.003 |
+| Nearest 30 deleted | 0.943 | 0.027; 0.025; 0.006 |
+| Nearest 100 deleted | 0.938 | 0.024; 0.024; 0.015 |
+| Nearest 300 deleted | 0.947 | 0.022; 0.024; 0.007 |
+
+The same cause gave `k` = 48, 100 and 400 a recall of 0.936, 0.931 and 0.937 at effort 1.05. The recall tests had not
+shown either: on 20,000 rows a search scans half of the table. They can now run on a million.
+
+[The stop rule](stop-rule.md) takes its mean rank from the best 48 rows. Usually the top 10 are much nearer than the
+48th, so they lie in better cells, and the calibrated multiple relies on that. After deletes, or with a larger `k`, the
+results are no easier to find than those 48 rows.
+
+## Options
+
+Each was run on 1M and 10M x 768 and on 2M and 10M x 64, with the effort set for a recall of 0.967 without deletes.
+Costs are from a model of rows, clusters, refines and rounds that was fitted to CPU times.
+
+| Option | 10M x 768 with 20 to 50; 100 to 300 rows deleted | Cost without deletes | Kept |
+| --- | --- | --- | --- |
+| None | 0.933; 0.941 | | |
+| Leave it to the monitor | Reaches the promise after a delay | Effort 4 for every query | As a second line |
+| Rank each row as if it had the k-th score | Lowers all recalls alike | | No |
+| Count the tombstones that a search meets | Not built: a fold removes them, and the shell remains | | No |
+| An effort for each region, learned by each node | Not built: nodes would give different answers on one snapshot | | No |
+| **Multiply the targets by a power of the flatness** | 0.962; 0.967 | +2 to 4%, with the constants fitted again | Yes |
+| That, and steeper targets for queries with a high rank | 0.962; 0.965 | +6 to 13%, and 0.7 to 1.1 more rounds | No |
+
+*Flatness* is the best rows' height above their clusters' means, over the fall of their scores for each e-fold of the
+rank. It has no unit. In the four tables it separates queries with and without deletes almost completely. A larger `k`
+has a least flatness, and now gets 0.967 to 0.969 on 10M x 768.
+
+Real text was not part of the fit. At 768-d it has 0.967, 0.960 and 0.977 without deletes and with the two depths.
+
+## Rescoring without a second search
+
+A search whose best rows are too close for 8 bits used to run again with a larger `k`. The first search has already
+refined those rows, so it now keeps every row within 4 deviations of the k-th. With 300 rows deleted that halves the
+rows scanned (169,000 to 91,000) and the rounds (8.5 to 4.7), at the same recall.
+
+The fit also narrowed the bound of novel queries to 1.7 deviations at every dimension, which removed a special case.
+**Wrong guess:** that a wider bound would repair deleted regions. It loses only 0.006 there.
+
+## The monitor
+
+Its pause was 100 times its searches' elapsed time, and on a busy node that is mostly a wait for a core. It now counts
+CPU time, or 5 ns for each row that its searches scanned on any node, and elapsed time only if they read the store. It
+also decides at each quarter of its window, with a limit of three standard errors.
+
+## What is left
+
+Recall is a mean. The quarter of the queries with the highest mean rank has 0.91 to 0.95, and steeper targets raised the
+lowest of these only to 0.93. Traffic that consists of such queries relies on the monitor.
