@@ -29,7 +29,11 @@ struct Data {
 
 impl Data {
     fn generate(seed: u64, row_count: usize) -> Self {
-        let generator = Generator::new(seed, 64);
+        Self::generate_with_dimension(seed, row_count, 64)
+    }
+
+    fn generate_with_dimension(seed: u64, row_count: usize, dimension: usize) -> Self {
+        let generator = Generator::new(seed, dimension);
         Self {
             rows: generator.generate_rows(Stream::Base, 0..row_count),
             queries: generator.generate_rows(Stream::Query, 0..QUERY_COUNT),
@@ -240,6 +244,26 @@ async fn growth_by_new_topics_before_and_after_the_automatic_rebuild() {
         .await;
     new.check_recall("new topics, rebuilt", &table).await;
     old.check_recall("old topics, rebuilt", &table).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn doubling_by_new_topics_without_a_rebuild() {
+    for (dimension, row_count) in [(64, ROW_COUNT), (768, ROW_COUNT / 2)] {
+        let [old, new] =
+            [23, 24].map(|seed| Data::generate_with_dimension(seed, row_count, dimension));
+        let mut table = TestTable::build_once(Metric::Cosine, old.rows.clone()).await;
+        let generation = table.wait_until(|_| true).await.generation;
+        for (index, rows) in new.rows.axis_chunks_iter(Axis(0), row_count / 10).enumerate() {
+            table.append(&rows.to_owned()).await;
+            let status = table.wait_until(|status| status.uncovered_row_count == 0).await;
+            assert_eq!(status.generation, generation);
+            if [0, 9].contains(&index) {
+                let label = format!("{}0% more rows of dimension {dimension}", index + 1);
+                new.check_recall(&format!("new topics, {label}"), &table).await;
+                old.check_recall(&format!("old topics, {label}"), &table).await;
+            }
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

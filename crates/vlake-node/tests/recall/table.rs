@@ -43,11 +43,30 @@ impl TestTable {
         rows: Vectors,
         transform: fn(f32) -> f32,
     ) -> Self {
+        Self::build_with_options(metric, rows, transform, |_| {}).await
+    }
+
+    /// A table that is rebuilt only on request.
+    pub async fn build_once(metric: Metric, rows: Vectors) -> Self {
+        let disable_rebuilds = |options: &mut NodeOptions| {
+            options.indexer.min_rebuild_growth_factor = f64::INFINITY;
+            options.indexer.rebuild_growth_factor = f64::INFINITY;
+        };
+        Self::build_with_options(metric, rows, |value| value, disable_rebuilds).await
+    }
+
+    async fn build_with_options(
+        metric: Metric,
+        rows: Vectors,
+        transform: fn(f32) -> f32,
+        configure: fn(&mut NodeOptions),
+    ) -> Self {
         let environment = Environment::for_test(1);
         let transport = LocalNetwork::new().create_transport(&environment, "node:1");
         let mut options = NodeOptions::new("node:1", &Role::ALL, 4 << 30);
         // Recall must hold from the first query on, before the monitor could correct it.
         options.query.monitor_cpu_share = 0.0;
+        configure(&mut options);
         let store = Arc::new(MemoryStore::default());
         let node = Node::start(environment, store, transport, options).await.unwrap();
         let request = CreateTableRequest { metric, ..CreateTableRequest::new("t", rows.ncols()) };
