@@ -57,6 +57,7 @@ pub(crate) async fn search(
     let vector = vector.values;
     let mut expired_at = None;
     if snapshot.is_none() && !exact {
+        engine.sampler.offer(&table, &vector);
         let context = Context::new(engine, Priority::Foreground);
         let (view, answer) = search_fresh_head(&context, &table, &vector, k).await?;
         let outcome = match answer {
@@ -65,7 +66,6 @@ pub(crate) async fn search(
         };
         match outcome {
             Ok((results, stats)) => {
-                engine.sampler.offer(&table, &vector);
                 let (snapshot, generation) = describe_snapshot(&view.snapshot);
                 return Ok(SearchResponse { snapshot, generation, results, stats });
             }

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::{Operation, Snapshot};
 use vlake_core::Result;
+use vlake_table::validate_vector;
 
 use crate::calibration::{Evaluator, split_classes};
 use crate::engine::Engine;
@@ -39,7 +40,8 @@ pub(crate) struct Sampler {
 }
 
 impl Sampler {
-    /// Costs one relaxed load unless the query is taken.
+    /// Costs one relaxed load unless the query is taken. Call it when a search begins: those that end
+    /// first are the easy ones.
     pub fn offer(&self, table: &Arc<TableState>, vector: &[f32]) {
         if self.is_waiting.load(Ordering::Relaxed)
             && self.is_waiting.swap(false, Ordering::AcqRel)
@@ -135,7 +137,11 @@ pub(crate) async fn run_monitor(engine: Arc<Engine>) {
     while options.monitor_cpu_share > 0.0
         && let Some((table, vector)) = engine.sampler.take_query().await
     {
-        let Some(index) = table.get_head_view(&engine).and_then(|view| view.index.clone()) else {
+        let index = table.get_head_view(&engine).and_then(|view| view.index.clone());
+        let is_valid = |index: &Arc<IndexView>| {
+            validate_vector(index.snapshot.get_settings(), &vector).is_ok()
+        };
+        let Some(index) = index.filter(is_valid) else {
             sleep(options.monitor_interval).await;
             continue;
         };
@@ -164,8 +170,6 @@ async fn measure_query(
     index: &IndexView,
     vector: Arc<[f32]>,
 ) -> Result<Sample> {
-    // The table may have been created again since the query.
-    vlake_table::validate_vector(index.snapshot.get_settings(), &vector)?;
     let trial = evaluator.create_trial(vector.clone(), false).await?;
     let recall = evaluator.measure_recall(&trial, index.generation.search_effort).await?;
     Ok(Sample { vector, radius: trial.get_radius(), recall })

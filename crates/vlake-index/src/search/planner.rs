@@ -43,6 +43,8 @@ pub struct Search {
     candidates: Vec<Candidate>,
     /// The rows whose bound reaches the last candidate's key; the best are sorted to the front.
     samples: Vec<Sample>,
+    /// The keys of the rows with tombstones that reach the last candidate's key.
+    hidden_keys: Vec<f32>,
     scanned_row_count: u64,
 }
 
@@ -65,6 +67,7 @@ impl Search {
             segments: Vec::with_capacity(128),
             candidates: Vec::new(),
             samples: Vec::with_capacity(256),
+            hidden_keys: Vec::new(),
             scanned_row_count: 0,
         };
         let root = &query.model.root;
@@ -122,6 +125,7 @@ impl Search {
     pub fn absorb(&mut self, mut result: RoundResult) {
         self.add_cells(&mut result);
         self.scanned_row_count += result.scanned_row_count;
+        self.hidden_keys.append(&mut result.hidden_keys);
         if result.samples.is_empty() {
             return;
         }
@@ -132,6 +136,7 @@ impl Search {
         if let Some(threshold) = self.candidates.get(count - 1).map(|last| last.key) {
             select_candidates(&mut self.candidates, count, threshold);
             self.samples.retain(|sample| sample.bound >= threshold);
+            self.hidden_keys.retain(|key| *key >= threshold);
         }
         self.sort_best_samples();
     }
@@ -245,6 +250,8 @@ impl Search {
             .map(|(key, node)| (key, locate_cluster(&self.opened_branches, node).0));
         self.rule.measure_novelty(query, [&self.clusters, &self.cells], samples);
         self.rule.measure_flatness(&self.clusters, samples);
+        self.rule.measure_drift(query, [&self.clusters, &self.cells], samples);
+        self.rule.record_hidden_count(self.hidden_keys.len());
 
         if !self.branches.is_exhausted() {
             self.rule.update_target(&BRANCH_RULE, &mut self.branches, branch_rows);
@@ -269,6 +276,16 @@ impl Search {
 
     fn create_round(&mut self, query: &Query<'_>, clusters: &[u32], cells: &[u32]) -> Round {
         let (mut probes, cell_probes) = self.create_cell_probes(cells);
+        if self.samples.is_empty() {
+            // A row that this round's bound excludes is lost, so the drift cannot wait for samples.
+            let get_spreads = |probe: &Probe| {
+                let cluster_radius = self.clusters.radii[probe.node as usize];
+                let cells = &cell_probes[probe.cells.start as usize..probe.cells.end as usize];
+                let radii = &self.cells.radii;
+                cells.iter().map(move |cell| (radii[cell.node as usize].powi(2), cluster_radius))
+            };
+            self.rule.record_spreads(probes.iter().flat_map(get_spreads));
+        }
         let create_probe = |node: u32| {
             let (branch, child) = locate_cluster(&self.opened_branches, node);
             let cluster = query.model.cluster_ids[branch as usize][child as usize];
@@ -291,12 +308,14 @@ impl Search {
         probes.extend(clusters.iter().map(open_cluster));
         self.clusters.mark_visited(clusters);
         self.cells.mark_visited(cells);
+        let [deviation_count, overlay_deviation_count] = self.rule.get_deviation_counts(query);
         Round {
             probes,
             cells: cell_probes,
             stretch: self.stretch,
             candidate_count: self.get_candidate_count(),
-            deviation_count: self.rule.get_deviation_count(),
+            deviation_count,
+            overlay_deviation_count,
             best_keys: self
                 .candidates
                 .iter()

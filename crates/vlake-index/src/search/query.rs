@@ -181,6 +181,12 @@ impl<'a> Query<'a> {
         self.half_squared_norm.map_or(1.0, |_| (-2.0 * score).max(0.0))
     }
 
+    /// The share of the query's squared norm that lies outside the scan space.
+    pub(super) fn get_outside_share(&self) -> f32 {
+        let squared_norm = compute_dot(&self.point, &self.point).max(f32::MIN_POSITIVE);
+        (self.outside_squared_norm / squared_norm).clamp(0.0, 1.0)
+    }
+
     /// The standard deviation of the error in `score` from an 8-bit code with the step `code_step`.
     #[inline]
     pub(super) fn compute_code_deviation(&self, code_step: f32, score: f32) -> f32 {
@@ -247,7 +253,11 @@ impl<'a> Query<'a> {
             let squared_distance = self.get_squared_error_scale(base_score);
             let outside = self.outside_squared_norm.max(0.0).min(squared_distance / 2.0);
             let distance = (squared_distance - (1.0 - OUTSIDE_ERROR_WEIGHT) * outside).sqrt();
-            let margin = round.deviation_count * (code_error * distance + rounding_error);
+            let deviation_count = match source.cell_node {
+                Some(_) => round.deviation_count,
+                None => round.overlay_deviation_count,
+            };
+            let margin = deviation_count * (code_error * distance + rounding_error);
             let first_index = (plan.jobs.len() * MAX_CELL_ROW_COUNT) as u32;
             plan.jobs.push(ScanJob { blocks, first_index, base_score, margin });
             plan.sources.push(source);

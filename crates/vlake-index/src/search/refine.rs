@@ -40,6 +40,7 @@ pub(super) struct Refiner<'a> {
     best_keys: Vec<f32>,
     candidates: Vec<Candidate>,
     samples: Vec<Sample>,
+    hidden_keys: Vec<f32>,
     /// The part and bound of each hit whose entry was not readable.
     unreadable_hits: Vec<(usize, f32)>,
     /// The hits of the current batch whose entries the disk is reading.
@@ -64,6 +65,7 @@ impl<'a> Refiner<'a> {
             best_keys: round.best_keys.clone(),
             candidates: Vec::with_capacity(64),
             samples: Vec::with_capacity(128),
+            hidden_keys: Vec::new(),
             unreadable_hits: Vec::new(),
             deferred_hits: Vec::new(),
             decoded_point: Vec::new(),
@@ -115,7 +117,9 @@ impl<'a> Refiner<'a> {
         }
         self.samples.retain(|sample| sample.bound >= threshold);
         select_candidates(&mut self.candidates, self.round.candidate_count, threshold);
-        Ok(RoundResult { candidates: self.candidates, samples: self.samples, ..result })
+        self.hidden_keys.retain(|key| *key >= threshold);
+        let Self { candidates, samples, hidden_keys, .. } = self;
+        Ok(RoundResult { candidates, samples, hidden_keys, ..result })
     }
 
     /// Returns the hit's source and its row in the part, unless the snapshot does not cover it.
@@ -181,11 +185,11 @@ impl<'a> Refiner<'a> {
         let Some(entry) = entry else {
             return self.unreadable_hits.push((source.part_index as usize, bound));
         };
-        if (self.is_hidden)(entry.id, entry.file_id) {
-            return;
-        }
         let score = self.compute_score(&entry);
         let key = score.min(bound);
+        if (self.is_hidden)(entry.id, entry.file_id) {
+            return self.hidden_keys.push(key);
+        }
         let code_step = if entry.fine_code.is_empty() { entry.residual.scale } else { 0.0 };
         self.samples.push(Sample {
             key,

@@ -27,6 +27,7 @@ pub struct Round {
     pub(super) candidate_count: usize,
     /// A row's bound lies this many standard deviations above its estimate.
     pub(super) deviation_count: f32,
+    pub(super) overlay_deviation_count: f32,
     /// The keys of the best candidates of earlier rounds, best first.
     pub(super) best_keys: Vec<f32>,
 }
@@ -93,6 +94,8 @@ pub struct RoundResult {
     pub(super) candidates: Vec<Candidate>,
     /// Includes every live row whose bound reaches the key of the last of those.
     pub(super) samples: Vec<Sample>,
+    /// Includes the key of every row with a tombstone that reaches that key.
+    pub(super) hidden_keys: Vec<f32>,
     pub(super) scanned_row_count: u64,
 }
 
@@ -159,6 +162,7 @@ impl RoundResult {
         self.cell_radii.append(&mut other.cell_radii);
         self.candidates.append(&mut other.candidates);
         self.samples.append(&mut other.samples);
+        self.hidden_keys.append(&mut other.hidden_keys);
         self.scanned_row_count += other.scanned_row_count;
     }
 }

@@ -4,8 +4,9 @@
 //! from the first few nodes of a level, later nodes hold few more. So at each level the search
 //! visits a multiple of those rows' mean rank, and repeats until that target stops growing. A *novel*
 //! query, one that lies farther from its neighbors than a stored row would, gets larger targets. So
-//! does a *flat* one, whose results are hardly nearer than the other rows from which the rank comes.
-//! journal/stop-rule.md has the measurements behind the constants.
+//! does a *flat* one, whose results are hardly nearer than the other rows from which the rank comes,
+//! and one among deleted rows or among rows that have *drifted* from the training rows.
+//! journal/stop-rule.md and journal/flat-queries.md have the measurements behind the constants.
 
 use super::calibration::PROMISED_K;
 use super::frontier::Frontier;
@@ -13,7 +14,7 @@ use super::query::Query;
 use super::round::Sample;
 
 /// Of one level: `target = max(initial * clusters ^ size_exponent, multiplier * rank ^ exponent)`,
-/// times `effort ^ effort_exponent` and `flatness ^ flatness_exponent`.
+/// times `effort ^ effort_exponent`, `flatness ^ flatness_exponent` and `DRIFT_FACTOR ^ drift`.
 pub(super) struct LevelRule {
     initial: ByNovelty,
     size_exponent: f32,
@@ -63,6 +64,8 @@ const NOVELTY_END: f32 = 2.6;
 /// A cell counts with at least this share of its cluster's radius, or every query near a cell of
 /// duplicates would be novel.
 const MIN_CELL_RADIUS_RATIO: f32 = 0.5;
+/// A row of an overlay has no cell, and counts with this share.
+const TYPICAL_CELL_RADIUS_RATIO: f32 = 0.85;
 
 /// Flatness is above 1 if the best rows' scores fall by less than this for each e-fold of their rank,
 /// in units of how far they lie above the means of their clusters. Deleting a query's nearest rows
@@ -74,6 +77,20 @@ const MAX_FLATNESS: f32 = 4.5;
 const MAX_FLATNESS_OF_K: f32 = 2.4;
 /// Every novel query is flat, so its constants already allow for most of that.
 const NOVEL_FLATNESS_WEIGHT: f32 = 0.22;
+
+/// Drift rises from 0 to 1 over this range of the squared radius of the best rows' cells, relative to
+/// the radius that their clusters had in training. Rows of new topics fill such wide cells.
+const DRIFT_START: f32 = 0.9;
+const DRIFT_END: f32 = 1.15;
+const DRIFT_FACTOR: f32 = 2.5;
+/// Drifted rows vary outside the scan space too, so their bound is this much wider, times the share of
+/// the query that lies there.
+const DRIFT_DEVIATION_COUNT: f32 = 2.4;
+
+/// When users delete what searches return, the rows that those missed stay behind as the nearest. So
+/// the effort grows by itself for each of this many deleted rows that are nearer than the k-th, per k.
+const HIDDEN_ROWS_PER_EFFORT: f32 = 6.0;
+const MAX_HIDDEN_FACTOR: f32 = 4.0;
 
 /// A row's bound lies this many standard deviations above its estimate. A novel query has thousands of
 /// rows near its threshold, and more cells are a cheaper way to recall than refining them.
@@ -94,11 +111,56 @@ pub(super) struct StopRule {
     cluster_count: f32,
     novelty: f32,
     flatness: f32,
+    drift: f32,
+    /// Multiplies `effort`.
+    hidden_factor: f32,
 }
 
 impl StopRule {
     pub fn new(effort: f32, k: usize, cluster_count: usize) -> Self {
-        Self { effort, k, cluster_count: cluster_count as f32, novelty: 0.0, flatness: 1.0 }
+        Self {
+            effort,
+            k,
+            cluster_count: cluster_count as f32,
+            novelty: 0.0,
+            flatness: 1.0,
+            drift: 0.0,
+            hidden_factor: 1.0,
+        }
+    }
+
+    pub fn measure_drift(
+        &mut self,
+        query: &Query<'_>,
+        [clusters, cells]: [&Frontier; 2],
+        best_samples: &[Sample],
+    ) {
+        let get_distance = |score| query.distance_scale.get_squared_point_distance(score);
+        self.record_spreads(best_samples.iter().map(|sample| {
+            let cluster_node = sample.cluster_node as usize;
+            let squared_spread = match sample.cell_node {
+                Some(node) => cells.radii[node as usize].powi(2),
+                // A row of an overlay has no cell. It has drifted if the query is near it and far
+                // from its centroid.
+                None => get_distance(clusters.scores[cluster_node]) - get_distance(sample.key),
+            };
+            (squared_spread, clusters.radii[cluster_node])
+        }));
+    }
+
+    /// Sets the drift from the squared radii of cells, each with the radius of its cluster.
+    pub fn record_spreads(&mut self, spreads: impl Iterator<Item = (f32, f32)>) {
+        let (mut spread_sum, mut radius_sum) = (0.0, f32::MIN_POSITIVE);
+        for (squared_spread, cluster_radius) in spreads {
+            spread_sum += squared_spread;
+            radius_sum += cluster_radius.powi(2);
+        }
+        self.drift = compute_ramp(spread_sum / radius_sum, DRIFT_START, DRIFT_END);
+    }
+
+    pub fn record_hidden_count(&mut self, hidden_count: usize) {
+        let hidden_ratio = hidden_count as f32 / self.k as f32;
+        self.hidden_factor = MAX_HIDDEN_FACTOR.min(1.0 + hidden_ratio / HIDDEN_ROWS_PER_EFFORT);
     }
 
     pub fn measure_flatness(&mut self, clusters: &Frontier, best_samples: &[Sample]) {
@@ -122,18 +184,26 @@ impl StopRule {
     ) {
         let (mut distance_sum, mut radius_sum) = (0.0, f32::MIN_POSITIVE);
         for sample in best_samples {
-            let Some(cell_node) = sample.cell_node else { continue };
-            let min_radius = MIN_CELL_RADIUS_RATIO * clusters.radii[sample.cluster_node as usize];
+            let cluster_radius = clusters.radii[sample.cluster_node as usize];
+            let radius = match sample.cell_node {
+                Some(node) => {
+                    cells.radii[node as usize].max(MIN_CELL_RADIUS_RATIO * cluster_radius)
+                }
+                None => TYPICAL_CELL_RADIUS_RATIO * cluster_radius,
+            };
             distance_sum += query.distance_scale.get_squared_point_distance(sample.key);
-            radius_sum += cells.radii[cell_node as usize].max(min_radius).powi(2);
+            radius_sum += radius.powi(2);
         }
-        let novelty = (distance_sum / radius_sum - NOVELTY_START) / (NOVELTY_END - NOVELTY_START);
-        self.novelty = if novelty > 0.0 { novelty.min(1.0) } else { 0.0 };
+        self.novelty = compute_ramp(distance_sum / radius_sum, NOVELTY_START, NOVELTY_END);
     }
 
-    pub fn get_deviation_count(&self) -> f32 {
-        let base_count = self.interpolate(DEVIATION_COUNT);
-        base_count + DEVIATION_COUNT_PER_DOUBLING * self.effort.log2().max(0.0)
+    /// Returns the width of the bound for cells and for overlays, whose drift no radius shows.
+    pub fn get_deviation_counts(&self, query: &Query<'_>) -> [f32; 2] {
+        let doubling_count = (self.effort * self.hidden_factor).log2().max(0.0);
+        let count =
+            self.interpolate(DEVIATION_COUNT) + DEVIATION_COUNT_PER_DOUBLING * doubling_count;
+        let drift_count = DRIFT_DEVIATION_COUNT * query.get_outside_share();
+        [count + self.drift * drift_count, count + drift_count]
     }
 
     /// Ranks the level's nodes and raises its target. `best_rows` are (score, node), best first.
@@ -155,7 +225,8 @@ impl StopRule {
         let effort = self.effort.powf(1.0 + self.novelty * (novel_exponent - 1.0));
         let flatness_weight = 1.0 - (1.0 - NOVEL_FLATNESS_WEIGHT) * self.novelty;
         let target_count = ranked_count.max(initial_count)
-            * effort.powf(rule.effort_exponent)
+            * (effort * self.hidden_factor).powf(rule.effort_exponent)
+            * DRIFT_FACTOR.powf(self.drift)
             * self.flatness.powf(rule.flatness_exponent * flatness_weight);
         frontier.target_count = frontier.target_count.max(target_count.ceil() as usize);
     }
@@ -182,4 +253,9 @@ impl StopRule {
     fn interpolate(&self, ByNovelty(familiar, novel): ByNovelty) -> f32 {
         familiar * (novel / familiar).powf(self.novelty)
     }
+}
+
+/// Rises from 0 at `start` to 1 at `end`. A NaN gives 0.
+fn compute_ramp(value: f32, start: f32, end: f32) -> f32 {
+    if value > start { ((value - start) / (end - start)).min(1.0) } else { 0.0 }
 }

@@ -1,3 +1,5 @@
+use std::collections::HashSet;
+
 use std::ops::Range;
 
 use vlake_core::{FileId, Metric, Neighbor, ReadMode, RowId, RowIdRef};
@@ -289,4 +291,34 @@ fn recall_holds_with_the_nearest_rows_deleted_and_with_a_larger_k() {
     };
     let recalls = [(0, 10), (30, 10), (0, 50)].map(|(count, k)| measure_recall(count, k));
     assert!(recalls.iter().all(|recall| *recall >= recalls[0] - 0.015), "{recalls:?}");
+}
+
+#[test]
+fn recall_holds_while_the_results_of_a_query_are_deleted_again_and_again() {
+    const STEP_COUNT: usize = 16;
+    let generator = Generator::new(2, 64);
+    let rows = generator.generate_rows(Stream::Base, 0..100_000);
+    let queries = generator.generate_rows(Stream::Query, 0..100);
+    let index = build_index(Metric::Cosine, rows.as_slice().unwrap(), 64, FileId::MAX);
+    let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, 300, |_, _| true);
+    let mut match_count = 0;
+    for (query_index, query) in queries.outer_iter().enumerate() {
+        let nearest: Vec<usize> = truth.get_ids(query_index).map(|id| id as usize).collect();
+        let mut deleted = HashSet::<usize>::new();
+        for step in 1..=STEP_COUNT {
+            let is_hidden = |number| deleted.contains(&number);
+            let request = Request { effort: 0.6, is_hidden: &is_hidden, ..REQUEST };
+            let neighbors = run_search(&index, query.as_slice().unwrap(), request).0;
+            let found: HashSet<_> =
+                neighbors.iter().map(|row| parse_number((&row.id).into())).collect();
+            // As a rescore would, take the nearest 10 of the rows found.
+            let live: Vec<&usize> =
+                nearest.iter().filter(|number| !deleted.contains(*number)).collect();
+            if step == STEP_COUNT {
+                match_count += live[..10].iter().filter(|number| found.contains(**number)).count();
+            }
+            deleted.extend(live.into_iter().filter(|number| found.contains(*number)).take(10));
+        }
+    }
+    assert!(match_count >= 985, "{match_count} of 1000");
 }
