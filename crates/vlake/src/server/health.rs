@@ -12,6 +12,8 @@ use vlake_cluster::Cluster;
 use vlake_storage::DiskCache;
 
 const SLEEP_TIME: Duration = Duration::from_millis(10);
+/// On a busy core, a thread that wakes may wait for a few time slices. Only a longer delay counts.
+const MIN_STALL_TIME: Duration = Duration::from_millis(25);
 /// The least length of a window. A long pause is a single one.
 const WINDOW_DURATION: Duration = Duration::from_millis(50);
 /// A node is degraded when it has lost more than half of each of this many successive windows.
@@ -29,13 +31,15 @@ pub fn start_health_monitor(cluster: Cluster, disk_cache: Option<DiskCache>, thr
         let (mut detector, mut was_degraded) = (Detector::default(), false);
         loop {
             let (started_at, initial_disk_time) = (Instant::now(), get_disk_time());
-            let mut requested_time = Duration::ZERO;
+            let mut stall_time = Duration::ZERO;
             while started_at.elapsed() < WINDOW_DURATION {
+                let due_at = Instant::now() + SLEEP_TIME;
                 std::thread::sleep(SLEEP_TIME);
-                requested_time += SLEEP_TIME;
+                if due_at.elapsed() >= MIN_STALL_TIME {
+                    stall_time += due_at.elapsed();
+                }
             }
             let (duration, disk_time) = (started_at.elapsed(), get_disk_time() - initial_disk_time);
-            let stall_time = duration.saturating_sub(requested_time);
             let is_degraded = detector.record_window(duration, stall_time.max(disk_time));
             if is_degraded != std::mem::replace(&mut was_degraded, is_degraded) {
                 tracing::warn!(is_degraded, ?duration, ?stall_time, ?disk_time, "health changed");
