@@ -1,4 +1,4 @@
-# Flat queries
+# Flat queries, deleted results and drift
 
 ## Problem
 
@@ -32,7 +32,7 @@ Costs are from a model of rows, clusters, refines and rounds that was fitted to 
 | None | 0.933; 0.941 | | |
 | Leave it to the monitor | Reaches the promise after a delay | Effort 4 for every query | As a second line |
 | Rank each row as if it had the k-th score | Lowers all recalls alike | | No |
-| Count the tombstones that a search meets | Not built: a fold removes them, and the shell remains | | No |
+| Only count the tombstones that a search meets | A fold removes them, and the shell remains | | No, but see below |
 | An effort for each region, learned by each node | Not built: nodes would give different answers on one snapshot | | No |
 | **Multiply the targets by a power of the flatness** | 0.962; 0.967 | +2 to 4%, with the constants fitted again | Yes |
 | That, and steeper targets for queries with a high rank | 0.962; 0.965 | +6 to 13%, and 0.7 to 1.1 more rounds | No |
@@ -42,6 +42,38 @@ rank. It has no unit. In the four tables it separates queries with and without d
 has a least flatness, and now gets 0.967 to 0.969 on 10M x 768.
 
 Real text was not part of the fit. At 768-d it has 0.967, 0.960 and 0.977 without deletes and with the two depths.
+
+## Deleting what searches return
+
+**Wrong guess:** that this was the whole cause. The live run then still had 0.922. It does not delete a query's nearest
+rows, but the rows that its searches *return*. Every row that they miss stays behind, and is soon among the 10 nearest.
+With a miss rate `m` and `D` rows deleted, the loss is `m D / 10`, for any approximate index.
+
+| Rows deleted, 10 at a time | 0 | 20 | 40 | 80 | 160 | 240 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Flatness alone | 0.965 | 0.946 | 0.936 | 0.886 | 0.808 | 0.791 |
+| Effort 4 for every query | 0.994 | 0.991 | 0.987 | 0.975 | 0.972 | 0.974 |
+| **Effort times `1 + D / 60`, at most 4** | 0.967 | 0.962 | 0.970 | 0.964 | 0.969 | 0.974 |
+| Its CPU time, relative to no deletes | 1 | 1.7 | 2.5 | 4.6 | 9.8 | 11.8 |
+
+`D` is the number of rows with tombstones that are nearer than the k-th result. It costs other queries nothing, and is the
+same on every node. Once a fold has applied the tombstones, only the flatness and the monitor remain.
+
+## Rows of new topics
+
+A million rows from a generator with other principal axes were added to 10M x 768 without a rebuild. Queries for them had
+a recall of 0.854, and 0.863 cross-modal. Their rows vary outside the scan space, which the bound assumed that no row does.
+
+| Change | Stored-like | Cross-modal | Kept |
+| --- | --- | --- | --- |
+| Larger targets for rows in overlays | No effect in the test, where a fold had moved them | | No |
+| Three times the targets if the query is far from the centroids and near the rows | 0.910 | 0.893: not recognized | Only for overlays |
+| That, and a bound up to 2.5 deviations wider once such rows are found | 0.914 | 0.893 | No: the first scan has already excluded them |
+| Recognize them by their cells' radius, and widen every first scan | 0.988 | 0.980 | No: twice the refines for ordinary cross-modal queries |
+| **Take the radius from the cells that the first scan selects** | 0.978 | 0.976 | Yes, at no cost to other queries |
+
+A cell's squared radius is 0.5 to 0.8 of its cluster's in training, and 1.1 to 1.3 for these rows. Searches among them are
+slow until the next rebuild: 12 times the usual time, and 40 times for cross-modal ones, which refine 440,000 rows.
 
 ## Rescoring without a second search
 
@@ -57,6 +89,9 @@ The fit also narrowed the bound of novel queries to 1.7 deviations at every dime
 Its pause was 100 times its searches' elapsed time, and on a busy node that is mostly a wait for a core. It now counts
 CPU time, or 5 ns for each row that its searches scanned on any node, and elapsed time only if they read the store. It
 also decides at each quarter of its window, with a limit of three standard errors.
+
+In the run with 0.922 it still raised the effort only to 1.19. It sampled the next search to *end*, and searches that
+rescore end after the others of their probe, so it probably saw few of them. It now samples the next search to begin.
 
 ## What is left
 
