@@ -11,7 +11,8 @@ use vlake_cluster::{Role, Service};
 use vlake_core::{Error, Neighbor, Priority, Result};
 use vlake_index::{Calibration, PROMISED_K, REFERENCE_EFFORT, compute_recall};
 
-use crate::engine::{Context, Engine};
+use crate::context::Context;
+use crate::engine::Engine;
 use crate::fan_out::CALL_TIMEOUT;
 use crate::hints::{Origin, call_while_reachable};
 use crate::index_search::{Answer, search_index};

@@ -12,10 +12,11 @@ use vlake_index::{
 };
 use vlake_storage::DiskCache;
 
+use crate::context::Context;
 use crate::disk_segment::{DiskAccess, DiskSegment};
-use crate::engine::Context;
 use crate::index_view::IndexView;
-use crate::loader::{Item, Loader, MemoryCache, get_range_size, split_by_size};
+use crate::loader::{Loader, get_range_size, split_by_size};
+use crate::memory_cache::{Item, MemoryCache};
 use crate::shard::{Overlays, Shard};
 use crate::weak_map::ObjectKey;
 

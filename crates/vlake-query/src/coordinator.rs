@@ -14,8 +14,9 @@ use vlake_catalog::{Generation, Snapshot};
 use vlake_core::{Error, ErrorKind, Neighbor, Priority, Result, SnapshotId};
 use vlake_table::validate_vector;
 
+use crate::context::Context;
 use crate::data_files::{read_columns, rescore_neighbors, search_files};
-use crate::engine::{Context, Engine};
+use crate::engine::Engine;
 use crate::index_search::{Answer, search_index};
 use crate::table::{TableState, View};
 use crate::uncovered::scan_uncovered_files;

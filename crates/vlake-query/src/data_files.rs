@@ -10,8 +10,8 @@ use vlake_catalog::DataFile;
 use vlake_core::{FileId, Neighbor, Result, RowIdRef};
 use vlake_table::{DistanceFunction, Reader};
 
-use crate::engine::Context;
-use crate::loader::Item;
+use crate::context::Context;
+use crate::memory_cache::Item;
 use crate::table::View;
 use crate::weak_map::ObjectKey;
 

@@ -1,7 +1,6 @@
 //! The public interface, and the state that all queries of a node share.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -9,12 +8,12 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use vlake_api::{BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse};
 use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, Snapshot};
 use vlake_cluster::{Cluster, Role, Service};
-use vlake_core::{Environment, ErrorKind, FileId, MemoryBudget, Priority, Result};
+use vlake_core::{Environment, ErrorKind, FileId, MemoryBudget, Result};
 use vlake_storage::{DiskCache, Store};
 
 use crate::admission::Admission;
@@ -22,17 +21,18 @@ use crate::fan_out::PeerLoads;
 use crate::hints::Change;
 use crate::index_view::ModelSlot;
 use crate::loader::Loader;
+use crate::memory_usage::MemoryUsage;
 use crate::pacer::ReadPacer;
 use crate::read_budget::ReadBudget;
 use crate::recall_monitor::Sampler;
-use crate::residency::{MemoryUsage, Need, Planner};
+use crate::residency::{Need, Planner};
 use crate::shard::ShardSlot;
 use crate::table::TableState;
 use crate::uncovered::FileSlot;
 use crate::weak_map::{ObjectKey, WeakMap};
 use crate::{
-    QueryOptions, admission, calibration, coordinator, hints, recall_monitor, remote_round,
-    residency, table, uncovered,
+    QueryOptions, admission, calibration, coordinator, hints, memory_usage, recall_monitor,
+    remote_round, residency, table, uncovered,
 };
 
 /// Cheap to clone. Its background tasks end when the last clone is dropped.
@@ -99,7 +99,7 @@ impl QueryEngine {
 
     /// The memory that the index takes on this node, as of the last change.
     pub fn get_memory_usage(&self) -> MemoryUsage {
-        residency::measure_memory(&self.engine)
+        memory_usage::measure_memory(&self.engine)
     }
 
     pub async fn search(&self, table: &str, request: SearchRequest) -> Result<SearchResponse> {
@@ -287,62 +287,5 @@ impl Engine {
         }
         self.planner.record_table_listing(is_complete);
         Ok(())
-    }
-}
-
-/// One query's, or one background task's, access to the engine.
-pub(crate) struct Context<'a> {
-    pub engine: &'a Arc<Engine>,
-    pub priority: Priority,
-    read_count: AtomicU64,
-    cpu_nanos: AtomicU64,
-    first_call_at: OnceLock<Instant>,
-}
-
-impl<'a> Context<'a> {
-    pub fn new(engine: &'a Arc<Engine>, priority: Priority) -> Self {
-        let (read_count, cpu_nanos, first_call_at) = Default::default();
-        Self { engine, priority, read_count, cpu_nanos, first_call_at }
-    }
-
-    /// Counts store reads that the query waited for, on this node or another.
-    pub fn count_reads(&self, read_count: u64) {
-        self.read_count.fetch_add(read_count, Ordering::Relaxed);
-    }
-
-    pub fn get_read_count(&self) -> u64 {
-        self.read_count.load(Ordering::Relaxed)
-    }
-
-    /// The time since the first call of this method, which precedes the first call to a peer.
-    pub fn measure_fan_out_time(&self) -> Duration {
-        self.first_call_at.get_or_init(Instant::now).elapsed()
-    }
-
-    /// Whether a scan of `value_count` vector components should run in the calling task.
-    pub fn is_inline(&self, value_count: u64) -> bool {
-        self.priority == Priority::Foreground
-            && value_count <= self.engine.options.max_inline_value_count
-    }
-
-    pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let compute = self.engine.environment.compute();
-        if self.priority == Priority::Foreground {
-            self.engine.admission.record_pool_job();
-            return compute.run(self.priority, job).await;
-        }
-        // A saturated node has no idle core, and a job that an idle thread has begun cannot move.
-        let job = compute.add_timer(job);
-        let (output, cpu_time) = match self.engine.admission.has_backlog() {
-            true => compute.run(Priority::Background, job).await,
-            false => compute.run_when_idle(job).await,
-        };
-        self.cpu_nanos.fetch_add(cpu_time.as_nanos() as u64, Ordering::Relaxed);
-        output
-    }
-
-    /// The CPU time of a background context's pool jobs on this node. Peers' work is not included.
-    pub fn get_cpu_time(&self) -> Duration {
-        Duration::from_nanos(self.cpu_nanos.load(Ordering::Relaxed))
     }
 }

@@ -17,7 +17,8 @@ use vlake_cluster::{Address, Delivery, Member, Role, View};
 use vlake_core::{ErrorKind, Priority, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::engine::{Context, Engine};
+use crate::context::Context;
+use crate::engine::Engine;
 
 /// Ends calls that hang. A slow call has been hedged long before.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1800);

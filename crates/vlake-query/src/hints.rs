@@ -12,7 +12,8 @@ use vlake_catalog::{BaseRun, DataFile, DeltaRun, Generation, ObjectRef, Snapshot
 use vlake_cluster::{Address, Member, Role, Service, View};
 use vlake_core::{Error, Priority, Result, SnapshotId};
 
-use crate::engine::{Context, Engine};
+use crate::context::Context;
+use crate::engine::Engine;
 use crate::fan_out::CALL_TIMEOUT;
 use crate::index_view::IndexView;
 use crate::residency::Need;

@@ -6,7 +6,7 @@ use vlake_core::{Error, Neighbor, ReadMode, Result};
 use vlake_index::{Model, Query, Round, RoundResult, Search};
 use vlake_storage::DiskCache;
 
-use crate::engine::Context;
+use crate::context::Context;
 use crate::index_view::IndexView;
 use crate::remote_round::distribute_round;
 use crate::table::TableState;

@@ -9,7 +9,8 @@ use vlake_catalog::{DeltaRun, Generation, Snapshot};
 use vlake_core::{Error, FileId, Result, SnapshotId};
 use vlake_index::Model;
 
-use crate::engine::{Context, Engine};
+use crate::context::Context;
+use crate::engine::Engine;
 use crate::loader::CONCURRENT_READ_COUNT;
 use crate::shard::{Shard, ShardSlot};
 use crate::weak_map::ObjectKey;

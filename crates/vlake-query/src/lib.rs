@@ -13,6 +13,7 @@
 mod admission;
 mod calibration;
 mod cold_scan;
+mod context;
 mod coordinator;
 mod data_files;
 mod disk_segment;
@@ -22,6 +23,8 @@ mod hints;
 mod index_search;
 mod index_view;
 mod loader;
+mod memory_cache;
+mod memory_usage;
 mod options;
 mod pacer;
 mod read_budget;
@@ -36,5 +39,5 @@ mod uncovered;
 mod weak_map;
 
 pub use engine::QueryEngine;
+pub use memory_usage::MemoryUsage;
 pub use options::QueryOptions;
-pub use residency::MemoryUsage;

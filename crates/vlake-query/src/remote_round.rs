@@ -8,7 +8,8 @@ use vlake_cluster::{Address, Delivery, Service};
 use vlake_core::{Error, Priority, Result, SnapshotId};
 use vlake_index::{Model, Round, RoundResult, ShardId};
 
-use crate::engine::{Context, Engine};
+use crate::context::Context;
+use crate::engine::Engine;
 use crate::fan_out::{Work, distribute_work, select_delivery};
 use crate::index_search::scan_round;
 use crate::index_view::IndexView;

@@ -17,7 +17,8 @@ use vlake_catalog::{Operation, Snapshot, Table};
 use vlake_core::{Error, ErrorKind, Priority, Result, SnapshotId};
 use vlake_table::Reader;
 
-use crate::engine::{Context, Engine};
+use crate::context::Context;
+use crate::engine::Engine;
 use crate::fan_out::ShardOwners;
 use crate::index_view::IndexView;
 use crate::recall_monitor::SampleWindow;

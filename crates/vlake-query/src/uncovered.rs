@@ -17,8 +17,9 @@ use vlake_core::{Error, FileId, Neighbor, Priority, Reservation, Result};
 use vlake_table::{ExactResult, ExactSearch, LoadedFile, Reader, Residency};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::context::Context;
 use crate::data_files::{merge_neighbors, rescore_neighbors, search_files};
-use crate::engine::{Context, Engine};
+use crate::engine::Engine;
 use crate::fan_out::{CALL_TIMEOUT, Work, distribute_work, is_holder, select_remote_owners};
 use crate::loader::{CONCURRENT_READ_COUNT, split_by_size};
 use crate::remote_round::{QueryHeader, Reply};

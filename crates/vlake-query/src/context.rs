@@ -1,0 +1,67 @@
+//! The priority, counters and compute pool of one query or background task.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use vlake_core::Priority;
+
+use crate::engine::Engine;
+
+/// One query's, or one background task's, access to the engine.
+pub(crate) struct Context<'a> {
+    pub engine: &'a Arc<Engine>,
+    pub priority: Priority,
+    read_count: AtomicU64,
+    cpu_nanos: AtomicU64,
+    first_call_at: OnceLock<Instant>,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(engine: &'a Arc<Engine>, priority: Priority) -> Self {
+        let (read_count, cpu_nanos, first_call_at) = Default::default();
+        Self { engine, priority, read_count, cpu_nanos, first_call_at }
+    }
+
+    /// Counts store reads that the query waited for, on this node or another.
+    pub fn count_reads(&self, read_count: u64) {
+        self.read_count.fetch_add(read_count, Ordering::Relaxed);
+    }
+
+    pub fn get_read_count(&self) -> u64 {
+        self.read_count.load(Ordering::Relaxed)
+    }
+
+    /// The time since the first call of this method, which precedes the first call to a peer.
+    pub fn measure_fan_out_time(&self) -> Duration {
+        self.first_call_at.get_or_init(Instant::now).elapsed()
+    }
+
+    /// Whether a scan of `value_count` vector components should run in the calling task.
+    pub fn is_inline(&self, value_count: u64) -> bool {
+        self.priority == Priority::Foreground
+            && value_count <= self.engine.options.max_inline_value_count
+    }
+
+    pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let compute = self.engine.environment.compute();
+        if self.priority == Priority::Foreground {
+            self.engine.admission.record_pool_job();
+            return compute.run(self.priority, job).await;
+        }
+        // A saturated node has no idle core, and a job that an idle thread has begun cannot move.
+        let job = compute.add_timer(job);
+        let (output, cpu_time) = match self.engine.admission.has_backlog() {
+            true => compute.run(Priority::Background, job).await,
+            false => compute.run_when_idle(job).await,
+        };
+        self.cpu_nanos.fetch_add(cpu_time.as_nanos() as u64, Ordering::Relaxed);
+        output
+    }
+
+    /// The CPU time of a background context's pool jobs on this node. Peers' work is not included.
+    pub fn get_cpu_time(&self) -> Duration {
+        Duration::from_nanos(self.cpu_nanos.load(Ordering::Relaxed))
+    }
+}
