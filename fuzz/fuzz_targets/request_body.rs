@@ -11,7 +11,7 @@ libfuzzer_sys::fuzz_target!(
     // The default hook aborts, even on a panic of the Parquet or Arrow library that vlake catches.
     init: std::panic::set_hook(Box::new(|panic| eprintln!("{panic}"))),
     |content: &[u8]| {
-        for format in [RowFormat::Parquet, RowFormat::Arrow, RowFormat::Json] {
+        for format in [RowFormat::Parquet, RowFormat::ArrowStream, RowFormat::Json] {
             for id_type in [IdType::Int64, IdType::String] {
                 let settings = TableSettings { id_type, ..TableSettings::new(4) };
                 if let Err(error) = validate_rows(&settings, format, Bytes::copy_from_slice(content), 0) {

@@ -24,8 +24,8 @@ pub use table::{
     SnapshotInfo, SnapshotList, StoreFile, StoreFileList, TableStatus, VerifyResponse,
 };
 pub use vector::{Vector, VectorEncoding};
-pub use vlake_core::{IdType, Metric, RowId, SnapshotId};
-pub use write::{AddFilesRequest, DeleteRequest, DeleteResponse, RowFormat, WriteResponse};
+pub use vlake_core::{IdType, Metric, RowFormat, RowId, SnapshotId};
+pub use write::{AddFilesRequest, DeleteRequest, DeleteResponse, WriteResponse};
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 

@@ -7,27 +7,6 @@ use crate::id::Id;
 use crate::list::deserialize_truncated;
 use crate::{MAX_PATH_COUNT, RowId};
 
-/// The format of the body of an append or upsert.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RowFormat {
-    Parquet,
-    ArrowStream,
-    /// `{"rows": [{"id": 1, "vector": [...], ...}]}`
-    Json,
-}
-
-impl RowFormat {
-    pub const ALL: [Self; 3] = [Self::Parquet, Self::ArrowStream, Self::Json];
-
-    pub fn get_content_type(self) -> &'static str {
-        match self {
-            Self::Parquet => "application/vnd.apache.parquet",
-            Self::ArrowStream => "application/vnd.apache.arrow.stream",
-            Self::Json => "application/json",
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AddFilesRequest {

@@ -14,4 +14,6 @@ pub use environment::{Environment, Host};
 pub use error::{Error, ErrorKind, Result};
 pub use memory::{MemoryBudget, Reservation};
 pub use read_mode::ReadMode;
-pub use types::{FileId, IdType, MAX_DIMENSION, Metric, Neighbor, RowId, RowIdRef, SnapshotId};
+pub use types::{
+    FileId, IdType, MAX_DIMENSION, Metric, Neighbor, RowFormat, RowId, RowIdRef, SnapshotId,
+};

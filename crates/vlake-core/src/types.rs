@@ -92,3 +92,25 @@ impl Neighbor {
         self.distance.total_cmp(&other.distance).then(positions)
     }
 }
+
+/// The format of the body of an append or upsert.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowFormat {
+    /// Stored byte for byte.
+    Parquet,
+    ArrowStream,
+    /// `{"rows": [{"id": 1, "vector": [...], ...}]}`
+    Json,
+}
+
+impl RowFormat {
+    pub const ALL: [Self; 3] = [Self::Parquet, Self::ArrowStream, Self::Json];
+
+    pub fn get_content_type(self) -> &'static str {
+        match self {
+            Self::Parquet => "application/vnd.apache.parquet",
+            Self::ArrowStream => "application/vnd.apache.arrow.stream",
+            Self::Json => "application/json",
+        }
+    }
+}

@@ -25,12 +25,12 @@ use vlake_core::{Environment, Error, ErrorKind, MemoryBudget, Result, SnapshotId
 use vlake_indexer::Indexer;
 use vlake_query::QueryEngine;
 use vlake_storage::Store;
+pub use vlake_table::validate_rows;
 use vlake_table::{Reader, Writer};
 
 use crate::hints::CacheWarmer;
 pub use crate::options::{MemoryPlan, NodeOptions};
 use crate::search::SearchCounters;
-pub use crate::writes::validate_rows;
 
 /// Cheap to clone.
 #[derive(Clone)]

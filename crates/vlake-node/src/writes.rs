@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use vlake_api::{DeleteResponse, RowFormat, WriteResponse};
-use vlake_catalog::TableSettings;
 use vlake_core::{Result, RowId};
 use vlake_table::Write;
 
@@ -16,7 +15,7 @@ impl Node {
         content: Bytes,
         idempotency_key: Option<String>,
     ) -> Result<WriteResponse> {
-        let write = Write::Append { format: convert_format(format), content };
+        let write = Write::Append { format, content };
         self.write(table, write, idempotency_key).await
     }
 
@@ -27,7 +26,7 @@ impl Node {
         content: Bytes,
         idempotency_key: Option<String>,
     ) -> Result<WriteResponse> {
-        let write = Write::Upsert { format: convert_format(format), content };
+        let write = Write::Upsert { format, content };
         self.write(table, write, idempotency_key).await
     }
 
@@ -59,23 +58,5 @@ impl Node {
         let table = self.shared.catalog.open_table(table).await?;
         let outcome = self.shared.writer.write(&table, write, idempotency_key).await?;
         Ok(WriteResponse { snapshot: outcome.snapshot, row_count: outcome.row_count })
-    }
-}
-
-/// Makes the checks of an append, and returns the row count. Messages count rows from `first_row`.
-pub fn validate_rows(
-    settings: &TableSettings,
-    format: RowFormat,
-    content: Bytes,
-    first_row: u64,
-) -> Result<u64> {
-    vlake_table::validate_rows(settings, convert_format(format), content, first_row)
-}
-
-fn convert_format(format: RowFormat) -> vlake_table::RowFormat {
-    match format {
-        RowFormat::Parquet => vlake_table::RowFormat::Parquet,
-        RowFormat::ArrowStream => vlake_table::RowFormat::Arrow,
-        RowFormat::Json => vlake_table::RowFormat::Json,
     }
 }

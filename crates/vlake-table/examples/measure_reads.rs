@@ -72,7 +72,7 @@ impl Benchmark {
     async fn measure_decoding(&self) -> anyhow::Result<()> {
         for (type_name, is_float16) in [("float32", false), ("float16", true)] {
             for (name, format) in
-                [("plain", RowFormat::Arrow), ("dictionary+snappy", RowFormat::Parquet)]
+                [("plain", RowFormat::ArrowStream), ("dictionary+snappy", RowFormat::Parquet)]
             {
                 let file = self.append_file(0, is_float16, format).await?;
                 let content = self.store.get(&file.path).await?;
@@ -107,7 +107,7 @@ impl Benchmark {
     async fn measure_scan(&self) -> anyhow::Result<()> {
         let mut files = Vec::new();
         for index in 0..FILE_COUNT {
-            let file = self.append_file(index, false, RowFormat::Arrow).await?;
+            let file = self.append_file(index, false, RowFormat::ArrowStream).await?;
             files.push((self.reader.load_file(&file, Residency::CodesAndVectors).await?, file));
         }
         let load_file = async || {
@@ -163,7 +163,7 @@ impl Benchmark {
                 Arc::new(FixedSizeListArray::new(field, self.dimension as i32, values, None)),
             ),
         ])?;
-        let content = Bytes::from(if format == RowFormat::Arrow {
+        let content = Bytes::from(if format == RowFormat::ArrowStream {
             let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema())?;
             writer.write(&batch)?;
             writer.into_inner()?

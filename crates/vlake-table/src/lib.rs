@@ -23,4 +23,5 @@ pub use inspect::validate_vector;
 pub use options::TableOptions;
 pub use read::{EncodedBatch, Reader, RowFilter, RowStream, VectorBatch};
 pub use scan::{DistanceFunction, ExactResult, ExactSearch, LoadedFile, Residency};
-pub use write::{RowFormat, Write, WriteObserver, WriteOutcome, Writer, validate_rows};
+pub use vlake_core::RowFormat;
+pub use write::{Write, WriteObserver, WriteOutcome, Writer, validate_rows};

@@ -20,13 +20,13 @@ use vlake_catalog::{
     Catalog, DataFile, IdempotencyKey, ObjectKind, ObjectRef, Operation, Receipt, Snapshot, Table,
 };
 use vlake_core::{
-    Environment, Error, ErrorKind, MemoryBudget, Priority, Result, RowId, SnapshotId,
+    Environment, Error, ErrorKind, MemoryBudget, Priority, Result, RowFormat, RowId, SnapshotId,
 };
 use vlake_storage::Store;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::TableOptions;
-pub use input::{RowFormat, validate_rows};
+pub use input::validate_rows;
 use prepare::{PreparedRows, PreparedWrite};
 
 /// A write that is fenced this often is slower than the staging grace period.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_catalog::{DataFile, Operation, TableSettings};
-use vlake_core::{Error, ErrorKind, IdType, Priority, Result, RowId, RowIdRef};
+use vlake_core::{Error, ErrorKind, IdType, Priority, Result, RowFormat, RowId, RowIdRef};
 
+use super::input::{convert_rows, estimate_expansion_bytes, estimate_memory_bytes};
 use super::validate::{MemoryShare, Validation};
-use super::{RowFormat, Write, Writer};
+use super::{Write, Writer};
 use crate::errors::{add_file_context, catch_decoder_panic, convert_input_error};
 use crate::read::{OpenFile, Source};
 use crate::{Reader, Residency, TableOptions, VectorBatch};
@@ -124,15 +125,15 @@ impl Writer {
     ) -> Result<Bytes> {
         let compute = self.environment.compute();
         let (input, options) = (content.clone(), self.options.clone());
-        let estimate = move || format.estimate_memory_bytes(&input, &options);
+        let estimate = move || estimate_memory_bytes(format, &input, &options);
         memory.grow_to(compute.run(Priority::Foreground, estimate).await?).await?;
         let (input, options) = (content.clone(), self.options.clone());
         let estimate =
-            move || catch_decoder_panic(|| format.estimate_expansion_bytes(input, &options));
+            move || catch_decoder_panic(|| estimate_expansion_bytes(format, input, &options));
         let expansion_bytes = compute.run(Priority::Foreground, estimate).await?;
         memory.grow_to(memory.get_size_bytes() + expansion_bytes).await?;
         let (settings, options) = (settings.clone(), self.options.clone());
-        let convert = move || format.convert_rows(&settings, &options, content, 0);
+        let convert = move || convert_rows(format, &settings, &options, content, 0);
         compute.run(Priority::Foreground, || catch_decoder_panic(convert)).await
     }
 

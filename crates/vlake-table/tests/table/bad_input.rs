@@ -30,7 +30,7 @@ async fn assert_rejected(settings: TableSettings, batch: &RecordBatch, expected_
     for error in [
         error,
         fixture.append(RowFormat::Parquet, parquet).await.unwrap_err(),
-        fixture.append(RowFormat::Arrow, encode_arrow(batch, None)).await.unwrap_err(),
+        fixture.append(RowFormat::ArrowStream, encode_arrow(batch, None)).await.unwrap_err(),
     ] {
         assert_error(error, ErrorKind::InvalidArgument, expected_text);
     }
@@ -157,7 +157,7 @@ fn validate_rows_numbers_rows_from_first_row() {
     let settings = TableSettings::new(3);
     let batch = create_batch_with_vector(5, None);
     let inputs = [
-        (RowFormat::Arrow, encode_arrow(&batch, None)),
+        (RowFormat::ArrowStream, encode_arrow(&batch, None)),
         (RowFormat::Parquet, encode_parquet(&batch, WriterProperties::builder())),
         (
             RowFormat::Json,
@@ -169,7 +169,7 @@ fn validate_rows_numbers_rows_from_first_row() {
         assert_error(error, ErrorKind::InvalidArgument, "row 1005: ");
     }
     let content = encode_arrow(&batch.slice(6, 50), None);
-    assert_eq!(validate_rows(&settings, RowFormat::Arrow, content, 1000).unwrap(), 50);
+    assert_eq!(validate_rows(&settings, RowFormat::ArrowStream, content, 1000).unwrap(), 50);
 }
 
 #[tokio::test]
@@ -200,9 +200,9 @@ async fn compressed_input_past_a_limit_is_refused() {
     views.extend([Some(&long_text); 100]);
     let zstd = Some(CompressionType::ZSTD);
     for (format, content) in [
-        (RowFormat::Arrow, encode_arrow(&batch, zstd)),
-        (RowFormat::Arrow, encode_arrow(&dictionary, zstd)),
-        (RowFormat::Arrow, encode_arrow(&add_text(Arc::new(views.finish())), zstd)),
+        (RowFormat::ArrowStream, encode_arrow(&batch, zstd)),
+        (RowFormat::ArrowStream, encode_arrow(&dictionary, zstd)),
+        (RowFormat::ArrowStream, encode_arrow(&add_text(Arc::new(views.finish())), zstd)),
         (RowFormat::Parquet, encode_pages(&batch, 1 << 16, false)),
         (RowFormat::Parquet, encode_pages(&texts, 1 << 16, false)),
     ] {
@@ -224,7 +224,8 @@ async fn compressed_input_past_a_limit_is_refused() {
     let fixture =
         Fixture::with_options(TableSettings::new(1000), TableOptions::default(), 1 << 20).await;
     for batch in [&batch, &dictionary] {
-        let error = fixture.append(RowFormat::Arrow, encode_arrow(batch, None)).await.unwrap_err();
+        let error =
+            fixture.append(RowFormat::ArrowStream, encode_arrow(batch, None)).await.unwrap_err();
         assert_error(error, ErrorKind::TooLarge, "memory limit");
     }
 }
@@ -260,8 +261,8 @@ async fn mutated_input_is_refused_or_readable() {
                 create_small_page_properties().set_compression(Compression::SNAPPY),
             ),
         ),
-        (RowFormat::Arrow, encode_arrow(&batch, None)),
-        (RowFormat::Arrow, encode_arrow(&batch, Some(CompressionType::ZSTD))),
+        (RowFormat::ArrowStream, encode_arrow(&batch, None)),
+        (RowFormat::ArrowStream, encode_arrow(&batch, Some(CompressionType::ZSTD))),
         (
             RowFormat::Json,
             Bytes::from(r#"{"rows": [{"id": "a", "vector": [1, 2, 3], "x": [{}]}]}"#),

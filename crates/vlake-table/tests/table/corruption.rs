@@ -30,7 +30,7 @@ async fn flipped_bit_or_truncation_never_changes_a_read() {
         encode_parquet(&batch, create_small_page_properties().set_compression(Compression::SNAPPY));
     for file in [
         fixture.register(parquet).await,
-        fixture.append(RowFormat::Arrow, encode_arrow(&batch, None)).await,
+        fixture.append(RowFormat::ArrowStream, encode_arrow(&batch, None)).await,
     ] {
         let file = file.unwrap();
         let original = fixture.store.get(&file.path).await.unwrap();
@@ -69,7 +69,9 @@ async fn damaged_or_missing_file_index_falls_back_to_the_data_file() {
     let mut files = Vec::new();
     for row_count in [50, 400] {
         let batch = create_float32_batch(&generate_values(row_count * DIMENSION, 2), DIMENSION);
-        files.push(fixture.append(RowFormat::Arrow, encode_arrow(&batch, None)).await.unwrap());
+        files.push(
+            fixture.append(RowFormat::ArrowStream, encode_arrow(&batch, None)).await.unwrap(),
+        );
     }
     let [other_path, index_path] = [0, 1].map(|index| files[index].index.clone().unwrap().path);
     let search_file = async || {
@@ -101,7 +103,7 @@ async fn damaged_or_missing_file_index_falls_back_to_the_data_file() {
 async fn content_from_a_peer_is_verified() {
     let fixture = Fixture::new(TableSettings::new(DIMENSION)).await;
     let batch = create_float32_batch(&generate_values(100 * DIMENSION, 3), DIMENSION);
-    let file = fixture.append(RowFormat::Arrow, encode_arrow(&batch, None)).await.unwrap();
+    let file = fixture.append(RowFormat::ArrowStream, encode_arrow(&batch, None)).await.unwrap();
     let content = fixture.store.get(&file.path).await.unwrap();
     assert!(fixture.reader.load_content(&file, content.clone()).await.is_ok());
     let mut flipped = content.to_vec();

@@ -115,13 +115,16 @@ async fn every_list_value_and_id_type_gives_the_same_rows() {
             let files = [
                 fixture.register(parquet.clone()).await,
                 fixture.append(RowFormat::Parquet, parquet).await,
-                fixture.append(RowFormat::Arrow, encode_arrow(&batch, None)).await,
+                fixture.append(RowFormat::ArrowStream, encode_arrow(&batch, None)).await,
                 fixture
-                    .append(RowFormat::Arrow, encode_arrow(&batch, Some(CompressionType::ZSTD)))
+                    .append(
+                        RowFormat::ArrowStream,
+                        encode_arrow(&batch, Some(CompressionType::ZSTD)),
+                    )
                     .await,
                 fixture
                     .append(
-                        RowFormat::Arrow,
+                        RowFormat::ArrowStream,
                         encode_arrow(&batch, Some(CompressionType::LZ4_FRAME)),
                     )
                     .await,
@@ -184,7 +187,7 @@ async fn float16_stays_float16_in_a_file_that_other_programs_read() {
     let fixture = Fixture::new(create_settings(IdType::Int64)).await;
     let vectors = create_vector_columns(&generate_values(ROW_COUNT * DIMENSION, 3)).remove(2);
     let batch = create_batch(create_id_columns(IdType::Int64).remove(0).0, vectors);
-    let file = fixture.append(RowFormat::Arrow, encode_arrow(&batch, None)).await.unwrap();
+    let file = fixture.append(RowFormat::ArrowStream, encode_arrow(&batch, None)).await.unwrap();
     assert!(file.path.starts_with("media/data/") && file.path.ends_with(".parquet"));
     let content = fixture.store.get(&file.path).await.unwrap();
     let stored = ParquetRecordBatchReaderBuilder::try_new(content)
@@ -241,7 +244,7 @@ async fn columns_are_read_from_any_row_group_and_column_order() {
         encode_parquet(&batch, create_small_page_properties().set_compression(Compression::SNAPPY));
     for file in [
         fixture.register(parquet).await,
-        fixture.append(RowFormat::Arrow, encode_arrow(&batch, None)).await,
+        fixture.append(RowFormat::ArrowStream, encode_arrow(&batch, None)).await,
     ] {
         let names = ["time", "title", "counts"].map(String::from);
         let actual =
@@ -261,7 +264,7 @@ async fn empty_input_adds_no_rows() {
     let untyped = create_batch(Arc::new(NullArray::new(0)), Arc::new(NullArray::new(0)));
     for file in [
         fixture.append(RowFormat::Json, r#"{"rows": []}"#).await,
-        fixture.append(RowFormat::Arrow, encode_arrow(&untyped, None)).await,
+        fixture.append(RowFormat::ArrowStream, encode_arrow(&untyped, None)).await,
         fixture.register(encode_parquet(&untyped, WriterProperties::builder())).await,
     ] {
         let file = file.unwrap();
@@ -279,7 +282,7 @@ async fn small_file_takes_one_read_and_large_row_group_takes_bounded_memory() {
     let small_batch = create_float32_batch(&values[..1000 * 768], 768);
     let snappy = || WriterProperties::builder().set_compression(Compression::SNAPPY);
     for file in [
-        fixture.append(RowFormat::Arrow, encode_arrow(&small_batch, None)).await.unwrap(),
+        fixture.append(RowFormat::ArrowStream, encode_arrow(&small_batch, None)).await.unwrap(),
         fixture.register(encode_parquet(&small_batch, snappy())).await.unwrap(),
     ] {
         let read_count = fixture.count_reads();

@@ -46,7 +46,7 @@ impl Case {
         let mut files = Vec::new();
         for file_values in values.chunks(FILE_ROW_COUNT * dimension) {
             let content = encode_arrow(&create_float32_batch(file_values, dimension), None);
-            files.push(fixture.append(RowFormat::Arrow, content).await.unwrap());
+            files.push(fixture.append(RowFormat::ArrowStream, content).await.unwrap());
         }
         Self { fixture, metric, dimension, values, files }
     }
