@@ -9,7 +9,7 @@ its unlimited speed.
 
 Buffers that each reserve from a shared budget deadlock when every task holds some and waits for
 more. A task instead reserves its whole working set once, and divides it itself. Deltas have their
-own lane, so they never queue behind a rebuild.
+own resource pool, so they never queue behind a rebuild.
 
 A task for each thread was rejected on paper: at 512 MiB its spills would be 8 MiB, 1,850 of them at
 100 million rows, and one block of each would not fit in a merge. So a few tasks run, each spreading

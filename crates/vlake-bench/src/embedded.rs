@@ -77,12 +77,12 @@ impl Appender<'_> {
                 write_parquet_with_ids(&*dataset, rows, float_type, id_size_bytes, &mut content)
                     .map(|()| content)
             };
-            let content = environment.compute().run(Priority::Foreground, encode_file).await?;
+            let content = environment.get_compute().run(Priority::Foreground, encode_file).await?;
             node.append(TABLE, RowFormat::Parquet, content.into(), None).await?;
             anyhow::Ok(())
         };
         let starts = (rows.start..row_end).step_by(file_row_count);
-        let concurrency = 2 * environment.compute().get_thread_count();
+        let concurrency = 2 * environment.get_compute().get_thread_count();
         stream::iter(starts).map(append_file).buffer_unordered(concurrency).try_collect().await
     }
 }

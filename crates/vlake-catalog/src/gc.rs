@@ -137,7 +137,7 @@ impl Table {
 
     async fn sweep_with_retries(&self, mut head: Snapshot, swept_fence: SnapshotId) -> Result<u64> {
         for _ in 1..MAX_ATTEMPT_COUNT {
-            let error = match self.sweep(&head, swept_fence).await {
+            let error = match self.sweep_objects(&head, swept_fence).await {
                 Ok(deleted_count) => return Ok(deleted_count),
                 Err(error) => self.explain_missing_object(head.get_oldest_snapshot(), error).await,
             };
@@ -146,10 +146,10 @@ impl Table {
             }
             head = self.get_cached_head()?;
         }
-        self.sweep(&head, swept_fence).await
+        self.sweep_objects(&head, swept_fence).await
     }
 
-    async fn sweep(&self, head: &Snapshot, swept_fence: SnapshotId) -> Result<u64> {
+    async fn sweep_objects(&self, head: &Snapshot, swept_fence: SnapshotId) -> Result<u64> {
         let reachability = Reachability::compute(&self.inner.log, head, Extent::Fence).await?;
         let namespace = head.get_state().get_namespace();
         let directory = namespace.get_object_directory();

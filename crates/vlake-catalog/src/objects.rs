@@ -70,7 +70,7 @@ impl Objects {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         if is_large {
-            self.environment.compute().run(Priority::Foreground, job).await
+            self.environment.get_compute().run(Priority::Foreground, job).await
         } else {
             job()
         }

@@ -152,19 +152,19 @@ impl Cluster {
     /// Changes the local view at once. Returns when each peer knows or has timed out.
     pub async fn set_state(&self, state: MemberState) {
         self.update_announcement(|local| local.state = state);
-        self.announce().await;
+        self.announce_state().await;
     }
 
     /// As [`Self::set_state`], for [`Member::is_degraded`](crate::Member::is_degraded).
     pub async fn set_degraded(&self, is_degraded: bool) {
         self.update_announcement(|local| local.is_degraded = is_degraded);
-        self.announce().await;
+        self.announce_state().await;
     }
 
     /// Leaves the views of all peers, then stops.
     pub async fn leave(&self) {
         self.update_announcement(|local| (local.has_left, local.has_heartbeat) = (true, false));
-        self.announce().await;
+        self.announce_state().await;
         self.stop();
         let removal = heartbeat::remove(&*self.shared.store, &self.shared.address);
         // A heartbeat that stays behind expires.
@@ -283,7 +283,7 @@ impl Cluster {
     async fn exchange_heartbeats(&self) {
         let Shared { store, address, options, .. } = &*self.shared;
         let started_at = Instant::now();
-        let exchange = heartbeat::exchange(&**store, address, options.heartbeat_timeout);
+        let exchange = heartbeat::exchange_heartbeats(&**store, address, options.heartbeat_timeout);
         let listing = timeout(options.heartbeat_interval, exchange)
             .await
             .unwrap_or_else(|_| Err(Error::unavailable("store did not answer")));
@@ -297,7 +297,7 @@ impl Cluster {
         }
         if self.shared.peers.lock().local.has_heartbeat != has_heartbeat {
             self.update_announcement(|local| local.has_heartbeat = has_heartbeat);
-            self.announce().await;
+            self.announce_state().await;
         }
     }
 
@@ -314,7 +314,7 @@ impl Cluster {
         }
     }
 
-    async fn announce(&self) {
+    async fn announce_state(&self) {
         let addresses = self.shared.peers.lock().list_addresses();
         future::join_all(addresses.iter().map(|address| self.ping(address))).await;
     }

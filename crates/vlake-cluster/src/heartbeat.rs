@@ -19,7 +19,11 @@ const DELETION_AGE_FACTOR: u32 = 10;
 
 /// Writes the heartbeat of `address`, and returns the other addresses whose heartbeat is younger
 /// than `timeout`. The put comes first, so of two nodes that join at once, one finds the other.
-pub async fn exchange(store: &dyn Store, address: &str, timeout: Duration) -> Result<Vec<Address>> {
+pub async fn exchange_heartbeats(
+    store: &dyn Store,
+    address: &str,
+    timeout: Duration,
+) -> Result<Vec<Address>> {
     let own_path = get_path(address);
     store.put(&own_path, FORMAT.seal(Vec::new())).await?;
     let heartbeats = store.list_all(PREFIX).await?;

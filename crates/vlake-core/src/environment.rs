@@ -91,7 +91,7 @@ impl Environment {
         Xoshiro256PlusPlus::seed_from_u64(self.generate_u64())
     }
 
-    pub fn compute(&self) -> &Compute {
+    pub fn get_compute(&self) -> &Compute {
         &self.compute
     }
 }

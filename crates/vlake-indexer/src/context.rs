@@ -13,7 +13,7 @@ use vlake_storage::Store;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::rebuild::request_repair;
-use crate::resources::Lane;
+use crate::resources::ResourcePool;
 use crate::run::read_model;
 use crate::{IndexObserver, IndexerOptions};
 
@@ -27,8 +27,8 @@ pub struct NodeContext {
     pub observer: Option<Arc<dyn IndexObserver>>,
     pub options: IndexerOptions,
     /// For small deltas and merges, which therefore never wait for a rebuild or a fold.
-    pub foreground: Lane,
-    pub background: Lane,
+    pub foreground: ResourcePool,
+    pub background: ResourcePool,
     /// For the samples and spills of rebuilds that run on this node alone.
     pub spill_budget: MemoryBudget,
 }
@@ -44,8 +44,8 @@ impl NodeContext {
         view.members.iter().filter(|member| member.roles.contains(&Role::Index)).count()
     }
 
-    /// The lane for work that reads `input_size_bytes`.
-    pub fn select_lane(&self, input_size_bytes: u64) -> &Lane {
+    /// The pool for work that reads `input_size_bytes`.
+    pub fn select_pool(&self, input_size_bytes: u64) -> &ResourcePool {
         let is_small =
             input_size_bytes <= self.foreground.get_task_memory().get_buffer_size_bytes() as u64;
         if is_small { &self.foreground } else { &self.background }

@@ -79,16 +79,16 @@ pub async fn build_deltas(
 ) -> Result<BoxStream<'static, Result<DeltaRun>>> {
     let entry_size_bytes = model.get_entry_size_bytes() as u64;
     let backlog_size_bytes = row_count * entry_size_bytes;
-    let lane = context.node.select_lane(backlog_size_bytes);
-    let max_row_count = lane.get_task_memory().get_spill_row_count(entry_size_bytes);
+    let pool = context.node.select_pool(backlog_size_bytes);
+    let max_row_count = pool.get_task_memory().get_spill_row_count(entry_size_bytes);
     let ranges = split_rows(context, file_ids, max_row_count, Boundary::File).await?;
-    let concurrency = lane.get_task_concurrency();
+    let concurrency = pool.get_task_concurrency();
     let (context, model) = (context.clone(), model.clone());
     let tasks = stream::iter(ranges).map(move |range| {
         let (owner, model) = (context.clone(), model.clone());
         context.node.environment.spawn_scoped(async move {
-            let lane = owner.node.select_lane(backlog_size_bytes);
-            let resources = lane.reserve(range.row_count * entry_size_bytes).await;
+            let pool = owner.node.select_pool(backlog_size_bytes);
+            let resources = pool.reserve(range.row_count * entry_size_bytes).await;
             build_delta(&owner, &resources, &model, range, create_path).await
         })
     });

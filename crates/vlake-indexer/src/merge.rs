@@ -135,7 +135,7 @@ async fn merge_deltas(
     let runs: Vec<_> = inputs.iter().map(|delta| delta.object.clone()).collect();
     let paths: Vec<_> = runs.iter().map(|run| run.path.clone()).collect();
     let size_bytes = runs.iter().map(|run| run.size_bytes).sum();
-    let resources = context.node.select_lane(4 * size_bytes).reserve(size_bytes).await;
+    let resources = context.node.select_pool(4 * size_bytes).reserve(size_bytes).await;
     let path = context.get_head()?.create_staged_path(ObjectKind::DeltaRun);
     let block_size_bytes = context.node.options.block_size_bytes;
     let object = merge_block_runs(&resources, &model, &runs, path, block_size_bytes).await;

@@ -1,7 +1,7 @@
 //! The memory and CPU of indexing work.
 //!
-//! A task reserves its whole working set from a [`Lane`] before it starts and never reserves from
-//! a lane again, so tasks cannot deadlock.
+//! A task reserves its whole working set from a [`ResourcePool`] before it starts and never reserves from
+//! a pool again, so tasks cannot deadlock.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -63,7 +63,7 @@ impl TaskMemory {
 }
 
 /// The share of the node's budget for the work of one priority.
-pub struct Lane {
+pub struct ResourcePool {
     environment: Environment,
     store: Arc<dyn Store>,
     priority: Priority,
@@ -72,7 +72,7 @@ pub struct Lane {
     held_size_bytes: AtomicUsize,
 }
 
-impl Lane {
+impl ResourcePool {
     pub fn new(
         environment: Environment,
         store: Arc<dyn Store>,
@@ -86,7 +86,7 @@ impl Lane {
     /// A task spreads its jobs over all threads. Several run at once so that the serial part of
     /// one overlaps with the parallel parts of the others.
     pub fn get_task_concurrency(&self) -> usize {
-        let useful_count = 2 + self.environment.compute().get_thread_count() / 4;
+        let useful_count = 2 + self.environment.get_compute().get_thread_count() / 4;
         let min_size_bytes = MIN_TASK_SIZE_BYTES + self.store.get_upload_buffer_size_bytes();
         (self.budget.get_capacity_bytes() / min_size_bytes).clamp(1, useful_count)
     }
@@ -111,7 +111,7 @@ impl Lane {
     /// Counts `size_bytes` that are already allocated, such as tombstones, against later tasks.
     pub fn hold_memory(&self, size_bytes: usize) -> HeldMemory<'_> {
         self.held_size_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        HeldMemory { lane: self, size_bytes }
+        HeldMemory { pool: self, size_bytes }
     }
 
     /// A small task writes too little to fill the upload's buffer.
@@ -145,17 +145,17 @@ impl Lane {
 }
 
 pub struct HeldMemory<'a> {
-    lane: &'a Lane,
+    pool: &'a ResourcePool,
     size_bytes: usize,
 }
 
 impl Drop for HeldMemory<'_> {
     fn drop(&mut self) {
-        self.lane.held_size_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
+        self.pool.held_size_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
     }
 }
 
-/// What one task may use. The memory returns to the lane when the task's last job has ended.
+/// What one task may use. The memory returns to the pool when the task's last job has ended.
 pub struct Resources {
     _reservation: Reservation,
     pub environment: Environment,
@@ -181,7 +181,7 @@ impl Resources {
         if self.priority == Priority::Foreground {
             return self.compute_long(function).await;
         }
-        self.environment.compute().run_when_idle(self.attach_reservation(function)).await
+        self.environment.get_compute().run_when_idle(self.attach_reservation(function)).await
     }
 
     /// For a job that passes once over `size_bytes`. A short one runs in the calling task, because a
@@ -199,7 +199,7 @@ impl Resources {
         self: &Arc<Self>,
         function: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        self.environment.compute().run(self.priority, self.attach_reservation(function)).await
+        self.environment.get_compute().run(self.priority, self.attach_reservation(function)).await
     }
 
     fn attach_reservation<T, F: FnOnce() -> T>(
@@ -225,7 +225,8 @@ impl Resources {
         F: Future<Output = Result<T>> + Send + 'static,
         S: Stream<Item = Result<Job<F>>> + Send,
     {
-        let concurrency = REQUEST_CONCURRENCY.max(self.environment.compute().get_thread_count());
+        let concurrency =
+            REQUEST_CONCURRENCY.max(self.environment.get_compute().get_thread_count());
         let (environment, budget) = (self.environment.clone(), MemoryBudget::new(capacity_bytes));
         let started_jobs = jobs.and_then(move |job| {
             let (environment, budget) = (environment.clone(), budget.clone());
@@ -247,11 +248,12 @@ mod tests {
     #[tokio::test]
     async fn held_memory_shrinks_tasks_by_up_to_three_quarters() {
         let store = Arc::new(MemoryStore::new());
-        let lane = Lane::new(Environment::for_test(0), store, Priority::Background, 240 << 20);
-        let measure_task = async || lane.reserve(u64::MAX).await.memory.size_bytes >> 20;
-        let held = lane.hold_memory(40 << 20);
+        let pool =
+            ResourcePool::new(Environment::for_test(0), store, Priority::Background, 240 << 20);
+        let measure_task = async || pool.reserve(u64::MAX).await.memory.size_bytes >> 20;
+        let held = pool.hold_memory(40 << 20);
         assert_eq!(measure_task().await, 100);
-        let excess = lane.hold_memory(1 << 30);
+        let excess = pool.hold_memory(1 << 30);
         assert_eq!(measure_task().await, 30);
         drop((held, excess));
         assert_eq!(measure_task().await, 120);

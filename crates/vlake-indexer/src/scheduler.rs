@@ -12,10 +12,10 @@ use vlake_core::{Environment, ErrorKind, MemoryBudget, Priority, Result};
 use vlake_storage::Store;
 
 use crate::context::{Context, NodeContext};
-use crate::resources::Lane;
+use crate::resources::ResourcePool;
 use crate::{IndexObserver, IndexerOptions, delta, fold, merge, rebuild};
 
-/// The foreground lane gets one part in this many of the memory.
+/// The foreground pool gets one part in this many of the memory.
 const FOREGROUND_MEMORY_DIVISOR: usize = 8;
 
 /// Only the memory beyond this is partly set aside for spills.
@@ -36,16 +36,16 @@ impl Indexer {
         observer: Option<Arc<dyn IndexObserver>>,
         options: IndexerOptions,
     ) -> Self {
-        let create_lane = |priority, size_bytes| {
-            Lane::new(environment.clone(), store.clone(), priority, size_bytes)
+        let create_pool = |priority, size_bytes| {
+            ResourcePool::new(environment.clone(), store.clone(), priority, size_bytes)
         };
         let foreground_size_bytes = options.memory_bytes / FOREGROUND_MEMORY_DIVISOR;
         let shared_size_bytes = options.memory_bytes - foreground_size_bytes;
         let spill_size_bytes = shared_size_bytes.saturating_sub(MIN_BACKGROUND_SIZE_BYTES) / 4 * 3;
         let background_size_bytes = shared_size_bytes - spill_size_bytes;
         let node = Arc::new(NodeContext {
-            foreground: create_lane(Priority::Foreground, foreground_size_bytes),
-            background: create_lane(Priority::Background, background_size_bytes),
+            foreground: create_pool(Priority::Foreground, foreground_size_bytes),
+            background: create_pool(Priority::Background, background_size_bytes),
             spill_budget: MemoryBudget::new(spill_size_bytes),
             environment: environment.clone(),
             store,

@@ -10,7 +10,7 @@ use vlake_storage::Store;
 
 use crate::context::is_damage;
 use crate::rebuild::request_repair;
-use crate::resources::Lane;
+use crate::resources::ResourcePool;
 use crate::run::{Merger, read_model};
 
 const MEMORY_SIZE_BYTES: usize = 32 << 20;
@@ -28,7 +28,7 @@ pub async fn verify_index(
     let outcomes = match read_model(environment, &**store, &generation.model).await {
         Err(error) => vec![Err(error)],
         Ok(model) => {
-            let lane = Lane::new(
+            let pool = ResourcePool::new(
                 environment.clone(),
                 store.clone(),
                 Priority::Background,
@@ -40,7 +40,7 @@ pub async fn verify_index(
                 generation.deltas.iter().map(|delta| (Run::Delta, &delta.object, delta.row_count));
             let checks: Vec<_> = bases
                 .chain(deltas)
-                .map(|(kind, object, row_count)| verify_run(&lane, &model, kind, object, row_count))
+                .map(|(kind, object, row_count)| verify_run(&pool, &model, kind, object, row_count))
                 .collect();
             stream::iter(checks).buffered(RUN_CONCURRENCY).collect().await
         }
@@ -65,13 +65,13 @@ enum Run {
 }
 
 async fn verify_run(
-    lane: &Lane,
+    pool: &ResourcePool,
     model: &Arc<Model>,
     kind: Run,
     object: &vlake_catalog::RunObject,
     expected_count: u64,
 ) -> Result<()> {
-    let resources = lane.reserve(object.size_bytes).await;
+    let resources = pool.reserve(object.size_bytes).await;
     let clusters = 0..model.get_cluster_count() as ClusterId;
     let (base, deltas) = match kind {
         Run::Base => (Some(object), &[][..]),

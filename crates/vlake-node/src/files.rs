@@ -125,7 +125,7 @@ impl Node {
                     let rows = batch.iter().filter(|(_, id, _)| snapshot.is_hidden(*id, file_id));
                     Ok::<Vec<u32>, Error>(rows.map(|(row, _, _)| row).collect())
                 };
-                let compute = self.shared.environment.compute();
+                let compute = self.shared.environment.get_compute();
                 deleted_rows.extend(compute.run(Priority::Foreground, find_hidden_rows).await?);
             }
         }
@@ -156,7 +156,7 @@ impl Node {
         let mut rows =
             self.create_reader(snapshot).stream_rows(&file, row..row + 1, READ_BATCH_SIZE_BYTES)?;
         let batch = rows.fetch_next().await?.expect("the range has a row");
-        let compute = self.shared.environment.compute();
+        let compute = self.shared.environment.get_compute();
         let batch = compute.run(Priority::Foreground, move || batch.decode()).await?;
         Ok(SampledRow { file: file.path.to_string(), row, vector: batch.get_vectors().into() })
     }

@@ -228,7 +228,7 @@ impl Admission {
 
 pub(crate) async fn run_delay_probes(engine: Arc<Engine>) {
     let Admission { runtime_probe, pool_probe, read_probe, .. } = &engine.admission;
-    let pass_pool = || engine.environment.compute().run(Priority::Foreground, || ());
+    let pass_pool = || engine.environment.get_compute().run(Priority::Foreground, || ());
     let pass_reads = || engine.read_budget.reserve(Priority::Foreground, 1).map(drop);
     let runtime_probe = runtime_probe.run(|| future::ready(()));
     future::join3(runtime_probe, pool_probe.run(pass_pool), read_probe.run(pass_reads)).await;

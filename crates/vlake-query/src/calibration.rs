@@ -163,7 +163,7 @@ impl<'a> Evaluator<'a> {
     }
 
     async fn run_all<T>(&self, searches: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
-        let thread_count = self.context.engine.environment.compute().get_thread_count();
+        let thread_count = self.context.engine.environment.get_compute().get_thread_count();
         stream::iter(searches).buffered(2 * thread_count).try_collect().await
     }
 

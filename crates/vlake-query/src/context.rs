@@ -45,7 +45,7 @@ impl<'a> Context<'a> {
     }
 
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let compute = self.engine.environment.compute();
+        let compute = self.engine.environment.get_compute();
         if self.priority == Priority::Foreground {
             self.engine.admission.record_pool_job();
             return compute.run(self.priority, job).await;

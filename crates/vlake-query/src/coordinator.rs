@@ -58,7 +58,7 @@ pub(crate) async fn search(
     let vector = vector.values;
     let mut expired_at = None;
     if snapshot.is_none() && !exact {
-        engine.sampler.offer(&table, &vector);
+        engine.sampler.sample_query(&table, &vector);
         let context = Context::new(engine, Priority::Foreground);
         let (view, answer) = search_fresh_head(&context, &table, &vector, k).await?;
         let outcome = match answer {
@@ -275,7 +275,7 @@ async fn search_vectors(
             complete_answer(&context, &view, vector, &parameters, answer).await
         })
     });
-    let task_count = TASKS_PER_THREAD * engine.environment.compute().get_thread_count();
+    let task_count = TASKS_PER_THREAD * engine.environment.get_compute().get_thread_count();
     let outcomes: Vec<Outcome> = tasks.buffered(task_count).try_collect().await?;
 
     let mut stats = create_stats(&context, snapshot);
@@ -286,7 +286,7 @@ async fn search_vectors(
             if parameters.exact { snapshot.get_row_count() } else { query_stats.scanned_row_count };
     }
     if let Some(vector) = vectors.first().filter(|_| !parameters.exact) {
-        engine.sampler.offer(table, vector);
+        engine.sampler.sample_query(table, vector);
     }
     let results = outcomes.into_iter().map(|(results, _)| results).collect();
     let (snapshot, generation) = describe_snapshot(snapshot);

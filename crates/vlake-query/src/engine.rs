@@ -69,7 +69,7 @@ impl QueryEngine {
             planner: Planner::default(),
             pacer: ReadPacer::new(),
             peer_loads: PeerLoads::default(),
-            admission: Admission::new(&options, environment.compute().get_thread_count()),
+            admission: Admission::new(&options, environment.get_compute().get_thread_count()),
             sampler: Sampler::default(),
             shutdown: CancellationToken::new(),
             environment,
@@ -262,7 +262,7 @@ impl Engine {
     }
 
     async fn run_pacer(self: Arc<Self>) {
-        let thread_count = self.environment.compute().get_thread_count();
+        let thread_count = self.environment.get_compute().get_thread_count();
         let is_busy = || self.admission.has_backlog() && !self.planner.is_current_index_loading();
         self.pacer.run_sampling(&**self.loader.get_store(), thread_count, is_busy).await;
     }

@@ -39,7 +39,7 @@ pub(crate) async fn search_index(
             && let Some(result) =
                 index.scan_resident(model, &mut query, &round, disk, ReadMode::NonBlocking)
         {
-            search.absorb(result);
+            search.add_result(result);
             continue;
         }
         if index.is_round_resident(model, &round, disk.is_some()) {
@@ -51,7 +51,7 @@ pub(crate) async fn search_index(
             round = remaining_round;
         }
         let scan = Box::pin(distribute_round(context, table, index, model, vector, round));
-        search.absorb(scan.await.inspect_err(report_error)?);
+        search.add_result(scan.await.inspect_err(report_error)?);
     }
     Ok(Answer {
         probed_cluster_count: search.get_probed_cluster_count() as u64,
@@ -92,7 +92,7 @@ impl PoolJob {
     fn continue_search(self, search: &mut Search, mut round: Round) -> Option<Round> {
         let mut query = Query::for_round(&self.model, &self.vector, &round);
         while let Some(result) = self.scan_blocking(&mut query, &round) {
-            search.absorb(result);
+            search.add_result(result);
             round = search.plan_round(&mut query)?;
         }
         Some(round)

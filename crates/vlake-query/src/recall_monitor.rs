@@ -42,7 +42,7 @@ pub(crate) struct Sampler {
 impl Sampler {
     /// Costs one relaxed load unless the query is taken. Call it when a search begins: those that end
     /// first are the easy ones.
-    pub fn offer(&self, table: &Arc<TableState>, vector: &[f32]) {
+    pub fn sample_query(&self, table: &Arc<TableState>, vector: &[f32]) {
         if self.is_waiting.load(Ordering::Relaxed)
             && self.is_waiting.swap(false, Ordering::AcqRel)
             && let Some(sender) = self.sender.lock().take()
@@ -133,7 +133,7 @@ fn compute_mean_recall<'a>(samples: impl ExactSizeIterator<Item = &'a Sample>) -
 
 pub(crate) async fn run_monitor(engine: Arc<Engine>) {
     let (options, thread_count) =
-        (&engine.options, engine.environment.compute().get_thread_count());
+        (&engine.options, engine.environment.get_compute().get_thread_count());
     while options.monitor_cpu_share > 0.0
         && let Some((table, vector)) = engine.sampler.take_query().await
     {

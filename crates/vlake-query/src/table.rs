@@ -166,7 +166,11 @@ impl TableState {
         if views.iter().any(|(_, (view, _))| is_replaced(view)) {
             let task_engine = engine.clone();
             engine.spawn_background(async move {
-                task_engine.environment.compute().run(Priority::Background, || drop(views)).await;
+                task_engine
+                    .environment
+                    .get_compute()
+                    .run(Priority::Background, || drop(views))
+                    .await;
                 task_engine.planner.request_plan();
             });
         }

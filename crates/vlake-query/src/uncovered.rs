@@ -174,7 +174,7 @@ pub(crate) async fn scan_uncovered_files(
     let work = FileWork { context, view, vector, k, max_distance };
     match work.try_scan_inline(files.iter()) {
         Some(others) => merge_neighbors(neighbors, others, k),
-        None => merge_neighbors(neighbors, Box::pin(work.distribute(files)).await?, k),
+        None => merge_neighbors(neighbors, Box::pin(work.distribute_files(files)).await?, k),
     }
     if listed_end < file_ids.end {
         let unlisted_ids = file_ids.start.max(listed_end)..file_ids.end;
@@ -214,7 +214,7 @@ impl FileWork<'_> {
         result.unscored.is_empty().then_some(result.neighbors)
     }
 
-    async fn distribute(&self, files: &[UncoveredFile]) -> Result<Vec<Neighbor>> {
+    async fn distribute_files(&self, files: &[UncoveredFile]) -> Result<Vec<Neighbor>> {
         let (engine, members) = (self.context.engine, self.context.engine.cluster.get_view());
         let holds_all = engine.is_query_node && is_broadcast(engine, &members, &self.view.snapshot);
         let select_owners = |file: &UncoveredFile| match holds_all || file.slot.get().is_some() {

@@ -31,7 +31,7 @@ impl Simulation {
     /// the table verifies, and every node returns every row, also after a power failure.
     pub async fn require_progress(&self) -> Result<()> {
         tracing::info!("faults end");
-        self.heal();
+        self.clear_faults();
         self.write(Write::Append(self.generate_rows([-1]))).await;
         if self.read_head().await?.get_generation().is_none() {
             self.request_rebuild().await;
@@ -42,7 +42,7 @@ impl Simulation {
         self.check_registered_files().await?;
 
         self.fail_power();
-        self.heal();
+        self.clear_faults();
         self.search_every_machine().await?;
         Ok(self.choose_machine().verify_table().await?)
     }

@@ -50,7 +50,7 @@ pub fn run_crash_scenario(config: Config, point: CrashPoint) -> Report {
             sleep(Duration::from_millis(700)).await;
             if point.mode == CrashMode::Unsynced {
                 simulation.fail_power();
-                simulation.heal();
+                simulation.clear_faults();
             }
             machine.start();
         };

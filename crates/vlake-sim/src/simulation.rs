@@ -52,7 +52,7 @@ pub fn simulate(config: Config, scenario: impl AsyncFnOnce(&Simulation) -> Resul
 tracing::debug!(?roles, ?table, ?latency, ?options.catalog, ?options.indexer, ?options.query, "configuration");
 let simulation = Simulation::new(config);
         let run = async {
-            simulation.heal();
+            simulation.clear_faults();
             simulation.create_table(|| simulation.choose_machine()).await;
             scenario(&simulation).await
         };
@@ -197,7 +197,7 @@ impl Simulation {
     }
 
     /// Ends every fault, and starts the machines that are down.
-    pub fn heal(&self) {
+    pub fn clear_faults(&self) {
         *self.world.links.lock() = Links::default();
         for machine in self.list_machines() {
             machine.set_store_condition(StoreCondition::Healthy);
@@ -329,13 +329,15 @@ impl Simulation {
 
     /// Waits until a node has logged `text`.
     pub async fn wait_for_log(&self, text: &str) -> Result<()> {
-        let probe = async || Ok(trace::access(|trace| trace.log.find(text)).flatten());
+        let probe = async || Ok(trace::with_trace(|trace| trace.log.find(text)).flatten());
         self.wait_until(&format!("the log has {text:?}"), probe).await.map(drop)
     }
 
     /// The sum of a counter over all nodes. A label's value follows the name after a slash.
     pub fn get_counter(&self, name: &str) -> u64 {
-        trace::access(|trace| trace::read_counters(trace).get(name).copied()).flatten().unwrap_or(0)
+        trace::with_trace(|trace| trace::read_counters(trace).get(name).copied())
+            .flatten()
+            .unwrap_or(0)
     }
 }
 

@@ -67,22 +67,22 @@ pub fn finish() -> Trace {
 }
 
 /// Returns `None` outside a run.
-pub fn access<T>(action: impl FnOnce(&mut Trace) -> T) -> Option<T> {
+pub fn with_trace<T>(action: impl FnOnce(&mut Trace) -> T) -> Option<T> {
     TRACE.with(|trace| trace.try_borrow_mut().ok()?.as_mut().map(action))
 }
 
 pub fn set_machine(machine: Option<usize>) {
-    access(|trace| trace.machine = machine);
+    with_trace(|trace| trace.machine = machine);
 }
 
 pub fn record_digest(event: impl Hash) {
-    access(|trace| (trace.started_at.elapsed(), trace.machine, event).hash(&mut trace.digest));
+    with_trace(|trace| (trace.started_at.elapsed(), trace.machine, event).hash(&mut trace.digest));
 }
 
 /// Adds a frequent event to the digest. `description` is formatted only in a verbose run.
 pub fn record_event(event: impl Hash, description: Arguments<'_>) {
     record_digest(event);
-    access(|trace| {
+    with_trace(|trace| {
         if trace.is_verbose {
             eprintln!("{}", trace.format_line(description));
         }
@@ -91,7 +91,7 @@ pub fn record_event(event: impl Hash, description: Arguments<'_>) {
 
 pub fn report_violation(description: Arguments<'_>) {
     tracing::error!("VIOLATION: {description}");
-    access(|trace| trace.violations.push(trace.format_line(description)));
+    with_trace(|trace| trace.violations.push(trace.format_line(description)));
 }
 
 struct LogWriter;
@@ -100,7 +100,7 @@ impl io::Write for LogWriter {
     fn write(&mut self, event: &[u8]) -> io::Result<usize> {
         let text = String::from_utf8_lossy(event);
         record_event(event, format_args!("{}", text.trim_end()));
-        access(|trace| {
+        with_trace(|trace| {
             let line = trace.format_line(format_args!("{text}"));
             trace.log.write_str(&line)
         });
@@ -119,7 +119,7 @@ impl metrics::Recorder for CounterRecorder {
     fn register_counter(&self, key: &Key, _: &Metadata<'_>) -> Counter {
         let labels = key.labels().map(|label| label.value());
         let name = std::iter::once(key.name()).chain(labels).collect::<Vec<_>>().join("/");
-        let counter = access(|trace| trace.counters.entry(name).or_default().clone());
+        let counter = with_trace(|trace| trace.counters.entry(name).or_default().clone());
         counter.map_or(Counter::noop(), |count| Counter::from_arc(count))
     }
 

@@ -37,7 +37,7 @@ async fn create_table(store: Arc<dyn Store>) -> Result<Table> {
 }
 
 /// Spreads consecutive indexes over all 64-bit values.
-fn scatter(index: u64) -> u64 {
+fn hash_index(index: u64) -> u64 {
     index.wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
@@ -64,12 +64,13 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     results.insert("append_of_10_files_ns", measure_ns(FILE_COUNT / 10, append).await?);
     let head = table.get_cached_head()?;
     let get_path = async |index| {
-        Ok(head.get_file_path((scatter(index) % FILE_COUNT) as u32).await.map(drop)?)
+        Ok(head.get_file_path((hash_index(index) % FILE_COUNT) as u32).await.map(drop)?)
     };
     results.insert("file_path_ns", measure_ns(1_000_000, get_path).await?);
 
     let delete = async |index| {
-        let ids = (0..10).map(|offset| RowId::Int64(scatter(index * 10 + offset) as i64)).collect();
+        let ids =
+            (0..10).map(|offset| RowId::Int64(hash_index(index * 10 + offset) as i64)).collect();
         commit(Operation::Delete { ids }).await
     };
     results.insert("delete_of_10_ids_ns", measure_ns(arguments.tombstones / 10, delete).await?);
@@ -78,7 +79,7 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
         [("is_hidden_true_ns", 0), ("is_hidden_false_ns", arguments.tombstones)]
     {
         let look_up = async |index| {
-            black_box(head.is_hidden(RowIdRef::Int64(scatter(first_index + index) as i64), 0));
+            black_box(head.is_hidden(RowIdRef::Int64(hash_index(first_index + index) as i64), 0));
             Ok(())
         };
         results.insert(name, measure_ns(arguments.tombstones, look_up).await?);

@@ -93,7 +93,7 @@ impl<'a> Layout<'a> {
                 }
             }
             let result = query.scan(&round, &parts, &|_, _| false);
-            search.absorb(result.map_err(|missing| anyhow!("{missing:?}"))?);
+            search.add_result(result.map_err(|missing| anyhow!("{missing:?}"))?);
         }
         let ids = search.finish(&query).into_iter().take(K).map(|result| get_int64(result.id));
         Ok(Answer {

@@ -22,7 +22,7 @@ const NEGLIGIBLE_SHARE: f32 = 0.12;
 pub(super) const CHUNK_SIZE: usize = 32;
 
 /// The coordinator's state of one search:
-/// `while let Some(round) = search.plan_round(&mut query) { search.absorb(result of the round) }`.
+/// `while let Some(round) = search.plan_round(&mut query) { search.add_result(result of the round) }`.
 pub struct Search {
     k: usize,
     rule: StopRule,
@@ -122,7 +122,7 @@ impl Search {
     }
 
     /// Takes the merged result of all probes of the last round.
-    pub fn absorb(&mut self, mut result: RoundResult) {
+    pub fn add_result(&mut self, mut result: RoundResult) {
         self.add_cells(&mut result);
         self.scanned_row_count += result.scanned_row_count;
         self.hidden_keys.append(&mut result.hidden_keys);

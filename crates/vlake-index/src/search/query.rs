@@ -86,15 +86,15 @@ struct ScanPlan<'a> {
 impl<'a> Query<'a> {
     /// `vector` has the table's dimension, is finite, and is not zero under cosine.
     pub fn new(model: &'a Model, vector: &[f32]) -> Self {
-        Self::prepare(model, model.transform.apply_to_query(vector), 1.0)
+        Self::from_point(model, model.transform.apply_to_query(vector), 1.0)
     }
 
     /// As [`Self::new`], but faster if the query has been stretched for `round`.
     pub fn for_round(model: &'a Model, vector: &[f32], round: &Round) -> Self {
-        Self::prepare(model, model.transform.apply_to_query(vector), round.stretch)
+        Self::from_point(model, model.transform.apply_to_query(vector), round.stretch)
     }
 
-    fn prepare(model: &'a Model, original: (Vec<f32>, DistanceScale), stretch: f32) -> Self {
+    fn from_point(model: &'a Model, original: (Vec<f32>, DistanceScale), stretch: f32) -> Self {
         let (mut point, mut distance_scale) = original.clone();
         if stretch != 1.0 {
             distance_scale = model.transform.stretch_query(&mut point, stretch);
@@ -120,7 +120,7 @@ impl<'a> Query<'a> {
     /// Gives a cosine query the length `stretch`; see [`super::stretch`].
     pub(super) fn set_stretch(&mut self, stretch: f32) {
         if stretch != self.stretch {
-            *self = Self::prepare(self.model, self.original.clone(), stretch);
+            *self = Self::from_point(self.model, self.original.clone(), stretch);
         }
     }
 

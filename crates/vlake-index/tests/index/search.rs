@@ -120,7 +120,7 @@ fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neigh
             let part = round.select(|cluster| cluster % request.owner_count == owner);
             result.merge(scan_round(index, vector, &part, request));
         }
-        search.absorb(result);
+        search.add_result(result);
     }
     let scanned_row_count = search.get_scanned_row_count();
     (search.finish(&query), scanned_row_count)

@@ -38,7 +38,7 @@ impl Parameters {
         let buffer_size_bytes = node.background.get_task_memory().get_buffer_size_bytes();
         let options = node.options.build.clone();
 
-        let thread_count = node.environment.compute().get_thread_count() as u64;
+        let thread_count = node.environment.get_compute().get_thread_count() as u64;
         let mut max_local_size_bytes = 0;
         if node.count_index_nodes() <= 1 && node.options.max_rebuild_row_rate.is_none() {
             let capacity_bytes = node.spill_budget.get_capacity_bytes() as u64;

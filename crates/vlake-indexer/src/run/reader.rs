@@ -29,7 +29,7 @@ pub async fn read_model(
 ) -> Result<Arc<Model>> {
     let bytes = store.get(&object.path).await?;
     let model =
-        environment.compute().run(Priority::Foreground, move || Model::decode(&bytes)).await;
+        environment.get_compute().run(Priority::Foreground, move || Model::decode(&bytes)).await;
     Ok(Arc::new(model.map_err(|error| error.with_context(&object.path))?))
 }
 

@@ -108,7 +108,7 @@ fn lost_or_damaged_index_object_is_rebuilt_from_the_data_files() {
                     false => store.replace_content(path, flip_bit(&store.get(path).await?, 9)),
                 }
                 simulation.fail_power();
-                simulation.heal();
+                simulation.clear_faults();
                 wait_for_generation(simulation, 2).await?;
                 simulation.search_every_machine().await
             },

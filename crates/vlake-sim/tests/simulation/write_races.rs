@@ -65,7 +65,7 @@ fn retry_that_is_acknowledged_from_an_unsynced_entry_survives_a_power_failure() 
             simulation.fail_power();
             let (_, entry_path) = trap.wait_for_hit().await?;
             assert!(entry_path.ends_with(&format!("/{acknowledged}")));
-            simulation.heal();
+            simulation.clear_faults();
             simulation.search_every_machine().await
         },
     );

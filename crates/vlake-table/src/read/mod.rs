@@ -185,7 +185,7 @@ impl Reader {
 
     /// Returns the vector of each of `rows`, which may be in any order.
     pub async fn read_vectors(&self, file: &DataFile, rows: &[u32]) -> Result<Vec<Vec<f32>>> {
-        points::read_vectors(self.environment.compute(), &self.open_file(file)?, rows).await
+        points::read_vectors(self.environment.get_compute(), &self.open_file(file)?, rows).await
     }
 
     /// Returns `columns` of each of `rows`. A column that the file lacks is null.
@@ -195,7 +195,7 @@ impl Reader {
         rows: &[u32],
         columns: &[String],
     ) -> Result<Vec<Map<String, Value>>> {
-        columns::read_columns(self.environment.compute(), &self.open_file(file)?, rows, columns)
+        columns::read_columns(self.environment.get_compute(), &self.open_file(file)?, rows, columns)
             .await
     }
 
@@ -207,7 +207,7 @@ impl Reader {
             let fetched =
                 open_file.fetch_range(start..file.size_bytes.min(start + read_size_bytes)).await?;
             let verification =
-                self.environment.compute().run(Priority::Background, move || fetched.verify());
+                self.environment.get_compute().run(Priority::Background, move || fetched.verify());
             verification.await.map_err(|error| open_file.add_context(error))?;
         }
         if let Some(index) = &file.index {
@@ -223,7 +223,7 @@ impl Reader {
     async fn load_index(&self, index: &ObjectRef, row_count: u32) -> Result<LoadedFile> {
         let (content, dimension) = (self.store.get(&index.path).await?, self.dimension);
         let decode = move || LoadedFile::decode_index(&content, dimension, row_count);
-        let loaded = self.environment.compute().run(self.priority, decode).await;
+        let loaded = self.environment.get_compute().run(self.priority, decode).await;
         loaded.map_err(|error| add_file_context(error, &index.path))
     }
 
@@ -252,7 +252,7 @@ impl Reader {
         let batches = futures::stream::try_unfold(stream, |mut stream| async move {
             Ok(stream.fetch_next().await?.map(|batch| (batch, stream)))
         });
-        let (compute, map) = (self.environment.compute().clone(), Arc::new(map));
+        let (compute, map) = (self.environment.get_compute().clone(), Arc::new(map));
         let priority = self.priority;
         // One more than the threads, so that a fetch overlaps the decoding.
         let concurrency = (compute.get_thread_count() + 1).min(MAX_CONCURRENT_BATCH_COUNT);

@@ -92,7 +92,7 @@ impl Writer {
                     let content_hash = write.compute_hash();
                     (write, Some(IdempotencyKey { key, content_hash }))
                 };
-                self.environment.compute().run(Priority::Foreground, add_hash).await
+                self.environment.get_compute().run(Priority::Foreground, add_hash).await
             }
         };
         let head = table.get_fresh_head().await?;

@@ -68,7 +68,7 @@ impl Writer {
         content: Bytes,
         is_upsert: bool,
     ) -> Result<PreparedRows> {
-        let compute = self.environment.compute();
+        let compute = self.environment.get_compute();
         let mut memory = MemoryShare::new(&self.memory_budget);
         let content = self.convert_rows(settings, format, content, &mut memory).await?;
         let base_bytes = memory.get_size_bytes();
@@ -123,7 +123,7 @@ impl Writer {
         content: Bytes,
         memory: &mut MemoryShare,
     ) -> Result<Bytes> {
-        let compute = self.environment.compute();
+        let compute = self.environment.get_compute();
         let (input, options) = (content.clone(), self.options.clone());
         let estimate = move || estimate_memory_bytes(format, &input, &options);
         memory.grow_to(compute.run(Priority::Foreground, estimate).await?).await?;
@@ -153,7 +153,7 @@ impl Writer {
             let file = self.validate_file(settings, options, &path).await;
             file.map_err(|error| add_file_context(convert_input_error(error), &path))
         });
-        let thread_count = self.environment.compute().get_thread_count();
+        let thread_count = self.environment.get_compute().get_thread_count();
         validations.buffered(MIN_CONCURRENT_FILE_COUNT.max(2 * thread_count)).try_collect().await
     }
 
@@ -167,7 +167,7 @@ impl Writer {
             return Err(Error::invalid_argument("does not exist in the store"));
         };
         let validation = Validation {
-            compute: self.environment.compute(),
+            compute: self.environment.get_compute(),
             priority: Priority::Background,
             settings,
             options,
