@@ -15,8 +15,11 @@ const RACING_WRITER_COUNT: u8 = 4;
 
 /// Opens `location`: an `s3://bucket/prefix` URL, or a directory, which is created if absent.
 pub fn open_store(location: &str, s3_options: &S3Options) -> Result<Arc<dyn Store>> {
+    // A mistyped URL, or one that a path library has normalized to `s3:/bucket`, must not put the
+    // table on the local disk.
+    let is_directory = !location.is_empty() && !location.to_lowercase().starts_with("s3:");
     match location.split_once("://") {
-        None if !location.is_empty() => Ok(Arc::new(DirectoryStore::open(Path::new(location))?)),
+        None if is_directory => Ok(Arc::new(DirectoryStore::open(Path::new(location))?)),
         Some(("s3", bucket_and_prefix)) => {
             Ok(Arc::new(S3Store::open(bucket_and_prefix, s3_options)?))
         }

@@ -59,7 +59,7 @@ async fn put_fails_when_the_root_is_gone() {
 #[test]
 fn unusable_location_is_named() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    for location in ["", "gs://bucket", file.path().to_str().unwrap()] {
+    for location in ["", "gs://bucket", "s3:/bucket", "S3:bucket", file.path().to_str().unwrap()] {
         let error = open_store(location, &S3Options::default()).err().unwrap();
         assert_eq!(error.kind(), ErrorKind::InvalidArgument);
         assert!(error.to_string().contains(&format!("{location:?}")), "{error}");
