@@ -23,7 +23,8 @@ const PING: Service<Announcement, Announcement> = Service::new("cluster.ping.v3"
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
-    /// See [`Member::zone`](crate::Member::zone).
+    /// See [`Member::zone`](crate::Member::zone). Off by default, because only the operator knows
+    /// which nodes fail together. journal/zones.md has the gain.
     pub zone: Option<Zone>,
     pub heartbeat_interval: Duration,
     /// A node whose heartbeat is older is no member.

@@ -24,6 +24,8 @@ pub struct NodeOptions {
     pub address: String,
     /// The work that other nodes send to this one. Any node answers every call of a client.
     pub roles: Vec<Role>,
+    /// Off by default, because it needs a directory on a local SSD. Where the index exceeds the
+    /// memory, it makes searches 10 to 100 times as fast. See journal/disk-cache-reads.md.
     pub disk_cache: Option<DiskCache>,
     /// Bounds the decoding and encoding of all writes in flight.
     pub write_memory_bytes: usize,

@@ -11,7 +11,8 @@ pub struct QueryOptions {
     /// Uncovered files beyond this count are not cached; each query reads them from the store.
     pub max_cached_file_count: u32,
     /// A scan of at most this many vector components runs in the query's task, because a handoff
-    /// to the compute pool would cost a large part of it.
+    /// to the compute pool would cost a large part of it. Zero selects the pool, which has the same
+    /// peak rate and a higher latency. See journal/query-path.md.
     pub max_inline_value_count: u64,
     /// The size of one read while a run is loaded, if the memory allows it.
     pub read_size_bytes: u64,

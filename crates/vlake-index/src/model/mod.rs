@@ -49,7 +49,9 @@ pub enum ShardMap {
     /// The clusters of a branch: a query reaches few owners.
     #[default]
     Neighboring,
-    /// Random clusters: a popular topic loads all owners evenly.
+    /// Random clusters: a popular topic loads all owners evenly. Not the default, because it takes a
+    /// quarter more peer calls and no hot spot appeared on 6 nodes. Try it if a few of hundreds of
+    /// nodes are saturated. See journal/query-path.md.
     Hashed,
 }
 
