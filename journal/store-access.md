@@ -51,6 +51,5 @@ and one `pread` returns data and checksums together.
 | Verified read of 700 bytes | 0.85 to 1.4 µs |
 | Put 4 MiB | 2.7 to 3.0 ms |
 
-One file for each value leaves allocation and recovery to the file system. A large node holds over 100,000 values, too
-many to keep open, and opening one costs as much as three reads, so there is no descriptor cache. One large file with its
-own allocator would save that open; it was not built.
+One file for each value leaves allocation and recovery to the file system. Opening one costs as much as three reads, so
+[recently read files stay open](disk-cache-reads.md). One large file with its own allocator would need no descriptors; it was not built.
