@@ -39,5 +39,15 @@ second with `vlake-bench paths`, by the query engine's memory as a share of the 
 round, although opening a cluster needs its first 1.5 KB and a scan a few cells. The next step is to keep those heads
 resident and read cells by range, which needs a `ScanSection` that is not one buffer.
 
-**Still open.** With fan-out, the second in which a dead node leaves the view has a p99 of 960 ms on one-core processes,
-although the decision is now made for each shard. It did not stand out on 31 machines of 8 cores. The cause was not found.
+**A busy node never finished.** No rebuild of a large table was published in 300 s at 85% of the peak. The guess was that
+background threads starve, but niceness 10 leaves them a tenth of each core. The pacer also halved its reads while searches
+queued, and at zero it stopped the shards that a node does not own, for which a publication waits. After a swap that was
+self-sustaining: a node without those shards calls its peers, which keeps it overloaded. The pacer now keeps one read for each
+core, and loads of the current generation ignore the queue. Two one-core nodes at 1.1 times their capacity then published a
+rebuild of 4M rows after 41 s. Their calibration timed out, and kept the previous effort.
+
+**Two generations.** A node cannot serve both sides of a swap at full speed with memory for less than both, because nearly every
+search touches a missing shard. So it keeps the current generation whole as long as the next one's owned shards fit beside it, and
+hands the memory over 0.25 s after the swap; at once would send the searches in flight to the store. Fixed caps on the buffers
+raise the index's part of a 28 GiB limit from 14.8 to 16.6 GiB. Loading only one replica of the next generation would save more,
+and was rejected: a failure just after the swap would find no replica. Only tests have checked the handover.

@@ -1,0 +1,34 @@
+# Nodes that are slow, but alive
+
+**Problem.** At 70% of the peak, a node that was stopped 80% of the time raised the p99 to 205 ms, and to 1,114 ms with
+fan-out, and a tenth of the searches were refused. Hedging cannot help the searches that such a node coordinates. A load
+balancer that counts requests in flight still sends it over 1% of them, and its fast refusals attract more.
+
+| Option | Verdict |
+| --- | --- |
+| A load balancer that weighs latency | Fixes the benchmark's client, and no user's |
+| Fail `/readyz` while refusing searches | Near the peak, one node's withdrawal overloads the others |
+| Fail `/readyz` on a signal that load does not cause (chosen) | The lateness of a sleeping thread, and the time in slow disk reads |
+
+A cause that all nodes share, such as CPU throttling, must not take them all out of service. So nodes announce the state, and
+one withdraws only while at least two thirds are healthy. Peers avoid it in any case.
+
+Detection took 170 ms for a slow disk. [The worst second](../docs/performance/faults.md) of the slow node is now 105 ms, and 97 ms
+with fan-out, without a refusal. Part of that gain belongs to the client, which now routes by `/readyz`, and to
+[the shared reads](stalls.md); they were not measured apart.
+
+The claim that load does not delay a sleeping thread was wrong at first. On one saturated core each sleep of 10 ms took 20, and a
+healthy node withdrew. Only a delay of 25 ms counts now.
+
+**Left.** The searches that a node with a slow disk has already begun stay there, behind the scans that its peers have
+abandoned: 12 of them timed out. A degraded node could pass its own scans to their replicas.
+
+## Hedges to owners that have loaded nothing
+
+When a dead node left the view, the p99 was 963 ms. Its successors decline a shard until they have loaded it, unless no other
+owner is left to try. A hedge counted the late replica as tried. So each hedge made the successor read the store, which made it
+late in turn. The first hedge may now be declined, and a cold owner is asked only after another 250 ms. In two runs that second had a p99 of
+84 and 224 ms; what remains is probably the successors' [page faults](stalls.md).
+
+A second guess was that hedges multiply the load of a busy cluster. With the cores 90% busy, 0.5% of the calls were hedged, so no
+budget for hedges was built.

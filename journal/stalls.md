@@ -1,0 +1,76 @@
+# Stalls below capacity
+
+**Problem.** Live runs refused searches, or took over 100 ms, far below their capacity. One run of 6 one-core nodes
+with S3 latency (4M x 64, after 100 deletes) timed out at 8,000 searches/s, half of its usual peak.
+
+All figures are single runs of `vlake-bench live` on pinned cores of a machine whose other cores were saturated. Its
+speed varied by a quarter, so only large differences count.
+
+## Rescoring
+
+The load deletes the results of popular queries, which the index then rescores from the data files. Each point read
+reserved 16 MiB of the read buffers, the size of a stream, for one block of 64 KiB. A small node could run two at once. And
+each concurrent search for a popular query read the same rows again.
+
+A point read now reserves its own blocks, and searches share their reads. The same load then had a p99 of 126 ms, with
+2,074 refusals in its first 3 s, against 13,231 unanswered searches in 3 s before. The two changes were not measured apart.
+
+A search that needs a new vector still waits for the store. That is 0.3% of the searches at 7,000/s on 6 nodes and 0.8% at
+2,400/s, because each node has its own cache. Above 1% it would set the p99.
+
+## Page faults
+
+A profile with time stamps showed the other stalls: runs of 12 to 47 ms in the kernel's clearing of new huge pages, on
+every thread that loads a generation. On this virtual machine the host supplies a page at its first use, at 3 to 8 ms
+for each MB, and nothing else runs on that core meanwhile.
+
+The allocator returned the old generation's pages after 4 s, so each swap paid again. It now keeps them for up to an hour,
+unless the process nears its limit. In a run with four generations, the last two loads had no such faults, where the
+first two spent 0.6 and 1.1 s in them. The peak resident set was 1,153 MiB against 1,111.
+
+**The first swap of a process still pays.** Touching the memory before the node is ready would avoid that, but would add
+over a minute to the start of a large node here, and claim memory that a small table never needs.
+
+The first guess was the purge itself, which runs on whichever thread frees memory. It was not prominent in the profile.
+
+## Idle threads
+
+Loading and calibration ran at niceness 10, which [costs searches their latency](build-priority.md). They now use the idle
+threads. The gain is not shown: with the retained pages, 32 s at 4,000 searches/s on 3 cores had a p99 of 22 ms, against 20 ms
+with neither change. Those runs had only five swaps each, and other processes on their cores.
+
+A job that an idle thread has begun cannot move, and gets 0.3% of a saturated core. So while searches queue, jobs go to the
+threads of niceness 10 from the start.
+
+## Refusals
+
+One run refused 316 searches although none took over 67 ms. The start queue estimates the wait from the intervals between
+starts, and a stall inflates those. The first refusal now also needs a search that has waited 50 ms.
+
+After a refusal the limit was 25 ms until 1 s had passed without another. A delete or a delta repeats the searches in
+flight, about 20 ms of work twice a second, so a node at 90% of its capacity kept refusing for up to 17 s.
+
+| Limit after a refusal | One-core nodes at about 1.1 times their capacity |
+| --- | --- |
+| 25 ms for 1 s | p99 105 ms, 14% refused |
+| 25 ms for 0.25 s | p99 165 ms, 10% refused: the queue grew to 150 ms again and again |
+| 25 ms for 0.25 s, then 50 ms for 5 s (chosen) | Not measured at this load |
+
+The opposite fault: a node that lacked a tenth of its refine sections answered 78 of 1,300 searches a second, and most
+others timed out. They waited for read buffers, which no probe watched. One does now, and limits the searches in flight
+to 64. Only a test in simulated time has checked that.
+
+## What writes cost at 768 dimensions
+
+1.5M x 768, 4 cores, S3 latency, 2,000 searches/s for 32 s:
+
+| | CPU a search | Rows scanned a search | p50 / p99 ms |
+| --- | --- | --- | --- |
+| No writes | 1.48 ms | 63,000 | 18 / 31 |
+| Live | 1.54 ms | 71,000 | 20 / 67 |
+
+The two profiles have the same shape. The p99 doubles, probably because a probe that meets a new log entry must read it, and the search
+then runs again. That leaves a queue half the room under 100 ms.
+
+Long scans, 40% of the CPU time, run on the compute pool. Running them on the I/O threads changed neither the CPU time nor
+the p50, and raised the p99 from 55 to 64 ms.
