@@ -24,7 +24,7 @@ const ONSET_DELAY_FACTOR: u32 = 6;
 /// For `RECOVERY_DURATION` after an overload, the wait may be this many times the limit. That admits
 /// the burst of work after a commit, and keeps the queue short at a load just above the capacity.
 const RECOVERY_DELAY_FACTOR: u32 = 2;
-const RECOVERY_DURATION: Duration = Duration::from_secs(5);
+const RECOVERY_DURATION: Duration = Duration::from_secs(2);
 
 /// The mean interval between starts is a moving average over about this many.
 const INTERVAL_WINDOW_SIZE: u32 = 256;
@@ -87,14 +87,14 @@ impl StartQueue {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let estimated_wait = state.mean_interval * waiter_count as u32;
         let recovery_delay = self.max_delay * RECOVERY_DELAY_FACTOR;
+        // A stall inflates the estimate, so outside an overload a query must also have waited long.
+        let has_waited = state.last_wait > recovery_delay;
         let is_full = match state.refused_at.map(|time| now - time) {
             Some(elapsed) if elapsed < OVERLOAD_DURATION => estimated_wait > self.max_delay,
-            Some(elapsed) if elapsed < RECOVERY_DURATION => estimated_wait > recovery_delay,
-            // A stall inflates the estimate, so a query must also have waited long.
-            _ => {
-                estimated_wait > self.max_delay * ONSET_DELAY_FACTOR
-                    && state.last_wait > recovery_delay
+            Some(elapsed) if elapsed < RECOVERY_DURATION => {
+                has_waited && estimated_wait > recovery_delay
             }
+            _ => has_waited && estimated_wait > self.max_delay * ONSET_DELAY_FACTOR,
         };
         if is_full {
             state.refused_at = Some(now);
@@ -163,10 +163,10 @@ mod tests {
     async fn burst_may_wait_longer_than_a_standing_queue() {
         let (queue, mut waiters) = (StartQueue::new(1, MAX_DELAY), VecDeque::new());
         for (burst_size, idle_time) in
-            [(60, OVERLOAD_DURATION), (20, RECOVERY_DURATION), (60, Duration::ZERO)]
+            [(60, OVERLOAD_DURATION), (40, RECOVERY_DURATION), (60, Duration::ZERO)]
         {
-            assert_eq!(count_refusals(&queue, &mut waiters, 3, burst_size / 2).await, 0);
-            assert!(count_refusals(&queue, &mut waiters, 3, 2).await > 0);
+            assert_eq!(count_refusals(&queue, &mut waiters, 2, burst_size).await, 0);
+            assert!(count_refusals(&queue, &mut waiters, 2, 3).await > 0);
             assert!(count_refusals(&queue, &mut waiters, 3, 200).await > 400);
             assert_eq!(waiters.len(), 10);
             count_refusals(&queue, &mut waiters, 0, 10).await;

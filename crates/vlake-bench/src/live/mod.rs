@@ -25,6 +25,8 @@ use crate::data::{DataArguments, FloatType};
 
 /// The search for the peak rate ends when its bounds are within this factor.
 const PEAK_PRECISION: f64 = 1.06;
+/// A node that has refused searches keeps a shorter queue for this long, which would fail the next trial.
+const RECOVERY_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -259,6 +261,9 @@ async fn run_trial(
     ensure!(violations.is_empty(), "{}", violations.join("\n"));
     let unanswered_count = searches.refused_count + searches.failed_count;
     eprintln!("trial at {rate:.0}/s: {}, {unanswered_count} unanswered", searches.latency);
+    if searches.refused_count > 0 {
+        tokio::time::sleep(RECOVERY_PAUSE).await;
+    }
     Ok(searches)
 }
 
