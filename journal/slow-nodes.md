@@ -14,7 +14,7 @@ A cause that all nodes share, such as CPU throttling, must not take them all out
 one withdraws only while at least two thirds are healthy. Peers avoid it in any case.
 
 Detection took 170 ms for a slow disk. [The worst second](../docs/performance/faults.md) of the slow node is now 105 ms, and 97 ms
-with fan-out, without a refusal. Part of that gain belongs to the client, which now routes by `/readyz`, and to
+with fan-out, without a refusal; at a higher rate it is 161 ms. Part of that gain belongs to the client, which now routes by `/readyz`, and to
 [the shared reads](stalls.md); they were not measured apart.
 
 The claim that load does not delay a sleeping thread was wrong at first. On one saturated core each sleep of 10 ms took 20, and a

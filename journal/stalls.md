@@ -21,15 +21,15 @@ A search that needs a new vector still waits for the store. That is 0.3% of the 
 ## Page faults
 
 A profile with time stamps showed the other stalls: runs of 12 to 47 ms in the kernel's clearing of new huge pages, on
-every thread that loads a generation. On this virtual machine the host supplies a page at its first use, at 3 to 8 ms
+every thread that loads a generation. On this virtual machine the host supplies a page at its first use, at 1 to 4 ms
 for each MB, and nothing else runs on that core meanwhile.
 
 The allocator returned the old generation's pages after 4 s, so each swap paid again. It now keeps them for up to an hour,
 unless the process nears its limit. In a run with four generations, the last two loads had no such faults, where the
-first two spent 0.6 and 1.1 s in them. The peak resident set was 1,153 MiB against 1,111.
+first two spent 0.8 and 1.1 s in them. The peak resident set was 1,153 MiB against 1,111.
 
 **The first swap of a process still pays.** Touching the memory before the node is ready would avoid that, but would add
-over a minute to the start of a large node here, and claim memory that a small table never needs.
+10 to 40 CPU seconds for each 10 GB to a node's start here, and claim memory that a small table never needs.
 
 The first guess was the purge itself, which runs on whichever thread frees memory. It was not prominent in the profile.
 
@@ -48,13 +48,19 @@ One run refused 316 searches although none took over 67 ms. The start queue esti
 starts, and a stall inflates those. The first refusal now also needs a search that has waited 50 ms.
 
 After a refusal the limit was 25 ms until 1 s had passed without another. A delete or a delta repeats the searches in
-flight, about 20 ms of work twice a second, so a node at 90% of its capacity kept refusing for up to 17 s.
+flight, about 20 ms of work twice a second, which is probably why a node at 90% of its capacity kept refusing for 5 s.
 
-| Limit after a refusal | One-core nodes at about 1.1 times their capacity |
+| Limit after a refusal | Four, or two, one-core nodes at about 1.1 times their capacity |
 | --- | --- |
 | 25 ms for 1 s | p99 105 ms, 14% refused |
 | 25 ms for 0.25 s | p99 165 ms, 10% refused: the queue grew to 150 ms again and again |
-| 25 ms for 0.25 s, then 50 ms for 5 s (chosen) | Not measured at this load |
+| 25 ms for 0.25 s, then 50 ms for 5 s | Not measured at this load. It refused 44 searches in a trial at 65% of the capacity |
+| The same for 2 s, and only after a real wait of 50 ms (chosen) | Not measured |
+
+That trial had followed an overloaded one. The peak search began each trial at once, in the previous one's state, and one refusal
+fails a trial. On 1.5M x 768 it found 2,850/s live twice, against 4,200 and 4,650 without writes: the 62% that had been blamed on
+the writes. A new process served 3,900/s live for 14 s, at a p99 of 94 ms with 0.2% refused; another was saturated at 3,600/s. The search now
+pauses after a trial with refusals. The figures in [Faults](../docs/performance/faults.md) predate both changes.
 
 The opposite fault: a node that lacked a tenth of its refine sections answered 78 of 1,300 searches a second, and most
 others timed out. They waited for read buffers, which no probe watched. One does now, and limits the searches in flight

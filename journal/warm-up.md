@@ -49,5 +49,5 @@ rebuild of 4M rows after 41 s. Their calibration timed out, and kept the previou
 **Two generations.** A node cannot serve both sides of a swap at full speed with memory for less than both, because nearly every
 search touches a missing shard. So it keeps the current generation whole as long as the next one's owned shards fit beside it, and
 hands the memory over 0.25 s after the swap; at once would send the searches in flight to the store. Fixed caps on the buffers
-raise the index's part of a 28 GiB limit from 14.8 to 16.6 GiB. Loading only one replica of the next generation would save more,
+raise the index's part of a 28 GiB limit from 14.5 to 16.5 GiB. Loading only one replica of the next generation would save more,
 and was rejected: a failure just after the swap would find no replica. Only tests have checked the handover.
