@@ -24,6 +24,9 @@ a row. The production target is 10,000 searches a second on 16 nodes of 16 cores
 | HTTP client | 60 lines on `httparse`, with a connection pool for each thread | A general client hides when it connects, retries and queues, and all of that is part of the measurement |
 | Choice of node | Fewest requests in flight, as a load balancer does | Round robin keeps sending to a paused node, and then measures the timeout |
 
+Deleting results is also the worst case for an approximate index: it [multiplies the cost](flat-queries.md) of the most
+popular queries. `--random-deletes` gives the load of a table whose deletes do not follow its searches.
+
 The client's timer has a resolution of 1 ms, and that delay counts as latency. Reported latencies
 are up to 1 ms too high.
 

@@ -71,6 +71,10 @@ pub struct Arguments {
     /// Rows in the append of each second, which a delete of 10 rows follows. 0: no writes.
     #[arg(long, default_value_t = 1000)]
     commit_rows: usize,
+    /// Deletes random rows in place of the results of a search from the traffic. That costs later
+    /// searches less, but a deleted row in an answer would hardly be noticed. See journal/main-job.md.
+    #[arg(long)]
+    random_deletes: bool,
     /// Does not request rebuilds back to back.
     #[arg(long)]
     no_rebuilds: bool,
@@ -208,6 +212,7 @@ fn create_load_options(arguments: &Arguments) -> LoadOptions {
             false => VectorEncoding::Base64,
         },
         commit_row_count: arguments.commit_rows,
+        deletes_random_rows: arguments.random_deletes,
         rebuilds_continuously: !arguments.no_rebuilds,
         recall_sample_count: arguments.recall_samples,
         thread_count: arguments.client_threads.get(),

@@ -49,6 +49,7 @@ pub struct LoadOptions {
     pub vector_encoding: VectorEncoding,
     /// Rows in the append of each second, which a delete of `K` rows follows. Zero: no writes.
     pub commit_row_count: usize,
+    pub deletes_random_rows: bool,
     /// Requests a rebuild at the start, and another whenever one is published.
     pub rebuilds_continuously: bool,
     /// The number of answers of each query class that are compared with brute force.
@@ -71,6 +72,7 @@ impl Default for LoadOptions {
             viral_fraction: 0.0,
             vector_encoding: VectorEncoding::default(),
             commit_row_count: 1000,
+            deletes_random_rows: false,
             rebuilds_continuously: true,
             recall_sample_count: 2000,
             thread_count: 2,

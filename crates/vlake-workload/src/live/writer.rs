@@ -91,12 +91,26 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    /// Deletes the results of a query from the traffic, which later searches would return.
-    async fn delete_rows(&self, history: &mut History, rng: &mut Xoshiro256PlusPlus) -> Result<()> {
+    /// By default the results of a query from the traffic, which later searches would return.
+    async fn select_deleted_ids(
+        &self,
+        row_count: usize,
+        rng: &mut Xoshiro256PlusPlus,
+    ) -> Result<Vec<RowId>> {
+        if self.run.options.deletes_random_rows {
+            return Ok((0..K)
+                .map(|_| RowId::Int64(rng.random_range(0..row_count) as i64))
+                .collect());
+        }
         let (table, name) = (self.table, self.table.get_name());
         let request = SearchRequest::new(self.run.queries.sample_query(rng).1, K);
         let results = table.call_any_node(|client| client.search(name, &request)).await?.results;
-        let row_ids: Vec<RowId> = results.into_iter().map(|result| result.id).collect();
+        Ok(results.into_iter().map(|result| result.id).collect())
+    }
+
+    async fn delete_rows(&self, history: &mut History, rng: &mut Xoshiro256PlusPlus) -> Result<()> {
+        let (table, name) = (self.table, self.table.get_name());
+        let row_ids = self.select_deleted_ids(history.get_row_count(), rng).await?;
         let (key, start) = (format!("delete-{}", history.get_row_count()), Instant::now());
         let response =
             table.call_any_node(|client| client.delete(name, row_ids.clone(), Some(&key)));
