@@ -61,8 +61,14 @@ enough. With 2 million at 256 MiB:
 | 96 MiB (chosen), segments counted at 5 times their entries | a quarter | 266 |
 
 The guess that the threads' allocator pages were the cause was wrong: 2 threads still reached 245 MiB
-in the build alone. The cause was not found. Older snapshots that keep replaced hash tables are the next
-thing to check. The smaller headroom was meant to save purging, and its gain was not measured by itself.
+in the build alone. The smaller headroom was meant to save purging, and its gain was not measured by itself.
+
+The next guess was that recent snapshots keep replaced hash tables. They do, up to 64 of them and uncounted, but
+this benchmark deletes before the node starts. The cause was GC: each round replayed the log from a checkpoint into a
+state of its own, with a second copy of the ids and of their hash table, 70 MB. GC now drops the tombstones after each
+entry, and a decoded checkpoint builds its table only when asked. Recent snapshots are evicted when their replaced
+tombstones exceed the catalog's cache size, and the rest is counted. The two changes were measured together: from
+296 MiB (6 threads, no LTO) to 211 and 221. Positions of 4 bytes in place of 8 would save another 16 MB, and were not built.
 
 ## A k-means kernel that lost
 

@@ -66,3 +66,31 @@ four tasks took 5.7 and 5.9 s, three took 6.7 and 6.8 s, and two took 5.9 and 6.
 Training steps had 16 tasks at any size. On a billion rows and 40 index nodes, a round took over two
 minutes with 30 nodes idle. There is now a task for every 262,144 sampled points, 244 at that size.
 That run was not repeated.
+
+## Barriers and changes of threads
+
+At 512 MiB, 17% of the profile was the kernel's scheduler. Each segment took two writes, and each small read of a
+spill a job of its own, all on other threads. Segments are now written a megabyte at a time, and reads of up to
+512 KiB are parsed in the task that made them. The scheduler's share fell to 12%.
+
+With several processes, a waiting node polled at doubling intervals, and so began the next step up to twice as late.
+The factor is now 1.2, a lost claim refreshes the queue, and a busy node leaves a step's last tasks to the others.
+
+10M x 64, seconds. The first pair of changes affects all rows and the second only the processes; they were not
+timed apart.
+
+| | Before | After |
+| --- | --- | --- |
+| 6 cores of a loaded machine, 512 MiB | 7.7, 8.8 | 7.1, 6.2 |
+| The same, 6 processes | 8.6, 7.1 | 7.3, 5.7 |
+| 8 cores of an idle machine, 512 MiB, 6 builds | 5.6 to 6.8 | 6.3 to 8.1 |
+| The same, no limit | 5.3 to 5.7 | 5.7 to 6.3 |
+| The same, 8 processes | 4.8 to 5.9 | 4.7 to 6.6 |
+| Their cores' busy share | 80 to 89% | 88 to 92% |
+
+Only the busy share improved on the idle machine. Its pair of commits also differs by other changes, and there a
+single process got about 10% slower, mostly in `assign`, which these changes hardly touch. On one core it did not
+(34 to 37 s, and 33 to 37). That was not explained.
+
+The profile is otherwise flat: no function exceeds 10%. In a process's first build, up to 17% is the kernel
+zeroing new pages, which may be why first builds are the slowest.
