@@ -10,13 +10,15 @@
 //! only when two probes in a row are very late, and from then on hold the delay at its limit.
 //!
 //! A third probe passes through the queue for read buffers. While that is long, the store or the
-//! disk is the bottleneck, and only a few queries are in flight.
+//! disk is the bottleneck, and only a few queries are in flight. The same holds while the median call
+//! to a peer is slow: the queue is then in the network, where no probe of this node sees it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::{FutureExt, future};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use vlake_core::{Error, ErrorKind, Priority, Result};
@@ -47,9 +49,12 @@ pub(crate) const OVERLOAD_DURATION: Duration = Duration::from_millis(250);
 /// A peer's query has already cost work, so it is refused later than a new one.
 const PEER_DELAY_FACTOR: u32 = 3;
 
-/// Reads queue for buffers if the probe waits this long, and then this many queries may run.
+/// Reads queue for buffers if the probe waits this long.
 const MAX_READ_QUEUE_DELAY: Duration = Duration::from_millis(100);
-const MAX_COLD_QUERY_COUNT: usize = 64;
+/// Calls queue in the network or at most peers if their median latency exceeds this.
+const MAX_CALL_LATENCY: Duration = Duration::from_millis(50);
+/// This many queries may run while reads or calls queue.
+const MAX_CONGESTED_QUERY_COUNT: usize = 64;
 
 /// Times are in microseconds since `started_at`.
 struct DelayProbe {
@@ -132,6 +137,8 @@ pub(crate) struct Admission {
     runtime_probe: DelayProbe,
     pool_probe: DelayProbe,
     read_probe: DelayProbe,
+    /// When the median call latency last exceeded [`MAX_CALL_LATENCY`].
+    slow_call_at: Mutex<Option<Instant>>,
     start_queue: StartQueue,
     running_count: AtomicUsize,
     refusals: metrics::Counter,
@@ -153,6 +160,7 @@ impl Admission {
             runtime_probe: DelayProbe::new(),
             pool_probe: DelayProbe::new(),
             read_probe: DelayProbe::new(),
+            slow_call_at: Mutex::default(),
             start_queue: StartQueue::new(thread_count, options.max_queue_delay),
             running_count: AtomicUsize::new(0),
             refusals: metrics::counter!("vlake_query_refusals_total"),
@@ -165,11 +173,15 @@ impl Admission {
         if running_count >= max_count {
             return Err(self.create_refusal(format!("node already runs {max_count} searches")));
         }
-        if running_count >= MAX_COLD_QUERY_COUNT
-            && self.read_probe.is_later_than(MAX_READ_QUEUE_DELAY)
-        {
-            let message = format!("searches wait longer than {MAX_READ_QUEUE_DELAY:?} to read");
-            return Err(self.create_refusal(message));
+        if running_count >= MAX_CONGESTED_QUERY_COUNT {
+            if self.read_probe.is_later_than(MAX_READ_QUEUE_DELAY) {
+                let message = format!("searches wait longer than {MAX_READ_QUEUE_DELAY:?} to read");
+                return Err(self.create_refusal(message));
+            }
+            if self.slow_call_at.lock().is_some_and(|time| time.elapsed() < OVERLOAD_DURATION) {
+                let message = format!("calls to peers take longer than {MAX_CALL_LATENCY:?}");
+                return Err(self.create_refusal(message));
+            }
         }
         let max_delay = self.max_queue_delay;
         if self.start_queue.is_full()
@@ -210,6 +222,12 @@ impl Admission {
 
     pub fn get_running_count(&self) -> usize {
         self.running_count.load(Ordering::Relaxed)
+    }
+
+    pub fn record_median_call_latency(&self, latency: Duration) {
+        if latency > MAX_CALL_LATENCY {
+            *self.slow_call_at.lock() = Some(Instant::now());
+        }
     }
 
     pub fn record_pool_job(&self) {

@@ -17,6 +17,7 @@ use vlake_cluster::{Address, Delivery, Member, Role, View};
 use vlake_core::{ErrorKind, Priority, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::admission::Admission;
 use crate::context::Context;
 use crate::engine::Engine;
 
@@ -166,7 +167,7 @@ impl PeerLoads {
 }
 
 impl Call<'_> {
-    fn record_success(&self) {
+    fn record_success(&self, admission: &Admission) {
         if self.priority == Priority::Background {
             return;
         }
@@ -174,6 +175,7 @@ impl Call<'_> {
         let median = &mut self.loads.0.lock().median_latency;
         let step = MIN_LATENCY_STEP.max(*median / LATENCY_STEP_DIVISOR);
         *median = latency.clamp(median.saturating_sub(step), *median + step);
+        admission.record_median_call_latency(*median);
     }
 
     fn penalize_peer(&self, penalty: Duration) {
@@ -340,7 +342,7 @@ async fn call_with_hedging<'a, W: Work>(
     let items = group.iter().map(|(item, _)| *item).collect();
     let mut primary = std::pin::pin!(async {
         let (output, declined_items) = work.offer_to_peer(peer, items, required_items).await?;
-        call.record_success();
+        call.record_success(&context.engine.admission);
         if declined_items.is_empty() {
             return Ok(vec![output]);
         }

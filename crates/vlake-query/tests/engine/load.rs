@@ -8,6 +8,7 @@ use vlake_api::SearchRequest;
 use vlake_catalog::Operation;
 use vlake_cluster::Role;
 use vlake_core::ErrorKind;
+use vlake_node::NodeOptions;
 use vlake_query::QueryOptions;
 use vlake_storage::LatencyProfile;
 
@@ -81,6 +82,47 @@ async fn searches_above_the_concurrency_limit_are_refused() {
     let kinds: Vec<_> = responses.iter().filter_map(|it| Some(it.as_ref().err()?.kind())).collect();
     assert_eq!(kinds, vec![ErrorKind::Overloaded; cluster.queries.len() - 20]);
     node.search(&cluster.queries[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_that_would_queue_in_the_network_are_refused() {
+    const TRANSMISSION_TIME: Duration = Duration::from_micros(100);
+    const PROPAGATION_TIME: Duration = Duration::from_millis(3);
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let _nodes = cluster.start_query_nodes(4, 64 << 20).await;
+    let remove_limit =
+        |options: &mut NodeOptions| options.query.max_concurrent_query_count = 10_000;
+    let coordinator = &cluster.start_node("coordinator", Role::Ingest, remove_limit).await;
+    // All messages to and from the coordinator share one link.
+    let idle_at = parking_lot::Mutex::new(Instant::now());
+    cluster.network.set_link_hook(move |source, destination| {
+        if source != "coordinator" && destination != "coordinator" {
+            return Some(Duration::ZERO);
+        }
+        let (mut idle_at, now) = (idle_at.lock(), Instant::now());
+        *idle_at = now.max(*idle_at) + TRANSMISSION_TIME;
+        Some(*idle_at - now + PROPAGATION_TIME)
+    });
+    for _ in 0..3 {
+        cluster.search_all(coordinator).await;
+    }
+    let cluster = &cluster;
+    let search = async |index: usize| {
+        sleep(Duration::from_micros(500) * index as u32).await;
+        let request = SearchRequest::new(cluster.queries[index % cluster.queries.len()].clone(), K);
+        let started_at = Instant::now();
+        let response = coordinator.node.search(TABLE, request).await;
+        response.map(|response| (started_at.elapsed(), response.stats.storage_read_count))
+    };
+    let results = future::join_all((0..5000).map(search)).await;
+    let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+    assert!(errors.all(|error| error.kind() == ErrorKind::Overloaded));
+    let answers: Vec<_> = results.into_iter().flatten().collect();
+    let max_latency = answers.iter().map(|(latency, _)| *latency).max().unwrap();
+    let read_count: u64 = answers.iter().map(|(_, read_count)| read_count).sum();
+    assert!(answers.len() > 1000, "{} answers", answers.len());
+    assert!(max_latency < Duration::from_secs(1), "{max_latency:?}");
+    assert_eq!(read_count, 0);
 }
 
 #[tokio::test(start_paused = true)]
