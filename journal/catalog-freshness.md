@@ -57,7 +57,7 @@ It took four more steps. Each failure showed only with dozens of machines.
    was renewed. On such a store a node now waits 860 ms for its peer, and has at most 5 probes in flight.
 
 A bulk load through 40 ingest nodes still collapses into direct commits: 4 of 40 loaders gave up after 120 s of retries, and
-had to be run again. That was before steps 2 to 4, and its cause, the 1 s timeout of a forwarded commit, is unchanged.
+had to be run again. That was before steps 2 to 4, and [its cause](commit-forwarding.md) is the 1 s timeout of a forwarded commit.
 
 With all four steps, 67 nodes and 36M rows at 10,000 searches/s: appends p50 166 ms and at most 250 ms; with rebuilds back to
 back, p50 317 ms and at most 5.5 s, and none failed.

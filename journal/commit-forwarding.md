@@ -11,3 +11,23 @@ whose lock serializes their puts. The committer gets slower, and the next forwar
 | Scale the timeout by the latency of forwarded commits | A slow committer would raise its own timeout |
 | Scale it by the duration of the node's last direct commit | Built first. A direct commit that finds its command already in the log is fast, and reset the timeout |
 | Extend it by 4 times the last direct commit that took over 1 s, for 30 s, while the committer stays reachable | Chosen. A race makes direct commits slow, which ends the race |
+
+## Results
+
+In simulated time, with puts of 1.2 s that hold a lock, 40 nodes make 1,200 commits with 105 puts in 49 s. Without the extension
+they need 1,251 puts and 90 s.
+
+On MinIO the gain is smaller. 100M rows through 40 nodes, with all 2,000 appends in flight, one run each:
+
+| | Timeouts of forwarded commits | Lost puts | Mean commit | Slowest loader |
+| --- | --- | --- | --- | --- |
+| Fixed timeout | 1,910 | 803 | 6.5 s | 51 s |
+| Extended | 1,328 | 423 | 7.1 s | 55 s |
+
+That burst is over in 30 s, and a node learns only after its first slow direct commit, so most commits time out in both runs. The
+load is no faster. The first version had 3,992 timeouts in the first 19,000 commits of a billion rows; the chosen one was not
+run at that size.
+
+**A wrong guess.** Five of those 40 loaders gave up, and I blamed the race. Their errors were mostly failed puts of data files:
+MinIO answered 429, as I had set `MINIO_API_REQUESTS_MAX=2000`, which it seems to divide among its 64 nodes. With a higher limit no loader
+gave up, with either timeout. So the earlier collapse, on 40 machines that ran both MinIO and the loaders, was not reproduced.

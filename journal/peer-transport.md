@@ -64,5 +64,5 @@ On real machines the limits were different, and each showed only there:
 | 100M rows, 16 nodes: p50 60 ms | 224 KB a search, 140 MB/s each way on every node. Two thirds were the scores and radii of 24,000 cells | Scores are 16-bit offsets from the cluster's, also in a local search, so that results stay identical. Radii take one byte on the wire, losslessly. That halves those lists; it was not measured by itself |
 | 1 billion rows, 32 nodes: p50 115 ms, p99 260 ms | A connection had one call in each 2 ms tick | The tick grows with the cluster. At 8 ms: p50 84 ms, p99 180 ms, although a rebuild was training meanwhile |
 
-What is left is 50 calls a search. Two groups of nodes that each hold one copy would cap a round at half the nodes, and an
-owner that drops cells below a threshold from the coordinator would remove most of the bytes. Neither was built.
+What is left is 50 calls a search. [Zones](zones.md) cap a round at half the nodes. An owner that drops cells below a
+threshold from the coordinator would remove most of the bytes; that was not built.

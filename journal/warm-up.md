@@ -22,7 +22,7 @@ Two alternatives were not built. Advertising each node's loaded shards costs a m
 change. Keeping a dead member as "draining" for a fixed time is wrong for a share that takes minutes to load.
 
 Rendezvous hashing is uneven: with 64 shards on 16 nodes, the largest share was 1.6 times the mean. A bounded-load
-assignment would fix that, but it moves shards between bystanders in each intermediate view, so it was left.
+assignment would fix that, but it moves shards between bystanders in each intermediate view, so only [zones](zones.md) use one.
 
 **After "ready".** The first second of a load run had a p99 of 250 to 400 ms. The kernel grows the descriptor table on the
 first burst of connections, and each doubling waits for a grace period in a process with several threads. The table is now

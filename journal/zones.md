@@ -1,5 +1,62 @@
-# Zones
+# Zones, and what bounds a search on many machines
 
-**Problem.** With rendezvous hashing a node calls every other node, and the largest share was 1.6 times the mean.
+**Problem.** A billion rows on 32 nodes took 50 to 65 calls a search and had a p99 of 412 ms. With rendezvous hashing every node
+calls every other, and the largest share was 1.6 times the mean.
 
-With `--zone`, each zone holds one replica of each shard in equal shares, and a search stays inside its zone.
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Two groups by the parity of the address's hash | Stable, but 16 nodes often split 6 to 10. Not built |
+| Two groups by rank among the members | A lost node moves another one between the groups, and some shards lose both replicas. Not built |
+| Equal shares without groups | A change of membership moves shards between bystanders, so a shard can lose both loaded replicas. Not built |
+| Rendezvous hashing with stratified scores | Computed: the largest share falls only from 1.30 to 1.22 times the mean. Not built |
+| Zones that the operator names, and two replicas among them | Built first. With three zones, a third of the shards are outside a search's zone |
+| Zones, with one replica in each and equal shares | Chosen. Shards move only inside the changed zone, and the others have them loaded |
+
+The flag has no default, because a node cannot know its zone, and a zone for each node would copy the whole index to each.
+
+## What it gained
+
+The shares were 1.29 to 1.36 GB on 16 nodes, and 6.3 to 6.8 GB on 32. The preference for the own zone, measured by switching it
+off on the same placement, at 10,000 searches/s for 5 s:
+
+| | Calls a search | p50 / p99 ms |
+| --- | --- | --- |
+| 100M rows, 16 nodes: without (2 ms batches); with | 26; 22 | 77 / 224; 62 / 165 |
+| 1 billion rows, 32 nodes: without; with | 51; 45 | 92 / 249; 72 / 180 |
+
+I expected half the calls, and got 11 to 19% fewer: the old choice among replicas already avoided many nodes. The latencies prove
+nothing. The same settings gave 109 / 297 ms 90 s earlier, and every trial of that series tended to be faster than the one
+before it. The recall monitors may be the cause: each starts with 8 times its share, and their cost on peers is only estimated.
+Requests came to 145 KB a search at 2,000/s, against 82 KB at 10,000/s. No run without zones succeeded for comparison.
+
+The other settings on 32 nodes, in the order of the trials, lie inside that drift too. None was changed.
+
+| Setting | p50 / p99 ms |
+| --- | --- |
+| No batching; batches of 2 ms; of 8 ms | 110 / 326; 90 / 229; 81 / 183 |
+| A hedge after 2 medians with a penalty of 50 ms; after 8 medians | 90 / 224; 79 / 191 |
+| The defaults: 4 ms, 4 medians, 500 ms | 72 / 180 |
+
+## What is left
+
+At 2,000 searches/s a round takes 10 ms and a probe 30 ms, and the p99 with writes is still 148 ms. My reading is that a search
+which meets a commit waits for MinIO's pause, and after a delete or a delta runs again. So fewer calls cannot reach 100 ms. Two
+changes that I would try next:
+
+- A search that arrived before a node heard of a commit's pause may answer from the older snapshot, if the entry proves to be that
+  committer's. That removes most repeats.
+- An owner scans the best cells in the round that opens their cluster, and returns only the cells above a threshold. That removes
+  a round and most bytes.
+
+## Overload in the network
+
+Beyond the peak, calls took 85 ms while the threads kept up, so admission refused too little. After 1 s a search falls back to the
+store, whose reads share the same link. 4 nodes fell from 4,500 answers a second to 1,900 at 8,000 offered. 16 nodes at a search effort
+of 4 lost their heartbeats, and committed nothing for 3 minutes.
+
+A node now runs at most 64 searches while its median call takes over 50 ms. One slow peer does not move the median.
+In `searches_that_would_queue_in_the_network_are_refused` the slowest answer falls from 1.14 s to 0.33 s, and no search reads the store. It was
+not run on real machines. The median rises by 1/128 a call, so the rule needs a few hundred calls to engage: a first version of
+the test, with 1,000 calls a second and a median that began at zero, reached the fallback before that.
