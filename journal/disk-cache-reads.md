@@ -32,6 +32,14 @@ The page cache held the files. *Engine* is the query engine's share of the index
   handoff to the compute pool, with a second preparation of the query, nearly a fifth. A read with `RWF_NOWAIT` cannot
   wait for the disk, so the scan first runs where it is. After a miss it is repeated on the pool. At 768-d the gain is within the noise.
 
+With LTO, on 4 cores of an idle machine, in three alternating runs, the share of the unlimited rate went as follows. The two
+commits also differ in the stop rule (recall 0.970 and 0.982 before, 0.978 and 0.985 after).
+
+| | 768-d: engine 1/5 | process 1/5 | 64-d: engine 1/5 | process 1/5 |
+| --- | --- | --- | --- | --- |
+| Before | 42%; 47%; 35% | 11%; 12%; 7% | 11%; 10%; 8% | 3%; 3%; 2% |
+| After | 61%; 55%; 63% | 50%; 38%; 43% | 38%; 47%; 43% | 23%; 30%; 28% |
+
 ## Merging reads
 
 Cells of one segment are read with one call if their gap is small. Only the blocks that hold a cell are verified.

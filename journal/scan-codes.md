@@ -73,3 +73,10 @@ count took 5% of a query, and the horizontal sum half of a 64-d distance.
   kernel would need 5 instructions where the float one needs 18.
 - [Small cells](small-cells.md) and [a longer query](query-stretch.md) were tried later.
 - A second copy of boundary rows was not tried: at 64 dimensions it does not fit 24 B of RAM.
+
+## The bandwidth of small cells
+
+The bandwidth example kept cells of 80 rows after the index had moved to 32, and its plain read prefetched only two cells
+ahead. It showed 85 to 100%. With cells of 32 rows, and the best of three prefetch distances for the read, it shows 52 to 90%.
+The kernel is the same. Why 640-byte cells fall short on one core was not examined; the cost of each job and a prefetch
+cursor that restarts with each batch are the first candidates.
