@@ -20,9 +20,12 @@ use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::{Environment, IdType, Metric, RowId};
 use vlake_node::{Node, NodeOptions};
 use vlake_storage::{MemoryStore, Store};
+use vlake_workload::ndarray::Axis;
 use vlake_workload::{Generator, GroundTruth, Stream, Vectors};
 
 const ROW_COUNT: usize = 200;
+/// The fewest rows from which a build trains a projection.
+const PROJECTION_ROW_COUNT: usize = 1024;
 const QUERY_COUNT: usize = 8;
 const K: usize = 10;
 
@@ -35,6 +38,14 @@ struct TableWriter {
 }
 
 impl TableWriter {
+    /// The last `QUERY_COUNT` of `vectors` are the queries.
+    async fn create(node: &Node, request: CreateTableRequest, vectors: Vectors) -> Self {
+        node.create_table(request.clone(), None).await.unwrap();
+        let (rows, queries) = vectors.view().split_at(Axis(0), vectors.nrows() - QUERY_COUNT);
+        let (rows, queries) = (rows.to_owned(), queries.to_owned());
+        Self { request, rows, queries, live_rows: BTreeMap::new() }
+    }
+
     fn create_id(&self, number: usize) -> RowId {
         match self.request.id_type {
             IdType::Int64 => RowId::Int64(number as i64),
@@ -95,6 +106,22 @@ impl TableWriter {
             "results": (0..QUERY_COUNT).map(list_ids).collect::<Vec<_>>(),
         })
     }
+
+    /// Returns the expected results.
+    async fn export_objects(
+        &self,
+        store: &MemoryStore,
+        heads: [Value; 2],
+        output_directory: &Path,
+    ) -> Value {
+        for object in store.list_all(&self.request.name).await.unwrap() {
+            let path = output_directory.join("store").join(&object.path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, store.get(&object.path).await.unwrap()).unwrap();
+        }
+        let queries: Vec<_> = self.queries.rows().into_iter().map(|query| query.to_vec()).collect();
+        json!({"name": self.request.name, "queries": queries, "snapshots": heads})
+    }
 }
 
 /// Time is simulated.
@@ -119,13 +146,11 @@ async fn start_node(store: &Arc<MemoryStore>, roles: &[Role], seed: u64) -> Node
 /// Returns the expected results.
 async fn write_table(request: CreateTableRequest, output_directory: &Path) -> Value {
     let generator = Generator::new(1, request.dimension);
-    let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
-    let queries = generator.generate_rows(Stream::Base, ROW_COUNT..ROW_COUNT + QUERY_COUNT);
+    let vectors = generator.generate_rows(Stream::Base, 0..ROW_COUNT + QUERY_COUNT);
     let name = request.name.clone();
     let store = Arc::new(MemoryStore::new());
     let node = start_node(&store, &Role::ALL, 1).await;
-    node.create_table(request.clone(), None).await.unwrap();
-    let mut table = TableWriter { request, rows, queries, live_rows: BTreeMap::new() };
+    let mut table = TableWriter::create(&node, request, vectors).await;
 
     for start in (0..120).step_by(20) {
         table.append_rows(&node, start..start + 20).await;
@@ -151,14 +176,32 @@ async fn write_table(request: CreateTableRequest, output_directory: &Path) -> Va
     table.append_rows(&node, 185..ROW_COUNT).await;
     let last_head = table.describe_head(&node).await;
     node.stop().await;
+    table.export_objects(&store, [first_head, last_head], output_directory).await
+}
 
-    for object in store.list_all(&name).await.unwrap() {
-        let path = output_directory.join("store").join(&object.path);
-        fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(path, store.get(&object.path).await.unwrap()).unwrap();
-    }
-    let queries: Vec<_> = table.queries.rows().into_iter().map(|query| query.to_vec()).collect();
-    json!({"name": name, "queries": queries, "snapshots": [first_head, last_head]})
+/// Writes one generation with a delta, and returns the expected results. 257 is the smallest
+/// dimension that can have a projection, and the rows span a subspace of 64 dimensions.
+async fn write_projected_table(output_directory: &Path) -> Value {
+    let request =
+        CreateTableRequest { retention_seconds: 300, ..CreateTableRequest::new("projected", 257) };
+    let row_count = PROJECTION_ROW_COUNT + 40;
+    let vectors = Generator::new(1, 64).generate_rows(Stream::Base, 0..row_count + QUERY_COUNT);
+    let columns: Vec<usize> = (0..request.dimension).map(|column| column % 64).collect();
+    let vectors = vectors.select(Axis(1), &columns).as_standard_layout().into_owned();
+    let store = Arc::new(MemoryStore::new());
+    let node = start_node(&store, &Role::ALL, 1).await;
+    let mut table = TableWriter::create(&node, request, vectors).await;
+
+    table.append_rows(&node, 0..PROJECTION_ROW_COUNT).await;
+    table.rebuild_index(&node).await;
+    // Removes the build's scratch objects and the expired file index, which exceed the table's size.
+    tokio::time::sleep(Duration::from_secs(2 * table.request.retention_seconds)).await;
+    node.collect_garbage(&table.request.name).await.unwrap();
+    let first_head = table.describe_head(&node).await;
+    table.append_rows(&node, PROJECTION_ROW_COUNT..row_count).await;
+    let last_head = table.describe_head(&node).await;
+    node.stop().await;
+    table.export_objects(&store, [first_head, last_head], output_directory).await
 }
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
@@ -174,5 +217,6 @@ async fn main() {
         let request = CreateTableRequest { metric, id_type, retention_seconds: 300, ..defaults };
         tables.push(write_table(request, &output_directory).await);
     }
+    tables.push(write_projected_table(&output_directory).await);
     fs::write(output_directory.join("expected.json"), format!("{}\n", json!(tables))).unwrap();
 }

@@ -16,6 +16,7 @@ use vlake_api::{RowFormat, SearchRequest};
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Environment, RowId};
+use vlake_index::Model;
 use vlake_node::{Node, NodeOptions};
 use vlake_storage::{MemoryStore, Store};
 
@@ -100,17 +101,24 @@ async fn check_objects(node: &Node, table: &str) {
 
 #[tokio::test(start_paused = true)]
 async fn stored_tables_are_verified_and_searched() {
-    let node = start_node(copy_store().await, &[Role::Query]).await;
+    let store = copy_store().await;
+    let node = start_node(store.clone(), &[Role::Query]).await;
     for table in read_expected_tables() {
         let head = node.get_catalog().open_table(&table.name).await.unwrap();
         let head = head.get_fresh_head().await.unwrap();
         let generation = head.get_generation().unwrap();
         assert_eq!(table.snapshots.each_ref().map(|it| it.generation), [1, generation.number]);
-        assert!(
-            generation.number == 2 && generation.bases.len() > 1 && generation.deltas.len() > 1
-        );
-        assert!(head.get_tombstone_count() > 0 && head.get_uncovered_row_count() > 0);
-        assert!(!head.get_deletion_vectors(0..head.get_covered_end()).await.unwrap().is_empty());
+        assert!(generation.bases.len() > 1);
+        let model = Model::decode(&store.get(&generation.model.path).await.unwrap()).unwrap();
+        let has_projection = json!(model)["transform"]["projection"].is_object();
+        if table.name == "projected" {
+            assert!(has_projection && generation.count_delta_rows() > 0);
+        } else {
+            assert!(!has_projection && generation.number == 2 && generation.deltas.len() > 1);
+            assert!(head.get_tombstone_count() > 0 && head.get_uncovered_row_count() > 0);
+            let deletion_vectors = head.get_deletion_vectors(0..head.get_covered_end()).await;
+            assert!(!deletion_vectors.unwrap().is_empty());
+        }
 
         check_objects(&node, &table.name).await;
         for expected in &table.snapshots {
@@ -129,7 +137,7 @@ async fn stored_tables_are_rebuilt_collected_and_appended_to() {
         sleep(Duration::from_secs(retention_seconds + 10)).await;
         assert!(node.collect_garbage(name).await.unwrap().oldest_snapshot > expected.snapshot);
         let status = node.get_table_status(name).await.unwrap();
-        assert_eq!((status.generation, status.tombstone_count), (Some(3), 0));
+        assert_eq!((status.generation, status.tombstone_count), (Some(expected.generation + 1), 0));
         check_searches(&node, &table, None, expected).await;
 
         let id = if expected.results[0][0].is_string() { json!("new") } else { json!(-1) };
