@@ -10,7 +10,7 @@ whose lock serializes their puts. The committer gets slower, and the next forwar
 | Wait while the log advances | Another node's direct commits advance it too, so a committer without a store would block its submitters |
 | Scale the timeout by the latency of forwarded commits | A slow committer would raise its own timeout |
 | Scale it by the duration of the node's last direct commit | Built first. A direct commit that finds its command already in the log is fast, and reset the timeout |
-| Extend it by 4 times the last direct commit that took over 1 s, for 30 s, while the committer stays reachable | Chosen. A race makes direct commits slow, which ends the race |
+| Extend it by 4 times the last direct commit that took over 1 s, for 30 s, while the committer stays reachable | Built second. A race makes direct commits slow, which ends the race |
 
 ## Results
 
@@ -31,3 +31,9 @@ run at that size.
 **A wrong guess.** Five of those 40 loaders gave up, and I blamed the race. Their errors were mostly failed puts of data files:
 MinIO answered 429, as I had set `MINIO_API_REQUESTS_MAX=2000`, which it seems to divide among its 64 nodes. With a higher limit no loader
 gave up, with either timeout. So the earlier collapse, on 40 machines that ran both MinIO and the loaders, was not reproduced.
+| The same, but only if a small put of the sender takes over 250 ms at the timeout | Chosen. It costs one put for each commit that times out within those 30 s |
+
+Without the last condition, the simulator blocked a healthy node's write for 3 to 11 s in about one seed of 2,500. A slow
+commit also follows the node's own pause or outage, and a committer that has lost the store still answers pings. So the past
+does not tell a saturated store from a slow committer, and the sender has to measure the store now. The threshold is checked
+in simulated time only.

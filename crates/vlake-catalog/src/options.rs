@@ -26,7 +26,8 @@ pub struct CatalogOptions {
     /// The timeout of a commit or a freshness probe, with all retries.
     pub operation_timeout: Duration,
     /// A node commits directly if the preferred committer has not answered within this time. After
-    /// a direct commit that took longer, it waits longer for a committer that stays reachable.
+    /// a direct commit that took longer, it waits longer for a committer that stays reachable, if
+    /// the store is still slow.
     pub forward_timeout: Duration,
     /// A committer that has been busy for this long pauses, so that a direct commit can win.
     pub max_busy_duration: Duration,

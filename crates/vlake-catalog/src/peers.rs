@@ -219,14 +219,20 @@ impl Table {
         let call =
             peers.cluster.call_with_delivery(&address, &COMMIT, &request, Delivery::Immediate);
         let wait_for_timeout = async {
-            sleep(self.get_options().forward_timeout).await;
+            let forward_timeout = self.get_options().forward_timeout;
+            sleep(forward_timeout).await;
             let extension = self.inner.committer.compute_timeout_extension(self.get_options());
             let mut views = peers.cluster.watch_view();
             let leader_change = views.wait_for(|view| {
                 let leader = view.select_leader(Role::Ingest, peers.table_hash);
                 leader.is_none_or(|leader| leader.address != address)
             });
-            timeout(extension, leader_change).await.ok();
+            // The slow commit may have had a cause that has ended. Then it is the committer that is
+            // slow, and this node must not wait for it.
+            if !extension.is_zero() && peers.cluster.is_store_slower_than(forward_timeout / 4).await
+            {
+                timeout(extension, leader_change).await.ok();
+            }
             Err(Error::unavailable("committer did not answer within forward_timeout"))
         };
         match future::select(pin!(call), pin!(wait_for_timeout)).await.factor_first().0 {

@@ -172,6 +172,13 @@ impl Cluster {
         timeout(self.shared.options.heartbeat_interval, removal).await.ok();
     }
 
+    /// Whether a small put takes longer than `limit` now. The put is an extra heartbeat.
+    pub async fn is_store_slower_than(&self, limit: Duration) -> bool {
+        let Shared { store, address, peers, .. } = &*self.shared;
+        let has_left = peers.lock().local.has_left;
+        !has_left && timeout(limit, heartbeat::write(&**store, address)).await.is_err()
+    }
+
     /// Ends the heartbeats and drops all handlers without telling any peer.
     pub fn stop(&self) {
         self.shared.background_task.lock().take();

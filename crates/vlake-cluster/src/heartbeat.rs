@@ -24,8 +24,8 @@ pub async fn exchange_heartbeats(
     address: &str,
     timeout: Duration,
 ) -> Result<Vec<Address>> {
+    write(store, address).await?;
     let own_path = get_path(address);
-    store.put(&own_path, FORMAT.seal(Vec::new())).await?;
     let heartbeats = store.list_all(PREFIX).await?;
     let own_heartbeat = heartbeats.iter().find(|heartbeat| heartbeat.path == own_path);
     let now = own_heartbeat.map_or(Duration::ZERO, |heartbeat| heartbeat.modified_at);
@@ -39,6 +39,10 @@ pub async fn exchange_heartbeats(
         }
     }
     Ok(addresses)
+}
+
+pub async fn write(store: &dyn Store, address: &str) -> Result<()> {
+    store.put(&get_path(address), FORMAT.seal(Vec::new())).await
 }
 
 pub async fn remove(store: &dyn Store, address: &str) -> Result<()> {

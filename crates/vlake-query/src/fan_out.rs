@@ -383,8 +383,14 @@ async fn call_with_hedging<'a, W: Work>(
                 Either::Left((Ok(outputs), _)) => Ok(outputs),
                 Either::Left((Err(_), hedge)) => hedge.await,
                 // A replica that refuses or fails says nothing about the first owner, whose answer
-                // may also never come.
-                Either::Right((Err(error), primary)) if has_replica => {
+                // may also never come. Any other error is about the snapshot, and is final.
+                Either::Right((Err(error), primary))
+                    if has_replica
+                        && matches!(
+                            error.kind(),
+                            ErrorKind::Overloaded | ErrorKind::Unavailable
+                        ) =>
+                {
                     let outputs = timeout(options.fallback_delay, primary).await;
                     outputs.ok().and_then(Result::ok).ok_or(error)
                 }

@@ -175,13 +175,13 @@ async fn concurrent_commits_through_three_nodes_share_log_entries() {
     assert_eq!(nodes.iter().filter(has_put).count(), 1);
 }
 
-/// As on a saturated MinIO, each put of a log entry takes 1.2 s, and holds a lock meanwhile.
-fn serialize_log_puts(nodes: &[Node]) {
+/// As on a saturated MinIO, each put takes 1.2 s, and holds the lock of its path meanwhile.
+fn serialize_puts(nodes: &[Node]) {
     let locks = Arc::new(Mutex::new(BTreeMap::<String, Arc<tokio::sync::Mutex<()>>>::new()));
-    for node in nodes {
+    for store in nodes.iter().flat_map(|node| [&node.store, &node.heartbeat_store]) {
         let locks = locks.clone();
-        node.store.set_fault_hook(move |request| {
-            let lock = is_log_put(&request)
+        store.set_fault_hook(move |request| {
+            let lock = matches!(request.kind, RequestKind::Put | RequestKind::PutIfAbsent)
                 .then(|| locks.lock().entry(request.path.to_string()).or_default().clone())?;
             Some(Fault::PauseBefore(Box::pin(async move {
                 let _guard = lock.lock().await;
@@ -194,7 +194,7 @@ fn serialize_log_puts(nodes: &[Node]) {
 async fn start_ingest_nodes_on_slow_store(fixture: &Fixture, count: usize) -> Vec<Node> {
     let nodes = join_all((0..count).map(|_| fixture.start_member(&[Role::Ingest]))).await;
     sleep(Duration::from_secs(6)).await;
-    serialize_log_puts(&nodes);
+    serialize_puts(&nodes);
     nodes
 }
 
@@ -220,12 +220,29 @@ async fn extended_forward_timeout_ends_when_the_committer_becomes_unreachable() 
     let fixture = Fixture::new().await;
     let committer = fixture.start_member(&[Role::Ingest]).await;
     let sender = fixture.start_member(&[Role::Index]).await;
-    serialize_log_puts(&[committer.clone(), sender.clone()]);
+    serialize_puts(&[committer.clone(), sender.clone()]);
     sender.delete(&[1]).await;
     assert!(sender.store.get_totals(RequestKind::PutIfAbsent).request_count > 0);
     sender.store.clear_fault_hook();
     let partition = Partition { blocks_outgoing: true, blocks_incoming: true };
     committer.cluster.as_ref().unwrap().set_partition(partition);
+    let started_at = Instant::now();
+    sender.delete(&[2]).await;
+    assert!(started_at.elapsed() < MAX_BLOCKED_DURATION);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sender_whose_store_is_fast_again_does_not_wait_for_a_committer_without_a_store() {
+    let fixture = Fixture::new().await;
+    let committer = fixture.start_member(&[Role::Ingest]).await;
+    let sender = fixture.start_member(&[Role::Index]).await;
+    serialize_puts(&[committer.clone(), sender.clone()]);
+    sender.delete(&[1]).await;
+    sender.store.clear_fault_hook();
+    sender.heartbeat_store.clear_fault_hook();
+    committer.store.set_fault_hook(|request| {
+        is_log_put(&request).then(|| Fault::PauseBefore(Box::pin(std::future::pending())))
+    });
     let started_at = Instant::now();
     sender.delete(&[2]).await;
     assert!(started_at.elapsed() < MAX_BLOCKED_DURATION);

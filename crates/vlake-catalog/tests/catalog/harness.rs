@@ -31,6 +31,8 @@ pub struct Node {
     pub catalog: Catalog,
     pub table: Table,
     pub store: Arc<InstrumentedStore>,
+    /// The cluster's handle, so that a fault of `store` leaves the node a member.
+    pub heartbeat_store: Arc<InstrumentedStore>,
     pub environment: Environment,
     pub cluster: Option<Cluster>,
 }
@@ -66,10 +68,12 @@ impl Fixture {
         let seed = self.next_seed.fetch_add(1, Ordering::Relaxed);
         let environment = Environment::for_test(seed);
         let store = Arc::new(InstrumentedStore::new(self.store.clone(), environment.clone()));
+        let heartbeat_store =
+            Arc::new(InstrumentedStore::new(self.store.clone(), Environment::for_test(seed)));
         let cluster = roles.map(|roles| {
             let address = format!("node-{seed}:1");
             let transport = self.network.create_transport(&environment, &address);
-            let (store, options) = (self.store.clone(), ClusterOptions::default());
+            let (store, options) = (heartbeat_store.clone(), ClusterOptions::default());
             Cluster::new(environment.clone(), store, transport, &address, roles, options)
         });
         let catalog =
@@ -78,7 +82,7 @@ impl Fixture {
             cluster.join(MemberState::Ready).await;
         }
         let table = catalog.open_table(TABLE).await.unwrap();
-        Node { catalog, table, store, environment, cluster }
+        Node { catalog, table, store, heartbeat_store, environment, cluster }
     }
 
     /// The sorted paths below the table's directory that contain `pattern`.

@@ -11,7 +11,7 @@ use vlake_core::ErrorKind;
 use vlake_node::NodeOptions;
 use vlake_storage::{Fault, Store};
 
-use crate::harness::{K, TABLE, TestCluster, measure_index_bytes};
+use crate::harness::{K, TABLE, TestCluster, TestNode, measure_index_bytes};
 
 const PAUSED: Partition = Partition { blocks_incoming: true, blocks_outgoing: true };
 
@@ -82,19 +82,37 @@ async fn search_reads_the_store_when_all_owners_are_paused() {
     assert!(read_count > 0 && max_latency < Duration::from_secs(3), "{max_latency:?}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn owners_that_answer_only_pings_cost_one_fallback_delay_in_all() {
-    let mut cluster = TestCluster::create_mixed().await;
-    let nodes = cluster.start_query_nodes(2, 16 << 10).await;
-    let expected = cluster.search_all(&cluster.writer).await;
-    for node in &nodes {
+fn stall_scans(nodes: &[TestNode]) {
+    for node in nodes {
         node.store.set_fault_hook(|request| {
             let is_scan = request.path.ends_with(".base") || request.path.ends_with(".parquet");
             is_scan.then(|| Fault::PauseBefore(Box::pin(std::future::pending())))
         });
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn owners_that_answer_only_pings_cost_one_fallback_delay_in_all() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let nodes = cluster.start_query_nodes(2, 16 << 10).await;
+    let expected = cluster.search_all(&cluster.writer).await;
+    stall_scans(&nodes);
     let (max_latency, _) = search_remotely(&cluster, &expected[..3]).await;
     assert!((1.0..1.3).contains(&max_latency.as_secs_f64()), "{max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_that_finds_its_index_deleted_does_not_wait_for_silent_owners() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let nodes = cluster.start_query_nodes(2, 16 << 10).await;
+    stall_scans(&nodes);
+    for base in cluster.get_head().await.get_generation().unwrap().bases.iter() {
+        cluster.store.delete(&base.object.path).await.unwrap();
+    }
+    let (request, started_at) = (SearchRequest::new(cluster.queries[0].clone(), K), Instant::now());
+    let error = cluster.writer.node.search(TABLE, request).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::ObjectNotFound);
+    assert!(started_at.elapsed() < Duration::from_millis(1300), "{:?}", started_at.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
