@@ -131,6 +131,7 @@ impl Model {
             && (0..).zip(self.branches.iter().zip(&self.cluster_ids)).all(is_branch_valid)
             && self.cluster_ids.iter().map(Vec::len).sum::<usize>() == self.locations.len()
             && (1..=self.locations.len()).contains(&self.shard_count)
+            && self.options.cell_row_count > 0
     }
 
     /// Of the table's vectors.

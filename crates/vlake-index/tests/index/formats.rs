@@ -118,3 +118,19 @@ fn decoders_report_damage_without_panicking() {
         RefineSection::open(model, info, bytes).map(|section| section.iter().for_each(drop))
     });
 }
+
+#[test]
+fn model_with_a_cell_row_count_of_zero_is_refused() {
+    let sealed = create_entries(ShardMap::Neighboring).0.encode();
+    let (payload, trailer) = sealed.split_at(sealed.len() - TRAILER_SIZE_BYTES);
+    let format = Format { name: "model", magic: trailer[..4].try_into().unwrap(), version: 1 };
+    // The fixture's `cluster_row_count` and `cell_row_count`. Other fields can have these bytes too.
+    let mut offsets =
+        (1..payload.len()).filter(|&offset| payload[offset - 1..=offset] == [100, 25]);
+    let is_refused = |offset: usize| {
+        let mut payload = payload.to_vec();
+        payload[offset] = 0;
+        Model::decode(&format.seal(payload)).is_err_and(|error| error.kind() == ErrorKind::Corrupt)
+    };
+    assert!(offsets.any(is_refused));
+}
