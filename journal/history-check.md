@@ -118,3 +118,36 @@ waited. A test that stalls the read confirmed this. Calibration and the recall m
 | Count an `exact` read as half at most | Not enough: a default search that asks for the whole budget still waits, and all others queue behind it. |
 | A separate budget | Every share of the memory was in use, and a node without `exact` searches would lose that one. |
 | Count any read as half at most, and give all background work one half | Chosen. A node whose single reads exceed its budget now runs two at a time in place of one. |
+
+## Third review
+
+A third model that had written no product code listed the promises again. The check lacked recall under skewed traffic
+with deletes of the results, the snapshot listing, samples, `verify` while GC runs, the index objects of a dropped table,
+and a load that keeps the nodes busy. [docs/testing.md](../docs/testing.md#results) has the results on the last commit.
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| `verify` answered 500 if its table was dropped and created again under it | Read in the code; no run hit it | Fixed, with a scripted race |
+| A listing or sample of the newest snapshot answered 410 if that expired under it | The same | Fixed: 503 |
+| Slow searches in the first 9 s of a run on separate machines, with 4 MiB of query memory | 6 searches of up to 5.1 s on `6d39c6c`, and one of 4.0 s in the repeat on `1594fab` | **Open** |
+| Slow calls with 16 writers, 16 searchers and 8 load clients on MinIO | On one 8-core machine (`6d39c6c`), 38 calls of up to 4.6 s, mostly commits. MinIO used 5 cores, and the median status call rose from 0.08 to 0.67 s. | **Open** |
+
+Both open findings became assumptions in the guarantees after these runs; the check's limit was not changed.
+
+**The slow start.** A short run without faults had the same pattern, up to 2.1 s: the node read 60 MB/s in pieces of
+400 KB, two at a time, and answered few searches. Those are data files, for `exact`, `rescore` and `columns`. Each read
+takes half of the 256 KiB of read buffers, and one search queues up to 64 of them ahead of every other cold read. That is
+inferred from the metrics. The next step is to let only one half's worth of data file reads into the queue, as for
+background work. It would help the other searches, but not those that rescore.
+
+**The saturated store. Wrong guess:** that MinIO only lacked cores. On a machine of its own the run was far worse, with
+488 calls over 3 s and searches of up to 32 s, and the 90th percentile of a status call was still about 0.5 s. One search in 20
+is `exact` and reads every file of its table, now through a slow virtual network. The product had also changed between the two runs. Why a search took
+60 times as long as a status call was not found, nor why the nodes did not refuse with 429 sooner.
+
+**A leak that was none.** In a trial soak on 60,000 rows, a query node's resident set grew from 115 to 188 MiB in 14 minutes. A
+counting allocator showed 16 to 25 MiB of live memory, so the rest is free pages. The live memory grew by about 0.5 MiB a minute,
+in sizes that match cached deltas and rescored vectors, whose caches are bounded.
+
+The skewed traffic has not shown a recall below 0.98, also before the stop rule's change for deleted results. Its runs are
+too short and its tables too small for that loss, which the recall tests and the live benchmark cover.

@@ -40,9 +40,13 @@ away. The workload now never gives an id the same position twice.
 | Seeds 2,000,000 to 2,099,999: 5.6 million searches, 17 million log entries | `3f8980e` with the checkpoint repair | 0 | 29 slow searches, from the last two items below |
 | Seeds 3,000,000 to 3,002,999 | `aeb45ac` | 0 | 0 |
 | Seeds 4,000,000 to 4,001,999 | `2d1bfd4` with the pause at data files | 0 | 0 |
+| Seeds 10,000,000 to 10,100,001 | `6d39c6c` | 0 | 31 slow writes and 2 slow searches, from the first two items below |
+| Seeds 10,000,000 to 10,100,000: 9.2 million calls to healthy nodes, 6,147 fenced writes | `1594fab` | 0 | 0 |
 
 | Found | State |
 | --- | --- |
+| The longer forward timeout made a healthy node wait up to 11 s for a slow committer. The fixed 160 seeds passed. | Fixed: [commit forwarding](commit-forwarding.md) |
+| A search whose snapshot had expired, and whose requests to both owners were lost, waited 1 s more for each | Fixed: it waits only if the failure was a refusal or an outage |
 | A calibration that outlived its publication scanned a pending fold of the same model, and panicked | Fixed |
 | An owner that answered pings but not scans cost 1 s in every round of a query (1% of seeds) | Fixed |
 | A commit waited for a silent committer again after each checkpoint, up to 4.7 s | Fixed |
@@ -154,4 +158,6 @@ these needs less than a forged checksum or a bug in a writer, but the endless se
 | 10,000 | 7 panics: index errors in the model, a reversed range in a segment directory, a division by zero in a layout | Each of the three decoders checks its structure |
 | 44,000 | A checkpoint root with fewer files than its count; a search that never ended | The root is checked |
 | 42,000 | The same endless search. I had guessed an invalid search effort in the root. It was a NaN priority, which no selection takes. | A NaN ranks last |
-| 346,000 in 15 minutes | A layout whose vectors are no floats | Refused. The target has not run since. |
+| 346,000 in 15 minutes | A layout whose vectors are no floats | Refused |
+| 396,000 in 30 minutes, and 6.7 million of `request_body` | Nothing | |
+| Over 480,000, after the reads of single cells were added | A model with a `cell_row_count` of 0 made their size estimate divide by zero | Refused. A test covers it; the target has not run since. |
