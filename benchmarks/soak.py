@@ -4,6 +4,7 @@ The arguments after `--` go to `vlake-bench live`. The exit status is that comma
 """
 
 import argparse
+import contextlib
 import json
 import os
 import statistics
@@ -37,10 +38,8 @@ def measure_directory(directory: Path) -> tuple[int, int]:
     sizes = []
     for parent, _, names in os.walk(directory):
         for name in names:
-            try:
+            with contextlib.suppress(FileNotFoundError):
                 sizes.append(os.stat(os.path.join(parent, name)).st_size)
-            except FileNotFoundError:
-                pass
     return sum(sizes), len(sizes)
 
 
