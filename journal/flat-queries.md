@@ -93,7 +93,22 @@ also decides at each quarter of its window, with a limit of three standard error
 In the run with 0.922 it still raised the effort only to 1.19. It sampled the next search to *end*, and searches that
 rescore end after the others of their probe, so it probably saw few of them. It now samples the next search to begin.
 
+## What it all gained and cost
+
+The live run that had 0.912 now has 0.978 on saturated nodes, with no recalibration. Its searches take 3.2 ms of CPU on average,
+where they took 2.0 ms with random deletes. The recall tests on a million rows have at least 0.953, for cross-modal queries of new topics.
+
+Static searches before and after these changes, three alternating runs on 8 cores of one machine:
+
+| | Searches/s before | After | Recall before | After |
+| --- | --- | --- | --- | --- |
+| 5M x 64 | 38,700 to 41,300 | 35,300 to 38,800 | 0.981 | 0.983 to 0.984 |
+| 1M x 768 | 21,000 to 22,500 | 18,300 to 21,800 | 0.971 to 0.973 | 0.970 to 0.980 |
+
 ## What is left
+
+Narrow tables calibrate to the least effort, 0.6, and still exceed the target: 0.990 on 100M x 64. A lower floor was not tried.
+The wide bound of overlays could be limited to those that hold drifted rows.
 
 Recall is a mean. The quarter of the queries with the highest mean rank has 0.91 to 0.95, and steeper targets raised the
 lowest of these only to 0.93. Traffic that consists of such queries relies on the monitor.

@@ -132,7 +132,7 @@ and a load that keeps the nodes busy. [docs/testing.md](../docs/testing.md#resul
 | Slow searches in the first 9 s of a run on separate machines, with 4 MiB of query memory | 6 searches of up to 5.1 s on `6d39c6c`, and one of 4.0 s in the repeat on `1594fab` | **Open** |
 | Slow calls with 16 writers, 16 searchers and 8 load clients on MinIO | On one 8-core machine (`6d39c6c`), 38 calls of up to 4.6 s, mostly commits. MinIO used 5 cores, and the median status call rose from 0.08 to 0.67 s. | **Open** |
 
-Both open findings became assumptions in the guarantees after these runs; the check's limit was not changed.
+Both open findings are listed as known violations in the guarantees; the check's limit was not changed.
 
 **The slow start.** A short run without faults had the same pattern, up to 2.1 s: the node read 60 MB/s in pieces of
 400 KB, two at a time, and answered few searches. Those are data files, for `exact`, `rescore` and `columns`. Each read
