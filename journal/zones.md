@@ -57,6 +57,20 @@ store, whose reads share the same link. 4 nodes fell from 4,500 answers a second
 of 4 lost their heartbeats, and committed nothing for 3 minutes.
 
 A node now runs at most 64 searches while its median call takes over 50 ms. One slow peer does not move the median.
-In `searches_that_would_queue_in_the_network_are_refused` the slowest answer falls from 1.14 s to 0.33 s, and no search reads the store. It was
-not run on real machines. The median rises by 1/128 a call, so the rule needs a few hundred calls to engage: a first version of
+In `searches_that_would_queue_in_the_network_are_refused` the slowest answer falls from 1.14 s to 0.33 s, and no search reads the store.
+The median rises by 1/128 a call, so the rule needs a few hundred calls to engage: a first version of
 the test, with 1,000 calls a second and a median that began at zero, reached the fallback before that.
+
+### The check on real machines
+
+The budget allowed 30M rows on 8 nodes, not 250M on 16; the figures are in
+[the manual](../docs/performance/cluster.md#a-rebuild-under-load). At 25,000 searches/s for 290 s, the nodes answered 8,650 a second and
+failed none, 1% of the answers read the store, and a rebuild took 207 s against 202 s at 7,000/s. The effort stayed at 1.
+
+The run does not show what each fix gains: the old binary did not run at this size, and the counter of refusals does not say which rule
+refused. Two results were worse than I expected. At 7,000/s, 2.8% of the searches were refused, in bursts throughout the rebuild; in the
+20 s without writes, 6,000/s had no refusal and a p99 near 90 ms, although the rebuild went on. And every calibration under load timed out, so
+a busy cluster's new generation inherits its effort. I found the cause of neither.
+
+The read-only clients lack the writer's history, so their checker reports the appended rows as uncommitted. They shared one seed, and
+so sent the same query vectors, at different rates.
