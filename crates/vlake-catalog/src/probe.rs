@@ -59,7 +59,7 @@ impl Prober {
 
 impl Table {
     /// On success, the cached head includes every commit that returned before the first poll.
-    pub(crate) async fn refresh_head(&self) -> Result<()> {
+    pub async fn refresh_head(&self) -> Result<()> {
         let prober = &self.inner.prober;
         // A directory answers a miss without blocking, which makes sharing cost more than it saves.
         let mut first_probe = None;

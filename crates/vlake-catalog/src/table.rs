@@ -93,6 +93,11 @@ impl Table {
         self.get_cached_head()
     }
 
+    /// Returns once the cached head is newer than snapshot `id`. It starts no probe.
+    pub async fn wait_for_newer_head(&self, id: SnapshotId) {
+        self.inner.head.wait_for_id(id + 1).await;
+    }
+
     /// Follows the cached head, which is `None` while the table is dropped. Announcements move it
     /// at once, and a slow poll covers lost ones while a receiver exists.
     pub fn watch_head(&self) -> watch::Receiver<Option<Snapshot>> {

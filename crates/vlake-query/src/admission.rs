@@ -146,6 +146,15 @@ pub(crate) struct Admission {
 
 pub(crate) struct Permit<'a>(&'a Admission);
 
+impl Permit<'_> {
+    /// Waits in the start queue, if the runtime lags.
+    pub async fn wait_for_turn(&self) {
+        if self.0.runtime_probe.is_later_than(MAX_IDLE_DELAY) || self.0.has_backlog() {
+            self.0.start_queue.wait_for_turn().await;
+        }
+    }
+}
+
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         self.0.running_count.fetch_sub(1, Ordering::Relaxed);
@@ -193,16 +202,12 @@ impl Admission {
         Ok(())
     }
 
-    pub async fn admit_query(&self) -> Result<Permit<'_>> {
+    pub fn admit_query(&self) -> Result<Permit<'_>> {
         self.check_capacity()?;
         self.running_count.fetch_add(1, Ordering::Relaxed);
-        let permit = Permit(self);
         self.runtime_probe.record_arrival();
         self.read_probe.record_arrival();
-        if self.runtime_probe.is_later_than(MAX_IDLE_DELAY) || self.has_backlog() {
-            self.start_queue.wait_for_turn().await;
-        }
-        Ok(permit)
+        Ok(Permit(self))
     }
 
     pub fn admit_peer_request(&self) -> Result<()> {

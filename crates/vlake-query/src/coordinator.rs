@@ -1,16 +1,15 @@
 //! One query from its request to its response, on exactly one snapshot.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::time::Instant;
 use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse, SearchResult,
     SearchStats,
 };
-use vlake_catalog::{Generation, Snapshot};
+use vlake_catalog::Snapshot;
 use vlake_core::{Error, ErrorKind, Neighbor, Priority, Result, SnapshotId};
 use vlake_table::validate_vector;
 
@@ -18,6 +17,7 @@ use crate::context::Context;
 use crate::data_files::{read_columns, rescore_neighbors, search_files};
 use crate::engine::Engine;
 use crate::index_search::{Answer, search_index};
+use crate::speculation::search_fresh_head;
 use crate::table::{TableState, View};
 use crate::uncovered::scan_uncovered_files;
 
@@ -52,7 +52,7 @@ pub(crate) async fn search(
 ) -> Result<SearchResponse> {
     let SearchRequest { vector, k, snapshot, exact, rescore, columns } = request;
     let parameters = Parameters { k, snapshot, exact, rescore, columns };
-    let _permit = engine.admission.admit_query().await?;
+    let permit = engine.admission.admit_query()?;
     validate_k(k)?;
     let table = engine.open_table(table_name).await?;
     let vector = vector.values;
@@ -60,7 +60,7 @@ pub(crate) async fn search(
     if snapshot.is_none() && !exact {
         engine.sampler.sample_query(&table, &vector);
         let context = Context::new(engine, Priority::Foreground);
-        let (view, answer) = search_fresh_head(&context, &table, &vector, k).await?;
+        let (view, answer) = search_fresh_head(&context, &permit, &table, &vector, k).await?;
         let outcome = match answer {
             Ok(answer) => complete_answer(&context, &view, &vector, &parameters, answer).await,
             Err(error) => Err(error),
@@ -79,6 +79,7 @@ pub(crate) async fn search(
             }
         }
     }
+    permit.wait_for_turn().await;
     let BatchSearchResponse { snapshot, generation, mut results, stats } =
         Box::pin(search_one_snapshot(engine, &table, vec![vector], parameters, expired_at)).await?;
     Ok(SearchResponse { snapshot, generation, results: results.remove(0), stats })
@@ -91,7 +92,7 @@ pub(crate) async fn search_batch(
 ) -> Result<BatchSearchResponse> {
     let BatchSearchRequest { vectors, k, snapshot, exact, rescore, columns } = request;
     let parameters = Parameters { k, snapshot, exact, rescore, columns };
-    let _permit = engine.admission.admit_query().await?;
+    let permit = engine.admission.admit_query()?;
     validate_k(k)?;
     if vectors.len() > MAX_BATCH_SIZE {
         return Err(Error::invalid_argument(format!(
@@ -101,6 +102,7 @@ pub(crate) async fn search_batch(
     }
     let table = engine.open_table(table_name).await?;
     let vectors = vectors.into_iter().map(|vector| vector.values).collect();
+    permit.wait_for_turn().await;
     search_one_snapshot(engine, &table, vectors, parameters, None).await
 }
 
@@ -115,71 +117,7 @@ fn describe_snapshot(snapshot: &Snapshot) -> (SnapshotId, Option<u64>) {
     (snapshot.get_id(), snapshot.get_generation().map(|generation| generation.number))
 }
 
-/// Searches the cached head while the probe for a fresh one is in flight. The outer error is the
-/// probe's, and the inner one belongs to the view.
-async fn search_fresh_head(
-    context: &Context<'_>,
-    table: &Arc<TableState>,
-    vector: &[f32],
-    k: usize,
-) -> Result<(Arc<View>, Result<Answer>)> {
-    let cached_view = table.get_head_view(context.engine);
-    // The speculative search is dropped with this block: it may hold locks that another needs.
-    let (view, reusable) = {
-        let mut probe = pin!(table.handle.get_fresh_head());
-        let mut speculation = pin!(future::maybe_done(async {
-            let view = cached_view.as_ref()?;
-            let answer = search_view(context, table, view, vector, k).await;
-            Some((&view.snapshot, answer))
-        }));
-        let head = future::poll_fn(|task| {
-            let head = probe.poll_unpin(task);
-            if head.is_pending() {
-                let _ = speculation.poll_unpin(task);
-            }
-            head
-        });
-        let head = head.await?;
-        let view = match &cached_view {
-            Some(view) if view.snapshot.get_id() == head.get_id() => view.clone(),
-            _ => table.get_view(context.engine, &head),
-        };
-        if cached_view.as_ref().is_some_and(|cached| differs_by_appends(&cached.snapshot, &head)) {
-            speculation.as_mut().await;
-            (view, speculation.take_output().flatten())
-        } else {
-            (view, None)
-        }
-    };
-    let answer = match reusable {
-        Some((scanned, Ok(mut answer))) => {
-            let new_files = scanned.get_next_file_id()..view.snapshot.get_next_file_id();
-            let scan =
-                scan_uncovered_files(context, &view, new_files, vector, k, &mut answer.neighbors);
-            scan.await.map(|()| answer)
-        }
-        Some((scanned, Err(error))) if scanned.get_id() == view.snapshot.get_id() => Err(error),
-        // An error on an older snapshot may mean only that it has expired.
-        _ => Box::pin(search_view(context, table, &view, vector, k)).await,
-    };
-    Ok((view, answer))
-}
-
-/// Whether the answer on `newer` is the answer on `older`, merged with a scan of the new files.
-fn differs_by_appends(older: &Snapshot, newer: &Snapshot) -> bool {
-    // A merge of deltas changes none of these.
-    fn describe_index(snapshot: &Snapshot) -> Option<impl PartialEq> {
-        let Generation { model, search_effort, bases, .. } = &**snapshot.get_generation()?;
-        Some((model, search_effort, bases, snapshot.get_covered_end()))
-    }
-    older.get_id() == newer.get_id()
-        || older.get_id() < newer.get_id()
-            && older.get_uuid() == newer.get_uuid()
-            && older.get_last_delete_snapshot() == newer.get_last_delete_snapshot()
-            && describe_index(older) == describe_index(newer)
-}
-
-async fn search_view(
+pub(crate) async fn search_view(
     context: &Context<'_>,
     table: &Arc<TableState>,
     view: &Arc<View>,

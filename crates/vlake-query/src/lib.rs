@@ -33,6 +33,7 @@ mod remote_round;
 mod residency;
 mod resident_scan;
 mod shard;
+mod speculation;
 mod start_queue;
 mod table;
 mod uncovered;

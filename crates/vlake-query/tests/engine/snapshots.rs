@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use futures::future;
+use tokio::time::{Instant, advance, sleep};
 use vlake_api::{CreateTableRequest, SearchRequest};
 use vlake_cluster::{Partition, Role};
 use vlake_core::ErrorKind;
@@ -15,6 +16,13 @@ const ISOLATED: Partition = Partition { blocks_incoming: true, blocks_outgoing: 
 async fn assert_stale(node: &TestNode, cluster: &TestCluster) {
     let cached_head = node.open_table().await.get_cached_head().unwrap();
     assert!(cached_head.get_id() < cluster.get_head().await.get_id());
+}
+
+/// Delays the responses, so each read sees the log as it was at its start.
+fn delay_log_reads(node: &TestNode, delay: Duration) {
+    node.store.set_fault_hook(move |request| {
+        request.path.contains("/log/").then(|| Fault::PauseAfter(Box::pin(sleep(delay))))
+    });
 }
 
 #[tokio::test(start_paused = true)]
@@ -56,6 +64,60 @@ async fn search_overlaps_the_freshness_probe() {
     let miss = vlake_storage::Latency { median: search_latency, p99: search_latency };
     cluster.writer.store.set_latency(Some(LatencyProfile { miss, ..LatencyProfile::S3 }));
     assert!(measure_latency().await < search_latency * 3 / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_that_a_delete_outdates_is_repeated_while_the_probe_is_in_flight() {
+    const PROBE_TIME: Duration = Duration::from_millis(500);
+    let mut cluster = TestCluster::create_mixed().await;
+    let _nodes = cluster.start_query_nodes(1, 64 << 20).await;
+    let coordinator = cluster.start_node("coordinator", Role::Ingest, |_| {}).await;
+    cluster.network.set_link_hook(|_, _| Some(Duration::from_millis(2)));
+    let query = cluster.queries[0].clone();
+    let deleted_id = list_ids(&coordinator.search(&query).await.results)[0];
+    delay_log_reads(&coordinator, PROBE_TIME);
+
+    let search = async {
+        let started_at = Instant::now();
+        (coordinator.search(&query).await, started_at.elapsed())
+    };
+    let ((response, latency), ()) = tokio::join!(search, cluster.delete_rows(vec![deleted_id]));
+    assert!(!list_ids(&response.results).contains(&deleted_id));
+    assert_eq!(response.stats.storage_read_count, 0);
+    assert_eq!(latency, PROBE_TIME);
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_in_the_start_queue_overlaps_the_freshness_probe() {
+    const PROBE_TIME: Duration = Duration::from_millis(500);
+    const STALL_TIME: Duration = Duration::from_millis(10);
+    let mut cluster = TestCluster::create_mixed().await;
+    let node = &cluster.start_query_nodes(1, 64 << 20).await[0];
+    let measure_burst_latency = async || {
+        let search = async {
+            // This search starts the admission's delay probe, which the stalls then make late.
+            node.search(&cluster.queries[0]).await;
+            let started_at = Instant::now();
+            future::join_all(cluster.queries.iter().map(|query| node.search(query))).await;
+            started_at.elapsed()
+        };
+        let stall_runtime = async {
+            loop {
+                advance(STALL_TIME).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            latency = search => latency,
+            () = stall_runtime => unreachable!(),
+        }
+    };
+    delay_log_reads(node, STALL_TIME);
+    let queue_time = measure_burst_latency().await;
+    assert!((PROBE_TIME / 4..PROBE_TIME).contains(&queue_time), "{queue_time:?}");
+    delay_log_reads(node, PROBE_TIME);
+    let latency = measure_burst_latency().await;
+    assert!(latency < PROBE_TIME + queue_time / 2, "{latency:?}, {queue_time:?}");
 }
 
 #[tokio::test(start_paused = true)]
