@@ -102,15 +102,25 @@ pub enum Request {
     ReusedKey(usize),
     Search(Search),
     Status,
-    /// One page of the newest snapshot's files.
+    /// One page of the files of `snapshot`, or of the newest snapshot.
     ListFiles {
         offset: usize,
+        snapshot: Option<u64>,
     },
     ListSnapshots,
     Sample,
     Rebuild,
     Gc,
     Verify,
+}
+
+impl Request {
+    pub fn get_pinned_snapshot(&self) -> Option<u64> {
+        match *self {
+            Self::Search(Search { snapshot, .. }) | Self::ListFiles { snapshot, .. } => snapshot,
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -324,6 +334,8 @@ pub enum Fault {
     CutFromAll,
     /// A share of the node's store requests fails.
     StoreErrors,
+    /// Each read of the node's disk cache is delayed.
+    SlowDisk,
     ClockOffset {
         seconds: i64,
     },

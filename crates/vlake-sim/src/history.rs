@@ -148,21 +148,29 @@ impl Simulation {
             }
         };
 
-        let mut generations = BTreeMap::new();
+        let (mut generations, mut first_results) = (BTreeMap::new(), BTreeMap::new());
         for search in &history.searches {
             let SearchResponse { snapshot, generation, .. } = search.response;
-            let mut check = || {
+            let SearchRequest { k, exact, rescore, ref vector, .. } = search.request;
+            let vector_bits = Vec::from_iter(vector.values.iter().map(|value| value.to_bits()));
+            let check = || {
                 let known = *generations.entry(snapshot).or_insert(generation);
                 ensure!(generation == known, "another answer named generation {known:?}");
+                let (key, results) =
+                    ((snapshot, k, exact, rescore, vector_bits), &search.response.results);
+                let first = *first_results.entry(key).or_insert(results);
+                let difference = first.iter().zip(results).find(|(first, result)| first != result);
+                ensure!(difference.is_none(), "a repeat has another result: {difference:?}");
                 history.check_search(search, &Model::replay(&history, snapshot, table.metric))
             };
-            let SearchRequest { k, exact, rescore, .. } = search.request;
             let machine = search.machine;
             report(search.returned_at, check().with_context(|| {
                 format!("wrong answer of machine {machine} on snapshot {snapshot}, generation {generation:?}, k {k}, exact {exact}, rescore {rescore}")
             }));
         }
         metrics::counter!("checked_searches").increment(history.searches.len() as u64);
+        let repeat_count = history.searches.len().saturating_sub(first_results.len());
+        metrics::counter!("repeated_searches").increment(repeat_count as u64);
         metrics::counter!("checked_writes").increment(history.writes.len() as u64);
         let retention = Duration::from_secs(table.retention_seconds);
         for refusal in &history.refusals {

@@ -92,7 +92,8 @@ impl Simulation {
         ids.into_iter().map(|id| Row { id, vector: self.generate_vector() }).collect()
     }
 
-    /// Sends every kind of search to random machines until `stop`.
+    /// Sends every kind of search to random machines until `stop`, and repeats some of them on the
+    /// snapshot that they read.
     pub async fn run_reader(&self, mean_interval: Duration, stop: &CancellationToken) {
         while !stop.is_cancelled() {
             let rng = &mut self.create_rng();
@@ -100,7 +101,7 @@ impl Simulation {
             let max_age = choose(rng, &[2, 15, 60]);
             let age = rng.random_range(0..=max_age);
             let query = Query {
-                vector: None,
+                vector: Some(self.generate_vector()),
                 k: choose(rng, &[1, 10, Query::default().k, Query::default().k]),
                 snapshot: rng
                     .random_bool(0.25)
@@ -108,8 +109,15 @@ impl Simulation {
                 exact: rng.random_bool(0.15),
                 rescore: rng.random_bool(0.1),
             };
-            self.choose_machine().search(query).await.ok();
-            sleep(mean_interval.mul_f64(rng.random_range(0.0..2.0))).await;
+            let response = self.choose_machine().search(query.clone()).await;
+            let interval = sleep(mean_interval.mul_f64(rng.random_range(0.0..2.0)));
+            if let Ok(response) = response
+                && rng.random_bool(0.3)
+            {
+                let repeat = Query { snapshot: Some(response.snapshot), ..query };
+                self.choose_machine().search(repeat).await.ok();
+            }
+            interval.await;
         }
     }
 

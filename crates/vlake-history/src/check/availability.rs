@@ -10,8 +10,7 @@ use crate::history::{Call, Episode, Fault, History, Request, Response, Search};
 /// to be refused is.
 pub fn check_errors(table: &TableHistory, report: &mut Report) {
     for call in &table.calls {
-        let is_pinned =
-            matches!(call.request, Request::Search(search) if search.snapshot.is_some());
+        let is_pinned = call.request.get_pinned_snapshot().is_some();
         let is_allowed = match &call.response {
             Response::Malformed(_) => false,
             Response::Error { status, code, has_retry_after, .. } => {

@@ -81,6 +81,8 @@ fn check_listings(table: &TableHistory, model: &Model, paths: &Paths, report: &m
         for listed in &listing.files {
             let Some(&(write, file)) = files_by_path.get(listed.path.as_str()) else { continue };
             report.add_count("listed files", 1);
+            let is_pinned = call.request.get_pinned_snapshot().is_some();
+            report.add_count("listed files, pinned", usize::from(is_pinned));
             let rows = model.writes[write].rows.clone().filter(|&row| model.rows[row].file == file);
             for (position, row) in rows.enumerate() {
                 let visibility = model.get_visibility(row, listing.snapshot);

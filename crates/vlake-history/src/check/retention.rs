@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::timeline::{TableHistory, Watermark};
 use super::{Guarantee, Report};
-use crate::history::{Request, Response};
+use crate::history::Response;
 
 /// A GC round expires a snapshot at the latest this long after its retention period.
 const MAX_EXPIRY_DELAY: Duration = Duration::from_secs(3);
@@ -13,12 +13,9 @@ pub fn check_retention(table: &TableHistory, report: &mut Report) {
     let supersession_times = SupersessionTimes::new(table);
     let oldest_snapshot = Watermark::new(&table.calls, Response::get_oldest_snapshot);
     for call in &table.calls {
-        let pinned = match call.request {
-            Request::Search(search) => search.snapshot,
-            _ => None,
-        };
+        let pinned = call.request.get_pinned_snapshot();
         let expired = if call.response.has_error_code("snapshot_expired") {
-            report.add_count("searches refused as expired", 1);
+            report.add_count("reads refused as expired", 1);
             pinned
         } else {
             call.response.get_oldest_snapshot().and_then(|oldest| oldest.checked_sub(1))

@@ -15,7 +15,7 @@ pub fn check_freshness(table: &TableHistory, report: &mut Report) {
         }
     }
     for call in &table.calls {
-        let Request::Search(Search { snapshot: Some(pinned), .. }) = call.request else { continue };
+        let Some(pinned) = call.request.get_pinned_snapshot() else { continue };
         if call.response.get_snapshot().is_some_and(|snapshot| snapshot != pinned) {
             let problem = "the answer is not from the requested snapshot".to_owned();
             report.add_call_violation(Guarantee::SnapshotIsolation, call, problem);

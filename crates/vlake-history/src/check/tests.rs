@@ -215,7 +215,7 @@ fn wrong_deleted_rows_in_a_listing_are_detected() {
         let files = vec![ListedFile { path: path.clone(), deleted_rows }];
         Response::Listing(Listing { snapshot, files })
     };
-    script.add_call(Request::ListFiles { offset: 0 }, create_listing(vec![7]));
+    script.add_call(Request::ListFiles { offset: 0, snapshot: None }, create_listing(vec![7]));
     for (guarantee, deleted_rows) in
         [(Guarantee::NoLostRow, vec![7, 8]), (Guarantee::SnapshotIsolation, vec![])]
     {
@@ -223,6 +223,32 @@ fn wrong_deleted_rows_in_a_listing_are_detected() {
             script.get_last_call().response = create_listing(deleted_rows);
         });
     }
+}
+
+#[test]
+fn listing_of_another_snapshot_than_the_pinned_one_is_detected() {
+    let mut script = Script::new();
+    let pinned = script.snapshot;
+    script.add_write(WriteKind::Delete, &[7]);
+    let create_listing = |snapshot| Response::Listing(Listing { snapshot, files: Vec::new() });
+    let request = Request::ListFiles { offset: 0, snapshot: Some(pinned) };
+    script.add_call(request, create_listing(pinned));
+    assert_detects(Guarantee::SnapshotIsolation, &script, |script| {
+        script.get_last_call().response = create_listing(pinned + 1);
+    });
+}
+
+#[test]
+fn repeated_drop_that_removes_the_next_table_is_detected() {
+    let mut script = Script::new();
+    script.history.tables[0].is_recreated = true;
+    script.add_write(WriteKind::Drop, &[]);
+    let drop = script.get_last_call().request;
+    script.add_call(Request::Create, Response::Accepted);
+    script.add_call(drop, Response::Accepted);
+    assert_detects(Guarantee::Protocol, &script, |script| {
+        script.add_call(Request::Status, create_error(404, "table_not_found"));
+    });
 }
 
 #[test]

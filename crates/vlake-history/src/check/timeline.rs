@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::history::{Call, History, Request, Response, Table, Write, WriteKind};
+use crate::history::{Call, History, Request, Response, Search, Table, Write, WriteKind};
 
 /// The highest value that any call had returned, as a function of time.
 pub struct Watermark {
@@ -86,9 +86,12 @@ impl<'a> TableHistory<'a> {
     /// Returns the calls that read the newest snapshot, each with the snapshot that it returned.
     pub fn iterate_fresh_reads(&self) -> impl Iterator<Item = (&'a Call, u64)> {
         let is_fresh = |call: &&&Call| match call.request {
-            Request::Search(search) => search.snapshot.is_none(),
-            Request::Status | Request::ListFiles { .. } => true,
-            request => matches!(request, Request::ListSnapshots | Request::Sample),
+            Request::Search(Search { snapshot, .. }) | Request::ListFiles { snapshot, .. } => {
+                snapshot.is_none()
+            }
+            request => {
+                matches!(request, Request::Status | Request::ListSnapshots | Request::Sample)
+            }
         };
         let fresh_calls = self.calls.iter().filter(is_fresh);
         fresh_calls.filter_map(|&call| Some((call, call.response.get_snapshot()?)))

@@ -62,7 +62,8 @@ pub async fn inject_faults(
 }
 
 /// A round subjects a serving node to each fault, half of the time with other faults on other
-/// nodes. It also pauses all nodes but one beyond the retention period, and kills all nodes.
+/// nodes. It also pauses all nodes but one beyond the retention period, kills all nodes, and ends
+/// with a slow disk on one node.
 fn plan_round(
     node_count: usize,
     serving_node_count: usize,
@@ -92,6 +93,10 @@ fn plan_round(
         minimum_duration: Duration::ZERO,
     });
     plans.shuffle(rng);
+    plans.push(Plan {
+        faults: vec![(rng.random_range(0..serving_node_count), Fault::SlowDisk)],
+        minimum_duration: Duration::from_secs(2),
+    });
     plans
 }
 

@@ -199,6 +199,8 @@ fn start_further_clients(
         let (workload, session) = create_context();
         clients.spawn(async move { workload.run_load_client(session).await });
     }
+    let (workload, session) = create_context();
+    clients.spawn(async move { workload.run_pinned_lister(session).await });
 }
 
 /// Records one episode in which the nodes from `first_faulty_node` on may fail in any way.

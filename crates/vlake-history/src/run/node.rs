@@ -83,6 +83,9 @@ impl Node {
             .stdout(log.try_clone()?)
             .stderr(log)
             .kill_on_drop(true);
+        if let Some(zone_count) = options.local.zone_count {
+            command.args(["--zone", &format!("zone-{}", index % zone_count)]);
+        }
         if let Some(s3) = &options.s3 {
             command.envs([
                 ("AWS_ENDPOINT_URL", s3.s3_endpoint.as_str()),
@@ -176,6 +179,7 @@ impl Node {
                 settings
             }
             Fault::StoreErrors => json!({"store_error_rate": 0.3}),
+            Fault::SlowDisk => json!({"disk_read_delay_ms": 100}),
             Fault::ClockOffset { seconds } => json!({"clock_offset_seconds": seconds}),
         };
         self.put_fault_settings(&settings).await

@@ -1,3 +1,4 @@
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 #[derive(Clone, Debug, clap::Parser)]
@@ -68,6 +69,9 @@ pub struct LocalOptions {
     /// Nodes with only the index role.
     #[arg(long, default_value_t = 1)]
     pub index_node_count: usize,
+    /// Number of zones, to which the nodes are assigned in turn.
+    #[arg(long)]
+    pub zone_count: Option<NonZeroUsize>,
     #[arg(long, default_value_t = 1024)]
     pub memory_limit_mib: u64,
     /// The nodes take the first free ports from this one on.

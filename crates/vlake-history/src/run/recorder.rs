@@ -107,8 +107,10 @@ impl Recorder {
                 (Method::POST, table_path + "/append", Some(encode_refused_rows(table, request)))
             }
             Request::Status => (Method::GET, table_path, None),
-            Request::ListFiles { offset } => {
-                (Method::GET, format!("{table_path}/files?offset={offset}&limit=20"), None)
+            Request::ListFiles { offset, snapshot } => {
+                let pin = snapshot.map(|snapshot| format!("&snapshot={snapshot}"));
+                let query = format!("offset={offset}&limit=20{}", pin.unwrap_or_default());
+                (Method::GET, format!("{table_path}/files?{query}"), None)
             }
             Request::ListSnapshots => (Method::GET, table_path + "/snapshots", None),
             Request::Sample => (Method::GET, table_path + "/sample?limit=5", None),

@@ -167,7 +167,7 @@ impl Workload {
             let rng = &mut session.rng;
             let (table, kind) = (self.choose_table(rng), kinds[rng.random_range(0..kinds.len())]);
             let row_count = if rng.random_bool(0.1) { 300 } else { rng.random_range(1..40) };
-            // Whether a key outlives its table is not specified.
+            // The keys of these writes end with their table.
             let has_key = !self.recorder.tables[table].is_recreated && rng.random_bool(0.6);
             let write = self.prepare_write(table, kind, row_count, has_key, rng).await?;
             if has_key {
@@ -207,9 +207,7 @@ impl Workload {
         while self.wait_for_turn(&mut session.rng, 8).await {
             let rng = &mut session.rng;
             let (table, mut search) = self.generate_search(rng);
-            // Ages are log-uniform, so that they fall on both sides of the retention period.
-            let age = (answered_searches.len() as f64).powf(rng.random()) as usize;
-            let (table, search) = match answered_searches.iter().nth_back(age) {
+            let (table, search) = match choose_earlier_item(&answered_searches, rng) {
                 Some(&(table, answered)) if rng.random_bool(0.15) => {
                     (table, Search { is_batched: search.is_batched, ..answered })
                 }
@@ -289,7 +287,7 @@ impl Workload {
                 1..10 => Request::Gc,
                 10..16 => {
                     let offset = session.rng.random_range(0..=file_counts[table]);
-                    Request::ListFiles { offset }
+                    Request::ListFiles { offset, snapshot: None }
                 }
                 _ => Request::Status,
             };
@@ -314,12 +312,34 @@ impl Workload {
         Ok(())
     }
 
+    /// Lists the files of retained and expired snapshots.
+    pub async fn run_pinned_lister(&self, mut session: Session) -> Result<()> {
+        let mut statuses = Vec::new();
+        while self.wait_for_turn(&mut session.rng, 200).await {
+            let table = self.choose_table(&mut session.rng);
+            if let Some(Response::Status(status)) =
+                session.request_once(table, Request::Status).await
+            {
+                statuses.push((table, status));
+            }
+            if let Some(&(table, status)) = choose_earlier_item(&statuses, &mut session.rng) {
+                let offset = session.rng.random_range(0..=status.file_count);
+                let request = Request::ListFiles { offset, snapshot: Some(status.snapshot) };
+                session.request_once(table, request).await;
+            }
+        }
+        Ok(())
+    }
+
     /// Drops and recreates `table` under the other clients. No attempt is left in flight, because
-    /// a late drop would remove the next table of that name.
+    /// a late drop without an idempotency key would remove the next table of that name. One with a
+    /// key must not, and is repeated on that table.
     pub async fn run_recreator(&self, mut session: Session, table: usize) -> Result<()> {
+        let mut has_key = false;
         while self.wait_for_turn(&mut session.rng, 4000).await {
+            has_key = !has_key;
             let drop =
-                self.prepare_write(table, WriteKind::Drop, 0, false, &mut session.rng).await?;
+                self.prepare_write(table, WriteKind::Drop, 0, has_key, &mut session.rng).await?;
             session.send_with_retries(&drop.message).await;
             for request in [Request::Create, Request::Status] {
                 session.request_with_retries(table, request).await;
@@ -328,7 +348,16 @@ impl Workload {
             let append = self.prepare_write(table, WriteKind::Append, 1000, false, rng).await?;
             session.send_once(&append.message).await;
             session.request_once(table, Request::Rebuild).await;
+            if has_key {
+                session.send_once(&drop.message).await;
+            }
         }
         Ok(())
     }
+}
+
+/// Ages are log-uniform, so that they fall on both sides of the retention period.
+fn choose_earlier_item<'a, T>(items: &'a [T], rng: &mut impl Rng) -> Option<&'a T> {
+    let age = (items.len() as f64).powf(rng.random()) as usize;
+    items.iter().nth_back(age)
 }

@@ -8,12 +8,13 @@ use vlake_sim::{Config, CrashMode, CrashPoint, run_crash_scenario, run_random_sc
 use crate::support::assert_recall;
 
 /// Each must be above zero, or the runs have stopped reaching what they are meant to test.
-const REQUIRED_COUNTERS: [&str; 20] = [
+const REQUIRED_COUNTERS: [&str; 21] = [
     "failed_calls/Corrupt",
     "failed_calls/SnapshotExpired",
     "failed_calls/TableNotFound",
     "lost_unsynced_objects",
     "recall_results",
+    "repeated_searches",
     "store_faults/applied_but_failed",
     "store_faults/failed_but_applied_later",
     "store_faults/rejected_by_own_unsynced_object",
