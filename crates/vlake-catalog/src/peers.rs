@@ -216,8 +216,7 @@ impl Table {
         let address = peers.find_other_leader(Role::Ingest)?;
         let stored = submission.replace_command(StoredCommand::from(&submission.command));
         let request = (self.get_name().to_owned(), stored);
-        let call =
-            peers.cluster.call_with_delivery(&address, &COMMIT, &request, Delivery::Immediate);
+        let call = peers.cluster.call_with_delivery(&address, &COMMIT, &request, Delivery::Control);
         let wait_for_timeout = async {
             let forward_timeout = self.get_options().forward_timeout;
             sleep(forward_timeout).await;

@@ -224,7 +224,7 @@ impl Cluster {
         request: &Request,
         call_timeout: Duration,
     ) -> Result<Response> {
-        let exchange = self.call_with_delivery(address, service, request, Delivery::Immediate);
+        let exchange = self.call_with_delivery(address, service, request, Delivery::Control);
         let Ok(response) = timeout(call_timeout, exchange).await else {
             let name = service.name;
             let message = format!("{address} did not answer {name} within {call_timeout:?}");

@@ -36,7 +36,7 @@ use crate::{Address, Delivery, Handler, Transport};
 pub const PEER_PORT_OFFSET: u16 = 1000;
 
 const BUFFER_SIZE_BYTES: usize = 32 << 10;
-/// Larger requests use a second connection, so that they do not delay queries and pings.
+/// Larger requests use a connection of their own, so that they delay no others.
 const BULK_THRESHOLD_BYTES: usize = 128 << 10;
 const QUEUE_FRAME_COUNT: usize = 256;
 const BULK_QUEUE_FRAME_COUNT: usize = 1;
@@ -69,7 +69,7 @@ impl Outbox {
     /// Drops the frame if the connection has closed.
     async fn send(&self, frame: Frame, delivery: Delivery) {
         self.queue.send((frame, delivery)).await.ok();
-        if delivery == Delivery::Immediate || self.queue.capacity() == 0 {
+        if delivery <= Delivery::Immediate || self.queue.capacity() == 0 {
             self.flush_request.notify_waiters();
         }
     }
@@ -88,8 +88,16 @@ pub struct TcpTransport {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     listener: Mutex<Option<TcpListener>>,
-    /// For small and for bulk requests.
-    connections: [Mutex<FxHashMap<Address, Arc<Connection>>>; 2],
+    /// For each [`Channel`].
+    connections: [Mutex<FxHashMap<Address, Arc<Connection>>>; 3],
+}
+
+/// A node has up to one connection of each kind to a peer, because a connection delivers in order.
+#[derive(Clone, Copy, PartialEq)]
+enum Channel {
+    Control,
+    Scan,
+    Bulk,
 }
 
 /// Spawns tasks that end with the transport.
@@ -149,14 +157,15 @@ impl TcpTransport {
         })
     }
 
-    fn get_connection(&self, address: &str, is_bulk: bool) -> Arc<Connection> {
-        let mut connections = self.connections[usize::from(is_bulk)].lock();
+    fn get_connection(&self, address: &str, channel: Channel) -> Arc<Connection> {
+        let mut connections = self.connections[channel as usize].lock();
         if let Some(connection) =
             connections.get(address).filter(|known| !known.outbox.queue.is_closed())
         {
             return connection.clone();
         }
         connections.retain(|_, connection| !connection.outbox.queue.is_closed());
+        let is_bulk = channel == Channel::Bulk;
         let (outbox, frames) =
             Outbox::new(if is_bulk { BULK_QUEUE_FRAME_COUNT } else { QUEUE_FRAME_COUNT });
         let connection = Arc::new(Connection { outbox, calls: Mutex::default() });
@@ -208,9 +217,12 @@ impl Transport for TcpTransport {
             let message = format!("request of {} bytes exceeds 4 GiB", request.len());
             return Err(Error::new(ErrorKind::TooLarge, message));
         }
-        self.get_connection(address, request.len() > BULK_THRESHOLD_BYTES)
-            .call(request, delivery)
-            .await
+        let channel = match delivery {
+            _ if request.len() > BULK_THRESHOLD_BYTES => Channel::Bulk,
+            Delivery::Control => Channel::Control,
+            Delivery::Immediate | Delivery::Batched(_) => Channel::Scan,
+        };
+        self.get_connection(address, channel).call(request, delivery).await
     }
 }
 
@@ -222,7 +234,7 @@ impl Connection {
             if let Some(error) = &calls.error {
                 return Err(error.clone());
             }
-            let call_id = 2 * calls.next_id + u64::from(delivery != Delivery::Immediate);
+            let call_id = 2 * calls.next_id + u64::from(delivery > Delivery::Immediate);
             calls.next_id += 1;
             calls.waiters.insert(call_id, sender);
             call_id

@@ -11,9 +11,12 @@ use vlake_core::Result;
 /// Turns a request into its response.
 pub type Handler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
-/// When a request must leave.
+/// When a request must leave, and what it may wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Delivery {
+    /// The request leaves at once, and does not queue behind those of the other kinds. For the few
+    /// and small calls on which commits and membership depend.
+    Control,
     Immediate,
     /// The request waits for the next multiple of this interval, to share a packet with others.
     Batched(Duration),

@@ -97,6 +97,33 @@ async fn check_that_calls_are_independent(delivery: Delivery) {
 }
 
 #[tokio::test]
+async fn control_call_does_not_wait_for_the_connection_of_scans() {
+    let store = MemoryStore::new();
+    let (client, server) = (create_echo_endpoint(&store).await, create_echo_endpoint(&store).await);
+    // A proxy that never reads its first connection, and forwards the second.
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = format!("127.0.0.1:{}", proxy.local_addr().unwrap().port() - PEER_PORT_OFFSET);
+    let mut scan = client.transport.call(&address, "scan".into(), BATCHED);
+    let _stalled = tokio::select! {
+        biased;
+        _ = &mut scan => panic!("the proxy has forwarded nothing"),
+        accepted = proxy.accept() => accepted.unwrap(),
+    };
+    let forward = async {
+        let mut source = proxy.accept().await.unwrap().0;
+        let mut target = TcpStream::connect(("127.0.0.1", server.peer_port)).await.unwrap();
+        tokio::io::copy_bidirectional(&mut source, &mut target).await
+    };
+    tokio::select! {
+        biased;
+        response = client.transport.call(&address, "ping".into(), Delivery::Control) => {
+            assert_eq!(response.unwrap(), "ping");
+        }
+        _ = forward => panic!("the control connection has closed"),
+    }
+}
+
+#[tokio::test]
 async fn call_fails_when_the_peer_stops_and_succeeds_after_its_restart() {
     let store = MemoryStore::new();
     let (handler, mut requests) = create_gated_handler(&Arc::new(Semaphore::new(0)));

@@ -10,21 +10,21 @@
 //! only when two probes in a row are very late, and from then on hold the delay at its limit.
 //!
 //! A third probe passes through the queue for read buffers. While that is long, the store or the
-//! disk is the bottleneck, and only a few queries are in flight. The same holds while the median call
-//! to a peer is slow: the queue is then in the network, where no probe of this node sees it.
+//! disk is the bottleneck, and only a few queries are in flight. A queue in the network or at the peers,
+//! which no probe of this node sees, moves into the [`RoundWindow`].
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::{FutureExt, future};
-use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use vlake_core::{Error, ErrorKind, Priority, Result};
 
 use crate::QueryOptions;
 use crate::engine::Engine;
+use crate::round_window::RoundWindow;
 use crate::start_queue::StartQueue;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
@@ -51,9 +51,7 @@ const PEER_DELAY_FACTOR: u32 = 3;
 
 /// Reads queue for buffers if the probe waits this long.
 const MAX_READ_QUEUE_DELAY: Duration = Duration::from_millis(100);
-/// Calls queue in the network or at most peers if their median latency exceeds this.
-const MAX_CALL_LATENCY: Duration = Duration::from_millis(50);
-/// This many queries may run while reads or calls queue.
+/// This many queries may run while reads queue.
 const MAX_CONGESTED_QUERY_COUNT: usize = 64;
 
 /// Times are in microseconds since `started_at`.
@@ -137,8 +135,7 @@ pub(crate) struct Admission {
     runtime_probe: DelayProbe,
     pool_probe: DelayProbe,
     read_probe: DelayProbe,
-    /// When the median call latency last exceeded [`MAX_CALL_LATENCY`].
-    slow_call_at: Mutex<Option<Instant>>,
+    pub round_window: RoundWindow,
     start_queue: StartQueue,
     running_count: AtomicUsize,
     refusals: metrics::Counter,
@@ -169,7 +166,7 @@ impl Admission {
             runtime_probe: DelayProbe::new(),
             pool_probe: DelayProbe::new(),
             read_probe: DelayProbe::new(),
-            slow_call_at: Mutex::default(),
+            round_window: RoundWindow::new(),
             start_queue: StartQueue::new(thread_count, options.max_queue_delay),
             running_count: AtomicUsize::new(0),
             refusals: metrics::counter!("vlake_query_refusals_total"),
@@ -182,15 +179,14 @@ impl Admission {
         if running_count >= max_count {
             return Err(self.create_refusal(format!("node already runs {max_count} searches")));
         }
-        if running_count >= MAX_CONGESTED_QUERY_COUNT {
-            if self.read_probe.is_later_than(MAX_READ_QUEUE_DELAY) {
-                let message = format!("searches wait longer than {MAX_READ_QUEUE_DELAY:?} to read");
-                return Err(self.create_refusal(message));
-            }
-            if self.slow_call_at.lock().is_some_and(|time| time.elapsed() < OVERLOAD_DURATION) {
-                let message = format!("calls to peers take longer than {MAX_CALL_LATENCY:?}");
-                return Err(self.create_refusal(message));
-            }
+        if running_count >= MAX_CONGESTED_QUERY_COUNT
+            && self.read_probe.is_later_than(MAX_READ_QUEUE_DELAY)
+        {
+            let message = format!("searches wait longer than {MAX_READ_QUEUE_DELAY:?} to read");
+            return Err(self.create_refusal(message));
+        }
+        if self.round_window.is_full() {
+            return Err(self.create_peer_refusal());
         }
         let max_delay = self.max_queue_delay;
         if self.start_queue.is_full()
@@ -229,14 +225,12 @@ impl Admission {
         self.running_count.load(Ordering::Relaxed)
     }
 
-    pub fn record_median_call_latency(&self, latency: Duration) {
-        if latency > MAX_CALL_LATENCY {
-            *self.slow_call_at.lock() = Some(Instant::now());
-        }
-    }
-
     pub fn record_pool_job(&self) {
         self.pool_probe.record_arrival();
+    }
+
+    pub fn create_peer_refusal(&self) -> Error {
+        self.create_refusal("searches queue for their calls to peers".into())
     }
 
     fn create_delay_refusal(&self, max_delay: Duration) -> Error {

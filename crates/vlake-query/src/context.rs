@@ -1,10 +1,10 @@
 //! The priority, counters and compute pool of one query or background task.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tokio::time::Instant;
+use parking_lot::Mutex;
 use vlake_core::Priority;
 
 use crate::engine::Engine;
@@ -15,13 +15,13 @@ pub(crate) struct Context<'a> {
     pub priority: Priority,
     read_count: AtomicU64,
     cpu_nanos: AtomicU64,
-    first_call_at: OnceLock<Instant>,
+    fan_out_time: Mutex<Option<Duration>>,
 }
 
 impl<'a> Context<'a> {
     pub fn new(engine: &'a Arc<Engine>, priority: Priority) -> Self {
-        let (read_count, cpu_nanos, first_call_at) = Default::default();
-        Self { engine, priority, read_count, cpu_nanos, first_call_at }
+        let (read_count, cpu_nanos, fan_out_time) = Default::default();
+        Self { engine, priority, read_count, cpu_nanos, fan_out_time }
     }
 
     /// Counts store reads that the query waited for, on this node or another.
@@ -33,9 +33,13 @@ impl<'a> Context<'a> {
         self.read_count.load(Ordering::Relaxed)
     }
 
-    /// The time since the first call of this method, which precedes the first call to a peer.
-    pub fn measure_fan_out_time(&self) -> Duration {
-        self.first_call_at.get_or_init(Instant::now).elapsed()
+    /// How long the query's rounds have waited for owners. `None` until one of them has ended.
+    pub fn get_fan_out_time(&self) -> Option<Duration> {
+        *self.fan_out_time.lock()
+    }
+
+    pub fn add_fan_out_time(&self, duration: Duration) {
+        *self.fan_out_time.lock().get_or_insert_default() += duration;
     }
 
     /// Whether a scan of `value_count` vector components should run in the calling task.

@@ -17,12 +17,12 @@ use vlake_core::{Environment, ErrorKind, FileId, MemoryBudget, Result};
 use vlake_storage::{DiskCache, Store};
 
 use crate::admission::Admission;
-use crate::fan_out::PeerLoads;
 use crate::hints::Change;
 use crate::index_view::ModelSlot;
 use crate::loader::Loader;
 use crate::memory_usage::MemoryUsage;
 use crate::pacer::ReadPacer;
+use crate::peer_loads::PeerLoads;
 use crate::read_budget::ReadBudget;
 use crate::recall_monitor::Sampler;
 use crate::residency::{Need, Planner};
@@ -38,7 +38,7 @@ use crate::{
 /// Cheap to clone. Its background tasks end when the last clone is dropped.
 #[derive(Clone)]
 pub struct QueryEngine {
-    engine: Arc<Engine>,
+    pub(crate) engine: Arc<Engine>,
     _shutdown_guard: Arc<DropGuard>,
 }
 

@@ -80,7 +80,7 @@ pub(crate) async fn distribute_round(
     let shards = shards.into_iter().map(locate_shard).collect();
     let delivery = select_delivery(context.engine, &owners);
     let work = RoundWork { delivery, context, index, model, vector, round };
-    let mut results = distribute_work(context, &work, shards, Vec::new()).await?.into_iter();
+    let mut results = distribute_work(context, &work, shards).await?.into_iter();
     let mut merged = results.next().unwrap_or_default();
     results.for_each(|result| merged.merge(result));
     Ok(merged)

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use vlake_catalog::{DataFile, Snapshot};
-use vlake_cluster::{Address, Role, Service};
+use vlake_cluster::{Address, Delivery, Role, Service};
 use vlake_core::{Error, FileId, Neighbor, Priority, Reservation, Result};
 use vlake_table::{ExactResult, ExactSearch, LoadedFile, Reader, Residency};
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::context::Context;
 use crate::data_files::{merge_neighbors, rescore_neighbors, search_files};
 use crate::engine::Engine;
-use crate::fan_out::{CALL_TIMEOUT, Work, distribute_work, is_holder, select_remote_owners};
+use crate::fan_out::{Work, distribute_work, is_holder, select_remote_owners};
 use crate::loader::{CONCURRENT_READ_COUNT, split_by_size};
 use crate::remote_round::{QueryHeader, Reply};
 use crate::table::View;
@@ -225,7 +225,7 @@ impl FileWork<'_> {
         let items =
             files.iter().zip(&owners).map(|(file, owners)| (file.id, &owners[..])).collect();
         let mut neighbors = Vec::new();
-        for others in distribute_work(self.context, self, items, Vec::new()).await? {
+        for others in distribute_work(self.context, self, items).await? {
             merge_neighbors(&mut neighbors, others, self.k);
         }
         Ok(neighbors)
@@ -309,7 +309,9 @@ impl Work for FileWork<'_> {
         let header =
             QueryHeader::new(view.snapshot.get_table_name(), view.snapshot.get_id(), vector);
         let request = FilesRequest { header, k, max_distance, file_ids };
-        let reply = context.engine.cluster.call(peer, &SCAN_FILES, &request, CALL_TIMEOUT).await?;
+        let cluster = &context.engine.cluster;
+        let reply =
+            cluster.call_with_delivery(peer, &SCAN_FILES, &request, Delivery::Immediate).await?;
         context.count_reads(reply.read_count);
         Ok(reply.output)
     }

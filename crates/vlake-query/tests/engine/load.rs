@@ -86,7 +86,20 @@ async fn searches_above_the_concurrency_limit_are_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn searches_that_would_queue_in_the_network_are_refused() {
-    const TRANSMISSION_TIME: Duration = Duration::from_micros(100);
+    let micros = Duration::from_micros;
+    assert!(overload_link(micros(100), micros(500), 3).await > 1000);
+    assert!(overload_link(micros(100), micros(500), 0).await > 1000);
+    assert!(overload_link(micros(500), micros(2500), 0).await > 1000);
+    assert!(overload_link(micros(500), micros(500), 3).await > 200);
+}
+
+/// Starts a search every `interval`, after `warm_up_count` passes over the queries. Returns the
+/// number of answers.
+async fn overload_link(
+    transmission_time: Duration,
+    interval: Duration,
+    warm_up_count: usize,
+) -> usize {
     const PROPAGATION_TIME: Duration = Duration::from_millis(3);
     let (mut cluster, _indexer) = TestCluster::create_indexed().await;
     let _nodes = cluster.start_query_nodes(4, 64 << 20).await;
@@ -100,15 +113,15 @@ async fn searches_that_would_queue_in_the_network_are_refused() {
             return Some(Duration::ZERO);
         }
         let (mut idle_at, now) = (idle_at.lock(), Instant::now());
-        *idle_at = now.max(*idle_at) + TRANSMISSION_TIME;
+        *idle_at = now.max(*idle_at) + transmission_time;
         Some(*idle_at - now + PROPAGATION_TIME)
     });
-    for _ in 0..3 {
+    for _ in 0..warm_up_count {
         cluster.search_all(coordinator).await;
     }
     let cluster = &cluster;
     let search = async |index: usize| {
-        sleep(Duration::from_micros(500) * index as u32).await;
+        sleep(interval * index as u32).await;
         let request = SearchRequest::new(cluster.queries[index % cluster.queries.len()].clone(), K);
         let started_at = Instant::now();
         let response = coordinator.node.search(TABLE, request).await;
@@ -120,9 +133,10 @@ async fn searches_that_would_queue_in_the_network_are_refused() {
     let answers: Vec<_> = results.into_iter().flatten().collect();
     let max_latency = answers.iter().map(|(latency, _)| *latency).max().unwrap();
     let read_count: u64 = answers.iter().map(|(_, read_count)| read_count).sum();
-    assert!(answers.len() > 1000, "{} answers", answers.len());
     assert!(max_latency < Duration::from_secs(1), "{max_latency:?}");
-    assert_eq!(read_count, 0);
+    // The first search of a node reads the model.
+    assert_eq!(read_count, u64::from(warm_up_count == 0));
+    answers.len()
 }
 
 #[tokio::test(start_paused = true)]

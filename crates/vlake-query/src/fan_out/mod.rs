@@ -1,0 +1,442 @@
+//! Sends the items of one step of a query to their owners, and routes around slow or dead ones.
+//!
+//! Each chosen peer gets one request. If it fails or is late, its items go to their next owners,
+//! and the first complete answer wins. An item with no owner left is done on this node. The first
+//! hedge goes only to owners that have the items loaded: a late answer is faster than a cold one.
+//!
+//! Hedges and store reads are for owners that have failed. If the owners are only busy, both would
+//! add to their load, so the search waits, and is refused if that takes too long.
+
+#[cfg(test)]
+mod tests;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use futures::future::{self, BoxFuture, Either};
+use futures::{FutureExt, TryFutureExt};
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use vlake_cluster::{Address, Delivery, Member, Role, View};
+use vlake_core::{ErrorKind, Priority, Result};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::context::Context;
+use crate::engine::Engine;
+use crate::peer_loads::Call;
+
+/// Ends calls that hang. Their callers have given up long before.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
+
+/// A request is hedged when it has taken this many times the median, which a slow peer cannot raise.
+const HEDGE_LATENCY_FACTOR: u32 = 4;
+
+/// An owner that must read the store gets a hedge after this part of `fallback_delay`.
+const COLD_HEDGE_DIVISOR: u32 = 4;
+
+/// A search that has used up `fallback_delay` still gives each call up to this part of it.
+const MIN_WAIT_DIVISOR: u32 = 8;
+
+/// Background work waits up to this many times `fallback_delay` for an owner that answers other calls.
+const BACKGROUND_WAIT_FACTOR: u32 = 10;
+
+/// More peers get fewer calls each, so a batch takes longer to fill. This holds a node to 4,000
+/// request packets a second, in a cluster of up to 32. See journal/peer-transport.md.
+const NODES_PER_BATCH_MILLISECOND: usize = 4;
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(8);
+
+/// The same in every generation, so that a swap moves no shard to another node.
+fn compute_shard_key(table_uuid: u128, shard: usize) -> u64 {
+    xxh3_64_with_seed(&table_uuid.to_le_bytes(), shard as u64)
+}
+
+/// A packet costs more CPU time than a short scan. With few searches in flight, none would share it.
+pub(crate) fn select_delivery(engine: &Engine, owners: &OwnerTable) -> Delivery {
+    if engine.admission.get_running_count() < engine.options.min_batched_query_count {
+        return Delivery::Immediate;
+    }
+    let milliseconds = (owners.node_count / NODES_PER_BATCH_MILLISECOND) as u64;
+    Delivery::Batched(
+        Duration::from_millis(milliseconds).clamp(MIN_BATCH_INTERVAL, MAX_BATCH_INTERVAL),
+    )
+}
+
+/// Whether this node should have the shard or file with `key` loaded.
+pub(crate) fn is_holder(engine: &Engine, members: &View, key: u64) -> bool {
+    let holders = members.select_holders(Role::Query, key, engine.options.replica_count);
+    holders.iter().any(|member| member.address == *engine.cluster.get_address())
+}
+
+/// The reachable owners of `key`, or none if this node is an owner itself.
+pub(crate) fn select_remote_owners(engine: &Engine, members: &View, key: u64) -> Vec<Address> {
+    let owners = members.select_owners(Role::Query, key, engine.options.replica_count);
+    let placement = Placement::new(engine, &owners, &[]);
+    if placement.is_owner { Vec::new() } else { placement.remote_owners }
+}
+
+/// Where a shard or file is, as seen from this node.
+pub(crate) struct Placement {
+    /// Only the reachable ones.
+    pub remote_owners: Vec<Address>,
+    /// Whether other nodes send their scans here.
+    pub is_owner: bool,
+    /// Whether this node should load it.
+    pub is_assignee: bool,
+}
+
+impl Placement {
+    fn new(engine: &Engine, owners: &[&Member], assignees: &[&Member]) -> Self {
+        let is_local = |member: &&Member| member.address == *engine.cluster.get_address();
+        let remote_owners = owners.iter().filter(|owner| owner.is_reachable && !is_local(owner));
+        Self {
+            remote_owners: remote_owners.map(|owner| owner.address.clone()).collect(),
+            is_owner: owners.iter().any(is_local),
+            is_assignee: assignees.iter().any(is_local),
+        }
+    }
+}
+
+/// Caches the placements of the shards of one table, for each shard count of its generations.
+#[derive(Default)]
+pub(crate) struct ShardOwners(ArcSwap<Vec<Arc<OwnerTable>>>);
+
+pub(crate) struct OwnerTable {
+    view_version: u64,
+    table_uuid: u128,
+    /// The query nodes in this node's zone.
+    node_count: usize,
+    pub placements: Vec<Placement>,
+}
+
+impl ShardOwners {
+    pub fn get(&self, engine: &Engine, table_uuid: u128, shard_count: usize) -> Arc<OwnerTable> {
+        let (members, tables) = (engine.cluster.get_view(), self.0.load());
+        let current_tables = tables
+            .iter()
+            .filter(|it| (it.view_version, it.table_uuid) == (members.version, table_uuid));
+        if let Some(table) = current_tables.clone().find(|it| it.placements.len() == shard_count) {
+            return table.clone();
+        }
+        let keys: Vec<_> =
+            (0..shard_count).map(|shard| compute_shard_key(table_uuid, shard)).collect();
+        let owners = members.assign_owners(Role::Query, &keys, engine.options.replica_count);
+        let assignees = members.assign_loaders(Role::Query, &keys, engine.options.replica_count);
+        let placements = (owners.iter().zip(&assignees))
+            .map(|(owners, assignees)| Placement::new(engine, owners, assignees))
+            .collect();
+        let mut nodes = members.rank_members(Role::Query, 0);
+        nodes.retain(|node| node.zone == *engine.cluster.get_zone());
+        let table = Arc::new(OwnerTable {
+            view_version: members.version,
+            table_uuid,
+            node_count: nodes.len(),
+            placements,
+        });
+        self.0.store(Arc::new(current_tables.cloned().chain([table.clone()]).collect()));
+        table
+    }
+}
+
+/// Work that any node can do for any subset of its items.
+pub(crate) trait Work: Sync {
+    type Item: Copy + PartialEq + Send + Sync;
+    type Output: Send;
+
+    fn run_locally(
+        &self,
+        items: Vec<Self::Item>,
+    ) -> impl Future<Output = Result<Self::Output>> + Send;
+
+    fn run_on_peer(
+        &self,
+        peer: &Address,
+        items: Vec<Self::Item>,
+    ) -> impl Future<Output = Result<Self::Output>> + Send;
+
+    /// As [`Self::run_on_peer`]. The peer may decline the items that it has not loaded yet, apart from
+    /// `required_items`. They are returned beside the output for the others.
+    fn offer_to_peer(
+        &self,
+        peer: &Address,
+        items: Vec<Self::Item>,
+        _required_items: Vec<Self::Item>,
+    ) -> impl Future<Output = Result<(Self::Output, Vec<Self::Item>)>> + Send {
+        self.run_on_peer(peer, items).map_ok(|output| (output, Vec::new()))
+    }
+}
+
+/// An item with the peers that own it.
+type OwnedItem<'a, W> = (<W as Work>::Item, &'a [Address]);
+
+type Outputs<W> = Result<Vec<<W as Work>::Output>>;
+
+/// The items that each chosen peer gets, and those that have no owner left.
+type Assignment<'a, W> = (Vec<(&'a Address, Vec<OwnedItem<'a, W>>)>, Vec<<W as Work>::Item>);
+
+fn assign_items<'a, W: Work>(
+    engine: &Engine,
+    items: Vec<OwnedItem<'a, W>>,
+    tried_peers: &[&'a Address],
+) -> Assignment<'a, W> {
+    let mut local_items = Vec::new();
+    let mut groups: Vec<(&Address, Vec<OwnedItem<'a, W>>)> = Vec::new();
+    let view = engine.cluster.get_view();
+    let (state, now) = (engine.peer_loads.lock_state(), Instant::now());
+    for (item, owners) in items {
+        // A peer that gets a request anyway is preferred, which keeps the fan-out small, unless it
+        // has more than twice as many calls in flight as the other owner.
+        let compute_cost = |peer: &&Address| {
+            let load = state.peers.get(*peer);
+            let is_penalized = load.is_some_and(|load| load.penalized_until > Some(now));
+            let is_new = groups.iter().all(|(chosen, _)| chosen != peer);
+            let call_count = load.map_or(0, |load| load.call_count);
+            let member = view.find_member(peer);
+            let is_degraded = member.is_some_and(|member| member.is_degraded);
+            let is_distant = member.is_some_and(|it| it.zone != *engine.cluster.get_zone());
+            let load_cost = if is_new { 2 * call_count + 3 } else { call_count };
+            (is_degraded, is_penalized, is_distant, load_cost)
+        };
+        let untried_owners = owners.iter().filter(|peer| !tried_peers.contains(peer));
+        let Some(peer) = untried_owners.min_by_key(compute_cost) else {
+            local_items.push(item);
+            continue;
+        };
+        match groups.iter_mut().find(|(chosen, _)| *chosen == peer) {
+            Some((_, group)) => group.push((item, owners)),
+            None => groups.push((peer, vec![(item, owners)])),
+        }
+    }
+    (groups, local_items)
+}
+
+/// Returns outputs that together cover each of `items` exactly once.
+pub(crate) async fn distribute_work<'a, W: Work>(
+    context: &'a Context<'a>,
+    work: &'a W,
+    items: Vec<OwnedItem<'a, W>>,
+) -> Outputs<W> {
+    if items.iter().all(|(_, owners)| owners.is_empty()) {
+        return Ok(vec![work.run_locally(list_items::<W>(&items)).await?]);
+    }
+    let (engine, waited) = (context.engine, context.get_fan_out_time());
+    let _permit = match context.priority {
+        Priority::Foreground => {
+            let permit = engine.admission.round_window.acquire_permit(waited.is_none()).await;
+            Some(permit.ok_or_else(|| engine.admission.create_peer_refusal())?)
+        }
+        Priority::Background => None,
+    };
+    // All rounds of a query share one `fallback_delay`.
+    let started_at = Instant::now();
+    let deadline =
+        started_at + engine.options.fallback_delay.saturating_sub(waited.unwrap_or_default());
+    let distribution = Distribution { context, work, deadline };
+    let outputs = distribution.call_owners(items, Vec::new(), Attempt::First).await;
+    context.add_fan_out_time(started_at.elapsed());
+    outputs
+}
+
+fn list_items<W: Work>(items: &[OwnedItem<'_, W>]) -> Vec<W::Item> {
+    items.iter().map(|(item, _)| *item).collect()
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Attempt {
+    First,
+    /// Never returns if an owner fails, or has not loaded one of its items.
+    WarmHedge,
+    Failover,
+}
+
+/// One call of [`distribute_work`].
+struct Distribution<'a, W> {
+    context: &'a Context<'a>,
+    work: &'a W,
+    /// When the query has waited `fallback_delay` for owners.
+    deadline: Instant,
+}
+
+impl<'a, W: Work> Distribution<'a, W> {
+    fn call_owners(
+        &self,
+        items: Vec<OwnedItem<'a, W>>,
+        tried_peers: Vec<&'a Address>,
+        attempt: Attempt,
+    ) -> BoxFuture<'_, Outputs<W>> {
+        let (groups, local_items) = assign_items::<W>(self.context.engine, items, &tried_peers);
+        let weight = if attempt == Attempt::First { 1.0 / groups.len() as f64 } else { 0.0 };
+        let call_owner = |(peer, group)| {
+            let tried_peers = tried_peers.iter().copied().chain([peer]).collect();
+            match attempt {
+                Attempt::WarmHedge => self.call_warm_owner(peer, group).left_future(),
+                _ => self.call_with_hedging(peer, group, tried_peers, weight).right_future(),
+            }
+        };
+        let calls = future::try_join_all(groups.into_iter().map(call_owner));
+        let run_local_items = async move {
+            if local_items.is_empty() {
+                Ok(None)
+            } else {
+                self.work.run_locally(local_items).await.map(Some)
+            }
+        };
+        // The requests are sent first, so that the peers work while this node does.
+        future::try_join(calls, run_local_items)
+            .map_ok(|(remote, local)| remote.into_iter().flatten().chain(local).collect())
+            .boxed()
+    }
+
+    async fn call_warm_owner(&self, peer: &Address, group: Vec<OwnedItem<'a, W>>) -> Outputs<W> {
+        let call = self.context.engine.peer_loads.start_call(peer);
+        match self.work.offer_to_peer(peer, list_items::<W>(&group), Vec::new()).await {
+            Ok((output, declined_items)) if declined_items.is_empty() => Ok(vec![output]),
+            _ => {
+                drop(call);
+                future::pending().await
+            }
+        }
+    }
+
+    /// `weight` is the call's share of its round. `tried_peers` includes `peer`.
+    async fn call_with_hedging(
+        &self,
+        peer: &'a Address,
+        group: Vec<OwnedItem<'a, W>>,
+        tried_peers: Vec<&'a Address>,
+        weight: f64,
+    ) -> Outputs<W> {
+        let Self { context, work, .. } = *self;
+        let (options, window) = (&context.engine.options, &context.engine.admission.round_window);
+        let is_foreground = context.priority == Priority::Foreground;
+        let lacks_replica = |(_, owners): &&OwnedItem<'a, W>| {
+            owners.iter().all(|owner| tried_peers.contains(&owner))
+        };
+        let required_items: Vec<_> =
+            group.iter().filter(lacks_replica).map(|(item, _)| *item).collect();
+        let has_replica = required_items.is_empty();
+        let call_next_owners =
+            |items, attempt| self.call_owners(items, tried_peers.clone(), attempt);
+
+        let call = context.engine.peer_loads.start_call(peer);
+        let mut primary = pin!(async {
+            let read_count = context.get_read_count();
+            let (output, declined_items) =
+                work.offer_to_peer(peer, list_items::<W>(&group), required_items).await?;
+            let latency = call.record_answer(context.priority);
+            if is_foreground {
+                window.record_call(latency, weight, context.get_read_count() > read_count);
+            }
+            if declined_items.is_empty() {
+                return Ok(vec![output]);
+            }
+            let declined_group = group.iter().filter(|(item, _)| declined_items.contains(item));
+            let mut outputs =
+                call_next_owners(declined_group.copied().collect(), Attempt::Failover).await?;
+            outputs.push(output);
+            Result::<_>::Ok(outputs)
+        });
+
+        let lateness = pin!(self.wait_until_late(&call, has_replica));
+        let mut outcome = match future::select(&mut primary, lateness).await {
+            Either::Left((result, _)) => Some(result),
+            Either::Right(_) => None,
+        };
+        if outcome.is_none() && is_foreground {
+            call.penalize_peer(options.peer_penalty);
+        }
+        if outcome.is_none() {
+            metrics::counter!("vlake_query_hedges_total").increment(1);
+        }
+        if outcome.is_none() && is_foreground && has_replica {
+            let hedge = call_next_owners(group.clone(), Attempt::WarmHedge);
+            let first = future::select(&mut primary, hedge).map(|first| first.factor_first().0);
+            let delay = options.fallback_delay / COLD_HEDGE_DIVISOR;
+            outcome = timeout_at(self.limit_wait(Instant::now(), delay), first).await.ok();
+        }
+        match outcome {
+            Some(Ok(outputs)) => Ok(outputs),
+            // Reading the store instead would add load to a cluster that has too much.
+            Some(Err(error)) if error.kind() == ErrorKind::Overloaded && !has_replica => Err(error),
+            Some(Err(error)) => {
+                tracing::debug!(%peer, %error, "owner failed");
+                metrics::counter!("vlake_query_failovers_total").increment(1);
+                call.penalize_peer(options.peer_penalty);
+                call_next_owners(group.clone(), Attempt::Failover).await
+            }
+            None => {
+                if is_foreground {
+                    // The answer may never be seen, and the window must shrink without it.
+                    window.record_call(call.started_at.elapsed(), weight, false);
+                    self.check_capacity(peer)?;
+                }
+                let failover = call_next_owners(group.clone(), Attempt::Failover);
+                match future::select(primary, failover).await {
+                    Either::Left((Ok(outputs), _)) => Ok(outputs),
+                    Either::Left((Err(_), failover)) => failover.await,
+                    // A replica that refuses or fails says nothing about the first owner, whose
+                    // answer may also never come. Any other error is about the snapshot, and is final.
+                    Either::Right((Err(error), primary))
+                        if has_replica
+                            && matches!(
+                                error.kind(),
+                                ErrorKind::Overloaded | ErrorKind::Unavailable
+                            ) =>
+                    {
+                        let outputs = timeout(options.fallback_delay, primary).await;
+                        outputs.ok().and_then(Result::ok).ok_or(error)
+                    }
+                    Either::Right((outputs, _)) => outputs,
+                }
+            }
+        }
+    }
+
+    fn get_hedge_delay(&self) -> Duration {
+        self.context.engine.peer_loads.lock_state().median_latency * HEDGE_LATENCY_FACTOR
+    }
+
+    /// The end of a wait of `delay` from `start`. Past the deadline, a call of the usual latency
+    /// still ends first, or one failed owner would make the search read every shard from the store.
+    fn limit_wait(&self, start: Instant, delay: Duration) -> Instant {
+        let options = &self.context.engine.options;
+        let min_delay = self.get_hedge_delay().min(options.fallback_delay / MIN_WAIT_DIVISOR);
+        self.deadline.min(start + delay).max(start + min_delay.max(options.min_hedge_delay))
+    }
+
+    /// Returns when the call's items should also go to their next owners.
+    async fn wait_until_late(&self, call: &Call<'_>, has_replica: bool) {
+        let fallback_delay = self.context.engine.options.fallback_delay;
+        if self.context.priority == Priority::Background {
+            for _ in 0..BACKGROUND_WAIT_FACTOR {
+                sleep(fallback_delay).await;
+                if !call.is_peer_answering(fallback_delay) {
+                    break;
+                }
+            }
+            return;
+        }
+        // The delay grows with the median, so calls that queue together are not hedged.
+        loop {
+            let delay = if has_replica { self.get_hedge_delay() } else { fallback_delay };
+            let due_at = self.limit_wait(call.started_at, delay);
+            if due_at <= Instant::now() {
+                return;
+            }
+            sleep_until(due_at).await;
+            // After a stall of this node, the answer may be in the socket already.
+            yield_now().await;
+        }
+    }
+
+    /// Refuses a search that has used up `fallback_delay` on an owner that is busy, not failed.
+    fn check_capacity(&self, peer: &Address) -> Result<()> {
+        let Engine { cluster, admission, .. } = &**self.context.engine;
+        let is_busy = self.deadline <= Instant::now()
+            && admission.round_window.is_overloaded()
+            && cluster.get_view().find_member(peer).is_none_or(|member| member.is_reachable);
+        if is_busy { Err(admission.create_peer_refusal()) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,191 @@
+//! Scripted owners, in simulated time.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use vlake_catalog::{Catalog, CatalogOptions};
+use vlake_cluster::{Cluster, ClusterOptions, LocalNetwork};
+use vlake_core::Environment;
+use vlake_storage::MemoryStore;
+
+use super::*;
+use crate::{QueryEngine, QueryOptions};
+
+const ROUND_COUNT: usize = 3;
+const PROPAGATION_TIME: Duration = Duration::from_millis(2);
+
+fn start_engine() -> QueryEngine {
+    let (environment, store) = (Environment::for_test(0), Arc::new(MemoryStore::new()));
+    let transport = LocalNetwork::new().create_transport(&environment, "coordinator");
+    let (roles, options) = ([Role::Ingest], ClusterOptions::default());
+    let cluster =
+        Cluster::new(environment.clone(), store.clone(), transport, "coordinator", &roles, options);
+    let catalog = Catalog::new(environment.clone(), store.clone(), None, CatalogOptions::default());
+    QueryEngine::start(environment, store, catalog, cluster, None, QueryOptions::default())
+}
+
+/// Two owners of every item, whose responses share one link.
+struct Owners {
+    addresses: [Address; 2],
+    transmission_time: Mutex<Duration>,
+    idle_at: Mutex<Instant>,
+    call_count: AtomicUsize,
+    store_read_count: AtomicUsize,
+}
+
+impl Owners {
+    fn new(transmission_time: Duration) -> Self {
+        Self {
+            addresses: ["first".into(), "second".into()],
+            transmission_time: Mutex::new(transmission_time),
+            idle_at: Mutex::new(Instant::now()),
+            call_count: AtomicUsize::new(0),
+            store_read_count: AtomicUsize::new(0),
+        }
+    }
+
+    async fn run_round(&self, context: &Context<'_>, work_time: Duration) -> Result<()> {
+        distribute_work(context, self, vec![(work_time, &self.addresses[..])]).await.map(drop)
+    }
+
+    async fn run_search(&self, engine: &Arc<Engine>) -> Result<()> {
+        engine.admission.check_capacity()?;
+        let context = Context::new(engine, Priority::Foreground);
+        for _ in 0..ROUND_COUNT {
+            self.run_round(&context, Duration::ZERO).await?;
+        }
+        Ok(())
+    }
+
+    /// Starts a search every `interval`. Returns the number of answers.
+    async fn run_searches(&self, engine: &Arc<Engine>, count: u32, interval: Duration) -> usize {
+        let search = async |index| {
+            sleep(interval * index).await;
+            let result = self.run_search(engine).await;
+            result.inspect_err(|error| assert_eq!(error.kind(), ErrorKind::Overloaded)).is_ok()
+        };
+        future::join_all((0..count).map(search)).await.into_iter().filter(|it| *it).count()
+    }
+
+    fn get_queue_delay(&self) -> Duration {
+        self.idle_at.lock().duration_since(Instant::now())
+    }
+
+    fn get_store_read_count(&self) -> usize {
+        self.store_read_count.load(Ordering::Relaxed)
+    }
+}
+
+impl Work for Owners {
+    /// The time that an owner works on it.
+    type Item = Duration;
+    type Output = ();
+
+    async fn run_locally(&self, _: Vec<Duration>) -> Result<()> {
+        self.store_read_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn run_on_peer(&self, _: &Address, items: Vec<Duration>) -> Result<()> {
+        self.call_count.fetch_add(1, Ordering::Relaxed);
+        sleep(items[0]).await;
+        let sent_at = {
+            let mut idle_at = self.idle_at.lock();
+            *idle_at = Instant::now().max(*idle_at) + *self.transmission_time.lock();
+            *idle_at
+        };
+        sleep_until(sent_at + PROPAGATION_TIME).await;
+        Ok(())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_keeps_the_link_busy_and_its_queue_short() {
+    let (query_engine, owners) = (start_engine(), Owners::new(Duration::from_millis(4)));
+    let engine = &query_engine.engine;
+    // The link carries 83 searches a second.
+    let searches = owners.run_searches(engine, 5000, Duration::from_millis(4));
+    let measure_queue_delay = async {
+        sleep(Duration::from_secs(5)).await;
+        let mut max_delay = Duration::ZERO;
+        for _ in 0..1000 {
+            sleep(Duration::from_millis(10)).await;
+            max_delay = max_delay.max(owners.get_queue_delay());
+        }
+        max_delay
+    };
+    let (answer_count, queue_delay) = future::join(searches, measure_queue_delay).await;
+    assert!(queue_delay < Duration::from_millis(60), "{queue_delay:?}");
+    assert!(answer_count > 1600, "{answer_count} answers");
+    assert_eq!(owners.get_store_read_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_below_the_capacity_is_neither_refused_nor_hedged() {
+    let (query_engine, owners) = (start_engine(), Owners::new(Duration::from_micros(500)));
+    let engine = &query_engine.engine;
+    let interval = Duration::from_millis(3);
+    owners.run_searches(engine, 200, interval).await;
+    owners.call_count.store(0, Ordering::Relaxed);
+    let (burst, steady) = (
+        owners.run_searches(engine, 80, Duration::ZERO),
+        owners.run_searches(engine, 300, interval),
+    );
+    assert_eq!(future::join(burst, steady).await, (80, 300));
+    let hedge_count = owners.call_count.load(Ordering::Relaxed) - 380 * ROUND_COUNT;
+    assert!(hedge_count < 10, "{hedge_count} hedges");
+}
+
+#[tokio::test(start_paused = true)]
+async fn sudden_overload_is_refused_without_a_store_read() {
+    let (query_engine, owners) = (start_engine(), Owners::new(Duration::from_micros(500)));
+    let engine = &query_engine.engine;
+    owners.run_searches(engine, 200, Duration::from_millis(3)).await;
+    // The 64 rounds of the idle window now take longer than `fallback_delay`.
+    *owners.transmission_time.lock() = Duration::from_millis(20);
+    let answer_count = owners.run_searches(engine, 5000, Duration::from_millis(4)).await;
+    assert!(answer_count > 200, "{answer_count} answers");
+    assert_eq!(owners.get_store_read_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_between_rounds_does_not_count_towards_the_fallback_delay() {
+    let (query_engine, owners) = (start_engine(), Owners::new(Duration::ZERO));
+    let engine = &query_engine.engine;
+    let context = Context::new(engine, Priority::Foreground);
+    owners.run_round(&context, Duration::ZERO).await.unwrap();
+    sleep(2 * engine.options.fallback_delay).await;
+    owners.run_round(&context, Duration::from_millis(100)).await.unwrap();
+    assert_eq!(owners.get_store_read_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_past_the_fallback_delay_waits_for_a_call_of_the_usual_latency() {
+    let (query_engine, owners) = (start_engine(), Owners::new(Duration::from_millis(35)));
+    let engine = &query_engine.engine;
+    owners.run_searches(engine, 60, Duration::from_millis(200)).await;
+    let context = Context::new(engine, Priority::Foreground);
+    context.add_fan_out_time(engine.options.fallback_delay);
+    owners.run_round(&context, Duration::ZERO).await.unwrap();
+    assert_eq!(owners.get_store_read_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn background_round_waits_only_for_an_owner_that_answers_other_calls() {
+    let (query_engine, owners) = (start_engine(), Owners::new(Duration::ZERO));
+    let engine = &query_engine.engine;
+    let (context, work_time) = (Context::new(engine, Priority::Background), Duration::from_secs(5));
+    let answer_other_calls = async {
+        for _ in 0..50 {
+            for address in &owners.addresses {
+                engine.peer_loads.start_call(address).record_answer(Priority::Foreground);
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    future::join(owners.run_round(&context, work_time), answer_other_calls).await.0.unwrap();
+    assert_eq!((owners.call_count.load(Ordering::Relaxed), owners.get_store_read_count()), (1, 0));
+
+    owners.run_round(&Context::new(engine, Priority::Background), work_time).await.unwrap();
+    assert_eq!(owners.get_store_read_count(), 1);
+}
