@@ -1,11 +1,13 @@
 //! Finds the smallest `search_effort` at which each class of queries keeps the recall promise.
+//!
+//! A calibration is bounded by its work and has no timeout, so it takes longer on a busy node and
+//! has the same result: one reference search for each query, and at most six cheaper ones.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, timeout};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use vlake_catalog::{Generation, Snapshot};
 use vlake_cluster::{Role, Service};
 use vlake_core::{Error, Neighbor, Priority, Result};
@@ -15,7 +17,7 @@ use crate::context::Context;
 use crate::engine::Engine;
 use crate::fan_out::CALL_TIMEOUT;
 use crate::hints::{Origin, call_while_reachable};
-use crate::index_search::{Answer, search_index};
+use crate::index_search::search_index;
 use crate::index_view::IndexView;
 use crate::table::TableState;
 
@@ -24,20 +26,16 @@ const CALIBRATE: Service<(Origin, Generation), f32> = Service::new("query.calibr
 /// Fewer live queries than this say too little about the recall of their class.
 pub(crate) const MIN_CLASS_SIZE: usize = 16;
 
-/// A larger table gets a multiple of `calibration_timeout`: its searches cost more, and its
-/// rebuild takes so long that the wait matters less.
-const VALUE_COUNT_PER_TIMEOUT: u64 = 1 << 30;
-const MAX_TIMEOUT_FACTOR: u64 = 6;
-
-/// The least CPU time that a search takes for each row that it scans.
-const MIN_NANOSECONDS_PER_ROW: u64 = 5;
+/// The searches in flight for each thread of the cluster's query nodes, and their limit. On a busy
+/// cluster each round of a search waits for the background threads of its slowest owner.
+const SEARCHES_PER_THREAD: usize = 2;
+const MAX_CONCURRENT_SEARCH_COUNT: usize = 128;
 
 /// Measures recall on one index, at background priority.
 pub(crate) struct Evaluator<'a> {
     context: Context<'a>,
     table: &'a Arc<TableState>,
     index: &'a Arc<IndexView>,
-    scanned_row_count: AtomicU64,
 }
 
 /// A query with its true neighbors.
@@ -71,15 +69,13 @@ impl<'a> Evaluator<'a> {
         index: &'a Arc<IndexView>,
     ) -> Self {
         let context = Context::new(engine, Priority::Background);
-        Self { context, table, index, scanned_row_count: AtomicU64::new(0) }
+        Self { context, table, index }
     }
 
-    /// Estimates the CPU time of the searches so far, on this node and on its peers. Returns `None`
-    /// if they read the store, whose cost is not CPU time.
-    pub fn estimate_cpu_time(&self) -> Option<Duration> {
-        let row_count = self.scanned_row_count.load(Ordering::Relaxed);
-        let scan_time = Duration::from_nanos(row_count * MIN_NANOSECONDS_PER_ROW);
-        (self.context.get_read_count() == 0).then(|| scan_time.max(self.context.get_cpu_time()))
+    /// The CPU time of the searches so far, on this node and on its peers. Returns `None` if they
+    /// read the store, whose cost is not CPU time.
+    pub fn get_cpu_time(&self) -> Option<Duration> {
+        (self.context.get_read_count() == 0).then(|| self.context.get_cpu_time())
     }
 
     pub async fn create_trial(&self, vector: Arc<[f32]>, is_stored_row: bool) -> Result<Trial> {
@@ -99,57 +95,16 @@ impl<'a> Evaluator<'a> {
         live_queries: Vec<Arc<[f32]>>,
         previous_effort: f32,
     ) -> Result<f32> {
-        let snapshot = &self.index.snapshot;
-        let value_count = snapshot.get_row_count() * snapshot.get_settings().dimension as u64;
-        let size_factor = (value_count / VALUE_COUNT_PER_TIMEOUT).clamp(1, MAX_TIMEOUT_FACTOR);
-        let duration = self.context.engine.options.calibration_timeout * size_factor as u32;
-        let mut effort = previous_effort;
-        match timeout(duration, self.run_trials(live_queries, duration / 4, &mut effort)).await {
-            Ok(result) => result?,
-            Err(_) => {
-                let table = snapshot.get_table_name();
-                tracing::warn!(table, ?duration, effort, "calibration timed out");
-            }
-        }
-        Ok(effort)
-    }
-
-    /// Leaves out the queries whose reference search has not begun within `class_duration`.
-    async fn create_trials(
-        &self,
-        vectors: Vec<Arc<[f32]>>,
-        is_stored_row: bool,
-        class_duration: Duration,
-    ) -> Result<Vec<Trial>> {
-        let started_at = Instant::now();
-        let create_in_time = |(index, vector)| async move {
-            if index >= MIN_CLASS_SIZE && started_at.elapsed() > class_duration {
-                return Ok(None);
-            }
-            self.create_trial(vector, is_stored_row).await.map(Some)
-        };
-        let trials = self.run_all(vectors.into_iter().enumerate().map(create_in_time).collect());
-        Ok(trials.await?.into_iter().flatten().collect())
-    }
-
-    /// Starts from `best_effort`, and keeps the best estimate there in case it is cancelled.
-    async fn run_trials(
-        &self,
-        live_queries: Vec<Arc<[f32]>>,
-        class_duration: Duration,
-        best_effort: &mut f32,
-    ) -> Result<()> {
         let model = self.index.load_model(&self.context).await?;
         let stored_rows = model.get_sample_queries().map(Arc::from).collect();
-        let stored_trials = self.create_trials(stored_rows, true, class_duration).await?;
-        let mut live_trials = self.create_trials(live_queries, false, class_duration).await?;
+        let stored_trials = self.create_trials(stored_rows, true).await?;
+        let mut live_trials = self.create_trials(live_queries, false).await?;
         let mut classes = split_classes(&mut live_trials, Trial::get_radius);
-        let min_effort = if classes.len() > 1 { 0.0 } else { *best_effort };
+        let min_effort = if classes.len() > 1 { 0.0 } else { previous_effort };
         classes.extend(Some(&stored_trials[..]).filter(|trials| !trials.is_empty()));
 
-        let mut calibration = Calibration::new(*best_effort);
+        let mut calibration = Calibration::new(previous_effort);
         while let Some(effort) = calibration.get_trial_effort().filter(|it| *it >= min_effort) {
-            *best_effort = best_effort.max(effort);
             let mut min_recall = 1.0f64;
             for class in &classes {
                 let recalls = class.iter().map(|trial| self.measure_recall(trial, effort));
@@ -158,22 +113,46 @@ impl<'a> Evaluator<'a> {
             }
             calibration.record(min_recall);
         }
-        *best_effort = calibration.finish();
-        Ok(())
+        Ok(calibration.finish())
     }
 
+    /// Leaves out the queries that would begin after `max_calibration_read_count` reads of the store.
+    async fn create_trials(
+        &self,
+        vectors: Vec<Arc<[f32]>>,
+        is_stored_row: bool,
+    ) -> Result<Vec<Trial>> {
+        let max_read_count =
+            self.context.get_read_count() + self.context.engine.options.max_calibration_read_count;
+        let create_within_budget = |(index, vector)| async move {
+            if index >= MIN_CLASS_SIZE && self.context.get_read_count() > max_read_count {
+                return Ok(None);
+            }
+            self.create_trial(vector, is_stored_row).await.map(Some)
+        };
+        let trials = vectors.into_iter().enumerate().map(create_within_budget).collect();
+        Ok(self.run_all(trials).await?.into_iter().flatten().collect())
+    }
+
+    /// Returns the results in the order of `searches`. A slow one does not delay the start of others.
     async fn run_all<T>(&self, searches: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
-        let thread_count = self.context.engine.environment.get_compute().get_thread_count();
-        stream::iter(searches).buffered(2 * thread_count).try_collect().await
+        let engine = self.context.engine;
+        let node_count = engine.cluster.get_view().rank_members(Role::Query, 0).len().max(1);
+        let thread_count = node_count * engine.environment.get_compute().get_thread_count();
+        let concurrency = MAX_CONCURRENT_SEARCH_COUNT.min(SEARCHES_PER_THREAD * thread_count);
+        let mut indexed_searches = Vec::new();
+        for (index, search) in searches.into_iter().enumerate() {
+            indexed_searches.push(search.map_ok(move |result| (index, result)));
+        }
+        let results = stream::iter(indexed_searches).buffer_unordered(concurrency);
+        Ok(results.try_collect::<BTreeMap<_, _>>().await?.into_values().collect())
     }
 
     async fn search(&self, trial: &Trial, effort: f32) -> Result<Vec<Neighbor>> {
         let skipped_count = usize::from(trial.is_stored_row);
         let k = PROMISED_K + skipped_count;
         let answer = search_index(&self.context, self.table, self.index, &trial.vector, k, effort);
-        let Answer { neighbors, scanned_row_count, .. } = answer.await?;
-        self.scanned_row_count.fetch_add(scanned_row_count, Ordering::Relaxed);
-        Ok(neighbors.into_iter().take(k).skip(skipped_count).collect())
+        Ok(answer.await?.neighbors.into_iter().take(k).skip(skipped_count).collect())
     }
 }
 

@@ -54,17 +54,20 @@ impl<'a> Context<'a> {
             self.engine.admission.record_pool_job();
             return compute.run(self.priority, job).await;
         }
-        // A saturated node has no idle core, and a job that an idle thread has begun cannot move.
-        let job = compute.add_timer(job);
-        let (output, cpu_time) = match self.engine.admission.has_backlog() {
+        let (job, has_backlog) = (compute.add_timer(job), self.engine.admission.has_backlog());
+        let (output, cpu_time) = match self.engine.backlog_history.record_observation(has_backlog) {
             true => compute.run(Priority::Background, job).await,
             false => compute.run_when_idle(job).await,
         };
-        self.cpu_nanos.fetch_add(cpu_time.as_nanos() as u64, Ordering::Relaxed);
+        self.add_cpu_time(cpu_time);
         output
     }
 
-    /// The CPU time of a background context's pool jobs on this node. Peers' work is not included.
+    pub fn add_cpu_time(&self, cpu_time: Duration) {
+        self.cpu_nanos.fetch_add(cpu_time.as_nanos() as u64, Ordering::Relaxed);
+    }
+
+    /// The CPU time of a background context's pool jobs, on this node and on its peers.
     pub fn get_cpu_time(&self) -> Duration {
         Duration::from_nanos(self.cpu_nanos.load(Ordering::Relaxed))
     }

@@ -17,6 +17,7 @@ use vlake_core::{Environment, ErrorKind, FileId, MemoryBudget, Result};
 use vlake_storage::{DiskCache, Store};
 
 use crate::admission::Admission;
+use crate::backlog_history::BacklogHistory;
 use crate::hints::Change;
 use crate::index_view::ModelSlot;
 use crate::loader::Loader;
@@ -54,6 +55,7 @@ impl QueryEngine {
     ) -> Self {
         let local = cluster.get_view().find_member(cluster.get_address()).cloned();
         let memory = options.split_memory();
+        let thread_count = environment.get_compute().get_thread_count();
         let engine = Arc::new(Engine {
             is_query_node: local.is_some_and(|member| member.roles.contains(&Role::Query)),
             loader: Loader::new(store, disk_cache, &options),
@@ -66,10 +68,11 @@ impl QueryEngine {
             overlay_budget: MemoryBudget::new(memory.max_overlay_bytes),
             warm_up_budget: MemoryBudget::new(memory.warm_up_buffer_bytes),
             read_budget: ReadBudget::new(memory.read_buffer_bytes),
-            planner: Planner::default(),
+            planner: Planner::new(options.max_load_bytes_per_thread * thread_count),
             pacer: ReadPacer::new(),
             peer_loads: PeerLoads::default(),
-            admission: Admission::new(&options, environment.get_compute().get_thread_count()),
+            admission: Admission::new(&options, thread_count),
+            backlog_history: BacklogHistory::default(),
             sampler: Sampler::default(),
             shutdown: CancellationToken::new(),
             environment,
@@ -192,6 +195,7 @@ pub(crate) struct Engine {
     pub pacer: ReadPacer,
     pub peer_loads: PeerLoads,
     pub admission: Admission,
+    pub backlog_history: BacklogHistory,
     pub sampler: Sampler,
     shutdown: CancellationToken,
 }
@@ -262,9 +266,7 @@ impl Engine {
     }
 
     async fn run_pacer(self: Arc<Self>) {
-        let thread_count = self.environment.get_compute().get_thread_count();
-        let is_busy = || self.admission.has_backlog() && !self.planner.is_current_index_loading();
-        self.pacer.run_sampling(&**self.loader.get_store(), thread_count, is_busy).await;
+        self.pacer.run_sampling(&**self.loader.get_store()).await;
     }
 
     async fn run_table_discovery(self: Arc<Self>) {

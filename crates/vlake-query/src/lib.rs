@@ -11,6 +11,7 @@
 //! indexers send hints before they commit (`hints`).
 
 mod admission;
+mod backlog_history;
 mod calibration;
 mod cold_scan;
 mod context;

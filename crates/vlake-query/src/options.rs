@@ -16,6 +16,9 @@ pub struct QueryOptions {
     pub max_inline_value_count: u64,
     /// The size of one read while a run is loaded, if the memory allows it.
     pub read_size_bytes: u64,
+    /// The most bytes of base runs that a node loads at once, for each of its threads. A read takes
+    /// CPU time and page faults at the priority of searches. See journal/busy-rebuild.md.
+    pub max_load_bytes_per_thread: usize,
     /// How long a superseded snapshot keeps its cached objects after its last query.
     pub release_delay: Duration,
     /// With at least this many queries in flight, their calls to a peer wait for each other.
@@ -33,8 +36,8 @@ pub struct QueryOptions {
     /// Under overload, new queries are refused while work waits longer than this for a thread.
     pub max_queue_delay: Duration,
     pub max_concurrent_query_count: usize,
-    /// Bounds the calibration of a small table, for which a generation's publication waits.
-    pub calibration_timeout: Duration,
+    /// A calibration adds no further query to a class once its searches have read the store this often.
+    pub max_calibration_read_count: u64,
     /// The share of the node's cores that the recall monitor may use. Zero disables the monitor.
     pub monitor_cpu_share: f64,
     /// The shortest interval between two samples of the recall monitor.
@@ -52,6 +55,7 @@ impl Default for QueryOptions {
             max_cached_file_count: 1 << 16,
             max_inline_value_count: 1 << 28,
             read_size_bytes: 8 << 20,
+            max_load_bytes_per_thread: 16 << 20,
             release_delay: Duration::from_secs(3),
             min_batched_query_count: 8,
             min_hedge_delay: Duration::from_millis(10),
@@ -61,7 +65,7 @@ impl Default for QueryOptions {
             table_discovery_interval: Duration::from_secs(10),
             max_queue_delay: Duration::from_millis(25),
             max_concurrent_query_count: 16_384,
-            calibration_timeout: Duration::from_secs(8),
+            max_calibration_read_count: 4096,
             monitor_cpu_share: 0.01,
             monitor_interval: Duration::from_millis(20),
             monitor_window_size: 256,
@@ -78,7 +82,7 @@ impl QueryOptions {
             max_inline_value_count: 1 << 18,
             read_size_bytes: 64 << 10,
             release_delay: Duration::from_secs(1),
-            calibration_timeout: Duration::from_secs(2),
+            max_calibration_read_count: 64,
             monitor_window_size: 64,
             ..self
         }

@@ -3,9 +3,6 @@
 //! Freshness probes and commits wait in the same queues as those reads. So while reads are in
 //! flight, the pacer times a request like a probe. A late one halves the number of concurrent reads,
 //! and a prompt one adds a read. Nodes that load at the same time thereby share the bandwidth.
-//!
-//! Queries that wait for a thread also halve the reads, but only down to one for each thread. That is
-//! less than a tenth of the CPU, and without it a saturated node would never load the next generation.
 
 use std::time::Duration;
 
@@ -88,12 +85,7 @@ impl ReadPacer {
         }
     }
 
-    pub async fn run_sampling(
-        &self,
-        store: &dyn Store,
-        thread_count: usize,
-        is_node_busy: impl Fn() -> bool,
-    ) {
+    pub async fn run_sampling(&self, store: &dyn Store) {
         let mut idle_latency = MAX_QUEUE_DELAY;
         loop {
             self.first_read.notified().await;
@@ -106,10 +98,8 @@ impl ReadPacer {
                 if let Ok(Ok(_)) = response {
                     idle_latency = idle_latency.min(started_at.elapsed());
                 }
-                let is_busy = is_node_busy();
                 self.adjust_read_limit(|limit| match response {
                     Err(_late) => limit / 2,
-                    Ok(_) if is_busy && limit >= thread_count => thread_count.max(limit / 2),
                     Ok(_) => MAX_READ_LIMIT.min(limit + 1),
                 });
                 sleep(SAMPLE_INTERVAL).await;
@@ -127,7 +117,6 @@ impl ReadPacer {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
     use std::sync::Arc;
 
     use futures::FutureExt;
@@ -135,8 +124,6 @@ mod tests {
     use vlake_storage::{Fault, InstrumentedStore, MemoryStore};
 
     use super::*;
-
-    const THREAD_COUNT: usize = 2;
 
     /// Returns the permits that are free now.
     fn acquire_all(pacer: &ReadPacer, is_optional: bool) -> Vec<ReadPermit<'_>> {
@@ -146,7 +133,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_a_slow_store_stops_optional_reads() {
         let store = InstrumentedStore::new(Arc::new(MemoryStore::new()), Environment::for_test(0));
-        let (pacer, is_busy) = (ReadPacer::new(), Cell::new(false));
+        let pacer = ReadPacer::new();
         let count_permits_after_loading = async || {
             let permit = pacer.acquire_permit(false).await;
             sleep(20 * SAMPLE_INTERVAL).await;
@@ -160,12 +147,10 @@ mod tests {
             assert_eq!(count_permits_after_loading().await, [1, 0]);
             store.set_fault_hook(|_| None);
             assert_eq!(count_permits_after_loading().await, [MAX_READ_LIMIT; 2]);
-            is_busy.set(true);
-            assert_eq!(count_permits_after_loading().await, [THREAD_COUNT; 2]);
         };
         tokio::select! {
             biased;
-            () = pacer.run_sampling(&store, THREAD_COUNT, || is_busy.get()) => {}
+            () = pacer.run_sampling(&store) => {}
             () = change_latency => {}
         }
     }

@@ -148,7 +148,7 @@ pub(crate) async fn run_monitor(engine: Arc<Engine>) {
         let (evaluator, started_at) = (Evaluator::new(&engine, &table, &index), Instant::now());
         let sample = measure_query(&evaluator, &index, vector).await;
         // On a busy node the elapsed time is mostly a wait for a core, which must not slow the monitor.
-        let cost = evaluator.estimate_cpu_time().unwrap_or_else(|| started_at.elapsed());
+        let cost = evaluator.get_cpu_time().unwrap_or_else(|| started_at.elapsed());
         let result = match sample {
             Ok(sample) => record_sample(&engine, &table, &index.snapshot, sample).await,
             Err(error) => Err(error),

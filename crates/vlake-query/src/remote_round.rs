@@ -1,6 +1,7 @@
 //! Splits a search round among the owners of its shards, and serves other coordinators' rounds.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use crate::index_search::scan_round;
 use crate::index_view::IndexView;
 use crate::table::TableState;
 
-const SCAN_ROUND: Service<RoundRequest, Reply<RoundOutput>> = Service::new("query.scan_round.v3");
+const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.scan_round.v4");
 
 /// What every request to an owner names. The owner answers for exactly this snapshot.
 #[derive(Clone, Serialize, Deserialize)]
@@ -57,6 +58,9 @@ struct RoundRequest {
 
 /// With the shards that the owner has declined.
 type RoundOutput = (RoundResult, Vec<ShardId>);
+
+/// With the CPU time of a background round.
+type RoundReply = (Reply<RoundOutput>, Duration);
 
 pub(crate) async fn distribute_round(
     context: &Context<'_>,
@@ -128,9 +132,10 @@ impl Work for RoundWork<'_> {
             round: self.create_round(&shards),
         };
         let engine = self.context.engine;
-        let reply =
+        let (reply, cpu_time) =
             engine.cluster.call_with_delivery(peer, &SCAN_ROUND, &request, self.delivery).await?;
         self.context.count_reads(reply.read_count);
+        self.context.add_cpu_time(cpu_time);
         Ok(reply.output)
     }
 }
@@ -139,9 +144,12 @@ pub(crate) fn register_service(engine: &Arc<Engine>) {
     engine.register_handler(&SCAN_ROUND, serve_round);
 }
 
-async fn serve_round(engine: Arc<Engine>, request: RoundRequest) -> Result<Reply<RoundOutput>> {
+async fn serve_round(engine: Arc<Engine>, request: RoundRequest) -> Result<RoundReply> {
     let RoundRequest { header, pending_model, is_background, required_shards, mut round } = request;
-    engine.admission.admit_peer_request()?;
+    // A background round delays no search, and a publication may wait for it.
+    if !is_background {
+        engine.admission.admit_peer_request()?;
+    }
     let table = engine.open_table(&header.table).await?;
     let index = match pending_model {
         None => table.load_view(&engine, header.snapshot).await?.index.clone(),
@@ -170,5 +178,6 @@ async fn serve_round(engine: Arc<Engine>, request: RoundRequest) -> Result<Reply
     let result =
         scan.await.inspect_err(|error| table.report_index_error(&engine, &index, error))?;
     metrics::counter!("vlake_query_peer_scans_total").increment(1);
-    Ok(Reply { output: (result, declined_shards), read_count: context.get_read_count() })
+    let reply = Reply { output: (result, declined_shards), read_count: context.get_read_count() };
+    Ok((reply, context.get_cpu_time()))
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::time::Instant;
 use vlake_catalog::{BuildOutput, Operation};
 use vlake_core::Result;
 use vlake_index::Model;
@@ -32,9 +33,13 @@ impl Rebuild {
         let timeout = options.base_warm_timeout + load_time.min(options.stall_timeout / 2);
         let warm = context
             .notify_observer(timeout, |observer| observer.observe_generation(&head, &generation));
-        if let Some(search_effort) = warm.await.flatten() {
-            output.search_effort = search_effort;
-        }
+        let started_at = Instant::now();
+        let measured_effort = warm.await.flatten();
+        let (table, elapsed) = (context.table.get_name(), started_at.elapsed());
+        tracing::info!(table, ?elapsed, measured_effort, "loading and calibration ended");
+        // Without a measurement the effort stays, because the recall monitor may have raised it.
+        let current_effort = context.get_head()?.get_generation().map(|it| it.search_effort);
+        output.search_effort = measured_effort.or(current_effort).unwrap_or(output.search_effort);
         self.catch_up_locally(model, &mut output, Owners::Warm).await?;
         context.commit(Operation::PublishGeneration { build_id: self.build.id, output }).await
     }

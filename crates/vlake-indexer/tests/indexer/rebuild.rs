@@ -196,6 +196,22 @@ async fn publication_takes_the_calibration_and_the_files_that_arrived_meanwhile(
 }
 
 #[tokio::test(start_paused = true)]
+async fn publication_without_a_calibration_keeps_the_search_effort() {
+    let mut harness = Harness::new(8).await;
+    harness.append(1000).await;
+    let observer = Some(Arc::new(SlowObserver) as _);
+    let node = harness.start_observed_node(create_manual_options(), observer.clone()).await;
+    harness.wait_for_generation(1).await;
+    node.kill();
+    let options =
+        IndexerOptions { base_warm_timeout: Duration::from_secs(1), ..create_manual_options() };
+    let _node = harness.start_observed_node(options, observer).await;
+    harness.request_rebuild().await;
+    harness.wait_for_generation(2).await;
+    assert_eq!(harness.get_generation().search_effort, 2.5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn lone_node_spills_to_the_store_only_if_memory_is_short() {
     for (memory_bytes, is_spill_expected) in [(1 << 30, false), (64 << 20, true)] {
         let mut harness = Harness::new(9).await;

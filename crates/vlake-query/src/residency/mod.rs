@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashSet;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use vlake_core::{Priority, Result};
+use vlake_core::{MemoryBudget, Priority, Result};
 use vlake_index::{ScanSection, SegmentInfo};
 
 use self::plan::{Demand, Level, get_slot_id, plan_loads, reset_resolved_shards};
@@ -31,17 +31,27 @@ pub(crate) enum Need {
 }
 
 /// Requests for a plan are numbered, so that a caller can wait for one that began after its own.
-#[derive(Default)]
 pub(crate) struct Planner {
     requested: watch::Sender<u64>,
     /// By [`Need`].
     completed: [watch::Sender<u64>; 2],
     /// Until all tables are open, the disk cache may hold objects that no view refers to yet.
     knows_all_tables: AtomicBool,
-    is_current_index_loading: AtomicBool,
+    /// Bounds the bytes that are being read or verified.
+    load_budget: MemoryBudget,
 }
 
 impl Planner {
+    pub fn new(max_load_bytes: usize) -> Self {
+        let (requested, completed, knows_all_tables) = Default::default();
+        Self {
+            requested,
+            completed,
+            knows_all_tables,
+            load_budget: MemoryBudget::new(max_load_bytes),
+        }
+    }
+
     pub fn request_plan(&self) {
         self.requested.send_modify(|number| *number += 1);
     }
@@ -52,11 +62,6 @@ impl Planner {
         let requested = *self.requested.borrow();
         let mut completions = self.completed[need as usize].subscribe();
         drop(completions.wait_for(|completed| *completed >= requested).await);
-    }
-
-    /// Such loads add capacity, so they do not yield to a backlog of queries.
-    pub fn is_current_index_loading(&self) -> bool {
-        self.is_current_index_loading.load(Ordering::Relaxed)
     }
 
     pub fn record_table_listing(&self, is_complete: bool) {
@@ -89,8 +94,6 @@ pub(crate) async fn run_planner(engine: Arc<Engine>) {
             }
         }
         loads.retain(|(demand, _)| Some(demand.need) == first_need);
-        let is_current = loads.iter().any(|(demand, _)| !demand.index.is_pending);
-        engine.planner.is_current_index_loading.store(is_current, Ordering::Relaxed);
         // A member that joins takes shards away, perhaps while they are being loaded.
         abort_handles.retain(|(slot_id, handle)| {
             let is_planned = loads.iter().any(|(it, _)| get_slot_id(it.get_slot()) == *slot_id);
@@ -164,6 +167,7 @@ async fn load_level(context: &Context<'_>, demand: &Demand, level: Level) -> Res
         let key = &shard.key;
         loads.push(async move {
             let size_bytes = infos.iter().map(get_size).sum::<u64>() as usize;
+            let _load_reservation = engine.planner.load_budget.reserve(size_bytes).await;
             let _permit = engine.pacer.acquire_permit(demand.need == Need::Optional).await;
             // The read and the copy of its sections.
             let _reservation = engine.warm_up_budget.reserve(2 * size_bytes).await;

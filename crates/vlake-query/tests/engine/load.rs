@@ -1,28 +1,34 @@
-//! The recall monitor, calibration and admission control.
+//! The recall monitor, calibration, the limit on loads, and admission control.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vlake_api::SearchRequest;
-use vlake_catalog::Operation;
+use vlake_catalog::{Operation, Snapshot};
 use vlake_cluster::Role;
 use vlake_core::ErrorKind;
 use vlake_node::NodeOptions;
-use vlake_query::QueryOptions;
-use vlake_storage::LatencyProfile;
+use vlake_storage::{Fault, LatencyProfile, RequestKind};
 
-use crate::harness::{K, TABLE, TestCluster};
+use crate::harness::{K, TABLE, TestCluster, TestNode, measure_index_bytes};
 
 const BAD_EFFORT: f32 = 0.01;
 
-#[tokio::test(start_paused = true)]
-async fn monitor_repairs_a_bad_calibration() {
-    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+async fn commit_bad_effort(cluster: &TestCluster) -> Snapshot {
     let head = cluster.get_head().await;
     let generation = head.get_generation().unwrap().number;
     let operation = Operation::SetSearchEffort { generation, search_effort: BAD_EFFORT };
     cluster.writer.open_table().await.commit(&head, operation).await.unwrap();
+    cluster.get_head().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn monitor_repairs_a_bad_calibration() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let generation = commit_bad_effort(&cluster).await.get_generation().unwrap().number;
     let node = cluster
         .start_node("query", Role::Query, |options| {
             options.query.monitor_cpu_share = 0.02;
@@ -51,23 +57,72 @@ async fn pending_generation_is_calibrated_on_its_owners() {
     let error = engine.calibrate_generation(&head, &generation).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Unavailable);
 
-    let memory_bytes = crate::harness::measure_index_bytes(&head) as usize * 4 / 3;
+    let memory_bytes = measure_index_bytes(&head) as usize * 4 / 3;
     let nodes = cluster.start_query_nodes(6, memory_bytes).await;
     assert!(engine.calibrate_generation(&head, &generation).await.unwrap() > BAD_EFFORT);
     cluster.rebuild_index().await;
     assert!(cluster.compute_recall(&cluster.search_all(&nodes[0]).await) >= 0.95);
 }
 
+/// Returns the effort that a calibration of the current generation finds.
+async fn calibrate(cluster: &TestCluster, indexer: &TestNode) -> f32 {
+    let head = cluster.get_head().await;
+    let engine = indexer.node.get_query_engine();
+    engine.calibrate_generation(&head, head.get_generation().unwrap()).await.unwrap()
+}
+
 #[tokio::test(start_paused = true)]
-async fn calibration_of_an_index_that_does_not_fit_in_memory_ends_at_its_timeout() {
+async fn calibration_has_the_same_result_on_a_slow_cluster() {
     let (mut cluster, indexer) = TestCluster::create_indexed().await;
-    let nodes = cluster.start_query_nodes(1, 64 << 10).await;
-    nodes[0].store.set_latency(Some(LatencyProfile::S3));
-    let (head, started_at) = (cluster.get_head().await, Instant::now());
-    let generation = head.get_generation().unwrap();
-    let effort = indexer.node.get_query_engine().calibrate_generation(&head, generation).await;
-    assert_eq!(effort.unwrap(), generation.search_effort);
-    assert_eq!(started_at.elapsed(), QueryOptions::default().calibration_timeout);
+    let head = commit_bad_effort(&cluster).await;
+    let _nodes = cluster.start_query_nodes(6, measure_index_bytes(&head) as usize * 4 / 3).await;
+    let expected = calibrate(&cluster, &indexer).await;
+    assert!(expected > BAD_EFFORT);
+
+    cluster.network.set_link_hook(|_, _| Some(Duration::from_millis(150)));
+    let started_at = Instant::now();
+    assert_eq!(calibrate(&cluster, &indexer).await, expected);
+    assert!(started_at.elapsed() > Duration::from_secs(10), "{:?}", started_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn calibration_that_reads_the_store_uses_fewer_queries() {
+    let mut read_counts = Vec::new();
+    for max_read_count in [u64::from(u32::MAX), 100] {
+        let (mut cluster, indexer) = TestCluster::create_indexed().await;
+        commit_bad_effort(&cluster).await;
+        let configure = |options: &mut NodeOptions| {
+            options.query.memory_bytes = 64 << 10;
+            options.query.max_calibration_read_count = max_read_count;
+        };
+        let node = cluster.start_node("query", Role::Query, configure).await;
+        assert!(calibrate(&cluster, &indexer).await > BAD_EFFORT);
+        read_counts.push(node.store.get_totals(RequestKind::Get).request_count);
+    }
+    assert!(8 * read_counts[1] < read_counts[0], "{read_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn loads_in_flight_are_limited_by_their_size() {
+    const MAX_LOAD_BYTES: usize = 32 << 10;
+    const READ_TIME: Duration = Duration::from_secs(1);
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let configure = |options: &mut NodeOptions| {
+        options.query.max_load_bytes_per_thread = MAX_LOAD_BYTES;
+    };
+    let node = cluster.start_node("query", Role::Query, configure).await;
+    let read_times = Arc::new(Mutex::new(Vec::new()));
+    let recorded_times = read_times.clone();
+    node.store.set_fault_hook(move |request| {
+        let is_base_read = request.kind == RequestKind::Get && request.path.ends_with(".base");
+        recorded_times.lock().extend(is_base_read.then(Instant::now));
+        is_base_read.then(|| Fault::PauseBefore(Box::pin(sleep(READ_TIME))))
+    });
+    let min_read_count =
+        measure_index_bytes(&cluster.rebuild_index().await) as usize / MAX_LOAD_BYTES;
+    let read_times = read_times.lock();
+    let duration = *read_times.last().unwrap() - read_times[0];
+    assert!(duration >= READ_TIME * min_read_count as u32, "{duration:?}, {min_read_count}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -107,7 +162,7 @@ async fn overload_link(
         |options: &mut NodeOptions| options.query.max_concurrent_query_count = 10_000;
     let coordinator = &cluster.start_node("coordinator", Role::Ingest, remove_limit).await;
     // All messages to and from the coordinator share one link.
-    let idle_at = parking_lot::Mutex::new(Instant::now());
+    let idle_at = Mutex::new(Instant::now());
     cluster.network.set_link_hook(move |source, destination| {
         if source != "coordinator" && destination != "coordinator" {
             return Some(Duration::ZERO);
