@@ -30,7 +30,8 @@ mod tests {
     fn node_is_saturated_between_frequent_backlogs_only() {
         let history = BacklogHistory::default();
         let count_saturated_jobs = |backlog_interval: usize| {
-            let record = |index: &usize| history.record_observation(index % backlog_interval == 0);
+            let record =
+                |index: &usize| history.record_observation(index.is_multiple_of(backlog_interval));
             (0..100).filter(record).count();
             (100..200).filter(record).count()
         };

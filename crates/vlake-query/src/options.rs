@@ -65,7 +65,7 @@ impl Default for QueryOptions {
             table_discovery_interval: Duration::from_secs(10),
             max_queue_delay: Duration::from_millis(25),
             max_concurrent_query_count: 16_384,
-            max_calibration_read_count: 4096,
+            max_calibration_read_count: 1024,
             monitor_cpu_share: 0.01,
             monitor_interval: Duration::from_millis(20),
             monitor_window_size: 256,
