@@ -61,3 +61,36 @@ had to be run again. That was before steps 2 to 4, and [its cause](commit-forwar
 
 With all four steps, 67 nodes and 36M rows at 10,000 searches/s: appends p50 166 ms and at most 250 ms; with rebuilds back to
 back, p50 317 ms and at most 5.5 s, and none failed.
+
+## What a search does while it waits
+
+A trace of each search on one core, with S3 latency and the live writes, split its latency into three parts:
+
+| Load | Start queue, p50 / p99 ms | Probe | After the probe | Searches repeated |
+| --- | --- | --- | --- | --- |
+| 76% | 0 / 20 | 16 / 47 | 0 / 0.5 | 5.0% |
+| 94% | 6 / 104 | 17 / 57 | 0 / 0.6 | 5.4% |
+
+**Wrong guess:** that the repeats after a delete or a delta set the tail. They cost about 4% of the CPU. On a busy node the tail was the
+queue, and the probe was added to it, because a search requested its probe only when its turn had come. Any probe that starts after
+the arrival is valid, so it is now requested at the arrival. A search that has queued for longer than its probe needs no speculation.
+
+2M x 64 on two saturated cores, old and new alternately, three runs of 12 s at each rate. Recall was 0.967 to 0.991.
+
+| Offered a second | p50 ms, before; after | p99 ms, before | After | Answered a second, before; after |
+| --- | --- | --- | --- | --- |
+| 7,000 | 39; 25 | 142, 105, 112 | 130, 83, 126 | 5,495 to 5,867; 5,911 to 6,245 |
+| 8,500 | 40; 26 | 140, 150, 130 | 113, 92, 78 | 5,980 to 6,312; 5,133 to 5,932 |
+| 14,000 | 41; 26 | 97, 104, 92 | 72, 62, 118 | 5,131 to 5,562; 3,866 to 5,966 |
+
+The rate did not change beyond its noise. In runs this short, the p99 includes the first backlog, which may reach 150 ms.
+
+The same commit starts a repeat when the head moves, not when the probe ends. That saves the shorter of the two, 20 ms in
+`search_that_a_delete_outdates_is_repeated_while_the_probe_is_in_flight`. It matters with fan-out, and was not timed there by itself.
+
+| Option that was not built | Reason |
+| --- | --- |
+| Keep an answer across a delete that hits none of its rows | The stop rule sees every tombstone that it meets, so the result would differ from a pinned repeat |
+| Send the entry before its put, and search the tentative snapshot | It gains only if an entry is visible early in its put, as the injected latency has it. If it appears late, the probes prove the old snapshot and the work is lost |
+| Answer from the snapshot that the probe proved, although the head has moved since | It saves only the searches that meet an announcement in a probe's return trip, and conflicts with the early repeat |
+| Probe entry N+2 during the pause for N+1 | The slowest searches are the repeated ones, whose probe is already hidden |
