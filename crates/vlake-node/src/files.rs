@@ -15,6 +15,8 @@ use vlake_core::{Error, FileId, Priority, Result};
 use crate::{Node, explain_expiry, resolve_limit};
 
 pub(crate) const READ_CONCURRENCY: usize = 4;
+/// Each sampled file's record may be in another chunk of the checkpoint.
+const RECORD_READ_CONCURRENCY: usize = 32;
 const READ_BATCH_SIZE_BYTES: usize = 1 << 20;
 /// A page of files ends early once it lists this many deleted rows.
 const MAX_PAGE_DELETED_ROW_COUNT: usize = 500_000;
@@ -142,7 +144,7 @@ impl Node {
         let file_ids =
             rand::seq::index::sample(&mut rng, file_count, file_count.min(SAMPLED_FILE_COUNT));
         let files = stream::iter(file_ids).map(|file_id| snapshot.get_file(file_id as FileId));
-        let files: Vec<DataFile> = files.buffered(READ_CONCURRENCY).try_collect().await?;
+        let files: Vec<DataFile> = files.buffered(RECORD_READ_CONCURRENCY).try_collect().await?;
         let positions = std::iter::from_fn(|| {
             let file = files.choose_weighted(&mut rng, |file| u64::from(file.row_count)).ok()?;
             Some((file.clone(), rng.random_range(0..file.row_count)))

@@ -132,6 +132,9 @@ impl DelayProbe {
 pub(crate) struct Admission {
     max_queue_delay: Duration,
     max_concurrent_query_count: usize,
+    max_scanned_value_count: u64,
+    /// The vector components of the long scans in flight.
+    scanned_value_count: AtomicU64,
     runtime_probe: DelayProbe,
     pool_probe: DelayProbe,
     read_probe: DelayProbe,
@@ -158,11 +161,24 @@ impl Drop for Permit<'_> {
     }
 }
 
+pub(crate) struct ScanPermit<'a> {
+    admission: &'a Admission,
+    value_count: u64,
+}
+
+impl Drop for ScanPermit<'_> {
+    fn drop(&mut self) {
+        self.admission.scanned_value_count.fetch_sub(self.value_count, Ordering::Relaxed);
+    }
+}
+
 impl Admission {
     pub fn new(options: &QueryOptions, thread_count: usize) -> Self {
         Self {
             max_queue_delay: options.max_queue_delay,
             max_concurrent_query_count: options.max_concurrent_query_count,
+            max_scanned_value_count: options.max_scanned_value_count * thread_count as u64,
+            scanned_value_count: AtomicU64::new(0),
             runtime_probe: DelayProbe::new(),
             pool_probe: DelayProbe::new(),
             read_probe: DelayProbe::new(),
@@ -204,6 +220,23 @@ impl Admission {
         self.runtime_probe.record_arrival();
         self.read_probe.record_arrival();
         Ok(Permit(self))
+    }
+
+    /// A delay shows too late that scans of seconds pile up, but their work is known in advance. One
+    /// of any size is admitted on an idle node.
+    pub fn admit_scan(&self, row_count: u64, value_count: u64) -> Result<ScanPermit<'_>> {
+        let add_values = |sum: u64| (sum < self.max_scanned_value_count).then(|| sum + value_count);
+        match self.scanned_value_count.fetch_update(
+            Ordering::Relaxed,
+            Ordering::Relaxed,
+            add_values,
+        ) {
+            Ok(_) => Ok(ScanPermit { admission: self, value_count }),
+            Err(_) => Err(self.create_refusal(format!(
+                "search must scan {row_count} rows that the index does not cover yet, \
+                 and the node runs as many such scans as it can"
+            ))),
+        }
     }
 
     pub fn admit_peer_request(&self) -> Result<()> {

@@ -13,6 +13,8 @@ use crate::engine::Engine;
 pub(crate) struct Context<'a> {
     pub engine: &'a Arc<Engine>,
     pub priority: Priority,
+    /// Held while one of the query's reads waits for buffers.
+    read_turn: tokio::sync::Mutex<()>,
     read_count: AtomicU64,
     cpu_nanos: AtomicU64,
     fan_out_time: Mutex<Option<Duration>>,
@@ -20,8 +22,22 @@ pub(crate) struct Context<'a> {
 
 impl<'a> Context<'a> {
     pub fn new(engine: &'a Arc<Engine>, priority: Priority) -> Self {
-        let (read_count, cpu_nanos, fan_out_time) = Default::default();
-        Self { engine, priority, read_count, cpu_nanos, fan_out_time }
+        let (read_turn, read_count, cpu_nanos, fan_out_time) = Default::default();
+        Self {
+            engine,
+            priority,
+            read_turn,
+            read_count,
+            cpu_nanos,
+            fan_out_time,
+        }
+    }
+
+    /// The bytes are reserved until the result is dropped. A query has one read at a time in the queue
+    /// for buffers, so queries take turns however many reads each has.
+    pub async fn reserve_read_buffers(&self, size_bytes: usize) -> impl Sized + use<> {
+        let _turn = self.read_turn.lock().await;
+        self.engine.read_budget.reserve(self.priority, size_bytes).await
     }
 
     /// Counts store reads that the query waited for, on this node or another.

@@ -14,12 +14,13 @@ use vlake_core::{Error, ErrorKind, Neighbor, Priority, Result, SnapshotId};
 use vlake_table::validate_vector;
 
 use crate::context::Context;
-use crate::data_files::{read_columns, rescore_neighbors, search_files};
+use crate::data_files::{read_columns, rescore_neighbors};
 use crate::engine::Engine;
 use crate::index_search::{Answer, search_index};
+use crate::shared_scan::search_file_range;
 use crate::speculation::search_fresh_head;
 use crate::table::{TableState, View};
-use crate::uncovered::scan_uncovered_files;
+use crate::uncovered::{admit_scans, scan_uncovered_files};
 
 const MAX_K: usize = 1000;
 const MAX_BATCH_SIZE: usize = 1000;
@@ -58,6 +59,8 @@ pub(crate) async fn search(
     let vector = vector.values;
     let mut expired_at = None;
     if snapshot.is_none() && !exact {
+        let head = table.handle.get_cached_head().ok();
+        let _scan_permit = head.map(|head| admit_scans(engine, &head, 1)).transpose()?;
         engine.sampler.sample_query(&table, &vector);
         let context = Context::new(engine, Priority::Foreground);
         let (view, answer) = search_fresh_head(&context, &permit, &table, &vector, k).await?;
@@ -188,12 +191,17 @@ async fn search_vectors(
         })?;
     }
     let context = Context::new(engine, Priority::Foreground);
+    let task_count = TASKS_PER_THREAD * engine.environment.get_compute().get_thread_count();
+    let _scan_permit = match parameters.exact {
+        true => None,
+        false => admit_scans(engine, snapshot, vectors.len().min(task_count))?,
+    };
     let mut exact_results = Vec::new().into_iter();
     if parameters.exact && !vectors.is_empty() {
         let file_ids = 0..snapshot.get_next_file_id();
         // Brute force takes as long as the table is large, so other searches go first.
         let background = Context::new(engine, Priority::Background);
-        let results = search_files(&background, view, file_ids, vectors, parameters.k).await?;
+        let results = search_file_range(&background, view, file_ids, vectors, parameters.k).await?;
         context.count_reads(background.get_read_count());
         exact_results = results.into_iter();
     }
@@ -213,7 +221,6 @@ async fn search_vectors(
             complete_answer(&context, &view, vector, &parameters, answer).await
         })
     });
-    let task_count = TASKS_PER_THREAD * engine.environment.get_compute().get_thread_count();
     let outcomes: Vec<Outcome> = tasks.buffered(task_count).try_collect().await?;
 
     let mut stats = create_stats(&context, snapshot);

@@ -1,13 +1,12 @@
-//! Reads of data files: brute force, exact distances and columns.
+//! Point reads of data files: exact distances and columns.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde_json::{Map, Value};
 use vlake_catalog::DataFile;
-use vlake_core::{FileId, Neighbor, Result, RowIdRef};
+use vlake_core::{FileId, Neighbor, Result};
 use vlake_table::{DistanceFunction, Reader};
 
 use crate::context::Context;
@@ -15,68 +14,19 @@ use crate::memory_cache::Item;
 use crate::table::View;
 use crate::weak_map::ObjectKey;
 
-/// The number of file records that a brute-force scan holds at once.
-const LISTED_FILE_COUNT: FileId = 1024;
-
 /// Small files are bound by the latency of the store, so many are read at once.
 const CONCURRENT_FILE_COUNT: usize = 64;
-
-/// Keeps the `k` nearest of both lists, nearest first.
-pub(crate) fn merge_neighbors(neighbors: &mut Vec<Neighbor>, others: Vec<Neighbor>, k: usize) {
-    if !others.is_empty() {
-        neighbors.extend(others);
-        neighbors.sort_by(Neighbor::compare_distance);
-        neighbors.truncate(k);
-    }
-}
 
 /// Counts a read of `file`, and returns the reservation of its buffers.
 async fn begin_read(context: &Context<'_>, size_bytes: usize) -> impl Sized + use<> {
     context.count_reads(1);
-    context.engine.read_budget.reserve(context.priority, size_bytes).await
-}
-
-/// Returns the `k` nearest live rows of the files `file_ids` for each vector, in one pass.
-pub(crate) async fn search_files(
-    context: &Context<'_>,
-    view: &View,
-    file_ids: Range<FileId>,
-    vectors: &Arc<Vec<Vec<f32>>>,
-    k: usize,
-) -> Result<Vec<Vec<Neighbor>>> {
-    let mut results = vec![Vec::new(); vectors.len()];
-    for start in file_ids.clone().step_by(LISTED_FILE_COUNT as usize) {
-        let listed_ids = start..file_ids.end.min(start.saturating_add(LISTED_FILE_COUNT));
-        let files = view.snapshot.get_files(listed_ids.clone()).await?;
-        let mut deletion_vectors = view.snapshot.get_deletion_vectors(listed_ids.clone()).await?;
-        let mut searches = stream::iter(listed_ids.zip(files))
-            .map(|(file_id, file)| {
-                let deleted_rows = deletion_vectors.remove(&file_id).unwrap_or_default();
-                let snapshot = view.snapshot.clone();
-                let is_hidden = Arc::new(move |id: RowIdRef<'_>, row: u32| {
-                    deleted_rows.contains(row) || snapshot.is_hidden(id, file_id)
-                });
-                async move {
-                    let _reservation =
-                        begin_read(context, Reader::estimate_read_memory_bytes(&file)).await;
-                    let reader = view.reader.clone().with_priority(context.priority);
-                    reader.search_file(file_id, &file, vectors.clone(), k, is_hidden).await
-                }
-            })
-            .buffer_unordered(CONCURRENT_FILE_COUNT);
-        while let Some(file_results) = searches.try_next().await? {
-            for (neighbors, others) in results.iter_mut().zip(file_results) {
-                merge_neighbors(neighbors, others, k);
-            }
-        }
-    }
-    Ok(results)
+    context.reserve_read_buffers(size_bytes).await
 }
 
 /// Replaces the distances of `neighbors` by exact ones, and sorts them again. The rows' vectors are
 /// cached and concurrent searches share their reads, so that popular queries do not wait for the store.
-pub(crate) async fn rescore_neighbors<'a>(
-    context: &Context<'a>,
+pub(crate) async fn rescore_neighbors(
+    context: &Context<'_>,
     view: &View,
     vector: &[f32],
     neighbors: &mut [Neighbor],
@@ -85,55 +35,75 @@ pub(crate) async fn rescore_neighbors<'a>(
     let function = DistanceFunction::new(snapshot.get_settings().metric, vector);
     let paths = neighbors.iter().map(|neighbor| snapshot.get_file_path(neighbor.file_id));
     let paths = future::try_join_all(paths).await?;
-    let (mut claimed, mut shared) = (Vec::new(), Vec::new());
+    let mut missing = Vec::new();
     for (neighbor, path) in neighbors.iter_mut().zip(paths) {
-        let object_key = ObjectKey { table_uuid: snapshot.get_uuid(), path: Arc::from(path) };
-        let key = (object_key, Item::Vector(neighbor.row));
-        if let Some(row_vector) = cache.get::<Vec<f32>>(&key) {
-            neighbor.distance = function.compute_distance(&row_vector);
-        } else if let Some(insert) = cache.claim_load(&key) {
-            claimed.push((neighbor, insert));
-        } else {
-            shared.push((neighbor, key));
+        match cache.get::<Vec<f32>>(&create_vector_key(view, path.into(), neighbor.row)) {
+            Some(row_vector) => neighbor.distance = function.compute_distance(&row_vector),
+            None => missing.push(neighbor),
         }
     }
-    let size_bytes = size_of_val(vector) as u64;
-    let positions = claimed.iter().map(|(neighbor, _)| (neighbor.file_id, neighbor.row)).collect();
-    for ((neighbor, insert), row_vector) in
-        claimed.into_iter().zip(read_vectors(context, view, positions).await?)
-    {
-        neighbor.distance = function.compute_distance(&row_vector);
-        insert(row_vector, size_bytes);
+    let positions = missing.iter().map(|neighbor| (neighbor.file_id, neighbor.row)).collect();
+    let read = |file, rows| compute_distances(context, view, &function, file, rows);
+    for (neighbor, distance) in missing.into_iter().zip(read_rows(view, positions, read).await?) {
+        neighbor.distance = distance;
     }
-    // Only now, without a claim of its own, does a search wait for those of others.
-    let (function, mut waits) = (&function, Vec::new());
-    for (neighbor, key) in shared {
-        let positions = vec![(neighbor.file_id, neighbor.row)];
-        let load = move |context: Arc<Context<'a>>| async move {
-            Ok((read_vectors(&context, view, positions).await?.remove(0), size_bytes))
-        };
-        waits.push(async move {
-            let row_vector = cache.get_or_load(context, key, load).await?;
-            neighbor.distance = function.compute_distance(&row_vector);
-            Result::<_>::Ok(())
-        });
-    }
-    future::try_join_all(waits).await?;
     neighbors.sort_by(Neighbor::compare_distance);
     Ok(())
 }
 
-async fn read_vectors(
-    context: &Context<'_>,
+fn create_vector_key(view: &View, path: Arc<str>, row: u32) -> (ObjectKey, Item) {
+    (ObjectKey { table_uuid: view.snapshot.get_uuid(), path }, Item::Vector(row))
+}
+
+/// Reads those of `rows` that no other search is reading, and waits for the rest.
+async fn compute_distances<'a>(
+    context: &Context<'a>,
     view: &View,
-    positions: Vec<(FileId, u32)>,
-) -> Result<Vec<Vec<f32>>> {
-    let read = |file, rows: Vec<u32>| async move {
-        let size_bytes = Reader::estimate_vector_read_memory_bytes(&file, &rows);
-        let _reservation = begin_read(context, size_bytes).await;
-        view.reader.read_vectors(&file, &rows).await
-    };
-    read_rows(view, positions, read).await
+    function: &DistanceFunction<'_>,
+    file: DataFile,
+    rows: Vec<u32>,
+) -> Result<Vec<f64>> {
+    let (cache, file) = (&context.engine.loader.sections, &file);
+    let create_key = |row| create_vector_key(view, file.path.clone(), row);
+    let size_bytes = (view.snapshot.get_settings().dimension * size_of::<f32>()) as u64;
+    let mut distances = vec![0.0; rows.len()];
+    // Others wait for a claimed row, so it is claimed only when its read can start.
+    let buffer_bytes = Reader::estimate_vector_read_memory_bytes(file, &rows);
+    let reservation = context.reserve_read_buffers(buffer_bytes).await;
+    let (mut claimed_rows, mut claims, mut shared) = (Vec::new(), Vec::new(), Vec::new());
+    for (&row, distance) in rows.iter().zip(&mut distances) {
+        if let Some(insert) = cache.claim_load(&create_key(row)) {
+            claimed_rows.push(row);
+            claims.push((distance, insert));
+        } else {
+            shared.push((distance, row));
+        }
+    }
+    if !claims.is_empty() {
+        context.count_reads(1);
+        let row_vectors = view.reader.read_vectors(file, &claimed_rows).await?;
+        for ((distance, insert), row_vector) in claims.into_iter().zip(row_vectors) {
+            *distance = function.compute_distance(&row_vector);
+            insert(row_vector, size_bytes);
+        }
+    }
+    drop(reservation);
+    // Only now, without buffers or a claim in this file, does a search wait for those of others.
+    let mut waits = Vec::new();
+    for (distance, row) in shared {
+        let load = move |context: Arc<Context<'a>>| async move {
+            let buffer_bytes = Reader::estimate_vector_read_memory_bytes(file, &[row]);
+            let _reservation = begin_read(&context, buffer_bytes).await;
+            Ok((view.reader.read_vectors(file, &[row]).await?.remove(0), size_bytes))
+        };
+        let load = cache.get_or_load(context, create_key(row), load);
+        waits.push(async move {
+            *distance = function.compute_distance(&load.await?);
+            Result::<_>::Ok(())
+        });
+    }
+    future::try_join_all(waits).await?;
+    Ok(distances)
 }
 
 pub(crate) async fn read_columns(
@@ -142,8 +112,12 @@ pub(crate) async fn read_columns(
     neighbors: &[Neighbor],
     columns: &[String],
 ) -> Result<Vec<Map<String, Value>>> {
+    let estimate_bytes = match columns.contains(&view.snapshot.get_settings().vector_column) {
+        true => Reader::estimate_read_memory_bytes,
+        false => Reader::estimate_column_read_memory_bytes,
+    };
     let read = |file, rows: Vec<u32>| async move {
-        let _reservation = begin_read(context, Reader::estimate_read_memory_bytes(&file)).await;
+        let _reservation = begin_read(context, estimate_bytes(&file)).await;
         view.reader.read_columns(&file, &rows, columns).await
     };
     let positions = neighbors.iter().map(|neighbor| (neighbor.file_id, neighbor.row)).collect();

@@ -22,18 +22,19 @@ use crate::hints::Change;
 use crate::index_view::ModelSlot;
 use crate::loader::Loader;
 use crate::memory_usage::MemoryUsage;
-use crate::pacer::ReadPacer;
+use crate::pacer::{Pacing, ReadPacer};
 use crate::peer_loads::PeerLoads;
 use crate::read_budget::ReadBudget;
 use crate::recall_monitor::Sampler;
 use crate::residency::{Need, Planner};
 use crate::shard::ShardSlot;
+use crate::shared_scan::SharedScans;
 use crate::table::TableState;
 use crate::uncovered::FileSlot;
 use crate::weak_map::{ObjectKey, WeakMap};
 use crate::{
     QueryOptions, admission, calibration, coordinator, hints, memory_usage, recall_monitor,
-    remote_round, residency, table, uncovered,
+    remote_round, residency, shared_scan, table, uncovered,
 };
 
 /// Cheap to clone. Its background tasks end when the last clone is dropped.
@@ -68,8 +69,9 @@ impl QueryEngine {
             overlay_budget: MemoryBudget::new(memory.max_overlay_bytes),
             warm_up_budget: MemoryBudget::new(memory.warm_up_buffer_bytes),
             read_budget: ReadBudget::new(memory.read_buffer_bytes),
+            shared_scans: SharedScans::new(),
             planner: Planner::new(options.max_load_bytes_per_thread * thread_count),
-            pacer: ReadPacer::new(),
+            pacer: ReadPacer::new(Pacing::SHARD_LOADS),
             peer_loads: PeerLoads::default(),
             admission: Admission::new(&options, thread_count),
             backlog_history: BacklogHistory::default(),
@@ -83,6 +85,7 @@ impl QueryEngine {
         engine.spawn_background(admission::run_delay_probes(engine.clone()));
         engine.spawn_background(recall_monitor::run_monitor(engine.clone()));
         engine.spawn_background(residency::run_planner(engine.clone()));
+        engine.spawn_background(shared_scan::run_pacers(engine.clone()));
         if engine.is_query_node {
             remote_round::register_service(&engine);
             uncovered::register_service(&engine);
@@ -191,6 +194,7 @@ pub(crate) struct Engine {
     pub read_budget: ReadBudget,
     /// Apart from `read_budget`, so that a cold probe does not wait behind the load of a shard.
     pub warm_up_budget: MemoryBudget,
+    pub shared_scans: SharedScans,
     pub planner: Planner,
     pub pacer: ReadPacer,
     pub peer_loads: PeerLoads,
@@ -206,6 +210,11 @@ impl Engine {
         self.environment.spawn(async move {
             task.await;
         });
+    }
+
+    /// Returns `None` if the background tasks have ended, on which `wait` may depend.
+    pub async fn run_until_shutdown<T>(&self, wait: impl Future<Output = T>) -> Option<T> {
+        self.shutdown.run_until_cancelled(wait).await
     }
 
     pub fn register_handler<Request, Response, Reply>(

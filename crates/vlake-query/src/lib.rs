@@ -36,6 +36,7 @@ mod residency;
 mod resident_scan;
 mod round_window;
 mod shard;
+mod shared_scan;
 mod speculation;
 mod start_queue;
 mod table;

@@ -36,6 +36,9 @@ pub struct QueryOptions {
     /// Under overload, new queries are refused while work waits longer than this for a thread.
     pub max_queue_delay: Duration,
     pub max_concurrent_query_count: usize,
+    /// Searches with a long scan of uncovered files are refused while those in flight scan this many
+    /// vector components for each thread, which take about a second. See journal/shared-scan.md.
+    pub max_scanned_value_count: u64,
     /// A calibration adds no further query to a class once its searches have read the store this often.
     pub max_calibration_read_count: u64,
     /// The share of the node's cores that the recall monitor may use. Zero disables the monitor.
@@ -65,6 +68,7 @@ impl Default for QueryOptions {
             table_discovery_interval: Duration::from_secs(10),
             max_queue_delay: Duration::from_millis(25),
             max_concurrent_query_count: 16_384,
+            max_scanned_value_count: 1 << 33,
             max_calibration_read_count: 1024,
             monitor_cpu_share: 0.01,
             monitor_interval: Duration::from_millis(20),

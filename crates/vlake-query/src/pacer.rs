@@ -1,8 +1,8 @@
-//! Limits the reads that load shards to the bandwidth that the store and the network have to spare.
+//! Limits bulk reads to the bandwidth that the store and the network have to spare.
 //!
 //! Freshness probes and commits wait in the same queues as those reads. So while reads are in
 //! flight, the pacer times a request like a probe. A late one halves the number of concurrent reads,
-//! and a prompt one adds a read. Nodes that load at the same time thereby share the bandwidth.
+//! and a prompt one raises it. Nodes that read at the same time thereby share the bandwidth.
 
 use std::time::Duration;
 
@@ -11,18 +11,51 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_storage::Store;
 
-const INITIAL_READ_LIMIT: usize = 4;
-/// About 1 GB/s from S3. It leaves a part of the warm-up buffers to deltas.
-const MAX_READ_LIMIT: usize = 12;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-/// A request is late if it takes this much longer than on an idle store.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(40);
+/// A prompt request adds one part in this many to the limit, and at least one read.
+const INCREASE_DIVISOR: usize = 8;
+const INITIAL_IDLE_LATENCY: Duration = Duration::from_millis(40);
 /// Added to the idle latency with each sample, in case the store has become slower for good.
 const IDLE_LATENCY_DRIFT: Duration = Duration::from_micros(200);
 /// No such object exists.
 const SAMPLE_PATH: &str = "_cluster/latency-sample";
 
+#[derive(Clone, Copy)]
+pub(crate) struct Pacing {
+    /// Of the gauge that reports the limit.
+    pub metric_name: &'static str,
+    pub min_read_limit: usize,
+    pub initial_read_limit: usize,
+    pub max_read_limit: usize,
+    /// A request is late if it takes this much longer than on an idle store.
+    pub max_queue_delay: Duration,
+}
+
+impl Pacing {
+    /// At most about 1 GB/s from S3, which leaves a part of the warm-up buffers to deltas.
+    pub const SHARD_LOADS: Self = Self {
+        metric_name: "vlake_query_warm_up_read_limit",
+        min_read_limit: 0,
+        initial_read_limit: 4,
+        max_read_limit: 12,
+        max_queue_delay: Duration::from_millis(40),
+    };
+
+    /// Small files are bound by the latency of the store, so many are read at once. Scans can go on
+    /// without end, so they keep the queue shorter than loads do.
+    pub const fn for_file_scans(metric_name: &'static str) -> Self {
+        Self {
+            metric_name,
+            min_read_limit: 4,
+            initial_read_limit: 16,
+            max_read_limit: 64,
+            max_queue_delay: Duration::from_millis(20),
+        }
+    }
+}
+
 pub(crate) struct ReadPacer {
+    pacing: Pacing,
     state: Mutex<State>,
     /// Admits reads in the order of their arrival. Its holder waits for `has_changed`.
     queue: tokio::sync::Mutex<()>,
@@ -54,12 +87,13 @@ impl Drop for ReadPermit<'_> {
 }
 
 impl ReadPacer {
-    pub fn new() -> Self {
+    pub fn new(pacing: Pacing) -> Self {
         Self {
+            pacing,
             state: Mutex::new(State {
                 permit_count: 0,
                 read_count: 0,
-                read_limit: INITIAL_READ_LIMIT,
+                read_limit: pacing.initial_read_limit,
             }),
             queue: Default::default(),
             has_changed: Notify::new(),
@@ -86,21 +120,22 @@ impl ReadPacer {
     }
 
     pub async fn run_sampling(&self, store: &dyn Store) {
-        let mut idle_latency = MAX_QUEUE_DELAY;
+        let Pacing { min_read_limit, max_read_limit, max_queue_delay, .. } = self.pacing;
+        let mut idle_latency = INITIAL_IDLE_LATENCY;
         loop {
             self.first_read.notified().await;
             sleep(SAMPLE_INTERVAL).await;
             while self.state.lock().permit_count > 0 {
                 let started_at = Instant::now();
                 let response =
-                    timeout(idle_latency + MAX_QUEUE_DELAY, store.head(SAMPLE_PATH)).await;
+                    timeout(idle_latency + max_queue_delay, store.head(SAMPLE_PATH)).await;
                 idle_latency += IDLE_LATENCY_DRIFT;
                 if let Ok(Ok(_)) = response {
                     idle_latency = idle_latency.min(started_at.elapsed());
                 }
                 self.adjust_read_limit(|limit| match response {
-                    Err(_late) => limit / 2,
-                    Ok(_) => MAX_READ_LIMIT.min(limit + 1),
+                    Err(_late) => min_read_limit.max(limit / 2),
+                    Ok(_) => max_read_limit.min(limit + (limit / INCREASE_DIVISOR).max(1)),
                 });
                 sleep(SAMPLE_INTERVAL).await;
             }
@@ -110,7 +145,7 @@ impl ReadPacer {
     fn adjust_read_limit(&self, adjust: impl FnOnce(usize) -> usize) {
         let limit = &mut self.state.lock().read_limit;
         *limit = adjust(*limit);
-        metrics::gauge!("vlake_query_warm_up_read_limit").set(*limit as f64);
+        metrics::gauge!(self.pacing.metric_name).set(*limit as f64);
         self.has_changed.notify_one();
     }
 }
@@ -133,7 +168,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_a_slow_store_stops_optional_reads() {
         let store = InstrumentedStore::new(Arc::new(MemoryStore::new()), Environment::for_test(0));
-        let pacer = ReadPacer::new();
+        let pacer = ReadPacer::new(Pacing::SHARD_LOADS);
+        let Pacing { max_read_limit, max_queue_delay, .. } = pacer.pacing;
         let count_permits_after_loading = async || {
             let permit = pacer.acquire_permit(false).await;
             sleep(20 * SAMPLE_INTERVAL).await;
@@ -141,12 +177,13 @@ mod tests {
             [false, true].map(|is_optional| acquire_all(&pacer, is_optional).len())
         };
         let change_latency = async {
-            assert_eq!(count_permits_after_loading().await, [MAX_READ_LIMIT; 2]);
-            store
-                .set_fault_hook(|_| Some(Fault::PauseBefore(Box::pin(sleep(2 * MAX_QUEUE_DELAY)))));
+            assert_eq!(count_permits_after_loading().await, [max_read_limit; 2]);
+            store.set_fault_hook(move |_| {
+                Some(Fault::PauseBefore(Box::pin(sleep(2 * max_queue_delay))))
+            });
             assert_eq!(count_permits_after_loading().await, [1, 0]);
             store.set_fault_hook(|_| None);
-            assert_eq!(count_permits_after_loading().await, [MAX_READ_LIMIT; 2]);
+            assert_eq!(count_permits_after_loading().await, [max_read_limit; 2]);
         };
         tokio::select! {
             biased;

@@ -14,15 +14,17 @@ use tokio::sync::OnceCell;
 use vlake_catalog::{DataFile, Snapshot};
 use vlake_cluster::{Address, Delivery, Role, Service};
 use vlake_core::{Error, FileId, Neighbor, Priority, Reservation, Result};
-use vlake_table::{ExactResult, ExactSearch, LoadedFile, Reader, Residency};
+use vlake_table::{ExactResult, ExactSearch, LoadedFile, Reader, Residency, merge_neighbors};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::admission::ScanPermit;
 use crate::context::Context;
-use crate::data_files::{merge_neighbors, rescore_neighbors, search_files};
+use crate::data_files::rescore_neighbors;
 use crate::engine::Engine;
 use crate::fan_out::{Work, distribute_work, is_holder, select_remote_owners};
 use crate::loader::{CONCURRENT_READ_COUNT, split_by_size};
 use crate::remote_round::{QueryHeader, Reply};
+use crate::shared_scan::{search_file_range, search_files};
 use crate::table::View;
 use crate::weak_map::ObjectKey;
 
@@ -155,6 +157,21 @@ pub(crate) async fn load_held_files(context: &Context<'_>, view: &View) -> Resul
     load_files(context, view, files).await
 }
 
+/// Admits `search_count` concurrent scans of the uncovered files of `snapshot`. Short ones need no
+/// permit. The coordinator counts the peers' parts too, as they count its parts of their searches.
+pub(crate) fn admit_scans<'a>(
+    engine: &'a Engine,
+    snapshot: &Snapshot,
+    search_count: usize,
+) -> Result<Option<ScanPermit<'a>>> {
+    let row_count = snapshot.get_uncovered_row_count();
+    let value_count = row_count * snapshot.get_settings().dimension as u64;
+    if value_count * SCAN_COST_FACTOR <= engine.options.max_inline_value_count {
+        return Ok(None);
+    }
+    engine.admission.admit_scan(row_count, value_count * search_count as u64).map(Some)
+}
+
 /// Merges the rows of the uncovered files `file_ids` into `neighbors`, the `k` nearest so far.
 pub(crate) async fn scan_uncovered_files(
     context: &Context<'_>,
@@ -178,7 +195,9 @@ pub(crate) async fn scan_uncovered_files(
     }
     if listed_end < file_ids.end {
         let unlisted_ids = file_ids.start.max(listed_end)..file_ids.end;
-        merge_neighbors(neighbors, Box::pin(work.stream_files(unlisted_ids)).await?, k);
+        let vectors = Arc::new(vec![vector.to_vec()]);
+        let results = Box::pin(search_file_range(context, view, unlisted_ids, &vectors, k));
+        merge_neighbors(neighbors, results.await?.remove(0), k);
     }
     Ok(())
 }
@@ -268,11 +287,6 @@ impl FileWork<'_> {
         }
         Ok(neighbors)
     }
-
-    async fn stream_files(&self, file_ids: Range<FileId>) -> Result<Vec<Neighbor>> {
-        let vectors = Arc::new(vec![self.vector.to_vec()]);
-        Ok(search_files(self.context, self.view, file_ids, &vectors, self.k).await?.remove(0))
-    }
 }
 
 impl Work for FileWork<'_> {
@@ -294,13 +308,12 @@ impl Work for FileWork<'_> {
         }
         let (loaded, absent): (Vec<_>, Vec<_>) =
             files.into_iter().partition(|file| file.slot.get().is_some());
-        let streams: Vec<_> =
-            absent.iter().map(|file| self.stream_files(file.id..file.id + 1)).collect();
-        let mut streams = stream::iter(streams).buffer_unordered(CONCURRENT_READ_COUNT);
-        let mut neighbors = self.scan_on_pool(&loaded).await?;
-        while let Some(others) = streams.try_next().await? {
-            merge_neighbors(&mut neighbors, others, k);
-        }
+        let absent = absent.iter().map(|file| (file.id, file.record.clone())).collect();
+        let vectors = Arc::new(vec![self.vector.to_vec()]);
+        let streamed = search_files(context, view, absent, &vectors, k);
+        let (mut neighbors, mut others) =
+            future::try_join(self.scan_on_pool(&loaded), streamed).await?;
+        merge_neighbors(&mut neighbors, others.remove(0), k);
         Ok(neighbors)
     }
 

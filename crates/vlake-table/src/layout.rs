@@ -135,6 +135,16 @@ impl ColumnLayout {
             .all(|(extent, _)| matches!(extent.content, ExtentContent::Plain { .. }))
     }
 
+    /// Without dictionaries, and without the headers of uncompressed pages.
+    pub fn get_stored_size_bytes(&self) -> u64 {
+        let value_size_bytes = self.column_type.value_type.get_size_bytes().unwrap_or(0) as u64;
+        let sizes = self.extents.iter().map(|Extent { values, content }| match content {
+            ExtentContent::Plain { .. } => (values.end - values.start) * value_size_bytes,
+            ExtentContent::Pages { pages, .. } => pages.range.end - pages.range.start,
+        });
+        sizes.fold(0, u64::saturating_add)
+    }
+
     pub fn get_max_pages_memory_bytes(&self) -> usize {
         let sizes = self.extents.iter().map(|extent| match &extent.content {
             ExtentContent::Plain { .. } => 0,

@@ -21,7 +21,9 @@ mod write;
 pub use ids::MAX_ID_SIZE_BYTES;
 pub use inspect::validate_vector;
 pub use options::TableOptions;
-pub use read::{EncodedBatch, Reader, RowFilter, RowStream, VectorBatch};
-pub use scan::{DistanceFunction, ExactResult, ExactSearch, LoadedFile, Residency};
+pub use read::{EncodedBatch, FileSearch, Reader, RowFilter, RowStream, VectorBatch};
+pub use scan::{
+    DistanceFunction, ExactResult, ExactSearch, LoadedFile, Residency, merge_neighbors,
+};
 pub use vlake_core::RowFormat;
 pub use write::{Write, WriteObserver, WriteOutcome, Writer, validate_rows};

@@ -5,4 +5,5 @@ mod failures;
 mod harness;
 mod load;
 mod results;
+mod scans;
 mod snapshots;

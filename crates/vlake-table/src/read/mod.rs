@@ -7,11 +7,12 @@ mod points;
 mod stream;
 mod window;
 
+use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, TryStreamExt, future};
 use serde_json::{Map, Value};
 use vlake_catalog::{DataFile, ObjectRef, TableSettings};
 use vlake_core::{Environment, FileId, Metric, Neighbor, Priority, Result, RowIdRef};
@@ -20,7 +21,7 @@ use vlake_storage::Store;
 use crate::errors::add_file_context;
 use crate::layout::FileLayout;
 use crate::scan::CodeBlock;
-use crate::{ExactSearch, LoadedFile, Residency};
+use crate::{ExactSearch, LoadedFile, Residency, merge_neighbors};
 pub(crate) use file::{OpenFile, Source};
 pub use stream::{EncodedBatch, RowStream, VectorBatch};
 
@@ -38,6 +39,13 @@ const VERIFY_READ_BLOCK_COUNT: u64 = 32;
 
 /// Tells from its id and its position in the file whether a row is hidden.
 pub type RowFilter = Arc<dyn Fn(RowIdRef<'_>, u32) -> bool + Send + Sync>;
+
+/// A search for the `k` nearest live rows of each of `queries`, in one file.
+pub struct FileSearch {
+    pub queries: Arc<Vec<Vec<f32>>>,
+    pub k: usize,
+    pub is_hidden: RowFilter,
+}
 
 /// Reads the data files of one table. Cheap to create and to clone.
 #[derive(Clone)]
@@ -140,47 +148,56 @@ impl Reader {
         size_bytes.min(Self::estimate_read_memory_bytes(file))
     }
 
+    /// The buffers of [`Self::read_columns`] for any columns but the vectors, which are most of a file.
+    pub fn estimate_column_read_memory_bytes(file: &DataFile) -> usize {
+        let Ok(layout) = FileLayout::decode(file) else { return 0 };
+        let other_bytes = file.size_bytes.saturating_sub(layout.vectors.get_stored_size_bytes());
+        let read_bytes = (other_bytes + 2 * layout.block_size_bytes).min(file.size_bytes);
+        (2 * read_bytes as usize).min(Self::estimate_read_memory_bytes(file))
+    }
+
     /// The value of [`LoadedFile::get_size_bytes`], apart from the text of string ids.
     pub fn estimate_loaded_size_bytes(&self, row_count: u64, residency: Residency) -> usize {
         row_count as usize * residency.get_row_size_bytes(self.dimension)
     }
 
-    /// Brute force in bounded memory: returns the `k` nearest live rows of `file` for each query,
-    /// in one pass.
+    /// Brute force in bounded memory: one pass over `file` serves all `searches`. Returns the nearest
+    /// live rows for each of their queries, in order.
     pub async fn search_file(
         &self,
         file_id: FileId,
         file: &DataFile,
-        queries: Arc<Vec<Vec<f32>>>,
-        k: usize,
-        is_hidden: RowFilter,
+        searches: Vec<FileSearch>,
     ) -> Result<Vec<Vec<Neighbor>>> {
-        let (metric, results) = (self.metric, vec![Vec::new(); queries.len()]);
+        let limits: Vec<usize> =
+            searches.iter().flat_map(|search| repeat_n(search.k, search.queries.len())).collect();
+        let (metric, query_count) = (self.metric, limits.len());
         let search_batch = move |batch: VectorBatch| -> Vec<Vec<Neighbor>> {
-            let (block, batch) = if queries.len() >= MIN_QUANTIZED_QUERY_COUNT {
+            let (block, batch) = if query_count >= MIN_QUANTIZED_QUERY_COUNT {
                 (Some(CodeBlock::encode(metric, batch, Residency::CodesAndVectors)), None)
             } else {
                 (None, Some(batch))
             };
-            let search_rows = |query: &Vec<f32>| {
-                let mut search = ExactSearch::new(metric, query, k, f64::INFINITY);
-                block.iter().for_each(|block| search.scan_block(file_id, block, &*is_hidden));
-                batch.iter().for_each(|batch| search.scan_batch(file_id, batch, &*is_hidden));
-                search.finish().neighbors
-            };
-            queries.iter().map(search_rows).collect()
+            let mut results = Vec::with_capacity(query_count);
+            for FileSearch { queries, k, is_hidden } in &searches {
+                for query in queries.iter() {
+                    let mut search = ExactSearch::new(metric, query, *k, f64::INFINITY);
+                    block.iter().for_each(|block| search.scan_block(file_id, block, &**is_hidden));
+                    batch.iter().for_each(|batch| search.scan_batch(file_id, batch, &**is_hidden));
+                    results.push(search.finish().neighbors);
+                }
+            }
+            results
         };
         let batch_results =
             self.map_batches(self.open_file(file)?, SEARCH_BATCH_SIZE_BYTES, search_batch)?;
-        let merge = |mut results: Vec<Vec<Neighbor>>, batch_results: Vec<Vec<Neighbor>>| async move {
-            for (neighbors, batch_neighbors) in results.iter_mut().zip(batch_results) {
-                neighbors.extend(batch_neighbors);
-                neighbors.sort_by(Neighbor::compare_distance);
-                neighbors.truncate(k);
+        let merge = |mut results: Vec<Vec<Neighbor>>, batch_results: Vec<Vec<Neighbor>>| {
+            for ((neighbors, others), &k) in results.iter_mut().zip(batch_results).zip(&limits) {
+                merge_neighbors(neighbors, others, k);
             }
-            Ok(results)
+            future::ok(results)
         };
-        batch_results.try_fold(results, merge).await
+        batch_results.try_fold(vec![Vec::new(); query_count], merge).await
     }
 
     /// Returns the vector of each of `rows`, which may be in any order.

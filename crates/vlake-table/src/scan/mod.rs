@@ -6,4 +6,4 @@ mod search;
 pub(crate) use codes::CodeBlock;
 pub use codes::{LoadedFile, Residency};
 pub use search::DistanceFunction;
-pub use search::{ExactResult, ExactSearch};
+pub use search::{ExactResult, ExactSearch, merge_neighbors};

@@ -28,6 +28,15 @@ const UNDERFLOW_TOLERANCE: f32 = 1e-30;
 /// Bounds the relative rounding error of an `f64` sum over the largest dimension.
 const F64_TOLERANCE: f64 = 1e-12;
 
+/// Keeps the `k` nearest of both lists, nearest first.
+pub fn merge_neighbors(neighbors: &mut Vec<Neighbor>, others: Vec<Neighbor>, k: usize) {
+    if !others.is_empty() {
+        neighbors.extend(others);
+        neighbors.sort_by(Neighbor::compare_distance);
+        neighbors.truncate(k);
+    }
+}
+
 /// Exact distances from one query, in `f64`.
 pub struct DistanceFunction<'a> {
     metric: Metric,

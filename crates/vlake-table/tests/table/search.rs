@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use vlake_catalog::{DataFile, TableSettings};
 use vlake_core::{Metric, Neighbor, RowId, RowIdRef};
-use vlake_table::{DistanceFunction, ExactSearch, LoadedFile, Residency, RowFormat};
+use vlake_table::{DistanceFunction, ExactSearch, FileSearch, LoadedFile, Residency, RowFormat};
 
 use crate::fixture::*;
 
@@ -82,13 +82,9 @@ impl Case {
     async fn stream_files(&self, queries: &[Vec<f32>], k: usize) -> Vec<Vec<Neighbor>> {
         let mut results = vec![Vec::new(); queries.len()];
         for (file_id, file) in (0..).zip(&self.files) {
-            let search = self.fixture.reader.search_file(
-                file_id,
-                file,
-                Arc::new(queries.to_vec()),
-                k,
-                Arc::new(is_hidden),
-            );
+            let search =
+                FileSearch { queries: queries.to_vec().into(), k, is_hidden: Arc::new(is_hidden) };
+            let search = self.fixture.reader.search_file(file_id, file, vec![search]);
             results
                 .iter_mut()
                 .zip(search.await.unwrap())
