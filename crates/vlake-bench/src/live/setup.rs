@@ -11,7 +11,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use rayon::prelude::*;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
-use vlake_client::{Client, ClientOptions, SearchRequest};
+use vlake_client::{Client, ClientError, ClientOptions, SearchRequest};
 use vlake_workload::live::{History, LiveTable, Target};
 use vlake_workload::{Dataset, RowSource};
 use xxhash_rust::xxh3::xxh3_128;
@@ -30,9 +30,17 @@ pub struct SetupReport {
     load_seconds: f64,
     /// From the first append or registration until the index covers all files.
     covered_seconds: f64,
-    /// The searches of `--setup-rate` that were sent, and those that were answered in time.
+    /// The searches of `--setup-rate` that were sent, answered in time, and refused with 429.
     setup_search_count: usize,
     setup_answer_count: usize,
+    setup_refusal_count: usize,
+}
+
+#[derive(PartialEq)]
+enum SearchOutcome {
+    Answered,
+    Refused,
+    Failed,
 }
 
 pub async fn prepare_table(
@@ -66,25 +74,27 @@ pub async fn prepare_table(
         anyhow::Ok((load_seconds, start.elapsed().as_secs_f64()))
     };
     let mut searches = searches.take_until(Box::pin(load)).buffer_unordered(usize::MAX);
-    let outcomes: Vec<bool> = searches.by_ref().collect().await;
+    let outcomes: Vec<SearchOutcome> = searches.by_ref().collect().await;
     let times = searches.into_inner().take_result().expect("the searches end with the load");
     let (load_seconds, covered_seconds) = times?;
     eprintln!("indexed after {covered_seconds:.1} s");
+    let count_outcomes = |expected| outcomes.iter().filter(|it| **it == expected).count();
     let report = SetupReport {
         load_seconds,
         covered_seconds,
         setup_search_count: outcomes.len(),
-        setup_answer_count: outcomes.into_iter().filter(|is_answered| *is_answered).count(),
+        setup_answer_count: count_outcomes(SearchOutcome::Answered),
+        setup_refusal_count: count_outcomes(SearchOutcome::Refused),
     };
     Ok((table, report))
 }
 
-/// An endless stream of `rate` searches a second, each of which yields whether it was answered.
+/// An endless stream of `rate` searches a second.
 fn create_searches(
     target: &Target,
     dataset: &Dataset,
     rate: u32,
-) -> Result<impl Stream<Item = impl Future<Output = bool> + use<>> + Unpin + use<>> {
+) -> Result<impl Stream<Item = impl Future<Output = SearchOutcome> + use<>> + Unpin + use<>> {
     let options = ClientOptions { token: target.token.clone(), ..ClientOptions::default() };
     let client = Client::with_options(&format!("http://{}", target.addresses[0]), options)?;
     let (table, queries) = (
@@ -95,10 +105,11 @@ fn create_searches(
         let (client, table) = (client.clone(), table.clone());
         let request = SearchRequest::new(queries.row(index % queries.nrows()).to_vec(), 10);
         async move {
-            matches!(
-                timeout(SETUP_SEARCH_TIMEOUT, client.search(&table, &request)).await,
-                Ok(Ok(_))
-            )
+            match timeout(SETUP_SEARCH_TIMEOUT, client.search(&table, &request)).await {
+                Ok(Ok(_)) => SearchOutcome::Answered,
+                Ok(Err(ClientError::Api { status: 429, .. })) => SearchOutcome::Refused,
+                _ => SearchOutcome::Failed,
+            }
         }
     };
     let interval = Duration::from_secs(1).checked_div(rate).unwrap_or(Duration::MAX);
