@@ -23,14 +23,7 @@ pub(crate) struct Context<'a> {
 impl<'a> Context<'a> {
     pub fn new(engine: &'a Arc<Engine>, priority: Priority) -> Self {
         let (read_turn, read_count, cpu_nanos, fan_out_time) = Default::default();
-        Self {
-            engine,
-            priority,
-            read_turn,
-            read_count,
-            cpu_nanos,
-            fan_out_time,
-        }
+        Self { engine, priority, read_turn, read_count, cpu_nanos, fan_out_time }
     }
 
     /// The bytes are reserved until the result is dropped. A query has one read at a time in the queue

@@ -4,6 +4,9 @@ use std::time::Duration;
 pub struct QueryOptions {
     /// Bounds the caches and read buffers of all tables together.
     pub memory_bytes: usize,
+    /// The least size of the buffers of cold reads, even beyond `memory_bytes`. One read takes a few
+    /// hundred KiB, so smaller buffers would run the reads of all searches one after another.
+    pub min_read_buffer_bytes: usize,
     /// The number of owners of an uncovered file, and of a shard unless the nodes have zones.
     pub replica_count: usize,
     /// In a cluster of at most this many query nodes, each of them holds all uncovered files.
@@ -53,6 +56,7 @@ impl Default for QueryOptions {
     fn default() -> Self {
         Self {
             memory_bytes: 2 << 30,
+            min_read_buffer_bytes: 4 << 20,
             replica_count: 2,
             max_broadcast_node_count: 8,
             max_cached_file_count: 1 << 16,
@@ -116,7 +120,7 @@ impl QueryOptions {
             delta_cache_bytes,
             file_vector_bytes,
             file_code_bytes,
-            read_buffer_bytes,
+            read_buffer_bytes: read_buffer_bytes.max(self.min_read_buffer_bytes),
             warm_up_buffer_bytes,
         }
     }

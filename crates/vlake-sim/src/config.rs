@@ -112,6 +112,7 @@ impl Config {
         if rng.random_bool(0.5) {
             catalog.cache_size_bytes = choose(rng, &[4 << 10, 1 << 20]);
             query.memory_bytes = choose(rng, &[64 << 10, 16 << 20]);
+            query.min_read_buffer_bytes = 0;
             query.max_cached_file_count = choose(rng, &[2, 1000]);
             config.is_search_cold = config.latency == LatencyProfile::S3;
         }

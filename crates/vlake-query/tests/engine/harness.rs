@@ -235,6 +235,7 @@ fn create_options(address: &str, role: Role) -> NodeOptions {
     let mut options = NodeOptions::new(address, &[role], 1 << 30);
     options.indexer = options.indexer.with_small_thresholds(BASE_ROW_COUNT as u64, DIMENSION);
     options.query.read_size_bytes = 32 << 10;
+    options.query.min_read_buffer_bytes = 0;
     options.query.monitor_cpu_share = 0.0;
     options
 }

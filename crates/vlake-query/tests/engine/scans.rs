@@ -11,6 +11,7 @@ use vlake_api::{SearchRequest, SearchResponse};
 use vlake_cluster::Role;
 use vlake_core::ErrorKind;
 use vlake_node::NodeOptions;
+use vlake_query::QueryOptions;
 use vlake_storage::Fault;
 
 use crate::harness::{BASE_ROW_COUNT, DIMENSION, K, TABLE, TestCluster, TestNode, list_ids};
@@ -190,6 +191,22 @@ async fn column_reads_reserve_no_buffers_for_the_vectors() {
     let read_count = read_count.load(Ordering::Relaxed) as u32;
     assert!(read_count >= file_count);
     assert!(latency < READ_LATENCY * read_count / 3, "{latency:?} for {read_count} reads");
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_with_the_smallest_caches_still_overlaps_its_reads() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let _owners = cluster.start_query_nodes(1, 64 << 20).await;
+    let limit_memory = |options: &mut NodeOptions| {
+        options.query = QueryOptions { memory_bytes: 64 << 10, ..QueryOptions::default() };
+    };
+    let node = &cluster.start_node("coordinator", Role::Ingest, limit_memory).await;
+    let read_count = delay_data_file_reads(node);
+    let request =
+        SearchRequest { rescore: true, ..SearchRequest::new(cluster.queries[0].clone(), 100) };
+    let (_, latency) = measure_search(node, request).await;
+    assert!(read_count.load(Ordering::Relaxed) > 8);
+    assert!(latency < 2 * READ_LATENCY, "{latency:?}");
 }
 
 #[tokio::test(start_paused = true)]
