@@ -21,6 +21,8 @@ pub(crate) enum Item {
     Offset(u64),
     /// A cluster's entries of these files, which follow the base run.
     Overlay(ClusterId, Range<FileId>),
+    /// The entries of the blocks in this byte range of a delta.
+    Blocks(Range<u64>),
     /// The vector of this row of a data file.
     Vector(u32),
 }

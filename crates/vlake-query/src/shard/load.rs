@@ -1,5 +1,6 @@
 //! Loads a shard's directory, and its deltas into overlays.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -32,14 +33,13 @@ impl DeltaObject {
         delta: &DeltaRun,
         blocks: &[BlockInfo],
     ) -> Result<Vec<Entries>> {
-        let Some((first, last)) = blocks.first().zip(blocks.last()) else { return Ok(Vec::new()) };
+        let Some(span) = get_span(blocks) else { return Ok(Vec::new()) };
         if let Some(content) = &self.content {
             return decode_blocks(model, blocks, content, 0);
         }
         context.count_reads(1);
-        let decode = |bytes| future::ready(decode_blocks(model, blocks, &bytes, first.range.start));
-        let span = first.range.start..last.range.end;
-        context.engine.loader.read(&delta.object.path, span, decode).await
+        let decode = |bytes| future::ready(decode_blocks(model, blocks, &bytes, span.start));
+        context.engine.loader.read(&delta.object.path, span.clone(), decode).await
     }
 }
 
@@ -63,6 +63,10 @@ impl IndexView {
             return Ok(shard);
         }
         let model = self.load_model(context).await?;
+        // Outside the lock: without memory for overlays, every search of the shard comes here.
+        let loaded_end = slot.get().map_or(0, |shard| shard.overlays.file_ids.end);
+        let deltas = &deltas[deltas.partition_point(|delta| delta.file_ids.end <= loaded_end)..];
+        let objects = self.load_deltas(context, deltas).await?;
         let mut reservations = match slot.load_lock.try_lock() {
             Ok(reservations) => reservations,
             Err(_) => {
@@ -78,8 +82,7 @@ impl IndexView {
             }
         };
         let first = deltas.partition_point(|delta| delta.file_ids.end <= overlays.file_ids.end);
-        let objects = self.load_deltas(context, &deltas[first..]).await?;
-        for (delta, object) in deltas[first..].iter().zip(objects) {
+        for (delta, object) in deltas.iter().zip(objects).skip(first) {
             if !delta.file_ids.contains(&overlays.file_ids.end) {
                 break;
             }
@@ -126,7 +129,7 @@ impl IndexView {
                 for (delta, object) in deltas.iter().zip(objects) {
                     if delta.file_ids.end > loaded.file_ids.end {
                         let blocks = object.directory.get_blocks(cluster..cluster + 1);
-                        reads.push(object.read_blocks(&context, &model, delta, blocks));
+                        reads.push(self.load_blocks(&context, &model, delta, object, blocks));
                     }
                 }
                 let entries = future::try_join_all(reads).await?;
@@ -142,6 +145,28 @@ impl IndexView {
                     (overlays, size_bytes)
                 };
                 Ok(context.compute(append).await)
+            })
+            .await
+    }
+
+    /// A block holds many clusters of a small delta, so their overlays share its read.
+    async fn load_blocks(
+        &self,
+        context: &Context<'_>,
+        model: &Model,
+        delta: &DeltaRun,
+        object: &DeltaObject,
+        blocks: &[BlockInfo],
+    ) -> Result<Arc<Vec<Entries>>> {
+        let (None, Some(span)) = (&object.content, get_span(blocks)) else {
+            return object.read_blocks(context, model, delta, blocks).await.map(Arc::new);
+        };
+        let size_bytes = get_range_size(&span);
+        let key = (self.create_key(&delta.object.path), Item::Blocks(span));
+        let sections = &context.engine.loader.sections;
+        sections
+            .get_or_load(context, key, |context| async move {
+                Ok((object.read_blocks(&context, model, delta, blocks).await?, size_bytes))
             })
             .await
     }
@@ -248,6 +273,10 @@ impl IndexView {
         overlays.file_ids.end = delta.file_ids.end;
         Ok(overlays)
     }
+}
+
+fn get_span(blocks: &[BlockInfo]) -> Option<Range<u64>> {
+    Some(blocks.first()?.range.start..blocks.last()?.range.end)
 }
 
 /// `bytes` holds the object from `offset` on.

@@ -1,4 +1,4 @@
-//! Searches that read many data files, and their effect on the other calls.
+//! Searches that read much from the store, and their effect on the other calls.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -33,10 +33,14 @@ async fn create_small_files(file_count: usize) -> TestCluster {
 
 /// Returns the counter of the node's data file reads.
 fn delay_data_file_reads(node: &TestNode) -> Arc<AtomicUsize> {
+    delay_reads(node, ".parquet")
+}
+
+fn delay_reads(node: &TestNode, suffix: &'static str) -> Arc<AtomicUsize> {
     let read_count = Arc::new(AtomicUsize::new(0));
     let counter = read_count.clone();
     node.store.set_fault_hook(move |request| {
-        request.path.ends_with(".parquet").then(|| {
+        request.path.ends_with(suffix).then(|| {
             counter.fetch_add(1, Ordering::Relaxed);
             Fault::PauseBefore(Box::pin(sleep(READ_LATENCY)))
         })
@@ -207,6 +211,36 @@ async fn node_with_the_smallest_caches_still_overlaps_its_reads() {
     let (_, latency) = measure_search(node, request).await;
     assert!(read_count.load(Ordering::Relaxed) > 8);
     assert!(latency < 2 * READ_LATENCY, "{latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_without_memory_for_overlays_share_their_reads_of_deltas() {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    indexer.node.stop().await;
+    let use_large_blocks = |options: &mut NodeOptions| options.indexer.block_size_bytes = 32 << 10;
+    let indexer = cluster.start_node("other-indexer", Role::Index, use_large_blocks).await;
+    cluster.append_rows(BASE_ROW_COUNT..BASE_ROW_COUNT + 200).await;
+    let head = cluster.wait_until_covered().await;
+    indexer.node.stop().await;
+    let generation = head.get_generation().unwrap();
+    assert_eq!(generation.deltas.len(), 1);
+    // No cache holds the delta's directory, or any of its blocks.
+    let limit_memory = |options: &mut NodeOptions| {
+        options.query = QueryOptions { memory_bytes: 1 << 10, ..QueryOptions::default() };
+    };
+    let node = &cluster.start_node("coordinator", Role::Ingest, limit_memory).await;
+    let expected = cluster.search_all(node).await;
+    let read_count = delay_reads(node, ".delta");
+    let search = |query: &Vec<f32>| measure_search(node, SearchRequest::new(query.clone(), K));
+    let (_, single_latency) = search(&cluster.queries[0]).await;
+    let single_read_count = read_count.swap(0, Ordering::Relaxed);
+    let outcomes = future::join_all(cluster.queries.iter().map(search)).await;
+    let read_count = read_count.load(Ordering::Relaxed);
+    for ((response, latency), expected) in outcomes.into_iter().zip(expected) {
+        assert_eq!(response.results, expected);
+        assert!(latency < 3 * single_latency, "{latency:?}, and {single_latency:?} alone");
+    }
+    assert!(read_count < 3 * single_read_count, "{read_count}, and {single_read_count} alone");
 }
 
 #[tokio::test(start_paused = true)]
