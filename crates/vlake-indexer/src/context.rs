@@ -28,6 +28,7 @@ pub struct NodeContext {
     pub options: IndexerOptions,
     /// For small deltas and merges, which therefore never wait for a rebuild or a fold.
     pub foreground: ResourcePool,
+    /// Its transfers yield to a congested store.
     pub background: ResourcePool,
     /// For the samples and spills of rebuilds that run on this node alone.
     pub spill_budget: MemoryBudget,

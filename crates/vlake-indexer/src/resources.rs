@@ -65,7 +65,7 @@ impl TaskMemory {
 /// The share of the node's budget for the work of one priority.
 pub struct ResourcePool {
     environment: Environment,
-    store: Arc<dyn Store>,
+    pub store: Arc<dyn Store>,
     priority: Priority,
     budget: MemoryBudget,
     /// The sum of all [`HeldMemory`].

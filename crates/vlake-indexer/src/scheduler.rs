@@ -9,7 +9,7 @@ use tokio::time::timeout;
 use vlake_catalog::{Catalog, Snapshot, Table};
 use vlake_cluster::Cluster;
 use vlake_core::{Environment, ErrorKind, MemoryBudget, Priority, Result};
-use vlake_storage::Store;
+use vlake_storage::{PacedStore, Pacing, Store};
 
 use crate::context::{Context, NodeContext};
 use crate::resources::ResourcePool;
@@ -36,16 +36,18 @@ impl Indexer {
         observer: Option<Arc<dyn IndexObserver>>,
         options: IndexerOptions,
     ) -> Self {
-        let create_pool = |priority, size_bytes| {
-            ResourcePool::new(environment.clone(), store.clone(), priority, size_bytes)
+        let create_pool = |store, priority, size_bytes| {
+            ResourcePool::new(environment.clone(), store, priority, size_bytes)
         };
+        let paced_store =
+            Arc::new(PacedStore::new(store.clone(), environment.clone(), Pacing::BUILDS));
         let foreground_size_bytes = options.memory_bytes / FOREGROUND_MEMORY_DIVISOR;
         let shared_size_bytes = options.memory_bytes - foreground_size_bytes;
         let spill_size_bytes = shared_size_bytes.saturating_sub(MIN_BACKGROUND_SIZE_BYTES) / 4 * 3;
         let background_size_bytes = shared_size_bytes - spill_size_bytes;
         let node = Arc::new(NodeContext {
-            foreground: create_pool(Priority::Foreground, foreground_size_bytes),
-            background: create_pool(Priority::Background, background_size_bytes),
+            foreground: create_pool(store.clone(), Priority::Foreground, foreground_size_bytes),
+            background: create_pool(paced_store, Priority::Background, background_size_bytes),
             spill_budget: MemoryBudget::new(spill_size_bytes),
             environment: environment.clone(),
             store,

@@ -24,7 +24,7 @@ use vlake_core::{Error, ErrorKind, Priority, Result};
 
 use crate::QueryOptions;
 use crate::engine::Engine;
-use crate::round_window::RoundWindow;
+use crate::round_window::{RoundPermit, RoundWindow};
 use crate::start_queue::StartQueue;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
@@ -51,6 +51,8 @@ const PEER_DELAY_FACTOR: u32 = 3;
 
 /// Reads queue for buffers if the probe waits this long.
 const MAX_READ_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// With fewer queries in flight, slow calls to peers are no sign of overload.
+const MIN_REFUSING_QUERY_COUNT: usize = 32;
 /// This many queries may run while reads queue.
 const MAX_CONGESTED_QUERY_COUNT: usize = 64;
 
@@ -201,7 +203,7 @@ impl Admission {
             let message = format!("searches wait longer than {MAX_READ_QUEUE_DELAY:?} to read");
             return Err(self.create_refusal(message));
         }
-        if self.round_window.is_full() {
+        if self.has_many_queries() && self.round_window.is_full() {
             return Err(self.create_peer_refusal());
         }
         let max_delay = self.max_queue_delay;
@@ -262,7 +264,26 @@ impl Admission {
         self.pool_probe.record_arrival();
     }
 
-    pub fn create_peer_refusal(&self) -> Error {
+    fn has_many_queries(&self) -> bool {
+        self.get_running_count() >= MIN_REFUSING_QUERY_COUNT
+    }
+
+    /// Waits until a round may call its owners.
+    pub async fn admit_round(&self, is_first_round: bool) -> Result<RoundPermit<'_>> {
+        let permit = self.round_window.acquire_permit(is_first_round, || self.has_many_queries());
+        permit.await.ok_or_else(|| self.create_peer_refusal())
+    }
+
+    /// Fails if searches queue for their calls. A late owner is then busy rather than failed.
+    pub fn check_peer_capacity(&self) -> Result<()> {
+        let window = &self.round_window;
+        match self.has_many_queries() && window.has_waiters() || window.has_refused_recently() {
+            true => Err(self.create_peer_refusal()),
+            false => Ok(()),
+        }
+    }
+
+    fn create_peer_refusal(&self) -> Error {
         self.create_refusal("searches queue for their calls to peers".into())
     }
 

@@ -11,7 +11,7 @@ use vlake_api::{
 };
 use vlake_catalog::Snapshot;
 use vlake_core::{Error, ErrorKind, Neighbor, Priority, Result, SnapshotId};
-use vlake_table::validate_vector;
+use vlake_table::{merge_neighbors, validate_vector};
 
 use crate::context::Context;
 use crate::data_files::{read_columns, rescore_neighbors};
@@ -20,7 +20,7 @@ use crate::index_search::{Answer, search_index};
 use crate::shared_scan::search_file_range;
 use crate::speculation::search_fresh_head;
 use crate::table::{TableState, View};
-use crate::uncovered::{admit_scans, scan_uncovered_files};
+use crate::uncovered::{admit_scans, is_short_remote_scan, scan_uncovered_files};
 
 const MAX_K: usize = 1000;
 const MAX_BATCH_SIZE: usize = 1000;
@@ -129,16 +129,26 @@ pub(crate) async fn search_view(
 ) -> Result<Answer> {
     let snapshot = &view.snapshot;
     validate_vector(snapshot.get_settings(), vector)?;
-    let mut answer = Answer::default();
-    if let Some(index) = &view.index {
+    let search_covered_files = || async {
+        let Some(index) = &view.index else { return Ok(Answer::default()) };
         let effort = index.generation.search_effort;
-        answer = search_index(context, table, index, vector, k, effort).await?;
+        let mut answer = search_index(context, table, index, vector, k, effort).await?;
         if answer.is_ambiguous {
             Box::pin(rescore_neighbors(context, view, vector, &mut answer.neighbors)).await?;
             answer.neighbors.truncate(k);
         }
-    }
+        Ok(answer)
+    };
     let file_ids = snapshot.get_covered_end()..snapshot.get_next_file_id();
+    // The index's k-th distance would save such a scan less than its round trip costs.
+    if is_short_remote_scan(context.engine, snapshot) {
+        let mut others = Vec::new();
+        let scan = scan_uncovered_files(context, view, file_ids, vector, k, &mut others);
+        let (mut answer, ()) = Box::pin(future::try_join(search_covered_files(), scan)).await?;
+        merge_neighbors(&mut answer.neighbors, others, k);
+        return Ok(answer);
+    }
+    let mut answer = search_covered_files().await?;
     scan_uncovered_files(context, view, file_ids, vector, k, &mut answer.neighbors).await?;
     Ok(answer)
 }

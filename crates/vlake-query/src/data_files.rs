@@ -10,6 +10,7 @@ use vlake_core::{FileId, Neighbor, Result};
 use vlake_table::{DistanceFunction, Reader};
 
 use crate::context::Context;
+use crate::engine::Engine;
 use crate::memory_cache::Item;
 use crate::table::View;
 use crate::weak_map::ObjectKey;
@@ -17,10 +18,20 @@ use crate::weak_map::ObjectKey;
 /// Small files are bound by the latency of the store, so many are read at once.
 const CONCURRENT_FILE_COUNT: usize = 64;
 
-/// Counts a read of `file`, and returns the reservation of its buffers.
-async fn begin_read(context: &Context<'_>, size_bytes: usize) -> impl Sized + use<> {
+pub(crate) async fn run_pacer(engine: Arc<Engine>) {
+    engine.point_read_pacer.run_sampling(&**engine.loader.get_store()).await;
+}
+
+/// Waits until the read of one file may start. It holds its buffers while it waits for a congested
+/// store, so a long queue fills them, and admission then refuses new searches.
+async fn reserve_read<'a>(context: &Context<'a>, size_bytes: usize) -> impl Sized + use<'a> {
+    let buffers = context.reserve_read_buffers(size_bytes).await;
+    (buffers, context.engine.point_read_pacer.acquire_permit(false).await)
+}
+
+async fn begin_read<'a>(context: &Context<'a>, size_bytes: usize) -> impl Sized + use<'a> {
     context.count_reads(1);
-    context.reserve_read_buffers(size_bytes).await
+    reserve_read(context, size_bytes).await
 }
 
 /// Replaces the distances of `neighbors` by exact ones, and sorts them again. The rows' vectors are
@@ -69,7 +80,7 @@ async fn compute_distances<'a>(
     let mut distances = vec![0.0; rows.len()];
     // Others wait for a claimed row, so it is claimed only when its read can start.
     let buffer_bytes = Reader::estimate_vector_read_memory_bytes(file, &rows);
-    let reservation = context.reserve_read_buffers(buffer_bytes).await;
+    let reservation = reserve_read(context, buffer_bytes).await;
     let (mut claimed_rows, mut claims, mut shared) = (Vec::new(), Vec::new(), Vec::new());
     for (&row, distance) in rows.iter().zip(&mut distances) {
         if let Some(insert) = cache.claim_load(&create_key(row)) {

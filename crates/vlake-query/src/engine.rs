@@ -14,7 +14,7 @@ use vlake_api::{BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchRe
 use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, Snapshot};
 use vlake_cluster::{Cluster, Role, Service};
 use vlake_core::{Environment, ErrorKind, FileId, MemoryBudget, Result};
-use vlake_storage::{DiskCache, Store};
+use vlake_storage::{DiskCache, Pacing, ReadPacer, Store};
 
 use crate::admission::Admission;
 use crate::backlog_history::BacklogHistory;
@@ -22,7 +22,6 @@ use crate::hints::Change;
 use crate::index_view::ModelSlot;
 use crate::loader::Loader;
 use crate::memory_usage::MemoryUsage;
-use crate::pacer::{Pacing, ReadPacer};
 use crate::peer_loads::PeerLoads;
 use crate::read_budget::ReadBudget;
 use crate::recall_monitor::Sampler;
@@ -33,8 +32,8 @@ use crate::table::TableState;
 use crate::uncovered::FileSlot;
 use crate::weak_map::{ObjectKey, WeakMap};
 use crate::{
-    QueryOptions, admission, calibration, coordinator, hints, memory_usage, recall_monitor,
-    remote_round, residency, shared_scan, table, uncovered,
+    QueryOptions, admission, calibration, coordinator, data_files, hints, memory_usage,
+    recall_monitor, remote_round, residency, shared_scan, table, uncovered,
 };
 
 /// Cheap to clone. Its background tasks end when the last clone is dropped.
@@ -72,6 +71,7 @@ impl QueryEngine {
             shared_scans: SharedScans::new(),
             planner: Planner::new(options.max_load_bytes_per_thread * thread_count),
             pacer: ReadPacer::new(Pacing::SHARD_LOADS),
+            point_read_pacer: ReadPacer::new(Pacing::POINT_READS),
             peer_loads: PeerLoads::default(),
             admission: Admission::new(&options, thread_count),
             backlog_history: BacklogHistory::default(),
@@ -86,6 +86,7 @@ impl QueryEngine {
         engine.spawn_background(recall_monitor::run_monitor(engine.clone()));
         engine.spawn_background(residency::run_planner(engine.clone()));
         engine.spawn_background(shared_scan::run_pacers(engine.clone()));
+        engine.spawn_background(data_files::run_pacer(engine.clone()));
         if engine.is_query_node {
             remote_round::register_service(&engine);
             uncovered::register_service(&engine);
@@ -197,6 +198,7 @@ pub(crate) struct Engine {
     pub shared_scans: SharedScans,
     pub planner: Planner,
     pub pacer: ReadPacer,
+    pub point_read_pacer: ReadPacer,
     pub peer_loads: PeerLoads,
     pub admission: Admission,
     pub backlog_history: BacklogHistory,

@@ -27,7 +27,6 @@ mod loader;
 mod memory_cache;
 mod memory_usage;
 mod options;
-mod pacer;
 mod peer_loads;
 mod read_budget;
 mod recall_monitor;

@@ -21,9 +21,7 @@ const IDLE_SIZE: usize = 64;
 const SIZE_STEP: f64 = 0.125;
 /// A call that takes a multiple of the target shrinks the window by up to this many steps.
 const MAX_STEP_FACTOR: f64 = 4.0;
-/// A queue that is shorter than this, or than the window, causes no refusal.
-const MIN_QUEUE_LENGTH: usize = 16;
-/// Nor does one whose oldest search has waited less than this.
+/// A queue causes no refusal before its oldest search has waited this long.
 const ONSET_WAIT: Duration = Duration::from_millis(150);
 /// A sudden overload queues more searches in [`ONSET_WAIT`] than can start. They leave after this.
 const MAX_WAIT: Duration = Duration::from_millis(400);
@@ -43,7 +41,6 @@ struct State {
     permit_count: usize,
     /// The arrival of the search that holds `entrance`, or held it last.
     oldest_arrival: Instant,
-    /// When a search last left the queue after [`MAX_WAIT`].
     refused_at: Option<Instant>,
 }
 
@@ -87,7 +84,11 @@ impl RoundWindow {
     }
 
     /// Returns `None` if the search must be refused.
-    pub async fn acquire_permit(&self, is_first_round: bool) -> Option<RoundPermit<'_>> {
+    pub async fn acquire_permit(
+        &self,
+        is_first_round: bool,
+        may_refuse: impl Fn() -> bool,
+    ) -> Option<RoundPermit<'_>> {
         let create_permit = |permit| Some(RoundPermit { window: self, permit });
         if let Ok(permit) = self.permits.try_acquire() {
             return create_permit(Some(permit));
@@ -99,7 +100,7 @@ impl RoundWindow {
         self.waiter_count.fetch_add(1, Ordering::Relaxed);
         let _waiter = Waiter(self);
         let _turn = self.entrance.lock().await;
-        if arrived_at.elapsed() > MAX_WAIT && self.has_queue() {
+        if arrived_at.elapsed() > MAX_WAIT && may_refuse() {
             self.state.lock().refused_at = Some(Instant::now());
             return None;
         }
@@ -128,21 +129,26 @@ impl RoundWindow {
         }
     }
 
-    pub fn is_overloaded(&self) -> bool {
-        self.has_queue() || self.state.lock().refused_at.is_some_and(|it| it.elapsed() < MAX_WAIT)
+    pub fn has_waiters(&self) -> bool {
+        self.waiter_count.load(Ordering::Relaxed) > 0
     }
 
-    /// Also true of a full queue that has just advanced.
-    fn has_queue(&self) -> bool {
-        self.waiter_count.load(Ordering::Relaxed) >= MIN_QUEUE_LENGTH / 2
+    pub fn has_refused_recently(&self) -> bool {
+        self.state.lock().refused_at.is_some_and(|time| time.elapsed() < MAX_WAIT)
     }
 
     /// Whether a further search would wait too long. The caller then refuses it.
     pub fn is_full(&self) -> bool {
         let waiter_count = self.waiter_count.load(Ordering::Relaxed);
-        waiter_count >= MIN_QUEUE_LENGTH && {
-            let state = self.state.lock();
-            waiter_count >= state.size as usize && state.oldest_arrival.elapsed() > ONSET_WAIT
+        if waiter_count == 0 {
+            return false;
         }
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let is_full =
+            waiter_count >= state.size as usize && now - state.oldest_arrival > ONSET_WAIT;
+        if is_full {
+            state.refused_at = Some(now);
+        }
+        is_full
     }
 }

@@ -3,7 +3,7 @@
 //! A search adds its files to its table's queue, or joins the entries that are there already. A file
 //! is read once for all searches that have joined it. So the queue is a circular scan: however many
 //! searches run, each waits for one pass, and the store serves one. The reads of all tables together
-//! take only what the store has to spare (`pacer`). See journal/shared-scan.md.
+//! take only what the store has to spare (`ReadPacer`). See journal/shared-scan.md.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -16,11 +16,11 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use vlake_catalog::{DataFile, DeletionVectors, Snapshot};
 use vlake_core::{Error, FileId, Neighbor, Priority, Result, RowIdRef};
+use vlake_storage::{Pacing, ReadPacer};
 use vlake_table::{FileSearch, Reader, merge_neighbors};
 
 use crate::context::Context;
 use crate::engine::Engine;
-use crate::pacer::{Pacing, ReadPacer};
 use crate::table::View;
 use crate::weak_map::WeakMap;
 

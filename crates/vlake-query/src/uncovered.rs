@@ -111,12 +111,25 @@ pub(crate) fn is_broadcast(
     members: &vlake_cluster::View,
     snapshot: &Snapshot,
 ) -> bool {
+    !has_many_query_nodes(engine, members) && has_small_backlog(engine, snapshot)
+}
+
+/// Whether the scan of the uncovered files is short, but takes a round trip to their owners.
+pub(crate) fn is_short_remote_scan(engine: &Engine, snapshot: &Snapshot) -> bool {
+    snapshot.get_uncovered_row_count() > 0
+        && has_many_query_nodes(engine, &engine.cluster.get_view())
+        && has_small_backlog(engine, snapshot)
+}
+
+fn has_many_query_nodes(engine: &Engine, members: &vlake_cluster::View) -> bool {
     let node_count = members.members.iter().filter(|m| m.roles.contains(&Role::Query)).count();
+    node_count > engine.options.max_broadcast_node_count
+}
+
+fn has_small_backlog(engine: &Engine, snapshot: &Snapshot) -> bool {
     let value_count = snapshot.get_uncovered_row_count() * snapshot.get_settings().dimension as u64;
     // An `f32` and a code for each value, and room for the files that were covered last.
-    let size_bytes = 2 * 5 * value_count;
-    node_count <= engine.options.max_broadcast_node_count
-        && size_bytes <= engine.file_vector_budget.get_capacity_bytes() as u64
+    2 * 5 * value_count <= engine.file_vector_budget.get_capacity_bytes() as u64
 }
 
 async fn list_files<'a>(engine: &Engine, view: &'a View) -> Result<&'a [UncoveredFile]> {

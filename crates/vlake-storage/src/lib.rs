@@ -2,7 +2,7 @@
 //!
 //! [`Store`] is the contract. [`open_store`] opens a directory or an S3 prefix, and [`MemoryStore`]
 //! serves tests and the simulator. [`InstrumentedStore`] wraps any of them to count requests and to
-//! inject latency and faults.
+//! inject latency and faults, and [`PacedStore`] to keep bulk work from congesting it.
 
 mod directory;
 mod disk_cache;
@@ -10,6 +10,8 @@ mod fault;
 mod instrumented;
 mod memory;
 mod open;
+mod paced;
+mod pacer;
 mod request;
 mod s3;
 mod store;
@@ -19,6 +21,8 @@ pub use fault::{Fault, Latency, LatencyProfile};
 pub use instrumented::InstrumentedStore;
 pub use memory::MemoryStore;
 pub use open::{check_put_if_absent, open_store};
+pub use paced::PacedStore;
+pub use pacer::{Pacing, ReadPacer, ReadPermit};
 pub use request::{Request, RequestKind, RequestTotals};
 pub use s3::S3Options;
 pub use store::{ObjectMetadata, PutOutcome, Store, Upload, validate_path};

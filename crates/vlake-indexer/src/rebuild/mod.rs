@@ -150,7 +150,7 @@ impl Rebuild {
         }
         let spill_store = match spill_reservation {
             Some(_) => Arc::new(MemoryStore::new()),
-            None => context.node.store.clone(),
+            None => context.node.background.store.clone(),
         };
         Ok(Arc::new(Self {
             context: context.clone(),

@@ -1,7 +1,7 @@
 //! When rebuilds start, and what they publish.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use vlake_catalog::{BaseRun, DeltaRun, Generation, Snapshot, TableSettings};
 use vlake_core::Metric;
 use vlake_indexer::{IndexObserver, IndexerOptions, Phase, read_progress};
-use vlake_storage::{LatencyProfile, RequestKind};
+use vlake_storage::{Fault, LatencyProfile, RequestKind};
 use vlake_workload::Stream;
 
 use crate::contents::read_model;
@@ -209,6 +209,42 @@ async fn publication_without_a_calibration_keeps_the_search_effort() {
     harness.request_rebuild().await;
     harness.wait_for_generation(2).await;
     assert_eq!(harness.get_generation().search_effort, 2.5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebuild_keeps_few_reads_in_flight_while_the_store_is_congested() {
+    let mut harness = Harness::new(8).await;
+    harness.append_files(200, 5).await;
+    let node = harness.start_node(create_manual_options()).await;
+    harness.wait_for_generation(1).await;
+    let mut max_counts = Vec::new();
+    for (generation, head_latency) in [(2, Duration::ZERO), (3, Duration::from_millis(200))] {
+        let (read_count, max_count) =
+            (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
+        // The pacer needs this long to find the limit.
+        let (task_max_count, settled_at) =
+            (max_count.clone(), Instant::now() + Duration::from_secs(3));
+        node.store.set_fault_hook(move |request| {
+            if request.kind == RequestKind::Head {
+                return Some(Fault::PauseBefore(Box::pin(sleep(head_latency))));
+            }
+            let (read_count, max_count) = (read_count.clone(), task_max_count.clone());
+            let read = async move {
+                let count = read_count.fetch_add(1, Ordering::Relaxed) + 1;
+                if Instant::now() > settled_at {
+                    max_count.fetch_max(count, Ordering::Relaxed);
+                }
+                sleep(Duration::from_secs(1)).await;
+                read_count.fetch_sub(1, Ordering::Relaxed);
+            };
+            request.path.ends_with(".parquet").then(|| Fault::PauseBefore(Box::pin(read)))
+        });
+        harness.request_rebuild().await;
+        harness.wait_for_generation(generation).await;
+        max_counts.push(max_count.load(Ordering::Relaxed));
+    }
+    assert!(max_counts[0] > 4 && max_counts[1] == 4, "{max_counts:?}");
+    harness.check_index().await;
 }
 
 #[tokio::test(start_paused = true)]

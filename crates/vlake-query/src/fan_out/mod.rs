@@ -223,10 +223,7 @@ pub(crate) async fn distribute_work<'a, W: Work>(
     }
     let (engine, waited) = (context.engine, context.get_fan_out_time());
     let _permit = match context.priority {
-        Priority::Foreground => {
-            let permit = engine.admission.round_window.acquire_permit(waited.is_none()).await;
-            Some(permit.ok_or_else(|| engine.admission.create_peer_refusal())?)
-        }
+        Priority::Foreground => Some(engine.admission.admit_round(waited.is_none()).await?),
         Priority::Background => None,
     };
     // All rounds of a query share one `fallback_delay`.
@@ -434,9 +431,10 @@ impl<'a, W: Work> Distribution<'a, W> {
     /// Refuses a search that has used up `fallback_delay` on an owner that is busy, not failed.
     fn check_capacity(&self, peer: &Address) -> Result<()> {
         let Engine { cluster, admission, .. } = &**self.context.engine;
-        let is_busy = self.deadline <= Instant::now()
-            && admission.round_window.is_overloaded()
-            && cluster.get_view().find_member(peer).is_none_or(|member| member.is_reachable);
-        if is_busy { Err(admission.create_peer_refusal()) } else { Ok(()) }
+        let is_reachable = cluster.get_view().find_member(peer).is_none_or(|it| it.is_reachable);
+        if self.deadline <= Instant::now() && is_reachable {
+            admission.check_peer_capacity()?;
+        }
+        Ok(())
     }
 }

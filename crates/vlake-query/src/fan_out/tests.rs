@@ -49,7 +49,7 @@ impl Owners {
     }
 
     async fn run_search(&self, engine: &Arc<Engine>) -> Result<()> {
-        engine.admission.check_capacity()?;
+        let _permit = engine.admission.admit_query()?;
         let context = Context::new(engine, Priority::Foreground);
         for _ in 0..ROUND_COUNT {
             self.run_round(&context, Duration::ZERO).await?;

@@ -54,6 +54,26 @@ async fn searches_stay_in_their_zone_until_it_fails() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn uncovered_files_of_a_large_cluster_cost_no_round_trip_of_their_own() {
+    const DELAY: Duration = Duration::from_millis(2);
+    let mut cluster = TestCluster::create_mixed().await;
+    let _nodes = cluster.start_query_nodes(3, 64 << 20).await;
+    let expected = cluster.search_all(&cluster.writer).await;
+    let mut latencies = Vec::new();
+    for max_broadcast_node_count in [3, 2] {
+        let configure = |options: &mut NodeOptions| {
+            options.query.max_broadcast_node_count = max_broadcast_node_count;
+        };
+        let address = format!("coordinator-{max_broadcast_node_count}");
+        cluster.writer = cluster.start_node(&address, Role::Ingest, configure).await;
+        cluster.network.set_link_hook(|_, _| Some(DELAY));
+        cluster.search_all(&cluster.writer).await;
+        latencies.push(search_remotely(&cluster, &expected).await.0);
+    }
+    assert_eq!(latencies[0] - latencies[1], 2 * DELAY, "{latencies:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn paused_owner_costs_one_hedge_delay() {
     let mut cluster = TestCluster::create_mixed().await;
     let nodes = cluster.start_query_nodes(3, 64 << 20).await;

@@ -214,3 +214,38 @@ async fn searches_that_would_queue_for_cold_reads_are_refused() {
     assert!((100..800).contains(&errors.len()), "{} refusals", errors.len());
     assert!(started_at.elapsed() < Duration::from_secs(13), "{:?}", started_at.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn point_reads_that_congest_the_store_do_not_block_commits() {
+    const BLOCK_TIME: Duration = Duration::from_millis(20);
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let node = &cluster.start_query_nodes(1, 2 << 30).await[0];
+    // All requests share one link, which a read of a data file occupies for `BLOCK_TIME`.
+    let idle_at = Arc::new(parking_lot::Mutex::new(Instant::now()));
+    for store in [&node.store, &cluster.writer.store] {
+        let idle_at = idle_at.clone();
+        store.set_fault_hook(move |request| {
+            let mut idle_at = idle_at.lock();
+            let is_data_file = request.path.ends_with(".parquet");
+            *idle_at = Instant::now().max(*idle_at) + BLOCK_TIME * u32::from(is_data_file);
+            Some(vlake_storage::Fault::PauseBefore(Box::pin(tokio::time::sleep_until(*idle_at))))
+        });
+    }
+    let queries = cluster.queries.clone();
+    let search = async |index: usize| {
+        sleep(Duration::from_millis(50) * index as u32).await;
+        let query = queries[index % queries.len()].clone();
+        let request =
+            SearchRequest { columns: vec!["title".into()], ..SearchRequest::new(query, K) };
+        let error = node.node.search(TABLE, request).await.err();
+        assert!(error.as_ref().is_none_or(|it| it.kind() == ErrorKind::Overloaded), "{error:?}");
+    };
+    let measure_commit = async {
+        sleep(Duration::from_secs(8)).await;
+        let started_at = Instant::now();
+        cluster.delete_rows(vec![0]).await;
+        started_at.elapsed()
+    };
+    let (_, latency) = future::join(future::join_all((0..200).map(search)), measure_commit).await;
+    assert!(latency < Duration::from_millis(500), "{latency:?}");
+}

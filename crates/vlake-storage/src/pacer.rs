@@ -9,7 +9,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
-use vlake_storage::Store;
+
+use crate::Store;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A prompt request adds one part in this many to the limit, and at least one read.
@@ -21,7 +22,7 @@ const IDLE_LATENCY_DRIFT: Duration = Duration::from_micros(200);
 const SAMPLE_PATH: &str = "_cluster/latency-sample";
 
 #[derive(Clone, Copy)]
-pub(crate) struct Pacing {
+pub struct Pacing {
     /// Of the gauge that reports the limit.
     pub metric_name: &'static str,
     pub min_read_limit: usize,
@@ -41,6 +42,26 @@ impl Pacing {
         max_queue_delay: Duration::from_millis(40),
     };
 
+    /// For the rebuilds and folds of one node, in MiB. The minimum lets them end on a store that
+    /// is always late. See journal/store-pacing.md.
+    pub const BUILDS: Self = Self {
+        metric_name: "vlake_indexer_transfer_limit",
+        min_read_limit: 4,
+        initial_read_limit: 32,
+        max_read_limit: 512,
+        max_queue_delay: Duration::from_millis(50),
+    };
+
+    /// For single rows of data files. A store may move a whole block of its own for each, as MinIO
+    /// does between its machines.
+    pub const POINT_READS: Self = Self {
+        metric_name: "vlake_query_point_read_limit",
+        min_read_limit: 2,
+        initial_read_limit: 64,
+        max_read_limit: 1024,
+        max_queue_delay: Duration::from_millis(80),
+    };
+
     /// Small files are bound by the latency of the store, so many are read at once. Scans can go on
     /// without end, so they keep the queue shorter than loads do.
     pub const fn for_file_scans(metric_name: &'static str) -> Self {
@@ -54,7 +75,7 @@ impl Pacing {
     }
 }
 
-pub(crate) struct ReadPacer {
+pub struct ReadPacer {
     pacing: Pacing,
     state: Mutex<State>,
     /// Admits reads in the order of their arrival. Its holder waits for `has_changed`.
@@ -72,16 +93,17 @@ struct State {
 }
 
 /// Counts as a read until it is dropped.
-pub(crate) struct ReadPermit<'a> {
+pub struct ReadPermit<'a> {
     pacer: &'a ReadPacer,
-    is_admitted: bool,
+    /// The reads that it counts as. Zero while it waits.
+    weight: usize,
 }
 
 impl Drop for ReadPermit<'_> {
     fn drop(&mut self) {
         let mut state = self.pacer.state.lock();
         state.permit_count -= 1;
-        state.read_count -= usize::from(self.is_admitted);
+        state.read_count -= self.weight;
         self.pacer.has_changed.notify_one();
     }
 }
@@ -102,16 +124,25 @@ impl ReadPacer {
     }
 
     pub async fn acquire_permit(&self, is_optional: bool) -> ReadPermit<'_> {
+        self.acquire_weighted_permit(is_optional, 1).await
+    }
+
+    /// Counts as `weight` reads, which may take the count beyond the limit.
+    pub async fn acquire_weighted_permit(
+        &self,
+        is_optional: bool,
+        weight: usize,
+    ) -> ReadPermit<'_> {
         self.state.lock().permit_count += 1;
-        let mut permit = ReadPermit { pacer: self, is_admitted: false };
+        let mut permit = ReadPermit { pacer: self, weight: 0 };
         self.first_read.notify_one();
         let _turn = self.queue.lock().await;
         loop {
             {
                 let mut state = self.state.lock();
                 if state.read_count < state.read_limit.max(usize::from(!is_optional)) {
-                    state.read_count += 1;
-                    permit.is_admitted = true;
+                    state.read_count += weight;
+                    permit.weight = weight;
                     return permit;
                 }
             }
@@ -156,9 +187,9 @@ mod tests {
 
     use futures::FutureExt;
     use vlake_core::Environment;
-    use vlake_storage::{Fault, InstrumentedStore, MemoryStore};
 
     use super::*;
+    use crate::{Fault, InstrumentedStore, MemoryStore};
 
     /// Returns the permits that are free now.
     fn acquire_all(pacer: &ReadPacer, is_optional: bool) -> Vec<ReadPermit<'_>> {

@@ -1,0 +1,148 @@
+//! A store for bulk work, whose transfers take only what the store and the network have to spare.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::RemoteHandle;
+use futures::stream::BoxStream;
+use vlake_core::{Environment, Result};
+
+use crate::{ObjectMetadata, Pacing, PutOutcome, ReadPacer, Store, Upload};
+
+/// A transfer counts as one request for each of these, so that the limit also bounds the bytes.
+const REQUEST_SIZE_BYTES: u64 = 1 << 20;
+
+/// Paces reads, puts and uploads. Conditional puts and requests without content pass at once.
+pub struct PacedStore {
+    inner: Arc<dyn Store>,
+    transfers: Transfers,
+    _sampling: RemoteHandle<()>,
+}
+
+#[derive(Clone)]
+struct Transfers {
+    environment: Environment,
+    pacer: Arc<ReadPacer>,
+}
+
+impl Transfers {
+    /// Each transfer is a task. In a buffered stream that is not polled, it would keep its permit
+    /// from the request that the stream's consumer waits for.
+    fn spawn<T: Send + 'static>(
+        &self,
+        size_bytes: u64,
+        transfer: impl Future<Output = T> + Send + 'static,
+    ) -> RemoteHandle<T> {
+        let (pacer, weight) = (self.pacer.clone(), size_bytes.div_ceil(REQUEST_SIZE_BYTES).max(1));
+        self.environment.spawn_scoped(async move {
+            let _permit = pacer.acquire_weighted_permit(false, weight as usize).await;
+            transfer.await
+        })
+    }
+}
+
+impl PacedStore {
+    pub fn new(inner: Arc<dyn Store>, environment: Environment, pacing: Pacing) -> Self {
+        let pacer = Arc::new(ReadPacer::new(pacing));
+        let (task_pacer, store) = (pacer.clone(), inner.clone());
+        let _sampling =
+            environment.spawn_scoped(async move { task_pacer.run_sampling(&*store).await });
+        Self { inner, transfers: Transfers { environment, pacer }, _sampling }
+    }
+}
+
+#[async_trait]
+impl Store for PacedStore {
+    async fn get_if_present(&self, path: &str) -> Result<Option<Bytes>> {
+        let (store, path) = (self.inner.clone(), path.to_owned());
+        self.transfers.spawn(0, async move { store.get_if_present(&path).await }).await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        let (store, path) = (self.inner.clone(), path.to_owned());
+        let size_bytes = range.end.saturating_sub(range.start);
+        self.transfers.spawn(size_bytes, async move { store.get_range(&path, range).await }).await
+    }
+
+    async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>> {
+        self.inner.head(path).await
+    }
+
+    async fn put(&self, path: &str, content: Bytes) -> Result<()> {
+        let (store, path, size_bytes) = (self.inner.clone(), path.to_owned(), content.len() as u64);
+        self.transfers.spawn(size_bytes, async move { store.put(&path, content).await }).await
+    }
+
+    async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
+        self.inner.put_if_absent(path, content).await
+    }
+
+    async fn start_upload(&self, path: &str) -> Result<Box<dyn Upload>> {
+        Ok(Box::new(PacedUpload {
+            inner: Some(self.inner.start_upload(path).await?),
+            transfers: self.transfers.clone(),
+            size_bytes: 0,
+            buffer_size_bytes: self.get_upload_buffer_size_bytes() as u64,
+        }))
+    }
+
+    fn get_upload_buffer_size_bytes(&self) -> usize {
+        self.inner.get_upload_buffer_size_bytes()
+    }
+
+    fn has_blocking_reads(&self) -> bool {
+        self.inner.has_blocking_reads()
+    }
+
+    async fn sync(&self, path: &str) -> Result<()> {
+        self.inner.sync(path).await
+    }
+
+    async fn delete(&self, path: &str) -> Result<()> {
+        self.inner.delete(path).await
+    }
+
+    fn list<'a>(&'a self, prefix: &'a str) -> BoxStream<'a, Result<ObjectMetadata>> {
+        self.inner.list(prefix)
+    }
+
+    async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
+        self.inner.list_directories(prefix).await
+    }
+}
+
+struct PacedUpload {
+    /// `None` while a write is in flight, and after one was cancelled.
+    inner: Option<Box<dyn Upload>>,
+    transfers: Transfers,
+    size_bytes: u64,
+    buffer_size_bytes: u64,
+}
+
+impl PacedUpload {
+    /// A write waits only when the buffers are full, so it stands for the transfer of all of them.
+    fn take_inner(&mut self, added_bytes: usize) -> (Box<dyn Upload>, u64) {
+        let upload = self.inner.take().expect("an upload is dropped with its cancelled write");
+        let buffered_bytes = self.size_bytes.min(self.buffer_size_bytes);
+        self.size_bytes += added_bytes as u64;
+        (upload, buffered_bytes + added_bytes as u64)
+    }
+}
+
+#[async_trait]
+impl Upload for PacedUpload {
+    async fn write(&mut self, content: Bytes) -> Result<()> {
+        let (mut upload, size_bytes) = self.take_inner(content.len());
+        let write = async move { (upload.write(content).await, upload) };
+        let (result, upload) = self.transfers.spawn(size_bytes, write).await;
+        self.inner = Some(upload);
+        result
+    }
+
+    async fn finish(mut self: Box<Self>) -> Result<()> {
+        let (upload, size_bytes) = self.take_inner(0);
+        self.transfers.spawn(size_bytes, upload.finish()).await
+    }
+}
