@@ -1,11 +1,13 @@
 //! The recall monitor, calibration, the limit on loads, and admission control.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::task::yield_now;
+use tokio::time::{Instant, advance, sleep};
 use vlake_api::SearchRequest;
 use vlake_catalog::{Operation, Snapshot};
 use vlake_cluster::Role;
@@ -83,6 +85,38 @@ async fn calibration_has_the_same_result_on_a_slow_cluster() {
     let started_at = Instant::now();
     assert_eq!(calibrate(&cluster, &indexer).await, expected);
     assert!(started_at.elapsed() > Duration::from_secs(10), "{:?}", started_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn owners_that_refuse_searches_still_serve_a_calibration() {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    let head = commit_bad_effort(&cluster).await;
+    let nodes = cluster.start_query_nodes(6, measure_index_bytes(&head) as usize * 4 / 3).await;
+    let expected = calibrate(&cluster, &indexer).await;
+
+    // Each jump of the clock makes the timers of all nodes late, as a backlog of work does.
+    let refused_count = Cell::new(0);
+    let overload_nodes = async {
+        loop {
+            for (node, query) in nodes.iter().cycle().zip(cluster.queries.iter().cycle()).take(240)
+            {
+                let (node, request) = (node.node.clone(), SearchRequest::new(query.clone(), K));
+                let is_refused = node.get_query_engine().check_admission().is_err();
+                refused_count.set(refused_count.get() + usize::from(is_refused));
+                tokio::spawn(async move { node.search(TABLE, request).await.ok() });
+            }
+            for _ in 0..8 {
+                yield_now().await;
+            }
+            advance(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        actual = calibrate(&cluster, &indexer) => assert_eq!(actual, expected),
+        () = overload_nodes => {}
+    }
+    assert!(refused_count.get() > 0);
 }
 
 #[tokio::test(start_paused = true)]
