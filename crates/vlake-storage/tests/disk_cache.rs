@@ -196,7 +196,7 @@ async fn restart_removes_unfinished_files_and_keeps_foreign_ones() {
 }
 
 #[tokio::test]
-async fn retain_objects_keeps_all_parts_of_the_named_objects_only() {
+async fn removal_keeps_all_parts_of_the_named_objects_only() {
     let directory = tempfile::tempdir().unwrap();
     let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
     let keys = [(1, "a", 0), (1, "a", 64), (1, "b", 0), (2, "a", 0)]
@@ -204,7 +204,7 @@ async fn retain_objects_keeps_all_parts_of_the_named_objects_only() {
     for key in &keys {
         assert!(cache.put(key, create_value(0, 10)).await);
     }
-    cache.retain_objects(&keys[..1]).await;
+    cache.prepare_removal(&keys[..1])();
     assert_eq!(keys.map(|key| cache.contains(&key)), [true, true, false, false]);
     assert_eq!(list_files(directory.path()).len(), 2);
 }

@@ -134,7 +134,10 @@ fn remove_superseded_objects(engine: &Engine, cached_objects: &mut Option<FxHash
     let objects: FxHashSet<_> = engine.shards.list_keys().into_iter().map(|(key, _)| key).collect();
     if cached_objects.as_ref().is_none_or(|previous| !previous.is_subset(&objects)) {
         let keys: Vec<_> = objects.iter().map(|key| format_disk_key(key, &(0..0))).collect();
-        engine.spawn_background(disk.retain_objects(&keys));
+        // After a swap all nodes delete thousands of files at once, which must not delay searches.
+        let (compute, job) =
+            (engine.environment.get_compute().clone(), disk.prepare_removal(&keys));
+        engine.spawn_background(async move { compute.run(Priority::Background, job).await });
     }
     *cached_objects = Some(objects);
 }

@@ -233,7 +233,7 @@ async fn disk_cache_supplies_cells_when_only_the_heads_fit() {
     assert_eq!(cluster.count_reads(&node).await, 0);
     assert_eq!(cluster.search_all(&node).await, expected);
 
-    disk_cache.retain_objects(&[]).await;
+    disk_cache.prepare_removal(&[])();
     assert_eq!(cluster.search_all(&node).await, expected);
 }
 

@@ -11,7 +11,7 @@ use tokio::time::{Instant, advance, sleep};
 use vlake_api::SearchRequest;
 use vlake_catalog::{Operation, Snapshot};
 use vlake_cluster::Role;
-use vlake_core::ErrorKind;
+use vlake_core::{Environment, ErrorKind};
 use vlake_node::NodeOptions;
 use vlake_storage::{Fault, LatencyProfile, RequestKind};
 
@@ -95,7 +95,7 @@ async fn owners_that_refuse_searches_still_serve_a_calibration() {
     let expected = calibrate(&cluster, &indexer).await;
 
     // Each jump of the clock makes the timers of all nodes late, as a backlog of work does.
-    let refused_count = Cell::new(0);
+    let (environment, refused_count) = (Environment::for_test(0), Cell::new(0));
     let overload_nodes = async {
         loop {
             for (node, query) in nodes.iter().cycle().zip(cluster.queries.iter().cycle()).take(240)
@@ -103,7 +103,7 @@ async fn owners_that_refuse_searches_still_serve_a_calibration() {
                 let (node, request) = (node.node.clone(), SearchRequest::new(query.clone(), K));
                 let is_refused = node.get_query_engine().check_admission().is_err();
                 refused_count.set(refused_count.get() + usize::from(is_refused));
-                tokio::spawn(async move { node.search(TABLE, request).await.ok() });
+                environment.spawn(async move { drop(node.search(TABLE, request).await) });
             }
             for _ in 0..8 {
                 yield_now().await;

@@ -168,9 +168,9 @@ impl DiskCache {
         self.shared.remove(key.0);
     }
 
-    /// Removes every value that is not in the same object as one of `kept_keys`. A value that is
-    /// put after this call stays, even if the future has not completed.
-    pub fn retain_objects(&self, kept_keys: &[CacheKey]) -> impl Future<Output = ()> + use<> {
+    /// Returns a blocking job that removes every value that is not in the same object as one of
+    /// `kept_keys`. A value that is put after this call stays, even if the job has not run.
+    pub fn prepare_removal(&self, kept_keys: &[CacheKey]) -> impl FnOnce() + use<> {
         let kept_objects: HashSet<u64> =
             kept_keys.iter().map(|key| key.get_object_hash()).collect();
         let mut key_hashes: Vec<u128> =
@@ -178,7 +178,7 @@ impl DiskCache {
         key_hashes
             .retain(|&key_hash| !kept_objects.contains(&CacheKey(key_hash).get_object_hash()));
         let shared = self.shared.clone();
-        run_blocking(move || key_hashes.into_iter().for_each(|key_hash| shared.remove(key_hash)))
+        move || key_hashes.into_iter().for_each(|key_hash| shared.remove(key_hash))
     }
 }
 
