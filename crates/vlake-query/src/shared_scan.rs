@@ -27,6 +27,10 @@ use crate::weak_map::WeakMap;
 /// The number of files that a search has in the queue at once.
 const LISTED_FILE_COUNT: FileId = 1 << 14;
 
+/// A scan of more than one part in this many of `max_scanned_value_count` is a bulk backlog. It must
+/// leave the CPU and the read buffers to other searches, and to the load of the generation that ends it.
+const BACKLOG_DIVISOR: u64 = 64;
+
 /// Apart for each priority: a foreground search must not wait for a pass over the whole table.
 pub(crate) struct SharedScans {
     foreground: Scans,
@@ -86,6 +90,8 @@ struct Search {
     deletion_vectors: DeletionVectors,
     vectors: Arc<Vec<Vec<f32>>>,
     k: usize,
+    /// Of its read buffers and its CPU work.
+    priority: Priority,
     /// Gets one message for each file.
     results: mpsc::UnboundedSender<Result<Vec<Vec<Neighbor>>>>,
 }
@@ -103,16 +109,21 @@ pub(crate) async fn search_files(
     let (Some(first_id), Some(last_id)) = (file_ids.clone().min(), file_ids.max()) else {
         return Ok(results);
     };
-    let (engine, priority, file_count) = (context.engine, context.priority, files.len());
+    let (engine, file_count) = (context.engine, files.len());
+    let row_count: u64 = files.iter().map(|(_, file)| u64::from(file.row_count)).sum();
+    let value_count = row_count * view.snapshot.get_settings().dimension as u64;
+    let is_backlog = value_count > engine.options.max_scanned_value_count / BACKLOG_DIVISOR;
+    let priority = if is_backlog { Priority::Background } else { context.priority };
     let deletion_vectors = view.snapshot.get_deletion_vectors(first_id..last_id + 1).await?;
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let (snapshot, vectors) = (view.snapshot.clone(), vectors.clone());
-    let search = Arc::new(Search { snapshot, deletion_vectors, vectors, k, results: sender });
-    let queues = &engine.shared_scans.get_scans(priority).queues;
+    let search =
+        Arc::new(Search { snapshot, deletion_vectors, vectors, k, priority, results: sender });
+    let queues = &engine.shared_scans.get_scans(context.priority).queues;
     let queue = queues.get_or_default(view.snapshot.get_uuid());
     if !queue.add_files(&search, files) {
-        let reader = view.reader.clone().with_priority(priority);
-        engine.spawn_background(queue.scan_files(engine.clone(), reader, priority));
+        let scan = queue.scan_files(engine.clone(), view.reader.clone(), context.priority);
+        engine.spawn_background(scan);
     }
     context.count_reads(file_count as u64);
     for _ in 0..file_count {
@@ -162,13 +173,15 @@ impl ScanQueue {
         std::mem::replace(&mut state.is_task_running, true)
     }
 
-    /// Drops the first files while no search waits for them. Returns the buffer size of the next.
-    fn peek_read_size_bytes(&self) -> Option<usize> {
+    /// Drops the first files while no search waits for them. Returns the buffer size of the next,
+    /// and the highest priority of its searches.
+    fn peek_file(&self) -> Option<(usize, Priority)> {
         let state = &mut *self.0.lock();
         while let Some(file_id) = state.file_ids.front() {
             let file = &state.files[file_id];
-            if file.searches.iter().any(|search| search.strong_count() > 0) {
-                return Some(Reader::estimate_read_memory_bytes(&file.record));
+            let priorities = file.searches.iter().filter_map(|it| Some(it.upgrade()?.priority));
+            if let Some(priority) = priorities.min_by_key(|it| *it == Priority::Background) {
+                return Some((Reader::estimate_read_memory_bytes(&file.record), priority));
             }
             state.files.remove(file_id);
             state.file_ids.pop_front();
@@ -185,15 +198,21 @@ impl ScanQueue {
 
     /// Runs until the queue is empty. A file stays in it, open to further searches, until its read
     /// can start.
-    async fn scan_files(self: Arc<Self>, engine: Arc<Engine>, reader: Reader, priority: Priority) {
+    async fn scan_files(
+        self: Arc<Self>,
+        engine: Arc<Engine>,
+        reader: Reader,
+        queue_priority: Priority,
+    ) {
         let (queue, engine, reader) = (&self, &engine, &reader);
+        let pacer = &engine.shared_scans.get_scans(queue_priority).pacer;
         let scans = stream::unfold((), move |()| async move {
-            let size_bytes = queue.peek_read_size_bytes()?;
-            let permit = engine.shared_scans.get_scans(priority).pacer.acquire_permit(false).await;
+            let (size_bytes, priority) = queue.peek_file()?;
+            let permit = pacer.acquire_permit(false).await;
             let reservation = engine.read_budget.reserve(priority, size_bytes).await;
             let (file_id, file) = queue.pop_file().expect("only this task removes files");
             let scan = async move {
-                scan_file(reader, file_id, file).await;
+                scan_file(&reader.clone().with_priority(priority), file_id, file).await;
                 drop((permit, reservation));
             };
             Some((scan, ()))

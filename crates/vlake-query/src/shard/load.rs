@@ -63,9 +63,17 @@ impl IndexView {
             return Ok(shard);
         }
         let model = self.load_model(context).await?;
-        // Outside the lock: without memory for overlays, every search of the shard comes here.
         let loaded_end = slot.get().map_or(0, |shard| shard.overlays.file_ids.end);
         let deltas = &deltas[deltas.partition_point(|delta| delta.file_ids.end <= loaded_end)..];
+        // Without memory for overlays, every search of the shard comes here. It then reads no delta
+        // that is unlikely to fit, and none under the lock.
+        let budget = &context.engine.overlay_budget;
+        let is_too_large = |delta: &DeltaRun| {
+            let mean_block_bytes =
+                get_directory_range(&delta.object).start / self.slots.len() as u64;
+            budget.try_reserve(estimate_overlay_bytes(mean_block_bytes)).is_none()
+        };
+        let deltas = if deltas.first().is_some_and(is_too_large) { &[] } else { deltas };
         let objects = self.load_deltas(context, deltas).await?;
         let mut reservations = match slot.load_lock.try_lock() {
             Ok(reservations) => reservations,
@@ -88,10 +96,8 @@ impl IndexView {
             }
             let blocks = object.directory.get_blocks(overlays.get_clusters());
             let block_bytes: u64 = blocks.iter().map(|block| get_range_size(&block.range)).sum();
-            // An overlay holds the entries, their scan codes and some spare capacity.
-            let size_bytes = block_bytes * 3 / 2;
-            let budget = &context.engine.overlay_budget;
-            let Some(reservation) = budget.try_reserve(size_bytes as usize) else { break };
+            let size_bytes = estimate_overlay_bytes(block_bytes);
+            let Some(reservation) = budget.try_reserve(size_bytes) else { break };
             let previous = Overlays::clone(&overlays);
             overlays = Arc::new(self.append_delta(context, previous, delta, &object).await?);
             slot.update(|shard| shard.overlays = overlays.clone());
@@ -273,6 +279,11 @@ impl IndexView {
         overlays.file_ids.end = delta.file_ids.end;
         Ok(overlays)
     }
+}
+
+/// An overlay holds the entries, their scan codes and some spare capacity.
+fn estimate_overlay_bytes(block_bytes: u64) -> usize {
+    block_bytes as usize * 3 / 2
 }
 
 fn get_span(blocks: &[BlockInfo]) -> Option<Range<u64>> {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vlake_api::{SearchRequest, SearchResponse};
 use vlake_cluster::Role;
-use vlake_core::ErrorKind;
+use vlake_core::{ErrorKind, SnapshotId};
 use vlake_node::NodeOptions;
 use vlake_query::QueryOptions;
 use vlake_storage::Fault;
@@ -17,6 +17,8 @@ use vlake_storage::Fault;
 use crate::harness::{BASE_ROW_COUNT, DIMENSION, K, TABLE, TestCluster, TestNode, list_ids};
 
 const READ_LATENCY: Duration = Duration::from_millis(50);
+/// The searches of [`create_backlog`]'s rows that its node runs at once.
+const ADMITTED_COUNT: usize = 10;
 
 /// Returns a table whose base runs cover `file_count` files.
 async fn create_small_files(file_count: usize) -> TestCluster {
@@ -29,6 +31,22 @@ async fn create_small_files(file_count: usize) -> TestCluster {
     cluster.wait_until_covered().await;
     indexer.node.stop().await;
     cluster
+}
+
+/// Returns uncovered files, a node that must stream them, and a snapshot with only the first 10 rows.
+async fn create_backlog() -> (TestCluster, TestNode, SnapshotId) {
+    let mut cluster = TestCluster::create_empty(3600).await;
+    cluster.append_rows(0..10).await;
+    let small_snapshot = cluster.get_head().await.get_id();
+    cluster.append_rows(10..BASE_ROW_COUNT).await;
+    let configure = |options: &mut NodeOptions| {
+        options.query.memory_bytes = 64 << 10;
+        options.query.max_inline_value_count = 1 << 16;
+        options.query.max_scanned_value_count =
+            (ADMITTED_COUNT * BASE_ROW_COUNT * DIMENSION) as u64;
+    };
+    let node = cluster.start_node("query", Role::Query, configure).await;
+    (cluster, node, small_snapshot)
 }
 
 /// Returns the counter of the node's data file reads.
@@ -233,6 +251,7 @@ async fn searches_without_memory_for_overlays_share_their_reads_of_deltas() {
     let read_count = delay_reads(node, ".delta");
     let search = |query: &Vec<f32>| measure_search(node, SearchRequest::new(query.clone(), K));
     let (_, single_latency) = search(&cluster.queries[0]).await;
+    assert!(single_latency <= 8 * READ_LATENCY, "{single_latency:?}");
     let single_read_count = read_count.swap(0, Ordering::Relaxed);
     let outcomes = future::join_all(cluster.queries.iter().map(search)).await;
     let read_count = read_count.load(Ordering::Relaxed);
@@ -245,19 +264,8 @@ async fn searches_without_memory_for_overlays_share_their_reads_of_deltas() {
 
 #[tokio::test(start_paused = true)]
 async fn scans_of_a_bulk_backlog_share_a_pass_and_the_excess_is_refused_at_once() {
-    const ADMITTED_COUNT: usize = 10;
-    let mut cluster = TestCluster::create_empty(3600).await;
-    cluster.append_rows(0..10).await;
-    let small_snapshot = cluster.get_head().await.get_id();
-    cluster.append_rows(10..BASE_ROW_COUNT).await;
-    let file_count = cluster.get_head().await.get_next_file_id() as usize;
-    let configure = |options: &mut NodeOptions| {
-        options.query.memory_bytes = 64 << 10;
-        options.query.max_inline_value_count = 1 << 16;
-        options.query.max_scanned_value_count =
-            (ADMITTED_COUNT * BASE_ROW_COUNT * DIMENSION) as u64;
-    };
-    let node = &cluster.start_node("query", Role::Query, configure).await;
+    let (cluster, node, small_snapshot) = create_backlog().await;
+    let (node, file_count) = (&node, cluster.get_head().await.get_next_file_id() as usize);
     let expected = cluster.search_all(node).await;
     assert_eq!(cluster.compute_recall(&expected), 1.0);
 
@@ -283,4 +291,27 @@ async fn scans_of_a_bulk_backlog_share_a_pass_and_the_excess_is_refused_at_once(
     let read_count = read_count.load(Ordering::Relaxed);
     assert!(read_count < 2 * file_count, "{read_count} reads of {file_count} files");
     search(0, None).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_scan_of_a_bulk_backlog_does_not_hold_the_read_buffers_of_other_searches() {
+    let (cluster, node, small_snapshot) = create_backlog().await;
+    let small_path = cluster.get_head().await.get_file_path(0).await.unwrap();
+    node.store.set_fault_hook(move |request| {
+        let is_backlog = request.path.ends_with(".parquet") && request.path != small_path;
+        is_backlog.then(|| Fault::PauseBefore(Box::pin(future::pending())))
+    });
+    let request = SearchRequest {
+        snapshot: Some(small_snapshot),
+        columns: vec!["title".into()],
+        ..SearchRequest::new(cluster.queries[1].clone(), K)
+    };
+    let search_later = async {
+        sleep(READ_LATENCY).await;
+        timeout(READ_LATENCY, measure_search(&node, request)).await
+    };
+    tokio::select! {
+        _ = node.search(&cluster.queries[0]) => panic!("the search streamed no data file"),
+        outcome = search_later => assert_eq!(outcome.unwrap().0.results.len(), K),
+    }
 }

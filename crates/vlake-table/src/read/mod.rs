@@ -30,7 +30,7 @@ const CODE_BLOCK_SIZE_BYTES: usize = 4 << 20;
 /// The `f32` size of a batch of a brute-force search, which fits the L2 cache.
 const SEARCH_BATCH_SIZE_BYTES: usize = 512 << 10;
 /// From this many queries on, quantizing a batch costs less than the distances that it avoids.
-const MIN_QUANTIZED_QUERY_COUNT: usize = 32;
+const MIN_QUANTIZED_QUERY_COUNT: usize = 3;
 /// The most batches of one file that are decoded at once.
 const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
 /// What reads of a file with ordinary pages hold at most.

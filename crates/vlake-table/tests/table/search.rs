@@ -165,8 +165,10 @@ async fn all_scans_equal_brute_force_at_any_magnitude() {
             let vectors = case.load_files(Residency::CodesAndVectors).await;
             for k in [1, 10, 1000] {
                 let batch_results = case.stream_files(&queries, k).await;
-                assert_eq!(case.stream_files(&queries[..5], k).await, batch_results[..5]);
                 for (query, expected) in queries.iter().zip(&batch_results).take(5) {
+                    // A single query is not quantized.
+                    let single_results = case.stream_files(std::slice::from_ref(query), k).await;
+                    assert_eq!(single_results[0], *expected);
                     case.assert_nearest(query, k, expected);
                     assert_eq!(
                         case.search_files(&vectors, query, k, f64::INFINITY).await,
