@@ -42,6 +42,7 @@ pub struct CatalogOptions {
     /// A node probes the store itself if its peer has not answered within this time.
     pub peer_probe_timeout: Duration,
     /// On a store whose reads block writes, probes pause during a commit, for at most this long.
+    /// While probes are slow, the limit is up to 4 times as long.
     pub max_probe_pause: Duration,
     /// The interval of probes while the head is watched.
     pub poll_interval: Duration,

@@ -2,10 +2,10 @@
 //! needs only the store.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -29,6 +29,9 @@ const PAUSE_PROBES: Service<(String, SnapshotId), ()> = Service::new("catalog.pa
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Searches wait meanwhile. But a put that meets a probe waits 250 ms or more on MinIO.
 const PAUSE_CALL_TIMEOUT: Duration = Duration::from_millis(80);
+/// A pause must outlast the probes in flight and the put's next attempt, or the put never gets its
+/// lock. So on a slow store it may last this many probes, up to this many `max_probe_pause`.
+const SLOW_PAUSE_FACTOR: u32 = 4;
 
 /// A store that answers a probe faster than this is probed by every node.
 const MAX_FAST_PROBE_DURATION: Duration = Duration::from_millis(2);
@@ -46,7 +49,8 @@ pub(crate) struct Peers {
     pub cluster: Cluster,
     /// Selects the preferred committer and the nodes that probe the store.
     table_hash: u64,
-    is_store_slow: AtomicBool,
+    /// Of the last probe that read the store.
+    probe_duration: Mutex<Duration>,
     /// Shared by the probes that read the store, and exclusive during a pause.
     probe_lock: RwLock<()>,
 }
@@ -56,7 +60,7 @@ impl Peers {
         Self {
             cluster,
             table_hash: xxh3_64(table.as_bytes()),
-            is_store_slow: false.into(),
+            probe_duration: Mutex::default(),
             probe_lock: RwLock::default(),
         }
     }
@@ -204,7 +208,9 @@ impl Table {
                 future::pending::<()>().await;
             };
             let end = table.inner.head.wait_for_id(id);
-            let max_duration = table.get_options().max_probe_pause;
+            let usual_duration = table.get_options().max_probe_pause;
+            let max_duration = (*peers.probe_duration.lock() * SLOW_PAUSE_FACTOR)
+                .clamp(usual_duration, usual_duration * SLOW_PAUSE_FACTOR);
             timeout(max_duration, future::select(pin!(end), pin!(pause))).await.ok();
         });
         has_paused.await.ok();
@@ -251,7 +257,7 @@ impl Table {
     /// One freshness probe. In a large cluster on a slow store, a few nodes probe for all others.
     pub(crate) async fn probe_head(&self, probe_number: u64) -> Result<()> {
         let Some(peers) = &self.inner.peers else { return self.inner.head.probe_store().await };
-        if peers.is_store_slow.load(Ordering::Relaxed)
+        if *peers.probe_duration.lock() > MAX_FAST_PROBE_DURATION
             && !probe_number.is_multiple_of(DIRECT_PROBE_PERIOD)
             && let Some(address) = self.select_probing_peer(peers, probe_number)
             && Box::pin(self.probe_peer(peers, &address)).await.is_ok()
@@ -261,8 +267,7 @@ impl Table {
         let _guard = peers.probe_lock.read().await;
         let started_at = Instant::now();
         self.inner.head.probe_store().await?;
-        let is_slow = started_at.elapsed() > MAX_FAST_PROBE_DURATION;
-        peers.is_store_slow.store(is_slow, Ordering::Relaxed);
+        *peers.probe_duration.lock() = started_at.elapsed();
         Ok(())
     }
 
@@ -272,7 +277,7 @@ impl Table {
         if self.inner.log.objects.store.has_blocking_reads() {
             // The peer may be pausing for a commit. If all nodes then probed the store, their locks
             // would block that commit, and so prolong the pause.
-            call_timeout += 4 * self.get_options().max_probe_pause;
+            call_timeout += self.get_options().max_probe_pause * SLOW_PAUSE_FACTOR;
         }
         self.apply_update(peers.cluster.call(address, &PROBE, &request, call_timeout).await?).await
     }

@@ -151,3 +151,49 @@ async fn no_probe_overlaps_a_commit_on_a_store_whose_reads_block_writes() {
     assert_eq!(conflict_count.load(Ordering::Relaxed), 0);
     assert!(started_at.elapsed() < Duration::from_millis(1200), "{:?}", started_at.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn commit_gets_its_lock_although_probes_take_longer_than_the_usual_pause() {
+    const READ_TIME: Duration = Duration::from_millis(300);
+    const LOCK_RETRY_DELAY: Duration = Duration::from_millis(250);
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let nodes = join_all((0..4).map(|_| fixture.start_member(&[Role::Query]))).await;
+    let writer = fixture.start_member(&[Role::Ingest]).await;
+    sleep(Duration::from_secs(6)).await;
+    let key_lock = Arc::new(RwLock::new(()));
+    for node in nodes.iter().chain([&writer]) {
+        node.store.declare_blocking_reads();
+        let key_lock = key_lock.clone();
+        node.store.set_fault_hook(move |request| {
+            let (key_lock, is_read) = (key_lock.clone(), is_log_read(&request));
+            let hold_lock = async move {
+                if is_read {
+                    let _guard = key_lock.read().await;
+                    return sleep(READ_TIME).await;
+                }
+                while key_lock.try_write().is_err() {
+                    sleep(LOCK_RETRY_DELAY).await;
+                }
+            };
+            (is_read || is_log_put(&request)).then(|| Fault::PauseBefore(hold_lock.boxed()))
+        });
+    }
+    let run_searches = |node| async move {
+        let search = async |index: u32| {
+            sleep(Duration::from_millis(10) * index).await;
+            let started_at = Instant::now();
+            Node::get_head(node).await;
+            assert!(started_at.elapsed() < Duration::from_secs(2), "{:?}", started_at.elapsed());
+        };
+        join_all((0..1000).map(search)).await;
+    };
+    let append_files = async {
+        for id in 0..4 {
+            sleep(Duration::from_secs(1)).await;
+            let started_at = Instant::now();
+            writer.append(&[id]).await;
+            assert!(started_at.elapsed() < Duration::from_secs(1), "{:?}", started_at.elapsed());
+        }
+    };
+    join(join_all(nodes.iter().map(run_searches)), append_files).await;
+}
