@@ -274,16 +274,13 @@ impl Admission {
         permit.await.ok_or_else(|| self.create_peer_refusal())
     }
 
-    /// Fails if searches queue for their calls. A late owner is then busy rather than failed.
-    pub fn check_peer_capacity(&self) -> Result<()> {
+    /// Whether searches queue for their calls to peers, so that the node is out of capacity.
+    pub fn has_round_queue(&self) -> bool {
         let window = &self.round_window;
-        match self.has_many_queries() && window.has_waiters() || window.has_refused_recently() {
-            true => Err(self.create_peer_refusal()),
-            false => Ok(()),
-        }
+        self.has_many_queries() && window.has_waiters() || window.has_refused_recently()
     }
 
-    fn create_peer_refusal(&self) -> Error {
+    pub fn create_peer_refusal(&self) -> Error {
         self.create_refusal("searches queue for their calls to peers".into())
     }
 

@@ -13,6 +13,9 @@ use vlake_core::Priority;
 const LATENCY_STEP_DIVISOR: u32 = 16;
 const MIN_LATENCY_STEP: Duration = Duration::from_micros(10);
 
+/// For this long, a much faster answer does not replace a slow one as the measure of the queue.
+const SLOW_ANSWER_DURATION: Duration = Duration::from_millis(125);
+
 #[derive(Default)]
 pub(crate) struct PeerLoads(Mutex<LoadState>);
 
@@ -21,6 +24,8 @@ pub(crate) struct LoadState {
     pub peers: FxHashMap<Address, PeerLoad>,
     /// Of foreground calls to all peers. One slow peer cannot raise it.
     pub median_latency: Duration,
+    /// The time and the latency of a recent one.
+    slow_answer: Option<(Instant, Duration)>,
 }
 
 #[derive(Default)]
@@ -57,6 +62,12 @@ impl Call<'_> {
             let median = &mut state.median_latency;
             let step = MIN_LATENCY_STEP.max(*median / LATENCY_STEP_DIVISOR);
             *median = latency.clamp(median.saturating_sub(step), *median + step);
+            let is_faster = |(time, slow_latency)| {
+                now - time < SLOW_ANSWER_DURATION && 2 * latency < slow_latency
+            };
+            if !state.slow_answer.is_some_and(is_faster) {
+                state.slow_answer = Some((now, latency));
+            }
         }
         if let Some(peer) = state.peers.get_mut(self.peer) {
             peer.answered_at = Some(now);
@@ -68,6 +79,15 @@ impl Call<'_> {
     pub fn is_peer_answering(&self, interval: Duration) -> bool {
         let answered_at = self.loads.0.lock().peers.get(self.peer).and_then(|it| it.answered_at);
         answered_at.is_some_and(|time| time.elapsed() < interval)
+    }
+
+    /// Whether the call waits in a queue that advances: other answers arrive, and are about as late.
+    /// Those of any peer count, because the queue may be on this node's link. The answers to
+    /// abandoned calls are not seen, so a gap may be as long as the queue.
+    pub fn is_queued(&self) -> bool {
+        self.loads.0.lock().slow_answer.is_some_and(|(time, latency)| {
+            time.elapsed() < latency && 2 * latency >= time - self.started_at
+        })
     }
 
     pub fn penalize_peer(&self, penalty: Duration) {

@@ -17,8 +17,9 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use futures::future::{self, BoxFuture, Either};
 use futures::{FutureExt, TryFutureExt};
+use parking_lot::Mutex;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vlake_cluster::{Address, Delivery, Member, Role, View};
 use vlake_core::{ErrorKind, Priority, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -26,6 +27,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::context::Context;
 use crate::engine::Engine;
 use crate::peer_loads::Call;
+use crate::round_window::RoundPermit;
 
 /// Ends calls that hang. Their callers have given up long before.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
@@ -222,7 +224,7 @@ pub(crate) async fn distribute_work<'a, W: Work>(
         return Ok(vec![work.run_locally(list_items::<W>(&items)).await?]);
     }
     let (engine, waited) = (context.engine, context.get_fan_out_time());
-    let _permit = match context.priority {
+    let permit = match context.priority {
         Priority::Foreground => Some(engine.admission.admit_round(waited.is_none()).await?),
         Priority::Background => None,
     };
@@ -230,7 +232,7 @@ pub(crate) async fn distribute_work<'a, W: Work>(
     let started_at = Instant::now();
     let deadline =
         started_at + engine.options.fallback_delay.saturating_sub(waited.unwrap_or_default());
-    let distribution = Distribution { context, work, deadline };
+    let distribution = Distribution { context, work, deadline, permit: Mutex::new(permit) };
     let outputs = distribution.call_owners(items, Vec::new(), Attempt::First).await;
     context.add_fan_out_time(started_at.elapsed());
     outputs
@@ -254,6 +256,8 @@ struct Distribution<'a, W> {
     work: &'a W,
     /// When the query has waited `fallback_delay` for owners.
     deadline: Instant,
+    /// Released early if an owner is silent or fails: that wait puts no load on the network.
+    permit: Mutex<Option<RoundPermit<'a>>>,
 }
 
 impl<'a, W: Work> Distribution<'a, W> {
@@ -289,7 +293,10 @@ impl<'a, W: Work> Distribution<'a, W> {
     async fn call_warm_owner(&self, peer: &Address, group: Vec<OwnedItem<'a, W>>) -> Outputs<W> {
         let call = self.context.engine.peer_loads.start_call(peer);
         match self.work.offer_to_peer(peer, list_items::<W>(&group), Vec::new()).await {
-            Ok((output, declined_items)) if declined_items.is_empty() => Ok(vec![output]),
+            Ok((output, declined_items)) if declined_items.is_empty() => {
+                call.record_answer(Priority::Foreground);
+                Ok(vec![output])
+            }
             _ => {
                 drop(call);
                 future::pending().await
@@ -336,23 +343,12 @@ impl<'a, W: Work> Distribution<'a, W> {
             Result::<_>::Ok(outputs)
         });
 
-        let lateness = pin!(self.wait_until_late(&call, has_replica));
-        let mut outcome = match future::select(&mut primary, lateness).await {
-            Either::Left((result, _)) => Some(result),
-            Either::Right(_) => None,
+        let call_warm_owners = || call_next_owners(group.clone(), Attempt::WarmHedge);
+        let outcome = tokio::select! {
+            biased;
+            result = &mut primary => Some(result),
+            outputs = self.hedge_call(&call, has_replica, call_warm_owners) => outputs?.map(Ok),
         };
-        if outcome.is_none() && is_foreground {
-            call.penalize_peer(options.peer_penalty);
-        }
-        if outcome.is_none() {
-            metrics::counter!("vlake_query_hedges_total").increment(1);
-        }
-        if outcome.is_none() && is_foreground && has_replica {
-            let hedge = call_next_owners(group.clone(), Attempt::WarmHedge);
-            let first = future::select(&mut primary, hedge).map(|first| first.factor_first().0);
-            let delay = options.fallback_delay / COLD_HEDGE_DIVISOR;
-            outcome = timeout_at(self.limit_wait(Instant::now(), delay), first).await.ok();
-        }
         match outcome {
             Some(Ok(outputs)) => Ok(outputs),
             // Reading the store instead would add load to a cluster that has too much.
@@ -361,14 +357,10 @@ impl<'a, W: Work> Distribution<'a, W> {
                 tracing::debug!(%peer, %error, "owner failed");
                 metrics::counter!("vlake_query_failovers_total").increment(1);
                 call.penalize_peer(options.peer_penalty);
+                self.permit.lock().take();
                 call_next_owners(group.clone(), Attempt::Failover).await
             }
             None => {
-                if is_foreground {
-                    // The answer may never be seen, and the window must shrink without it.
-                    window.record_call(call.started_at.elapsed(), weight, false);
-                    self.check_capacity(peer)?;
-                }
                 let failover = call_next_owners(group.clone(), Attempt::Failover);
                 match future::select(primary, failover).await {
                     Either::Left((Ok(outputs), _)) => Ok(outputs),
@@ -403,22 +395,49 @@ impl<'a, W: Work> Distribution<'a, W> {
         self.deadline.min(start + delay).max(start + min_delay.max(options.min_hedge_delay))
     }
 
-    /// Returns when the call's items should also go to their next owners.
-    async fn wait_until_late(&self, call: &Call<'_>, has_replica: bool) {
-        let fallback_delay = self.context.engine.options.fallback_delay;
+    /// Runs beside `call`. Returns the outputs of the warm owners, or `None` when the items should
+    /// go to their next owners or the store.
+    async fn hedge_call<'s>(
+        &self,
+        call: &Call<'_>,
+        has_replica: bool,
+        call_warm_owners: impl FnOnce() -> BoxFuture<'s, Outputs<W>>,
+    ) -> Result<Option<Vec<W::Output>>> {
+        let options = &self.context.engine.options;
+        let count_hedge = || metrics::counter!("vlake_query_hedges_total").increment(1);
         if self.context.priority == Priority::Background {
             for _ in 0..BACKGROUND_WAIT_FACTOR {
-                sleep(fallback_delay).await;
-                if !call.is_peer_answering(fallback_delay) {
+                sleep(options.fallback_delay).await;
+                if !call.is_peer_answering(options.fallback_delay) {
                     break;
                 }
             }
-            return;
+            count_hedge();
+            return Ok(None);
         }
-        // The delay grows with the median, so calls that queue together are not hedged.
+        self.wait_for_hedge_delay(call).await;
+        if !has_replica {
+            self.wait_for_queue(call, self.limit_wait(call.started_at, options.fallback_delay))
+                .await?;
+            call.penalize_peer(options.peer_penalty);
+            count_hedge();
+            return Ok(None);
+        }
+        call.penalize_peer(options.peer_penalty);
+        self.wait_for_queue(call, Instant::now()).await?;
+        count_hedge();
+        let due_at = self.limit_wait(Instant::now(), options.fallback_delay / COLD_HEDGE_DIVISOR);
+        tokio::select! {
+            biased;
+            outputs = call_warm_owners() => outputs.map(Some),
+            result = self.wait_for_queue(call, due_at) => result.map(|()| None),
+        }
+    }
+
+    /// The delay grows with the median, so calls that queue together are not hedged.
+    async fn wait_for_hedge_delay(&self, call: &Call<'_>) {
         loop {
-            let delay = if has_replica { self.get_hedge_delay() } else { fallback_delay };
-            let due_at = self.limit_wait(call.started_at, delay);
+            let due_at = self.limit_wait(call.started_at, self.get_hedge_delay());
             if due_at <= Instant::now() {
                 return;
             }
@@ -428,13 +447,24 @@ impl<'a, W: Work> Distribution<'a, W> {
         }
     }
 
-    /// Refuses a search that has used up `fallback_delay` on an owner that is busy, not failed.
-    fn check_capacity(&self, peer: &Address) -> Result<()> {
-        let Engine { cluster, admission, .. } = &**self.context.engine;
-        let is_reachable = cluster.get_view().find_member(peer).is_none_or(|it| it.is_reachable);
-        if self.deadline <= Instant::now() && is_reachable {
-            admission.check_peer_capacity()?;
+    /// Waits until `due_at`, and then while the owner is busy rather than failed and searches queue
+    /// for their calls. Refuses the search if that lasts for a second `fallback_delay`.
+    async fn wait_for_queue(&self, call: &Call<'_>, due_at: Instant) -> Result<()> {
+        let Engine { options, admission, .. } = &**self.context.engine;
+        loop {
+            let (is_queued, now) = (call.is_queued(), Instant::now());
+            if !is_queued {
+                self.permit.lock().take();
+            }
+            let mut check_at = now + options.fallback_delay / MIN_WAIT_DIVISOR;
+            if now < due_at {
+                check_at = check_at.min(due_at);
+            } else if !(is_queued && admission.has_round_queue()) {
+                return Ok(());
+            } else if now >= self.deadline + options.fallback_delay {
+                return Err(admission.create_peer_refusal());
+            }
+            sleep_until(check_at).await;
         }
-        Ok(())
     }
 }

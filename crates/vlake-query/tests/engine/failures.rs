@@ -122,6 +122,30 @@ async fn owners_that_answer_only_pings_cost_one_fallback_delay_in_all() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn silent_owners_cause_no_refusal_under_load() {
+    for (is_stalled, rate) in [(false, 50), (false, 200), (false, 500), (true, 50), (true, 200)] {
+        let mut cluster = TestCluster::create_mixed().await;
+        let nodes =
+            cluster.start_query_nodes(2, if is_stalled { 16 << 10 } else { 64 << 20 }).await;
+        cluster.search_all(&cluster.writer).await;
+        let search = async |index: u32| {
+            sleep(Duration::from_secs(1) * index / rate).await;
+            let started_at = Instant::now();
+            cluster.writer.search(&cluster.queries[index as usize % cluster.queries.len()]).await;
+            assert!(started_at.elapsed() < Duration::from_secs(3), "{:?}", started_at.elapsed());
+        };
+        let silence_owners = async {
+            sleep(Duration::from_secs(1)).await;
+            match is_stalled {
+                true => stall_scans(&nodes),
+                false => nodes.iter().for_each(|it| it.node.get_cluster().set_partition(PAUSED)),
+            }
+        };
+        tokio::join!(futures::future::join_all((0..3 * rate).map(search)), silence_owners);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn search_that_finds_its_index_deleted_does_not_wait_for_silent_owners() {
     let mut cluster = TestCluster::create_mixed().await;
     let nodes = cluster.start_query_nodes(2, 16 << 10).await;
