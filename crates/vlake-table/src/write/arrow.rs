@@ -48,9 +48,10 @@ pub(super) fn measure_stream(content: &[u8]) -> Result<StreamSize> {
         };
         let buffer_sizes = batch.buffers().into_iter().flatten().map(measure_buffer);
         let size_bytes = buffer_sizes.fold(0, u64::saturating_add);
-        // An array of nulls has values but no buffer.
+        // An array of nulls has values but no buffer, and a batch without columns has only rows.
         let value_counts = batch.nodes().into_iter().flatten().map(|node| node.length() as u64);
-        let size_bytes = size_bytes.max(value_counts.fold(0, u64::saturating_add));
+        let value_count = value_counts.fold(0, u64::saturating_add);
+        let size_bytes = size_bytes.max(value_count).max(batch.length() as u64);
         size.decoded_size_bytes = size.decoded_size_bytes.saturating_add(size_bytes);
         if batch.compression().is_some() {
             size.max_decompressed_size_bytes = size.max_decompressed_size_bytes.max(size_bytes);

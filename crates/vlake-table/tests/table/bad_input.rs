@@ -230,6 +230,17 @@ async fn compressed_input_past_a_limit_is_refused() {
     }
 }
 
+#[test]
+fn batch_without_columns_is_refused_for_its_row_count() {
+    let options = RecordBatchOptions::new().with_row_count(Some(1 << 34));
+    let schema = Arc::new(arrow_schema::Schema::empty());
+    let batch = RecordBatch::try_new_with_options(schema, Vec::new(), &options).unwrap();
+    let content = encode_arrow(&batch, None);
+    let error =
+        validate_rows(&TableSettings::new(3), RowFormat::ArrowStream, content, 0).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::TooLarge, "{error}");
+}
+
 #[tokio::test]
 async fn deeply_nested_schema_is_refused_before_it_is_built() {
     // Thrift: version 1, then a schema of 100,000 groups that each have one child.
