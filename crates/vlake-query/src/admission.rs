@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::{FutureExt, future};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use vlake_core::{Error, ErrorKind, Priority, Result};
@@ -28,6 +29,8 @@ use crate::round_window::{RoundPermit, RoundWindow};
 use crate::start_queue::StartQueue;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
+
+const SERVING_DURATION: Duration = Duration::from_secs(1);
 
 /// The value of `due_micros` while no probe is scheduled.
 const IDLE: u64 = u64::MAX;
@@ -66,6 +69,8 @@ struct DelayProbe {
     /// Since the previous probe completed.
     arrival_count: AtomicUsize,
     first_arrival: Notify,
+    /// When the latest probe started, which an arrival causes.
+    probed_at: Mutex<Option<Instant>>,
 }
 
 fn convert_to_micros(duration: Duration) -> u64 {
@@ -81,6 +86,7 @@ impl DelayProbe {
             overloaded_until_micros: AtomicU64::new(0),
             arrival_count: AtomicUsize::new(0),
             first_arrival: Notify::new(),
+            probed_at: Mutex::default(),
         }
     }
 
@@ -119,6 +125,7 @@ impl DelayProbe {
     async fn run<Pass: Future<Output = ()>>(&self, pass_queue: impl Fn() -> Pass) {
         loop {
             self.first_arrival.notified().await;
+            *self.probed_at.lock() = Some(Instant::now());
             let due_at = Instant::now() + PROBE_INTERVAL;
             self.due_micros.store(convert_to_micros(due_at - self.started_at), Ordering::Relaxed);
             sleep_until(due_at).await;
@@ -254,6 +261,11 @@ impl Admission {
 
     pub fn has_backlog(&self) -> bool {
         !self.start_queue.is_empty()
+    }
+
+    /// Whether a query or a peer's request has arrived within [`SERVING_DURATION`].
+    pub fn is_serving(&self) -> bool {
+        self.runtime_probe.probed_at.lock().is_some_and(|time| time.elapsed() < SERVING_DURATION)
     }
 
     pub fn get_running_count(&self) -> usize {

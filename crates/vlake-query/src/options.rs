@@ -19,8 +19,8 @@ pub struct QueryOptions {
     pub max_inline_value_count: u64,
     /// The size of one read while a run is loaded, if the memory allows it.
     pub read_size_bytes: u64,
-    /// The most bytes of base runs that a node loads at once, for each of its threads. A read takes
-    /// CPU time and page faults at the priority of searches. See journal/busy-rebuild.md.
+    /// The most bytes of base runs that a serving node loads at once, for each of its threads. A read
+    /// takes CPU time and page faults at the priority of searches. See journal/busy-rebuild.md.
     pub max_load_bytes_per_thread: usize,
     /// How long a superseded snapshot keeps its cached objects after its last query.
     pub release_delay: Duration,

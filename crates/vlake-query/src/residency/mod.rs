@@ -37,7 +37,7 @@ pub(crate) struct Planner {
     completed: [watch::Sender<u64>; 2],
     /// Until all tables are open, the disk cache may hold objects that no view refers to yet.
     knows_all_tables: AtomicBool,
-    /// Bounds the bytes that are being read or verified.
+    /// Bounds the bytes that are being read or verified while the node serves searches.
     load_budget: MemoryBudget,
 }
 
@@ -170,7 +170,10 @@ async fn load_level(context: &Context<'_>, demand: &Demand, level: Level) -> Res
         let key = &shard.key;
         loads.push(async move {
             let size_bytes = infos.iter().map(get_size).sum::<u64>() as usize;
-            let _load_reservation = engine.planner.load_budget.reserve(size_bytes).await;
+            let mut _load_reservation = None;
+            if engine.admission.is_serving() {
+                _load_reservation = Some(engine.planner.load_budget.reserve(size_bytes).await);
+            }
             let _permit = engine.pacer.acquire_permit(demand.need == Need::Optional).await;
             // The read and the copy of its sections.
             let _reservation = engine.warm_up_budget.reserve(2 * size_bytes).await;

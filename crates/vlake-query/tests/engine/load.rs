@@ -137,7 +137,7 @@ async fn calibration_that_reads_the_store_uses_fewer_queries() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn loads_in_flight_are_limited_by_their_size() {
+async fn loads_in_flight_are_limited_while_the_node_serves_searches() {
     const MAX_LOAD_BYTES: usize = 32 << 10;
     const READ_TIME: Duration = Duration::from_secs(1);
     let (mut cluster, _indexer) = TestCluster::create_indexed().await;
@@ -152,11 +152,26 @@ async fn loads_in_flight_are_limited_by_their_size() {
         recorded_times.lock().extend(is_base_read.then(Instant::now));
         is_base_read.then(|| Fault::PauseBefore(Box::pin(sleep(READ_TIME))))
     });
-    let min_read_count =
-        measure_index_bytes(&cluster.rebuild_index().await) as usize / MAX_LOAD_BYTES;
-    let read_times = read_times.lock();
-    let duration = *read_times.last().unwrap() - read_times[0];
-    assert!(duration >= READ_TIME * min_read_count as u32, "{duration:?}, {min_read_count}");
+    let measure_load = async || {
+        let read_count =
+            measure_index_bytes(&cluster.rebuild_index().await) as usize / MAX_LOAD_BYTES;
+        let read_times = std::mem::take(&mut *read_times.lock());
+        (*read_times.last().unwrap() - read_times[0]).div_duration_f64(READ_TIME)
+            / read_count as f64
+    };
+    let time_per_read = measure_load().await;
+    assert!(time_per_read < 1.0, "an idle node took {time_per_read} times READ_TIME");
+    let send_searches = async {
+        loop {
+            node.search(&cluster.queries[0]).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = send_searches => {}
+        time_per_read = measure_load() => assert!(time_per_read >= 1.0, "{time_per_read}"),
+    }
 }
 
 #[tokio::test(start_paused = true)]
