@@ -56,7 +56,7 @@ Beyond the peak, calls took 85 ms while the threads kept up, so admission refuse
 store, whose reads share the same link. 4 nodes fell from 4,500 answers a second to 1,900 at 8,000 offered. 16 nodes at a search effort
 of 4 lost their heartbeats, and committed nothing for 3 minutes.
 
-A node now runs at most 64 searches while its median call takes over 50 ms. One slow peer does not move the median.
+The first fix, which [a window has replaced](fan-out-overload.md): a node ran at most 64 searches while its median call takes over 50 ms. One slow peer does not move the median.
 In `searches_that_would_queue_in_the_network_are_refused` the slowest answer falls from 1.14 s to 0.33 s, and no search reads the store.
 The median rises by 1/128 a call, so the rule needs a few hundred calls to engage: a first version of
 the test, with 1,000 calls a second and a median that began at zero, reached the fallback before that.

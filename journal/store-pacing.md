@@ -1,0 +1,38 @@
+# Commits on a store with slow links
+
+**Problem.** Under a rebuild of 30M rows on real machines, appends took up to 6.2 s below the peak rate. The cause was unknown.
+
+**Reproduction.** The [same namespaces](fan-out-overload.md), with 1 Gbit/s for the query nodes, 200 Mbit/s for each of the 2 MinIO
+servers, and 16 threads on the index node. At 300 searches a second and with a rebuild, one append took 43 s, heartbeats failed,
+and 58% of the searches failed.
+
+## Causes and gains
+
+One run each, of 20 to 36 s, on a busy machine. Each row adds one change.
+
+| Change | Load | Append p50 / maximum | Other effects |
+| --- | --- | --- | --- |
+| None | A rebuild, 5 searches/s | One append, 14.9 s | Reads take 0.7 to 1 s |
+| The rebuild's transfers are paced | The same | 0.46 s / 3.6 s | Reads take 0.13 to 0.18 s, at the same 15 MB/s |
+| None | A rebuild, 300 searches/s | One append, 43 s | 25 answers a second |
+| The rebuild's transfers are paced | The same | One append, 54 s | 53 answers a second |
+| Point reads are paced | The same | 3.7 s / 9.3 s | 270 answers a second, and no heartbeat fails |
+| The probe pause follows the probes' duration | The same | 1.3 s / 4.5 s | 273 answers a second |
+
+**The rebuild** had hundreds of reads in flight. It now uses the pacer of the shard loads, through a store wrapper. A request counts
+once for each MiB, because a limit of requests would treat an upload of 8 MiB like a sampled row. Each request runs in a task: in a
+buffered stream that nobody polls, it would hold its permit against the write that the stream's consumer waits for.
+
+**Point reads.** I first blamed the rebuild alone, and pacing it changed nothing at 300 searches a second. With the index node
+stopped, the store was still saturated. The benchmark deletes the results of popular queries, a search around a deleted region is
+rescored from the data files, and each node does that once for each such query. The store's links were full while the nodes received
+5 to 20 MB/s. My reading is that a distributed MinIO moves a whole erasure block between its machines for each small read.
+
+**The pause.** Probes [pause during a commit](catalog-freshness.md#probes-starve-commits-on-minio), for at most 200 ms. Once a
+probe took longer than that, the pause ended before the probes in flight did, and the put never got its lock: no entry for 6 s, with
+5 retries. A fixed 800 ms would do too, but then each failed committer stalls the searches of a fast store for as long.
+
+## What is left
+
+That store is still out of capacity, and misses the 3 s bound: each node keeps 2 point reads and each index node 4 MiB in flight, so
+that their work ends. 3% of the searches waited over 5 s, probably for their rescoring, and got no 429.
