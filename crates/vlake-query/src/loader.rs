@@ -213,11 +213,11 @@ impl Loader {
         self.disk.as_ref().is_some_and(|disk| disk.contains(&format_disk_key(key, range)))
     }
 
-    async fn read_from_disk(&self, key: &ObjectKey, range: &Range<u64>) -> Option<Bytes> {
+    pub async fn read_from_disk(&self, key: &ObjectKey, range: &Range<u64>) -> Option<Bytes> {
         self.disk.as_ref()?.get(&format_disk_key(key, range)).await
     }
 
-    async fn write_to_disk(&self, key: &ObjectKey, range: &Range<u64>, bytes: Bytes) {
+    pub async fn write_to_disk(&self, key: &ObjectKey, range: &Range<u64>, bytes: Bytes) {
         if let Some(disk) = &self.disk {
             disk.put(&format_disk_key(key, range), bytes).await;
         }

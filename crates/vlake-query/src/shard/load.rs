@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future;
+use futures::{FutureExt, future};
 use tokio::sync::OnceCell;
 use vlake_catalog::DeltaRun;
 use vlake_core::Result;
@@ -155,10 +155,11 @@ impl IndexView {
             .await
     }
 
-    /// A block holds many clusters of a small delta, so their overlays share its read.
-    async fn load_blocks(
+    /// A block holds many clusters of a small delta, so their overlays share its read. It also
+    /// stays in the disk cache, until the next base run is removed from that.
+    async fn load_blocks<'a>(
         &self,
-        context: &Context<'_>,
+        context: &Context<'a>,
         model: &Model,
         delta: &DeltaRun,
         object: &DeltaObject,
@@ -167,14 +168,30 @@ impl IndexView {
         let (None, Some(span)) = (&object.content, get_span(blocks)) else {
             return object.read_blocks(context, model, delta, blocks).await.map(Arc::new);
         };
-        let size_bytes = get_range_size(&span);
-        let key = (self.create_key(&delta.object.path), Item::Blocks(span));
-        let sections = &context.engine.loader.sections;
-        sections
-            .get_or_load(context, key, |context| async move {
-                Ok((object.read_blocks(&context, model, delta, blocks).await?, size_bytes))
-            })
-            .await
+        let (loader, key) = (&context.engine.loader, &self.create_key(&delta.object.path));
+        let (item, size_bytes) = (Item::Blocks(span.clone()), get_range_size(&span));
+        let load = |context: Arc<Context<'a>>| async move {
+            let reads = blocks.iter().map(|block| loader.read_from_disk(key, &block.range));
+            let cached = future::join_all(reads.collect::<Vec<_>>()).await.into_iter();
+            let decoded = cached.map(|bytes| Entries::decode_block(model, bytes?).ok());
+            if let Some(entries) = decoded.collect() {
+                return Ok((entries, size_bytes));
+            }
+            context.count_reads(1);
+            let decode = |bytes: Bytes| {
+                future::ready(
+                    decode_blocks(model, blocks, &bytes, span.start).map(|it| (it, bytes)),
+                )
+            };
+            let (entries, bytes) = loader.read(&key.path, span.clone(), decode).await?;
+            for BlockInfo { range, .. } in blocks {
+                let block = bytes
+                    .slice((range.start - span.start) as usize..(range.end - span.start) as usize);
+                loader.write_to_disk(key, range, block).await;
+            }
+            Ok((entries, size_bytes))
+        };
+        loader.sections.get_or_load(context, (key.clone(), item), load).boxed().await
     }
 
     async fn load_deltas(

@@ -12,7 +12,7 @@ use vlake_cluster::Role;
 use vlake_core::{ErrorKind, SnapshotId};
 use vlake_node::NodeOptions;
 use vlake_query::QueryOptions;
-use vlake_storage::Fault;
+use vlake_storage::{DiskCache, Fault};
 
 use crate::harness::{BASE_ROW_COUNT, DIMENSION, K, TABLE, TestCluster, TestNode, list_ids};
 
@@ -47,6 +47,19 @@ async fn create_backlog() -> (TestCluster, TestNode, SnapshotId) {
     };
     let node = cluster.start_node("query", Role::Query, configure).await;
     (cluster, node, small_snapshot)
+}
+
+/// Returns a table with one delta, each of whose blocks holds all clusters of a shard.
+async fn create_delta_with_large_blocks() -> TestCluster {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    indexer.node.stop().await;
+    let use_large_blocks = |options: &mut NodeOptions| options.indexer.block_size_bytes = 32 << 10;
+    let indexer = cluster.start_node("other-indexer", Role::Index, use_large_blocks).await;
+    cluster.append_rows(BASE_ROW_COUNT..BASE_ROW_COUNT + 200).await;
+    let head = cluster.wait_until_covered().await;
+    indexer.node.stop().await;
+    assert_eq!(head.get_generation().unwrap().deltas.len(), 1);
+    cluster
 }
 
 /// Returns the counter of the node's data file reads.
@@ -233,15 +246,7 @@ async fn node_with_the_smallest_caches_still_overlaps_its_reads() {
 
 #[tokio::test(start_paused = true)]
 async fn searches_without_memory_for_overlays_share_their_reads_of_deltas() {
-    let (mut cluster, indexer) = TestCluster::create_indexed().await;
-    indexer.node.stop().await;
-    let use_large_blocks = |options: &mut NodeOptions| options.indexer.block_size_bytes = 32 << 10;
-    let indexer = cluster.start_node("other-indexer", Role::Index, use_large_blocks).await;
-    cluster.append_rows(BASE_ROW_COUNT..BASE_ROW_COUNT + 200).await;
-    let head = cluster.wait_until_covered().await;
-    indexer.node.stop().await;
-    let generation = head.get_generation().unwrap();
-    assert_eq!(generation.deltas.len(), 1);
+    let mut cluster = create_delta_with_large_blocks().await;
     // No cache holds the delta's directory, or any of its blocks.
     let limit_memory = |options: &mut NodeOptions| {
         options.query = QueryOptions { memory_bytes: 1 << 10, ..QueryOptions::default() };
@@ -260,6 +265,24 @@ async fn searches_without_memory_for_overlays_share_their_reads_of_deltas() {
         assert!(latency < 3 * single_latency, "{latency:?}, and {single_latency:?} alone");
     }
     assert!(read_count < 3 * single_read_count, "{read_count}, and {single_read_count} alone");
+}
+
+#[tokio::test(start_paused = true)]
+async fn deltas_that_do_not_fit_in_memory_come_from_the_disk_cache() {
+    let mut cluster = create_delta_with_large_blocks().await;
+    let expected = cluster.search_all(&cluster.writer).await;
+    let directory = tempfile::tempdir().unwrap();
+    let configure = |options: &mut NodeOptions| {
+        options.disk_cache = Some(DiskCache::open(directory.path(), 1 << 30).unwrap());
+        // The delta's directory fits.
+        options.query.memory_bytes = 32 << 10;
+    };
+    let node = &cluster.start_node("query", Role::Query, configure).await;
+    let read_count = delay_reads(node, ".delta");
+    assert_eq!(cluster.search_all(node).await, expected);
+    assert!(read_count.swap(0, Ordering::Relaxed) > 0);
+    assert_eq!(cluster.search_all(node).await, expected);
+    assert_eq!(read_count.load(Ordering::Relaxed), 0);
 }
 
 #[tokio::test(start_paused = true)]
