@@ -87,7 +87,6 @@ impl Parameters {
 /// The random tables of one seed and dimension. Creating them takes about 0.1 s.
 pub struct Generator {
     seed: u64,
-    drift: f64,
     parameters: Parameters,
     node_offsets: Vectors,
     local_scales: Vectors,
@@ -123,7 +122,6 @@ impl Generator {
 
         let mut generator = Self {
             seed,
-            drift: 0.0,
             parameters,
             node_offsets: sample_normal(rng, NODE_TABLE_SIZE, LATENT_DIMENSION),
             local_scales: normalize_rows(log_scales.exp()) * local_norm,
@@ -134,21 +132,16 @@ impl Generator {
             modality_offsets: normalize_rows(sample_normal(rng, 3, dimension)) * norms + mean,
             rotation: sample_rotation(rng, dimension),
         };
-        let features = generator.sample_features(rng, CENTERING_ROW_COUNT, 0.0);
+        let features = generator.sample_features(rng, CENTERING_ROW_COUNT);
         generator.feature_mean = features.sum_axis(Axis(0)) / CENTERING_ROW_COUNT as f32;
         generator
-    }
-
-    /// Rotates the popularity ranks of the 256 topics by `drift` positions with each chunk.
-    pub fn with_drift(self, drift: f64) -> Self {
-        Self { drift, ..self }
     }
 
     pub fn get_dimension(&self) -> usize {
         self.amplitudes.len()
     }
 
-    /// A row depends only on the seed, the dimension, the drift, `stream` and its row number.
+    /// A row depends only on the seed, the dimension, `stream` and its row number.
     pub fn generate_rows(&self, stream: Stream, rows: Range<usize>) -> Vectors {
         let mut vectors = Vectors::zeros((0, self.get_dimension()));
         for chunk_index in rows.start / CHUNK_ROW_COUNT..rows.end.div_ceil(CHUNK_ROW_COUNT) {
@@ -165,7 +158,7 @@ impl Generator {
         let chunk_key = (chunk_index as u64) << 2 | stream as u64;
         let chunk_seed = xxh3_64_with_seed(&chunk_key.to_le_bytes(), self.seed);
         let rng = &mut Xoshiro256PlusPlus::seed_from_u64(chunk_seed);
-        let features = self.sample_features(rng, CHUNK_ROW_COUNT, self.drift * chunk_index as f64);
+        let features = self.sample_features(rng, CHUNK_ROW_COUNT);
         let mut rows = normalize_rows(features * &self.amplitudes);
         let noise = sample_normal(rng, CHUNK_ROW_COUNT, self.get_dimension()) * &self.amplitudes;
         for (mut row, noise) in rows.outer_iter_mut().zip(noise.outer_iter()) {
@@ -187,17 +180,13 @@ impl Generator {
     }
 
     /// Samples latent points and returns their centered sinusoid features.
-    fn sample_features(
-        &self,
-        rng: &mut Xoshiro256PlusPlus,
-        row_count: usize,
-        topic_shift: f64,
-    ) -> Vectors {
+    fn sample_features(&self, rng: &mut Xoshiro256PlusPlus, row_count: usize) -> Vectors {
         let Parameters { topic_scale, leaf_scale, radius_log_sigma, .. } = self.parameters;
         let mut latent = sample_normal(rng, row_count, LATENT_DIMENSION);
         for mut point in latent.outer_iter_mut() {
-            let shift = (topic_shift + rng.random::<f64>()) as usize;
-            let topic = (sample_rank(rng) + shift) % BRANCH_COUNT;
+            // Published results name their seeds, whose rows depend on this draw.
+            rng.random::<f64>();
+            let topic = sample_rank(rng) % BRANCH_COUNT;
             let subtopic = ((topic + 1) * BRANCH_COUNT + sample_rank(rng)) % NODE_TABLE_SIZE;
             let leaf = (subtopic * 40_503 + sample_rank(rng) * 7919 + 1) % NODE_TABLE_SIZE;
             let radius = (radius_log_sigma * rng.sample::<f32, _>(StandardNormal)).exp();

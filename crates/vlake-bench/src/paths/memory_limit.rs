@@ -1,18 +1,16 @@
 //! `vlake-bench memory-limit`: the rate of default searches when the index exceeds the memory.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::Result;
 use vlake_client::BatchSearchRequest;
 use vlake_cluster::Role;
-use vlake_core::Environment;
 use vlake_node::{MemoryPlan, NodeOptions};
-use vlake_storage::{DiskCache, S3Options, open_store};
+use vlake_storage::DiskCache;
 use vlake_workload::live::K;
 
 use super::meter::{Meter, MeterArguments};
-use super::{FILE_ROW_COUNT, start_ready_node};
+use super::{FILE_ROW_COUNT, Setup};
 use crate::data::DataArguments;
 use crate::embedded::{self, TABLE};
 
@@ -30,8 +28,7 @@ pub struct Arguments {
 }
 
 pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
-    let thread_count = arguments.meter.threads.get();
-    embedded::create_runtime(thread_count)?.block_on(measure_limits(arguments))
+    embedded::create_runtime(arguments.meter.threads.get())?.block_on(measure_limits(arguments))
 }
 
 async fn measure_limits(arguments: &Arguments) -> Result<()> {
@@ -40,20 +37,19 @@ async fn measure_limits(arguments: &Arguments) -> Result<()> {
     let store_directory = directory.join("store");
     std::fs::create_dir_all(&store_directory)?;
     let is_new = store_directory.read_dir()?.next().is_none();
-    let store = open_store(&store_directory.to_string_lossy(), &S3Options::default())?;
-    let environment = &Environment::for_system(arguments.meter.threads.get());
-    let dataset = Arc::new(arguments.data.open_dataset()?);
+    let setup = Setup::open(&arguments.meter, &arguments.data, &store_directory)?;
+    let Setup { environment, store, dataset } = &setup;
     if is_new {
         let file_row_count = 10 * FILE_ROW_COUNT;
-        embedded::ingest_rows(environment, store.clone(), &dataset, arguments.rows, file_row_count)
+        embedded::ingest_rows(environment, store.clone(), dataset, arguments.rows, file_row_count)
             .await?;
         embedded::build_index(environment, store.clone()).await?;
     }
 
-    let mut meter = Meter::new(&arguments.meter, environment, &dataset);
+    let mut meter = Meter::new(&arguments.meter, environment, dataset);
     let request = BatchSearchRequest::new([Vec::new()], K);
     let unlimited = embedded::create_node_options(&[Role::Query]);
-    let node = start_ready_node(environment, &store, unlimited.clone()).await?;
+    let node = setup.start_ready_node(unlimited.clone()).await?;
     let index_size_bytes = node.get_table_status(TABLE).await?.index_size_bytes as usize;
     let expected = meter.search_exactly(&node, K).await?;
     meter.measure_searches("whole index in memory", &node, &request, &expected).await?;
@@ -79,7 +75,7 @@ async fn measure_limits(arguments: &Arguments) -> Result<()> {
         ),
     ] {
         if meter.is_selected(name) {
-            let node = start_ready_node(environment, &store, options).await?;
+            let node = setup.start_ready_node(options).await?;
             meter.measure_searches(name, &node, &request, &expected).await?;
             node.stop().await;
         }

@@ -3,6 +3,7 @@
 pub mod memory_limit;
 mod meter;
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -11,6 +12,7 @@ use vlake_cluster::Role;
 use vlake_core::{Environment, IdType};
 use vlake_node::{Node, NodeOptions};
 use vlake_storage::{S3Options, Store, open_store};
+use vlake_workload::Dataset;
 use vlake_workload::live::K;
 
 use self::meter::{Meter, MeterArguments};
@@ -38,20 +40,40 @@ pub struct Arguments {
     data: DataArguments,
 }
 
+/// The store, threads and data of a benchmark's nodes.
+struct Setup {
+    environment: Environment,
+    store: Arc<dyn Store>,
+    dataset: Arc<Dataset>,
+}
+
+impl Setup {
+    fn open(meter: &MeterArguments, data: &DataArguments, store_directory: &Path) -> Result<Self> {
+        Ok(Self {
+            environment: Environment::for_system(meter.threads.get()),
+            store: open_store(&store_directory.to_string_lossy(), &S3Options::default())?,
+            dataset: Arc::new(data.open_dataset()?),
+        })
+    }
+
+    async fn start_ready_node(&self, options: NodeOptions) -> Result<Node> {
+        let node = embedded::start_node(&self.environment, self.store.clone(), options).await?;
+        node.wait_until_ready().await;
+        Ok(node)
+    }
+}
+
 pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
-    let thread_count = arguments.meter.threads.get();
-    embedded::create_runtime(thread_count)?.block_on(measure_paths(arguments))
+    embedded::create_runtime(arguments.meter.threads.get())?.block_on(measure_paths(arguments))
 }
 
 async fn measure_paths(arguments: &Arguments) -> Result<()> {
     let Arguments { rows, uncovered_rows, string_id_size: id_size_bytes, .. } = *arguments;
     let directory = tempfile::tempdir()?;
-    let store = open_store(&directory.path().to_string_lossy(), &S3Options::default())?;
-    let environment = &Environment::for_system(arguments.meter.threads.get());
-    let dataset = &Arc::new(arguments.data.open_dataset()?);
+    let setup = Setup::open(&arguments.meter, &arguments.data, directory.path())?;
+    let Setup { environment, store, dataset } = &setup;
     let appender = Appender { environment, dataset, file_row_count: FILE_ROW_COUNT, id_size_bytes };
-    let start_node =
-        |role| start_ready_node(environment, &store, embedded::create_node_options(&[role]));
+    let start_node = |role| setup.start_ready_node(embedded::create_node_options(&[role]));
 
     let node = start_node(Role::Ingest).await?;
     let id_type = id_size_bytes.map_or(IdType::Int64, |_| IdType::String);
@@ -106,14 +128,4 @@ async fn measure_paths(arguments: &Arguments) -> Result<()> {
     meter.measure_searches("no index node", &node, &default, &extended).await?;
     println!("{}", serde_json::to_string(&meter.measurements)?);
     Ok(())
-}
-
-async fn start_ready_node(
-    environment: &Environment,
-    store: &Arc<dyn Store>,
-    options: NodeOptions,
-) -> Result<Node> {
-    let node = embedded::start_node(environment, store.clone(), options).await?;
-    node.wait_until_ready().await;
-    Ok(node)
 }
