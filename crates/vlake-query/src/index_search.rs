@@ -17,7 +17,7 @@ pub(crate) struct Answer {
     pub neighbors: Vec<Neighbor>,
     pub probed_cluster_count: u64,
     pub scanned_row_count: u64,
-    /// If so, `neighbors` has more than `k` rows. See [`Search::is_ambiguous`].
+    /// If so, `neighbors` has more than `k` rows. See [`Search::finish`].
     pub is_ambiguous: bool,
 }
 
@@ -53,12 +53,11 @@ pub(crate) async fn search_index(
         let scan = Box::pin(distribute_round(context, table, index, model, vector, round));
         search.add_result(scan.await.inspect_err(report_error)?);
     }
-    Ok(Answer {
-        probed_cluster_count: search.get_probed_cluster_count() as u64,
-        scanned_row_count: search.get_scanned_row_count(),
-        is_ambiguous: search.is_ambiguous(&query),
-        neighbors: search.finish(&query),
-    })
+    let probed_cluster_count = search.get_probed_cluster_count() as u64;
+    let scanned_row_count = search.get_scanned_row_count();
+    let neighbors = search.finish(&query);
+    let is_ambiguous = neighbors.len() > k;
+    Ok(Answer { neighbors, probed_cluster_count, scanned_row_count, is_ambiguous })
 }
 
 /// A scan of resident sections that is too long for an I/O thread, or waits for the disk.

@@ -2,7 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DIMENSION_ALIGNMENT, QuantizedQuery, ScaledCode, kernels, quantize_i8, vectorize};
+use crate::{
+    DIMENSION_ALIGNMENT, QuantizedQuery, ScaledCode, kernels, prefetch, quantize_i8, vectorize,
+};
+
+/// The processor itself prefetches the rest of a matrix.
+const PREFETCH_SIZE_BYTES: usize = 2048;
 
 /// Rows of 8-bit codes, each with its own scale.
 #[derive(Clone, Serialize, Deserialize)]
@@ -88,6 +93,12 @@ impl CodeMatrix {
     pub fn get_row(&self, row: usize) -> ScaledCode<'_> {
         let code = &self.codes[row * self.dimension..][..self.dimension];
         ScaledCode { scale: self.scales[row], code }
+    }
+
+    /// Starts to load what [`Self::multiply`] reads first.
+    pub fn prefetch(&self) {
+        prefetch(bytemuck::cast_slice(&self.codes[..self.codes.len().min(PREFETCH_SIZE_BYTES)]));
+        prefetch(bytemuck::cast_slice(&self.scales));
     }
 
     /// Writes the dot product of `query` with each row.

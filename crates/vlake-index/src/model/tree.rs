@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use vlake_vector::{
     Clustering, CodeMatrix, Match, Panels, QuantizedQuery, compute_mean, compute_squared_distance,
-    refine_kmeans, train_kmeans, vectorize,
+    prefetch, refine_kmeans, train_kmeans, vectorize,
 };
 
 use super::Transform;
@@ -41,6 +41,13 @@ impl Centroids {
         matches: &mut Vec<[Match; N]>,
     ) {
         points.find_nearest(&self.codes, &self.half_squared_norms, matches);
+    }
+
+    /// Starts to load what a search reads of the centroids.
+    pub fn prefetch(&self) {
+        self.codes.prefetch();
+        prefetch(bytemuck::cast_slice(&self.half_squared_norms));
+        prefetch(bytemuck::cast_slice(&self.radii));
     }
 
     /// Appends each centroid's score. `half_squared_norm` is the query's, or `None` under dot.

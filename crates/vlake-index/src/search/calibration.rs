@@ -10,7 +10,8 @@ pub const REFERENCE_EFFORT: f32 = 16.0;
 
 /// The promise is 0.95. The rest covers the sampling error and what the reference search misses.
 const TARGET_RECALL: f64 = 0.967;
-/// Stored rows can be easier than real queries, for example if each has near-duplicates.
+/// Stored rows can be easier than real queries, for example if each has near-duplicates. See
+/// journal/search-cost.md for what a lower limit would gain.
 const MIN_EFFORT: f32 = 0.6;
 const MAX_EFFORT: f32 = REFERENCE_EFFORT / 2.0;
 /// The search ends when a passing and a failing effort are within this ratio.

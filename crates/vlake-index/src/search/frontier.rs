@@ -115,10 +115,11 @@ impl Frontier {
         })
     }
 
-    /// The unvisited nodes among the best `target_count`, in increasing order.
-    pub fn find_pending(&self) -> Vec<u32> {
-        let mut pending = Vec::with_capacity(self.target_count.min(self.scores.len()));
-        let masks = select_largest(&self.priorities, self.target_count).zip(&self.visited_masks);
+    /// The unvisited nodes among the best `share` of `target_count`, in increasing order.
+    pub fn find_pending(&self, share: f32) -> Vec<u32> {
+        let count = (share * self.target_count as f32).ceil() as usize;
+        let mut pending = Vec::with_capacity(count.min(self.scores.len()));
+        let masks = select_largest(&self.priorities, count).zip(&self.visited_masks);
         visit_bits(masks.map(|(best, visited)| best & !visited), |node| pending.push(node as u32));
         pending
     }

@@ -17,6 +17,9 @@ use crate::model::DistanceScale;
 const MIN_SAMPLE_COUNT: usize = 48;
 /// A round that would add less than this share of the visited nodes is not worth its cost.
 const NEGLIGIBLE_SHARE: f32 = 0.12;
+/// Of the best cells, the open clusters hold at most about this times their share of the clusters
+/// that the search needs.
+const OPEN_CLUSTER_WEIGHT: f32 = 3.0;
 
 /// The number of values that one step of a conversion takes.
 pub(super) const CHUNK_SIZE: usize = 32;
@@ -130,14 +133,11 @@ impl Search {
             return;
         }
         self.candidates.append(&mut result.candidates);
-        self.candidates.sort_by(Candidate::compare_best_first);
         self.samples.append(&mut result.samples);
         let count = self.get_candidate_count();
-        if let Some(threshold) = self.candidates.get(count - 1).map(|last| last.key) {
-            select_candidates(&mut self.candidates, count, threshold);
-            self.samples.retain(|sample| sample.bound >= threshold);
-            self.hidden_keys.retain(|key| *key >= threshold);
-        }
+        let threshold = select_candidates(&mut self.candidates, count, f32::MIN);
+        self.samples.retain(|sample| sample.bound >= threshold);
+        self.hidden_keys.retain(|key| *key >= threshold);
         self.sort_best_samples();
     }
 
@@ -149,17 +149,13 @@ impl Search {
         self.scanned_row_count
     }
 
-    /// Whether the best rows lie too close together for their codes to order them, as they do around
-    /// a deleted region. They must then be rescored from the data files.
-    pub fn is_ambiguous(&self, query: &Query<'_>) -> bool {
-        let samples = &self.samples[..self.get_best_sample_count()];
-        self.candidates.len() > self.k && self.rule.is_ambiguous(query, samples)
-    }
-
-    /// The nearest `k` live rows, or all if the index has fewer, with estimated distances. If the
-    /// search [is ambiguous](Self::is_ambiguous), also every row that could replace one of them.
+    /// The nearest `k` live rows, or all if the index has fewer, with estimated distances.
+    ///
+    /// Around a deleted region the best rows lie too close together for their codes to order them.
+    /// The result then has more than `k` rows, which must be rescored from the data files.
     pub fn finish(self, query: &Query<'_>) -> Vec<Neighbor> {
-        let count = if self.is_ambiguous(query) { self.candidates.len() } else { self.k };
+        let samples = &self.samples[..self.get_best_sample_count()];
+        let count = if self.rule.is_ambiguous(query, samples) { usize::MAX } else { self.k };
         let create_neighbor = |Candidate { score, id, file_id, row, .. }| Neighbor {
             id,
             file_id,
@@ -248,16 +244,17 @@ impl Search {
         let branch_rows = cluster_rows
             .clone()
             .map(|(key, node)| (key, locate_cluster(&self.opened_branches, node).0));
-        self.rule.measure_novelty(query, [&self.clusters, &self.cells], samples);
-        self.rule.measure_flatness(&self.clusters, samples);
-        self.rule.measure_drift(query, [&self.clusters, &self.cells], samples);
+        self.rule.measure_samples(query, [&self.clusters, &self.cells], samples);
         self.rule.record_hidden_count(self.hidden_keys.len());
 
         if !self.branches.is_exhausted() {
             self.rule.update_target(&BRANCH_RULE, &mut self.branches, branch_rows);
-            let branches = self.branches.find_pending();
+            let branches = self.branches.find_pending(1.0);
             self.branches.mark_visited(&branches);
-            for branch in branches {
+            for (index, &branch) in branches.iter().enumerate() {
+                if let Some(&next) = branches.get(index + 1) {
+                    query.model.branches[next as usize].clusters.prefetch();
+                }
                 self.opened_branches.push((branch, self.clusters.scores.len() as u32));
                 let centroids = &query.model.branches[branch as usize].clusters;
                 centroids.append_scores(
@@ -271,21 +268,24 @@ impl Search {
         self.rule.update_target(&CLUSTER_RULE, &mut self.clusters, cluster_rows);
         let cell_rows = cell_rows.chain(tied_samples.filter_map(get_cell_row));
         self.rule.update_target(&CELL_RULE, &mut self.cells, cell_rows);
-        (self.clusters.find_pending(), self.cells.find_pending())
+        let clusters = self.clusters.find_pending(1.0);
+        // The cells of the clusters that this round opens will displace some of the known ones.
+        let opened_count = self.clusters.get_visited_count() as f32;
+        let opened_share = opened_count / (opened_count + clusters.len() as f32).max(1.0);
+        let cells = self.cells.find_pending((OPEN_CLUSTER_WEIGHT * opened_share).min(1.0));
+        (clusters, cells)
     }
 
     fn create_round(&mut self, query: &Query<'_>, clusters: &[u32], cells: &[u32]) -> Round {
         let (mut probes, cell_probes) = self.create_cell_probes(cells);
-        if self.samples.is_empty() {
-            // A row that this round's bound excludes is lost, so the drift cannot wait for samples.
-            let get_spreads = |probe: &Probe| {
-                let cluster_radius = self.clusters.radii[probe.node as usize];
-                let cells = &cell_probes[probe.cells.start as usize..probe.cells.end as usize];
-                let radii = &self.cells.radii;
-                cells.iter().map(move |cell| (radii[cell.node as usize].powi(2), cluster_radius))
-            };
-            self.rule.record_spreads(probes.iter().flat_map(get_spreads));
-        }
+        let get_spreads = |probe: &Probe| {
+            let cluster_radius = self.clusters.radii[probe.node as usize];
+            let cells = &cell_probes[probe.cells.start as usize..probe.cells.end as usize];
+            let radii = &self.cells.radii;
+            cells.iter().map(move |cell| (radii[cell.node as usize].powi(2), cluster_radius))
+        };
+        let [deviation_count, drifted_deviation_count] =
+            self.rule.get_deviation_counts(query, probes.iter().flat_map(get_spreads));
         let create_probe = |node: u32| {
             let (branch, child) = locate_cluster(&self.opened_branches, node);
             let cluster = query.model.cluster_ids[branch as usize][child as usize];
@@ -308,14 +308,13 @@ impl Search {
         probes.extend(clusters.iter().map(open_cluster));
         self.clusters.mark_visited(clusters);
         self.cells.mark_visited(cells);
-        let [deviation_count, overlay_deviation_count] = self.rule.get_deviation_counts(query);
         Round {
             probes,
             cells: cell_probes,
             stretch: self.stretch,
             candidate_count: self.get_candidate_count(),
             deviation_count,
-            overlay_deviation_count,
+            drifted_deviation_count,
             best_keys: self
                 .candidates
                 .iter()

@@ -12,6 +12,7 @@ use super::cached_cells::scan_cached_cells;
 use super::planner::CHUNK_SIZE;
 use super::refine::{Refiner, Source};
 use super::round::{OpenedSegment, Round, RoundResult};
+use super::stop_rule::compute_overlay_drift;
 use crate::model::DistanceScale;
 use crate::run::{MAX_CELL_ROW_COUNT, get_centroid_share};
 use crate::{Model, Overlay, RefineSection, ScanSection, SegmentReader};
@@ -81,6 +82,8 @@ pub struct Query<'a> {
 struct ScanPlan<'a> {
     jobs: Vec<ScanJob<'a>>,
     sources: Vec<Source>,
+    /// Whether some jobs lack their blocks, because only the head of their section is in RAM.
+    has_cached_cells: bool,
 }
 
 impl<'a> Query<'a> {
@@ -142,7 +145,7 @@ impl<'a> Query<'a> {
         }
         let mut result = RoundResult::default();
         self.score_cells(round, parts, &mut result);
-        let ScanPlan { mut jobs, sources } = self.plan_scan(round, parts);
+        let ScanPlan { mut jobs, sources, has_cached_cells } = self.plan_scan(round, parts);
         result.scanned_row_count = sources.iter().map(|source| source.rows.len() as u64).sum();
 
         let mut hits = std::mem::take(&mut self.hits);
@@ -166,7 +169,9 @@ impl<'a> Query<'a> {
             let (jobs, threshold) = (&jobs[start..end], refiner.get_threshold());
             let mut scan = |jobs: &[ScanJob<'_>]| self.tables.scan(jobs, threshold, &mut hits);
             scan(jobs);
-            scan_cached_cells(self.model, parts, &sources, jobs, &mut scan)?;
+            if has_cached_cells {
+                scan_cached_cells(self.model, parts, &sources, jobs, &mut scan)?;
+            }
             refiner.refine_hits(&mut hits);
             start = end;
         }
@@ -247,20 +252,18 @@ impl<'a> Query<'a> {
         // The tables' rounding affects the scores of both the cell and the row.
         let rounding_error = 2.0 * self.tables.get_rounding_error();
         let capacity = round.cells.len() + round.probes.len();
-        let mut plan =
-            ScanPlan { jobs: Vec::with_capacity(capacity), sources: Vec::with_capacity(capacity) };
-        let mut add_job = |blocks: &'p [u8], base_score: f32, source: Source| {
+        let (mut jobs, mut sources) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        let mut has_cached_cells = false;
+        let mut add_job = |blocks: &'p [u8], base_score: f32, drift: f32, source: Source| {
             let squared_distance = self.get_squared_error_scale(base_score);
             let outside = self.outside_squared_norm.max(0.0).min(squared_distance / 2.0);
             let distance = (squared_distance - (1.0 - OUTSIDE_ERROR_WEIGHT) * outside).sqrt();
-            let deviation_count = match source.cell_node {
-                Some(_) => round.deviation_count,
-                None => round.overlay_deviation_count,
-            };
+            let deviation_count = round.deviation_count
+                + drift * (round.drifted_deviation_count - round.deviation_count);
             let margin = deviation_count * (code_error * distance + rounding_error);
-            let first_index = (plan.jobs.len() * MAX_CELL_ROW_COUNT) as u32;
-            plan.jobs.push(ScanJob { blocks, first_index, base_score, margin });
-            plan.sources.push(source);
+            let first_index = (jobs.len() * MAX_CELL_ROW_COUNT) as u32;
+            jobs.push(ScanJob { blocks, first_index, base_score, margin });
+            sources.push(source);
         };
         for (part_index, part) in (0..).zip(parts) {
             if let Some(Part { probe_index, rows: Rows::Segment { scan, .. } }) =
@@ -273,29 +276,29 @@ impl<'a> Query<'a> {
             let cells = round.get_cells(probe);
             match part.rows {
                 Rows::Segment { scan, .. } => {
+                    has_cached_cells |= scan.is_head_only();
                     for cell in cells.iter().filter(|cell| cell.segment_ordinal == scan.ordinal) {
                         let (rows, blocks) = scan.get_cell(cell.cell_index as usize, block_size);
                         let base_score = probe.score + centroid_share * cell.score_offset.widen();
-                        add_job(
-                            blocks,
-                            base_score,
-                            Source { part_index, rows, cell_node: Some(cell.node) },
-                        );
+                        let source = Source { part_index, rows, cell_node: Some(cell.node) };
+                        add_job(blocks, base_score, 0.0, source);
                     }
                 }
                 Rows::Overlay { overlay, covered_end } if probe.scans_overlay => {
-                    let covered_count = overlay.count_covered(covered_end);
+                    let (covered_count, outside_share) = overlay.measure_covered(covered_end);
+                    let drift = compute_overlay_drift(outside_share);
                     for first_row in (0..covered_count).step_by(MAX_CELL_ROW_COUNT) {
                         let row_count = MAX_CELL_ROW_COUNT.min(covered_count - first_row);
                         let blocks = &overlay.blocks[first_row / BLOCK_ROW_COUNT * block_size..];
                         let blocks = &blocks[..row_count.div_ceil(BLOCK_ROW_COUNT) * block_size];
                         let rows = first_row as u32..(first_row + row_count) as u32;
-                        add_job(blocks, probe.score, Source { part_index, rows, cell_node: None });
+                        let source = Source { part_index, rows, cell_node: None };
+                        add_job(blocks, probe.score, drift, source);
                     }
                 }
                 Rows::Overlay { .. } => {}
             }
         }
-        plan
+        ScanPlan { jobs, sources, has_cached_cells }
     }
 }

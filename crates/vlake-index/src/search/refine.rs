@@ -11,8 +11,8 @@ use vlake_vector::{
 
 use super::query::{MissingSections, Part, Query, Refine, Rows};
 use super::round::{Candidate, Round, RoundResult, Sample, select_candidates};
+use crate::Entry;
 use crate::run::{MAX_CELL_ROW_COUNT, RefineLayout};
-use crate::{Entry, RefineSection};
 
 /// How many bytes of codes are being fetched from RAM while as many are scored.
 const PREFETCH_SIZE_BYTES: usize = 1024;
@@ -133,30 +133,33 @@ impl<'a> Refiner<'a> {
     }
 
     #[inline]
-    fn get_resident_section(&self, source: &Source) -> Option<&'a RefineSection> {
-        match self.parts[source.part_index as usize].rows {
-            Rows::Segment { refine: Refine::Resident(section), .. } => Some(section),
-            _ => None,
-        }
-    }
-
-    #[inline]
     fn prefetch_section(&self, index: u32) {
-        let source = &self.sources[index as usize / MAX_CELL_ROW_COUNT];
-        self.get_resident_section(source).into_iter().for_each(prefetch_line);
+        let Some((source, row)) = self.locate_hit(index) else { return };
+        match self.parts[source.part_index as usize].rows {
+            Rows::Segment { refine: Refine::Resident(section), .. } => prefetch_line(section),
+            Rows::Overlay { overlay, .. } => prefetch_line(overlay.get_chunk(row).0),
+            Rows::Segment { .. } => {}
+        }
     }
 
     #[inline]
     fn prefetch_entries(&self, hits: Option<&[(f32, u32)]>) {
         let threshold = self.get_threshold();
         for &(_, index) in hits.unwrap_or_default().iter().filter(|hit| hit.0 >= threshold) {
-            if let Some((source, row)) = self.locate_hit(index)
-                && let Some(section) = self.get_resident_section(source)
-            {
-                prefetch(section.get_record_bytes(row).unwrap_or_default());
-                let probe = &self.round.probes[self.parts[source.part_index as usize].probe_index];
-                prefetch_line(&self.query.model.get_centroid(probe.cluster).code[0]);
+            let Some((source, row)) = self.locate_hit(index) else { continue };
+            let part = &self.parts[source.part_index as usize];
+            match part.rows {
+                Rows::Segment { refine: Refine::Resident(section), .. } => {
+                    prefetch(section.get_record_bytes(row).unwrap_or_default());
+                }
+                Rows::Overlay { overlay, .. } => {
+                    let (entries, index) = overlay.get_chunk(row);
+                    entries.prefetch(index);
+                }
+                Rows::Segment { .. } => continue,
             }
+            let cluster = self.round.probes[part.probe_index].cluster;
+            prefetch_line(&self.query.model.get_centroid(cluster).code[0]);
         }
     }
 

@@ -27,7 +27,8 @@ pub struct Round {
     pub(super) candidate_count: usize,
     /// A row's bound lies this many standard deviations above its estimate.
     pub(super) deviation_count: f32,
-    pub(super) overlay_deviation_count: f32,
+    /// The same for an overlay whose drift is 1.
+    pub(super) drifted_deviation_count: f32,
     /// The keys of the best candidates of earlier rounds, best first.
     pub(super) best_keys: Vec<f32>,
 }
@@ -134,7 +135,7 @@ pub(super) struct Candidate {
 }
 
 impl Candidate {
-    pub fn compare_best_first(&self, other: &Self) -> Ordering {
+    fn compare_best_first(&self, other: &Self) -> Ordering {
         other
             .key
             .total_cmp(&self.key)
@@ -143,13 +144,22 @@ impl Candidate {
 }
 
 /// Sorts `candidates` best first. Keeps `count` of them, and further ones that could belong among
-/// those within the error of their codes.
-pub(super) fn select_candidates(candidates: &mut Vec<Candidate>, count: usize, threshold: f32) {
-    candidates.retain(|candidate| candidate.max_key >= threshold);
+/// those within the error of their codes. Returns the key of the last of those `count`, or
+/// `min_threshold` if that is higher.
+pub(super) fn select_candidates(
+    candidates: &mut Vec<Candidate>,
+    count: usize,
+    min_threshold: f32,
+) -> f32 {
+    candidates.retain(|candidate| candidate.max_key >= min_threshold);
     candidates.sort_unstable_by(Candidate::compare_best_first);
+    let threshold = candidates.get(count - 1).map_or(f32::MIN, |last| last.key).max(min_threshold);
     let mut ranks = 1..;
-    candidates.retain(|row| ranks.next() <= Some(count) || row.max_key > row.key);
+    candidates.retain(|row| {
+        ranks.next() <= Some(count) || row.max_key > row.key && row.max_key >= threshold
+    });
     candidates.truncate(count + MAX_AMBIGUOUS_ROW_COUNT);
+    threshold
 }
 
 impl RoundResult {

@@ -6,7 +6,8 @@
 //! query, one that lies farther from its neighbors than a stored row would, gets larger targets. So
 //! does a *flat* one, whose results are hardly nearer than the other rows from which the rank comes,
 //! and one among deleted rows or among rows that have *drifted* from the training rows.
-//! journal/stop-rule.md and journal/flat-queries.md have the measurements behind the constants.
+//! journal/stop-rule.md, journal/flat-queries.md and journal/search-cost.md have the measurements
+//! behind the constants.
 
 use super::calibration::PROMISED_K;
 use super::frontier::Frontier;
@@ -17,7 +18,8 @@ use super::round::Sample;
 /// times `effort ^ effort_exponent`, `flatness ^ flatness_exponent` and `DRIFT_FACTOR ^ drift`.
 pub(super) struct LevelRule {
     initial: ByNovelty,
-    size_exponent: f32,
+    /// As a table grows, a novel query's neighbors spread over more nodes than those of others do.
+    size_exponent: ByNovelty,
     multiplier: ByNovelty,
     effort_exponent: f32,
     flatness_exponent: f32,
@@ -29,21 +31,21 @@ struct ByNovelty(f32, f32);
 
 pub(super) const BRANCH_RULE: LevelRule = LevelRule {
     initial: ByNovelty(8.0, 31.0),
-    size_exponent: 0.1,
+    size_exponent: ByNovelty(0.1, 0.1),
     multiplier: ByNovelty(8.0, 39.0),
     effort_exponent: 0.5,
     flatness_exponent: 0.2,
 };
 pub(super) const CLUSTER_RULE: LevelRule = LevelRule {
-    initial: ByNovelty(6.0, 38.0),
-    size_exponent: 0.3,
+    initial: ByNovelty(13.0, 38.0),
+    size_exponent: ByNovelty(0.175, 0.3),
     multiplier: ByNovelty(15.0, 17.0),
     effort_exponent: 0.5,
     flatness_exponent: 0.65,
 };
 pub(super) const CELL_RULE: LevelRule = LevelRule {
-    initial: ByNovelty(19.0, 95.0),
-    size_exponent: 0.35,
+    initial: ByNovelty(48.0, 95.0),
+    size_exponent: ByNovelty(0.2, 0.35),
     multiplier: ByNovelty(26.0, 30.0),
     effort_exponent: 1.0,
     flatness_exponent: 0.75,
@@ -54,8 +56,10 @@ const RANK_EXPONENT: ByNovelty = ByNovelty(0.7, 0.85);
 /// The rows at the end of a scan lie farther above their nodes' means than the best rows do.
 const BONUS_FACTOR: f32 = 1.35;
 const BONUS_SAMPLE_COUNT: usize = 10;
-/// A novel query uses an effort above 1 to this power.
-const NOVEL_EFFORT_EXPONENT: f32 = 0.7;
+/// The constants of a novel query suffice up to this effort, which stored rows need in wide tables.
+const NOVEL_BASE_EFFORT: f32 = 1.3;
+/// A novel query uses the effort over that, to this power.
+const NOVEL_EFFORT_EXPONENT: f32 = 0.8;
 
 /// Novelty rises from 0 to 1 over this range of the best rows' squared distance, in squared radii of
 /// their cells.
@@ -82,6 +86,10 @@ const NOVEL_FLATNESS_WEIGHT: f32 = 0.22;
 /// the radius that their clusters had in training. Rows of new topics fill such wide cells.
 const DRIFT_START: f32 = 0.9;
 const DRIFT_END: f32 = 1.15;
+/// An overlay's drift rises over this range of its rows' largest share outside the scan space. Training
+/// rows have at most 7% there on average, and a row in a random direction at least a third.
+const OVERLAY_DRIFT_START: f32 = 0.15;
+const OVERLAY_DRIFT_END: f32 = 0.3;
 const DRIFT_FACTOR: f32 = 2.5;
 /// Drifted rows vary outside the scan space too, so their bound is this much wider, times the share of
 /// the query that lies there.
@@ -94,7 +102,7 @@ const MAX_HIDDEN_FACTOR: f32 = 4.0;
 
 /// A row's bound lies this many standard deviations above its estimate. A novel query has thousands of
 /// rows near its threshold, and more cells are a cheaper way to recall than refining them.
-const DEVIATION_COUNT: ByNovelty = ByNovelty(2.3, 1.7);
+const DEVIATION_COUNT: ByNovelty = ByNovelty(2.3, 1.85);
 /// Added for each doubling of the effort, so that a reference search finds the rows that the usual
 /// bound misses.
 const DEVIATION_COUNT_PER_DOUBLING: f32 = 0.2;
@@ -111,7 +119,8 @@ pub(super) struct StopRule {
     cluster_count: f32,
     novelty: f32,
     flatness: f32,
-    drift: f32,
+    /// `None` until there are samples.
+    drift: Option<f32>,
     /// Multiplies `effort`.
     hidden_factor: f32,
 }
@@ -124,38 +133,42 @@ impl StopRule {
             cluster_count: cluster_count as f32,
             novelty: 0.0,
             flatness: 1.0,
-            drift: 0.0,
+            drift: None,
             hidden_factor: 1.0,
         }
     }
 
-    pub fn measure_drift(
+    /// Sets the novelty, the flatness and the drift. `best_samples` are sorted best first.
+    pub fn measure_samples(
         &mut self,
         query: &Query<'_>,
         [clusters, cells]: [&Frontier; 2],
         best_samples: &[Sample],
     ) {
         let get_distance = |score| query.distance_scale.get_squared_point_distance(score);
-        self.record_spreads(best_samples.iter().map(|sample| {
-            let cluster_node = sample.cluster_node as usize;
-            let squared_spread = match sample.cell_node {
-                Some(node) => cells.radii[node as usize].powi(2),
+        let (mut distances, mut spreads) = (RadiusRatio::default(), RadiusRatio::default());
+        let mut excess_sum = 0.0;
+        for &Sample { key, cluster_node, cell_node, .. } in best_samples {
+            let (distance, cluster_radius) =
+                (get_distance(key), clusters.radii[cluster_node as usize]);
+            let (radius, squared_spread) = match cell_node.map(|node| cells.radii[node as usize]) {
+                Some(radius) => {
+                    (radius.max(MIN_CELL_RADIUS_RATIO * cluster_radius), radius.powi(2))
+                }
                 // A row of an overlay has no cell. It has drifted if the query is near it and far
                 // from its centroid.
-                None => get_distance(clusters.scores[cluster_node]) - get_distance(sample.key),
+                None => (
+                    TYPICAL_CELL_RADIUS_RATIO * cluster_radius,
+                    get_distance(clusters.scores[cluster_node as usize]) - distance,
+                ),
             };
-            (squared_spread, clusters.radii[cluster_node])
-        }));
-    }
-
-    /// Sets the drift from the squared radii of cells, each with the radius of its cluster.
-    pub fn record_spreads(&mut self, spreads: impl Iterator<Item = (f32, f32)>) {
-        let (mut spread_sum, mut radius_sum) = (0.0, f32::MIN_POSITIVE);
-        for (squared_spread, cluster_radius) in spreads {
-            spread_sum += squared_spread;
-            radius_sum += cluster_radius.powi(2);
+            distances = distances.add((distance, radius));
+            spreads = spreads.add((squared_spread, cluster_radius));
+            excess_sum += clusters.compute_excess(key, cluster_node);
         }
-        self.drift = compute_ramp(spread_sum / radius_sum, DRIFT_START, DRIFT_END);
+        self.novelty = distances.compute_ramp(NOVELTY_START, NOVELTY_END);
+        self.flatness = self.compute_flatness(best_samples, excess_sum);
+        self.drift = (!best_samples.is_empty()).then(|| compute_drift(spreads));
     }
 
     pub fn record_hidden_count(&mut self, hidden_count: usize) {
@@ -163,47 +176,33 @@ impl StopRule {
         self.hidden_factor = MAX_HIDDEN_FACTOR.min(1.0 + hidden_ratio / HIDDEN_ROWS_PER_EFFORT);
     }
 
-    pub fn measure_flatness(&mut self, clusters: &Frontier, best_samples: &[Sample]) {
-        self.flatness = (self.k as f32 / PROMISED_K as f32).sqrt().min(MAX_FLATNESS_OF_K);
-        let Some([middle, .., last]) = best_samples.get(self.k / 2..) else { return };
+    /// `excess_sum` is how far the samples lie above the means of their clusters.
+    fn compute_flatness(&self, best_samples: &[Sample], excess_sum: f32) -> f32 {
+        let min_flatness = (self.k as f32 / PROMISED_K as f32).sqrt().min(MAX_FLATNESS_OF_K);
+        let Some([middle, .., last]) = best_samples.get(self.k / 2..) else { return min_flatness };
         let count = best_samples.len() as f32;
         let slope = (middle.key - last.key) / (count / (self.k / 2 + 1) as f32).ln();
-        let get_excess = |sample: &Sample| clusters.compute_excess(sample.key, sample.cluster_node);
-        let mean_excess = best_samples.iter().map(get_excess).sum::<f32>() / count;
         // Identical rows have no slope, and any of them is a right result.
-        if slope > 0.0 {
-            self.flatness = self.flatness.max(MAX_FLATNESS.min(FLAT_SLOPE * mean_excess / slope));
-        }
+        let flatness = if slope > 0.0 { FLAT_SLOPE * excess_sum / count / slope } else { 0.0 };
+        min_flatness.max(MAX_FLATNESS.min(flatness))
     }
 
-    pub fn measure_novelty(
-        &mut self,
+    /// Returns the width of a round's bound, and the width at a drift of 1. `cell_spreads` has the
+    /// squared radius of each of the round's cells, with the radius of its cluster.
+    pub fn get_deviation_counts(
+        &self,
         query: &Query<'_>,
-        [clusters, cells]: [&Frontier; 2],
-        best_samples: &[Sample],
-    ) {
-        let (mut distance_sum, mut radius_sum) = (0.0, f32::MIN_POSITIVE);
-        for sample in best_samples {
-            let cluster_radius = clusters.radii[sample.cluster_node as usize];
-            let radius = match sample.cell_node {
-                Some(node) => {
-                    cells.radii[node as usize].max(MIN_CELL_RADIUS_RATIO * cluster_radius)
-                }
-                None => TYPICAL_CELL_RADIUS_RATIO * cluster_radius,
-            };
-            distance_sum += query.distance_scale.get_squared_point_distance(sample.key);
-            radius_sum += radius.powi(2);
-        }
-        self.novelty = compute_ramp(distance_sum / radius_sum, NOVELTY_START, NOVELTY_END);
-    }
-
-    /// Returns the width of the bound for cells and for overlays, whose drift no radius shows.
-    pub fn get_deviation_counts(&self, query: &Query<'_>) -> [f32; 2] {
+        cell_spreads: impl Iterator<Item = (f32, f32)>,
+    ) -> [f32; 2] {
+        // A row that the bound excludes is lost, so the first scan cannot wait for samples.
+        let drift = self.drift.unwrap_or_else(|| {
+            compute_drift(cell_spreads.fold(RadiusRatio::default(), RadiusRatio::add))
+        });
         let doubling_count = (self.effort * self.hidden_factor).log2().max(0.0);
         let count =
             self.interpolate(DEVIATION_COUNT) + DEVIATION_COUNT_PER_DOUBLING * doubling_count;
         let drift_count = DRIFT_DEVIATION_COUNT * query.get_outside_share();
-        [count + self.drift * drift_count, count + drift_count]
+        [count + drift * drift_count, count + drift_count]
     }
 
     /// Ranks the level's nodes and raises its target. `best_rows` are (score, node), best first.
@@ -218,15 +217,16 @@ impl StopRule {
         let mean_rank = frontier.compute_mean_rank(best_rows).unwrap_or(0.0);
         let ranked_count =
             self.interpolate(rule.multiplier) * mean_rank.powf(self.interpolate(RANK_EXPONENT));
-        let initial_count =
-            self.interpolate(rule.initial) * self.cluster_count.powf(rule.size_exponent);
+        let ByNovelty(familiar, novel) = rule.size_exponent;
+        let size_exponent = familiar + self.novelty * (novel - familiar);
+        let initial_count = self.interpolate(rule.initial) * self.cluster_count.powf(size_exponent);
         // Calibration on stored rows says little about a novel query, and never that it needs less.
-        let novel_exponent = if self.effort > 1.0 { NOVEL_EFFORT_EXPONENT } else { 0.0 };
-        let effort = self.effort.powf(1.0 + self.novelty * (novel_exponent - 1.0));
+        let novel_effort = (self.effort / NOVEL_BASE_EFFORT).max(1.0).powf(NOVEL_EFFORT_EXPONENT);
+        let effort = self.interpolate(ByNovelty(self.effort, novel_effort));
         let flatness_weight = 1.0 - (1.0 - NOVEL_FLATNESS_WEIGHT) * self.novelty;
         let target_count = ranked_count.max(initial_count)
             * (effort * self.hidden_factor).powf(rule.effort_exponent)
-            * DRIFT_FACTOR.powf(self.drift)
+            * DRIFT_FACTOR.powf(self.drift.unwrap_or(0.0))
             * self.flatness.powf(rule.flatness_exponent * flatness_weight);
         frontier.target_count = frontier.target_count.max(target_count.ceil() as usize);
     }
@@ -253,6 +253,37 @@ impl StopRule {
     fn interpolate(&self, ByNovelty(familiar, novel): ByNovelty) -> f32 {
         familiar * (novel / familiar).powf(self.novelty)
     }
+}
+
+/// The sum of some squared lengths, over the sum of the squares of their radii.
+#[derive(Clone, Copy, Default)]
+struct RadiusRatio {
+    squared_length_sum: f32,
+    squared_radius_sum: f32,
+}
+
+impl RadiusRatio {
+    fn add(self, (squared_length, radius): (f32, f32)) -> Self {
+        Self {
+            squared_length_sum: self.squared_length_sum + squared_length,
+            squared_radius_sum: self.squared_radius_sum + radius.powi(2),
+        }
+    }
+
+    fn compute_ramp(self, start: f32, end: f32) -> f32 {
+        let ratio = self.squared_length_sum / self.squared_radius_sum.max(f32::MIN_POSITIVE);
+        compute_ramp(ratio, start, end)
+    }
+}
+
+fn compute_drift(spreads: RadiusRatio) -> f32 {
+    spreads.compute_ramp(DRIFT_START, DRIFT_END)
+}
+
+/// The drift of an overlay whose rows have at most `outside_share` of their squared distance from the
+/// centroid outside the scan space.
+pub(super) fn compute_overlay_drift(outside_share: f32) -> f32 {
+    compute_ramp(outside_share, OVERLAY_DRIFT_START, OVERLAY_DRIFT_END)
 }
 
 /// Rises from 0 at `start` to 1 at `end`. A NaN gives 0.

@@ -1,7 +1,9 @@
+use std::cell::Cell;
 use std::collections::HashSet;
-
 use std::ops::Range;
 
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 use vlake_core::{FileId, Metric, Neighbor, ReadMode, RowId, RowIdRef};
 use vlake_index::{
     Part, Query, Refine, Round, RoundResult, Rows, Search, SectionKind, SegmentInfo, SegmentReader,
@@ -206,6 +208,35 @@ fn overlay_rows_beyond_covered_end_have_no_effect() {
         let request = Request { covered_end: 33, ..REQUEST };
         assert_eq!(run_search(&index, query, request), run_search(&older_index, query, REQUEST));
     }
+}
+
+#[test]
+fn overlay_has_a_wide_bound_only_while_its_covered_rows_leave_the_scan_space() {
+    const DIMENSION: usize = 300;
+    let mut rows = generate_rows(6000, DIMENSION, 1);
+    let model = train_model(Metric::L2, &rows, DIMENSION, ShardMap::Hashed);
+    // Much of this noise lies outside the scan space.
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(2);
+    let mut generate_noisy_rows = |row_count, seed| -> Vec<f32> {
+        let values = generate_rows(row_count, DIMENSION, seed).into_iter();
+        values.map(|value| value + rng.random_range(-4.0..4.0)).collect()
+    };
+    rows.extend(generate_noisy_rows(500, 2));
+    let entries = encode_rows(&model, &rows, DIMENSION);
+    let (index, queries) = (Index::build(model, &entries, 10), generate_noisy_rows(50, 3));
+    let count_refined_old_rows = |covered_end| {
+        let row_count = Cell::new(0);
+        let is_hidden = |number| {
+            row_count.update(|count| count + usize::from(number < 6000));
+            false
+        };
+        for query in queries.chunks(DIMENSION) {
+            run_search(&index, query, Request { covered_end, is_hidden: &is_hidden, ..REQUEST });
+        }
+        row_count.get()
+    };
+    let [narrow_count, wide_count] = [60, 65].map(count_refined_old_rows);
+    assert!(narrow_count * 5 < wide_count * 4, "{narrow_count} and {wide_count} rows refined");
 }
 
 #[test]
