@@ -22,7 +22,8 @@ pub struct GroundTruth {
     candidates: Vec<Candidates>,
 }
 
-/// The rows within `tolerance` of the k-th distance so far, nearest first.
+/// The rows within `tolerance` of the k-th distance so far. The first `k` are the nearest, in order.
+/// The others are not sorted, because a whole table may tie.
 #[derive(Clone)]
 struct Candidates {
     rows: Vec<(f64, i64)>,
@@ -35,10 +36,14 @@ impl Candidates {
         if row.0 > self.max_distance {
             return;
         }
-        self.rows.insert(self.rows.partition_point(|other| *other < row), row);
+        let index = self.rows[..k.min(self.rows.len())].partition_point(|other| *other < row);
+        if index == k {
+            return self.rows.push(row);
+        }
+        self.rows.insert(index, row);
         if let Some((kth_distance, _)) = self.rows.get(k - 1) {
             self.max_distance = kth_distance + self.tolerance;
-            self.rows.truncate(self.rows.partition_point(|row| row.0 <= self.max_distance));
+            self.rows.retain(|row| row.0 <= self.max_distance);
         }
     }
 }
