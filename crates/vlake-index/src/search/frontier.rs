@@ -2,14 +2,38 @@
 //!
 //! A node's priority is the mean score of its rows plus `bonus * radius`. The bonus is how far, in
 //! radii, this query's best rows lie above the means of their nodes.
+//!
+//! That order suits nodes of similar radii. A far narrower node cannot hold a result unless its
+//! priority almost reaches the k-th score, so its gap to that score counts several times.
 
 use vlake_vector::{count_greater_pairs, select_largest, vectorize, visit_bits};
 
 const DEFAULT_DOT_BONUS: f32 = 0.3;
 /// A smaller relative change of the bonus is not worth new priorities.
 const MIN_BONUS_CHANGE: f32 = 0.15;
+/// A node is narrow below this share of the mean radius of the best rows' nodes.
+const NARROW_RADIUS_RATIO: f32 = 0.05;
+/// A smaller rise of the k-th score, relative to the bonus of such a node, is not worth new priorities.
+const MIN_THRESHOLD_CHANGE: f32 = 0.03;
 /// Ranks are estimated from this many to twice as many visited nodes.
 const RANK_SAMPLE_COUNT: usize = 128;
+
+/// What the best rows so far say about the nodes of one level.
+#[derive(Clone, Copy)]
+pub(super) struct Ranking {
+    pub bonus: f32,
+    /// Of the best rows' nodes.
+    pub mean_radius: f32,
+    /// The k-th score, or `f32::MIN` if no node is to count as narrow.
+    pub threshold: f32,
+}
+
+impl Ranking {
+    fn is_similar(&self, old: &Self) -> bool {
+        (self.bonus - old.bonus).abs() <= MIN_BONUS_CHANGE * old.bonus
+            && self.threshold - old.threshold <= MIN_THRESHOLD_CHANGE * old.bonus * old.mean_radius
+    }
+}
 
 pub(super) struct Frontier {
     /// The score of each node's centroid.
@@ -18,7 +42,7 @@ pub(super) struct Frontier {
     /// The rows' mean score lies this times the squared radius below the centroid's.
     variance_weight: f32,
     /// The one that `priorities` have.
-    bonus: Option<f32>,
+    ranking: Option<Ranking>,
     priorities: Vec<f32>,
     /// One bit for each node.
     visited_masks: Vec<u64>,
@@ -34,7 +58,7 @@ impl Frontier {
             radii: Vec::with_capacity(capacity),
             variance_weight: if is_dot { 0.0 } else { 0.5 },
             priorities: Vec::with_capacity(capacity),
-            bonus: None,
+            ranking: None,
             visited_masks: Vec::with_capacity(capacity / 64),
             visited_nodes: Vec::with_capacity(capacity / 4),
             target_count: 0,
@@ -55,39 +79,53 @@ impl Frontier {
         score - self.scores[node as usize] + self.variance_weight * radius * radius
     }
 
-    /// Returns the bonus that `best_rows`, given as (score, node), suggest.
-    pub fn measure_bonus(&self, best_rows: impl Iterator<Item = (f32, u32)>) -> Option<f32> {
-        let (mut excess_sum, mut radius_sum) = (0.0, 0.0);
+    /// Returns the ranking that `best_rows`, given as (score, node), suggest.
+    pub fn measure_ranking(
+        &self,
+        best_rows: impl Iterator<Item = (f32, u32)>,
+        threshold: f32,
+    ) -> Option<Ranking> {
+        let (mut excess_sum, mut radius_sum, mut count) = (0.0, 0.0, 0.0);
         for (score, node) in best_rows {
             excess_sum += self.compute_excess(score, node);
             radius_sum += self.radii[node as usize];
+            count += 1.0;
         }
-        (radius_sum > 0.0).then(|| (excess_sum / radius_sum).clamp(0.0, 1e15))
+        let bonus = (excess_sum / radius_sum).clamp(0.0, 1e15);
+        (radius_sum > 0.0).then_some(Ranking { bonus, mean_radius: radius_sum / count, threshold })
     }
 
-    /// Without a measured bonus, nodes are ranked by their centroids; but under dot, where a wide node
+    /// Without a measured ranking, nodes are ranked by their centroids; but under dot, where a wide node
     /// has no penalty to offset, by a typical bonus.
-    pub fn update_priorities(&mut self, bonus: Option<f32>) {
+    pub fn update_priorities(&mut self, ranking: Option<Ranking>) {
         self.visited_masks.resize(self.scores.len().div_ceil(64), 0);
-        let bonus = bonus.or((self.variance_weight == 0.0).then_some(DEFAULT_DOT_BONUS));
-        let is_similar = match (bonus, self.bonus) {
-            (Some(new), Some(old)) => (new - old).abs() <= MIN_BONUS_CHANGE * old,
-            (new, old) => new == old,
+        let is_similar = match (&ranking, &self.ranking) {
+            (Some(new), Some(old)) => new.is_similar(old),
+            (new, old) => new.is_none() && old.is_none(),
         };
         if !is_similar {
-            self.bonus = bonus;
+            self.ranking = ranking;
             self.priorities.clear();
         }
         let start = self.priorities.len();
-        let (bonus, weight) = self.bonus.map_or((0.0, 0.0), |bonus| (bonus, self.variance_weight));
+        let default_bonus = if self.variance_weight == 0.0 { DEFAULT_DOT_BONUS } else { 0.0 };
+        let default = Ranking { bonus: default_bonus, mean_radius: 0.0, threshold: f32::MIN };
+        let Ranking { bonus, mean_radius, threshold } = self.ranking.unwrap_or(default);
+        let weight = self.ranking.map_or(0.0, |_| self.variance_weight);
+        let narrow_radius = NARROW_RADIUS_RATIO * mean_radius;
         let nodes = self.scores[start..].iter().zip(&self.radii[start..]);
         self.priorities.resize(self.scores.len(), 0.0);
+        let priorities = &mut self.priorities[start..];
         vectorize(
             #[inline(always)]
-            || {
-                for (priority, (score, radius)) in self.priorities[start..].iter_mut().zip(nodes) {
+            move || {
+                for (output, (score, &radius)) in priorities.iter_mut().zip(nodes) {
+                    let priority = score + (bonus - weight * radius) * radius;
+                    let narrow_priority =
+                        threshold - (threshold - priority) * (narrow_radius / radius);
+                    let is_demoted = (radius < narrow_radius) & (priority < threshold);
                     // A NaN would never be selected, and the search would not end.
-                    *priority = (score + (bonus - weight * radius) * radius).max(f32::MIN);
+                    *output = if is_demoted { narrow_priority } else { priority }.max(f32::MIN);
                 }
             },
         );
@@ -127,5 +165,29 @@ impl Frontier {
     pub fn mark_visited(&mut self, nodes: &[u32]) {
         nodes.iter().for_each(|node| self.visited_masks[*node as usize / 64] |= 1 << (node % 64));
         self.visited_nodes.extend_from_slice(nodes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Under dot, with a bonus of 1, so that the priority of a node is its score plus its radius.
+    fn select_best_node(nodes: [(f32, f32); 2], threshold: f32) -> Vec<u32> {
+        let mut frontier = Frontier::new(true, nodes.len());
+        (frontier.scores, frontier.radii) = nodes.into_iter().unzip();
+        frontier.target_count = 1;
+        for threshold in [f32::MIN, threshold] {
+            frontier.update_priorities(Some(Ranking { bonus: 1.0, mean_radius: 1.0, threshold }));
+        }
+        frontier.find_pending(1.0)
+    }
+
+    #[test]
+    fn narrow_node_below_the_threshold_ranks_behind_a_wide_one() {
+        let nodes = [(0.0, 1e-6), (-1.2, 1.0)];
+        assert_eq!(select_best_node(nodes, 0.1), [1]);
+        assert_eq!(select_best_node(nodes, -0.1), [0]);
+        assert_eq!(select_best_node([(-0.5, 0.5), (-1.2, 1.0)], 0.1), [0]);
     }
 }

@@ -21,6 +21,10 @@ const NEGLIGIBLE_SHARE: f32 = 0.12;
 /// that the search needs.
 const OPEN_CLUSTER_WEIGHT: f32 = 3.0;
 
+/// The error of a cell's score grows with its cluster's radius. So a cell of duplicates counts with
+/// this share of that, and is not mistaken for one that cannot hold a result.
+const CELL_RADIUS_FLOOR: f32 = 0.1;
+
 /// The number of values that one step of a conversion takes.
 pub(super) const CHUNK_SIZE: usize = 32;
 
@@ -195,14 +199,21 @@ impl Search {
             || {
                 for segment in &*segments {
                     let (start, count) = (segment.first_cell as usize, segment.cell_count as usize);
-                    let cluster_score = self.clusters.scores[segment.cluster_node as usize];
+                    let cluster_node = segment.cluster_node as usize;
+                    let cluster_score = self.clusters.scores[cluster_node];
+                    let min_radius = CELL_RADIUS_FLOOR * self.clusters.radii[cluster_node];
                     widen_chunks(
                         &cell_score_offsets[start..],
                         count,
-                        cluster_score,
                         &mut scores[first_node..],
+                        move |offset| cluster_score + offset,
                     );
-                    widen_chunks(&cell_radii[start..], count, 0.0, &mut radii[first_node..]);
+                    widen_chunks(
+                        &cell_radii[start..],
+                        count,
+                        &mut radii[first_node..],
+                        move |radius| if radius > min_radius { radius } else { min_radius },
+                    );
                     self.segments.push(OpenedSegment { first_cell: first_node as u32, ..*segment });
                     first_node += count;
                 }
@@ -248,7 +259,7 @@ impl Search {
         self.rule.record_hidden_count(self.hidden_keys.len());
 
         if !self.branches.is_exhausted() {
-            self.rule.update_target(&BRANCH_RULE, &mut self.branches, branch_rows);
+            self.rule.update_target(&BRANCH_RULE, &mut self.branches, branch_rows, f32::MIN);
             let branches = self.branches.find_pending(1.0);
             self.branches.mark_visited(&branches);
             for (index, &branch) in branches.iter().enumerate() {
@@ -265,9 +276,11 @@ impl Search {
                 self.clusters.radii.extend_from_slice(&centroids.radii);
             }
         }
-        self.rule.update_target(&CLUSTER_RULE, &mut self.clusters, cluster_rows);
+        self.rule.update_target(&CLUSTER_RULE, &mut self.clusters, cluster_rows, f32::MIN);
         let cell_rows = cell_rows.chain(tied_samples.filter_map(get_cell_row));
-        self.rule.update_target(&CELL_RULE, &mut self.cells, cell_rows);
+        // Only a cell's radius describes its present rows, so only a cell can count as narrow.
+        let threshold = self.candidates.get(self.rule.k - 1).map_or(f32::MIN, |last| last.key);
+        self.rule.update_target(&CELL_RULE, &mut self.cells, cell_rows, threshold);
         let clusters = self.clusters.find_pending(1.0);
         // The cells of the clusters that this round opens will displace some of the known ones.
         let opened_count = self.clusters.get_visited_count() as f32;
@@ -364,16 +377,16 @@ fn locate_cluster(opened_branches: &[(u32, u32)], node: u32) -> (u32, u32) {
     (branch, node - first_node)
 }
 
-/// Writes `base` plus each of the first `count` values, rounded up to a multiple of [`CHUNK_SIZE`].
+/// Writes the result of `map` for each of the first `count` values, rounded up to a multiple of [`CHUNK_SIZE`].
 #[inline(always)]
-fn widen_chunks(values: &[Bf16], count: usize, base: f32, outputs: &mut [f32]) {
+fn widen_chunks(values: &[Bf16], count: usize, outputs: &mut [f32], map: impl Fn(f32) -> f32) {
     for start in (0..count).step_by(CHUNK_SIZE) {
         let chunk: [u16; CHUNK_SIZE] =
             bytemuck::pod_read_unaligned(bytemuck::cast_slice(&values[start..start + CHUNK_SIZE]));
         // `black_box` keeps the optimizer from vectorizing across chunks.
         let chunk = std::hint::black_box(chunk);
         for (output, bits) in outputs[start..start + CHUNK_SIZE].iter_mut().zip(chunk) {
-            *output = base + Bf16(bits.to_ne_bytes()).widen();
+            *output = map(Bf16(bits.to_ne_bytes()).widen());
         }
     }
 }

@@ -10,7 +10,7 @@
 //! behind the constants.
 
 use super::calibration::PROMISED_K;
-use super::frontier::Frontier;
+use super::frontier::{Frontier, Ranking};
 use super::query::Query;
 use super::round::Sample;
 
@@ -206,14 +206,18 @@ impl StopRule {
     }
 
     /// Ranks the level's nodes and raises its target. `best_rows` are (score, node), best first.
+    /// `threshold` is that of [`Ranking`].
     pub fn update_target(
         &self,
         rule: &LevelRule,
         frontier: &mut Frontier,
         best_rows: impl Iterator<Item = (f32, u32)> + Clone,
+        threshold: f32,
     ) {
-        let bonus = frontier.measure_bonus(best_rows.clone().take(BONUS_SAMPLE_COUNT));
-        frontier.update_priorities(bonus.map(|bonus| BONUS_FACTOR * bonus));
+        let ranking =
+            frontier.measure_ranking(best_rows.clone().take(BONUS_SAMPLE_COUNT), threshold);
+        frontier
+            .update_priorities(ranking.map(|it| Ranking { bonus: BONUS_FACTOR * it.bonus, ..it }));
         let mean_rank = frontier.compute_mean_rank(best_rows).unwrap_or(0.0);
         let ranked_count =
             self.interpolate(rule.multiplier) * mean_rank.powf(self.interpolate(RANK_EXPONENT));
