@@ -88,6 +88,7 @@ Each round first had its own 1 s wait before reading the store. Owners that answ
 Without a time limit, calibrating an index that did not fit in memory held up its publication for two minutes. A flat
 8 s then ended with no result at 100 million rows. The limit now grows with the table, and the best effort so far is
 kept. Calibration and the monitor together took 0.11 cores with rebuilds back to back on 2 million rows.
+[A bound on the work](busy-rebuild.md#calibration) has since replaced the time limit.
 
 ## Admission control
 
