@@ -21,7 +21,7 @@ const IDLE_SIZE: usize = 64;
 const SIZE_STEP: f64 = 0.125;
 /// A call that takes a multiple of the target shrinks the window by up to this many steps.
 const MAX_STEP_FACTOR: f64 = 4.0;
-/// A queue causes no refusal before its oldest search has waited this long.
+/// A queue causes no first refusal before its oldest search has waited this long.
 const ONSET_WAIT: Duration = Duration::from_millis(150);
 /// A sudden overload queues more searches in [`ONSET_WAIT`] than can start. They leave after this.
 const MAX_WAIT: Duration = Duration::from_millis(400);
@@ -42,6 +42,12 @@ struct State {
     /// The arrival of the search that holds `entrance`, or held it last.
     oldest_arrival: Instant,
     refused_at: Option<Instant>,
+}
+
+impl State {
+    fn has_refused_recently(&self) -> bool {
+        self.refused_at.is_some_and(|time| time.elapsed() < MAX_WAIT)
+    }
 }
 
 pub(crate) struct RoundPermit<'a> {
@@ -134,7 +140,7 @@ impl RoundWindow {
     }
 
     pub fn has_refused_recently(&self) -> bool {
-        self.state.lock().refused_at.is_some_and(|time| time.elapsed() < MAX_WAIT)
+        self.state.lock().has_refused_recently()
     }
 
     /// Whether a further search would wait too long. The caller then refuses it.
@@ -144,8 +150,8 @@ impl RoundWindow {
             return false;
         }
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let is_full =
-            waiter_count >= state.size as usize && now - state.oldest_arrival > ONSET_WAIT;
+        let is_lasting = state.has_refused_recently() || now - state.oldest_arrival > ONSET_WAIT;
+        let is_full = is_lasting && waiter_count >= state.size as usize;
         if is_full {
             state.refused_at = Some(now);
         }

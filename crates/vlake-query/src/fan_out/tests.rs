@@ -121,6 +121,25 @@ async fn overload_keeps_the_link_busy_and_its_queue_short() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lasting_overload_keeps_the_queue_as_short_as_the_window() {
+    let (query_engine, owners) = (start_engine(), Owners::new(Duration::from_millis(1)));
+    let engine = &query_engine.engine;
+    let searches = owners.run_searches(engine, 12_000, Duration::from_micros(500));
+    let count_searches = async {
+        sleep(Duration::from_secs(3)).await;
+        let mut max_count = 0;
+        for _ in 0..250 {
+            sleep(Duration::from_millis(10)).await;
+            max_count = max_count.max(engine.admission.get_running_count());
+        }
+        max_count
+    };
+    // About 40 rounds fill the link for the target latency.
+    let max_count = future::join(searches, count_searches).await.1;
+    assert!((60..100).contains(&max_count), "{max_count} searches in flight");
+}
+
+#[tokio::test(start_paused = true)]
 async fn burst_below_the_capacity_is_neither_refused_nor_hedged() {
     let (query_engine, owners) = (start_engine(), Owners::new(Duration::from_micros(500)));
     let engine = &query_engine.engine;
