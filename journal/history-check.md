@@ -151,3 +151,30 @@ in sizes that match cached deltas and rescored vectors, whose caches are bounded
 
 The skewed traffic has not shown a recall below 0.98, also before the stop rule's change for deleted results. Its runs are
 too short and its tables too small for that loss, which the recall tests and the live benchmark cover.
+
+## Fourth review
+
+A fourth model that had written no product code listed the promises again, while others changed the fan-out, the admission and
+the freshness probe. The checks lacked these:
+
+| Promise | Added |
+| --- | --- |
+| A search that meets a commit has the same results as a pinned one | The simulator compared no repeats at all, and the history check never repeated the skewed traffic. Both do now, the latter while the results are being deleted. |
+| A file listing reads its `snapshot`, for as long as that is retained | A client that lists retained and expired snapshots |
+| A drop with an idempotency key happens once | Every second drop is repeated on the next table of that name |
+| Zones, and a node with a slow disk, change no result and block no other node | `--zone-count`, and a last episode in each round |
+
+None of the additions found a violation. These came from reading and from the fuzzer:
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| `searches_that_would_queue_in_the_network_are_refused` passed only with the workload that its author had changed it to | 7 of 8 other link speeds, rates and warm-ups reached the store fallback, two without one refusal | The rule was [replaced](fan-out-overload.md). The test now runs four workloads, among them the one that had failed. |
+| With the replacement, an idle node answered 429 because its owners were silent | At 50 searches/s, 142 of 150 were refused while the owners' reads hung, and calls took up to 4 s. A round kept its place in the window while it waited. | Fixed before the final runs: `silent_owners_cause_no_refusal_under_load` |
+| An Arrow body of 848 bytes took over 6 GB | [Fuzzing](simulation.md#fuzzing) | Fixed |
+
+The simulator and the history check had both passed with the second defect. Their clients wait for their answers, so few searches
+pile up behind a silent owner; the new test sends them at a fixed rate.
+
+Two trial runs on cores that compilers shared, at a load of 5 to 8 a core, broke the latency rules: an `exact` search outlasted the
+retention, and with fan-out 13 calls took up to 3.8 s and 13 got 429. The setup with fan-out passed on quieter cores. On such cores a
+killed node also kept its port for over 2 s.

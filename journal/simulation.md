@@ -160,4 +160,7 @@ these needs less than a forged checksum or a bug in a writer, but the endless se
 | 42,000 | The same endless search. I had guessed an invalid search effort in the root. It was a NaN priority, which no selection takes. | A NaN ranks last |
 | 346,000 in 15 minutes | A layout whose vectors are no floats | Refused |
 | 396,000 in 30 minutes, and 6.7 million of `request_body` | Nothing | |
-| Over 480,000, after the reads of single cells were added | A model with a `cell_row_count` of 0 made their size estimate divide by zero | Refused. A test covers it; the target has not run since. |
+| Over 480,000, after the reads of single cells were added | A model with a `cell_row_count` of 0 made their size estimate divide by zero | Refused |
+| 219,000 after that fix, in two processes of 7 minutes | Nothing | |
+| 2.3 million of `request_body`, with compressed Arrow streams in the corpus | A batch with no column and 2^64 rows declared a size of zero, and the node wrote empty row groups until it had no memory. This one needs no forged checksum, only a request. | A batch's row count is part of its size |
+| 5.5 million of `request_body` after that fix | Nothing | |
