@@ -156,6 +156,17 @@ async fn burst_below_the_capacity_is_neither_refused_nor_hedged() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hedge_delay_follows_a_growing_queue() {
+    let (query_engine, owners) = (start_engine(), Owners::new(Duration::from_micros(500)));
+    let engine = &query_engine.engine;
+    owners.run_searches(engine, 200, Duration::from_millis(3)).await;
+    owners.call_count.store(0, Ordering::Relaxed);
+    // These fit in the window, and the last one waits 10 times the median.
+    assert_eq!(owners.run_searches(engine, 60, Duration::ZERO).await, 60);
+    assert_eq!(owners.call_count.load(Ordering::Relaxed), 60 * ROUND_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
 async fn sudden_overload_is_refused_without_a_store_read() {
     let (query_engine, owners) = (start_engine(), Owners::new(Duration::from_micros(500)));
     let engine = &query_engine.engine;
