@@ -254,6 +254,23 @@ impl Table {
         }
     }
 
+    /// Forwards `submission` once another peer has replaced the committer that did not answer. That one
+    /// may still commit its own clients' writes, and a direct commit can lose to both for seconds.
+    pub(crate) async fn forward_to_successor(
+        &self,
+        committer: Option<&Address>,
+        submission: &Submission,
+    ) -> Option<Outcome> {
+        let (peers, committer) = self.inner.peers.as_ref().zip(committer)?;
+        let mut views = peers.cluster.watch_view();
+        let leader_change = views.wait_for(|view| {
+            let leader = view.select_leader(Role::Ingest, peers.table_hash);
+            leader.is_some_and(|leader| leader.address != *committer)
+        });
+        leader_change.await.ok()?;
+        self.forward_commit(submission).await
+    }
+
     /// One freshness probe. In a large cluster on a slow store, a few nodes probe for all others.
     pub(crate) async fn probe_head(&self, probe_number: u64) -> Result<()> {
         let Some(peers) = &self.inner.peers else { return self.inner.head.probe_store().await };

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, timeout};
+use vlake_cluster::Role;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
 use crate::apply::create_duplicate_path_error;
@@ -77,7 +78,7 @@ impl Table {
             measure_encoded_size(&command.change) <= objects.options.max_inline_size_bytes;
         let mut side_object_snapshot = 0;
         // A committer that does not answer costs one timeout, not one in each attempt.
-        let mut may_forward = true;
+        let (mut may_forward, mut committer) = (true, None);
         loop {
             let files = command.change.get_registered_files();
             let (head, receipt) = self.search_head(seen, &command.key, files, keys_after).await?;
@@ -96,11 +97,19 @@ impl Table {
                 checked_snapshot: state.id,
                 command: command.clone(),
             };
+            if may_forward {
+                committer =
+                    self.inner.peers.as_ref().and_then(|it| it.find_other_leader(Role::Ingest));
+            }
             let forwarded = if may_forward { self.forward_commit(&submission).await } else { None };
             may_forward = forwarded.is_some();
             let outcome = match forwarded {
                 Some(outcome) => outcome,
-                None => self.commit_locally(submission).await?,
+                None => tokio::select! {
+                    biased;
+                    outcome = self.commit_locally(submission.clone()) => outcome?,
+                    Some(outcome) = self.forward_to_successor(committer.as_ref(), &submission) => outcome,
+                },
             };
             match outcome {
                 Outcome::Committed(receipt) => return Ok(receipt),

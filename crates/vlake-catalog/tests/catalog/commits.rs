@@ -335,6 +335,42 @@ async fn node_without_peers_commits_while_a_committer_puts_back_to_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sender_that_loses_its_direct_commits_forwards_to_the_next_committer() {
+    let mut direct_put_count = 0;
+    // One of the two is the preferred committer.
+    for isolated_index in 0..2 {
+        let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+        let (mut committers, mut writers) = (Vec::new(), Vec::new());
+        for _ in 0..2 {
+            let node = fixture.start_member(&[Role::Ingest]).await;
+            node.store.set_latency(Some(LatencyProfile::S3));
+            committers.push(node.clone());
+            writers.push(node.environment.clone().spawn_scoped(async move {
+                loop {
+                    node.delete(&[1]).await;
+                }
+            }));
+        }
+        let sender = fixture.start_member(&[Role::Index]).await;
+        sleep(Duration::from_secs(5)).await;
+        // The sender's puts are slower than the pauses of the committers.
+        sender.store.set_fault_hook(|request| {
+            let delay = Duration::from_millis(500);
+            is_log_put(&request).then(|| Fault::PauseBefore(Box::pin(sleep(delay))))
+        });
+        let partition = Partition { blocks_incoming: true, blocks_outgoing: false };
+        committers[isolated_index].cluster.as_ref().unwrap().set_partition(partition);
+        let started_at = Instant::now();
+        sender.append(&[7]).await;
+        assert!(started_at.elapsed() < MAX_BLOCKED_DURATION, "{:?}", started_at.elapsed());
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(sender.read_ids().await, [7]);
+        direct_put_count += sender.store.get_totals(RequestKind::PutIfAbsent).request_count;
+    }
+    assert!(direct_put_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn retry_acknowledged_from_an_unsynced_entry_survives_a_power_failure() {
     let fixture = Fixture::new().await;
     let (crashed, other) = (fixture.start_node().await, fixture.start_node().await);
