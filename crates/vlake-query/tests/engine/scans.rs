@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use vlake_api::{SearchRequest, SearchResponse};
+use vlake_api::{SampleRequest, SearchRequest, SearchResponse};
 use vlake_cluster::Role;
 use vlake_core::{ErrorKind, SnapshotId};
 use vlake_node::NodeOptions;
@@ -337,4 +337,24 @@ async fn stalled_scan_of_a_bulk_backlog_does_not_hold_the_read_buffers_of_other_
         _ = node.search(&cluster.queries[0]) => panic!("the search streamed no data file"),
         outcome = search_later => assert_eq!(outcome.unwrap().0.results.len(), K),
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sample_overlaps_its_reads_of_the_checkpoint() {
+    let mut cluster = TestCluster::create_empty(3600).await;
+    cluster.writer.node.stop().await;
+    let use_small_chunks = |options: &mut NodeOptions| {
+        (options.catalog.checkpoint_interval, options.catalog.chunk_file_count) = (16, 1);
+    };
+    cluster.writer = cluster.start_node("other-writer", Role::Ingest, use_small_chunks).await;
+    for id in 0..200 {
+        cluster.append_rows(id..id + 1).await;
+    }
+    let node = cluster.start_node("reader", Role::Ingest, |_| {}).await;
+    node.open_table().await;
+    let (read_count, started_at) = (delay_reads(&node, ".files"), Instant::now());
+    let request = SampleRequest { limit: Some(1), snapshot: None };
+    assert_eq!(node.node.sample_rows(TABLE, request).await.unwrap().rows.len(), 1);
+    assert!(read_count.load(Ordering::Relaxed) > 150);
+    assert!(started_at.elapsed() < 10 * READ_LATENCY, "{:?}", started_at.elapsed());
 }
