@@ -50,4 +50,4 @@ With 30 million on 4 cores, the load was too slow to double the table during the
 build followed: 76 s in all, of which that one took 51.
 
 Searches time out until then, because the backlog must be scanned exactly. They also keep the query nodes busy
-while those should load the new generation. Refusing them at once, with the time left, is the next thing to try.
+while those should load the new generation. [Sharing their pass and refusing the excess](shared-scan.md#the-bulk-backlog) followed.

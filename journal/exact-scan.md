@@ -42,6 +42,5 @@ the buffers.
 
 ## Not done
 
-Concurrent queries do not share a pass. With an indexer running, the uncovered files are a few MB
-and stay in the CPU's cache. Without one, the scan is bound by memory bandwidth, and a shared pass
-is the next thing to try.
+Concurrent queries do not share a pass over the files that are in memory. With an indexer running, those are a few MB
+and stay in the CPU's cache. Streamed files have [a shared pass](shared-scan.md) now, which also lowered the 32 queries above to 3.
