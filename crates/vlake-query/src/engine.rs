@@ -14,7 +14,7 @@ use vlake_api::{BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchRe
 use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, Snapshot};
 use vlake_cluster::{Cluster, Role, Service};
 use vlake_core::{Environment, ErrorKind, FileId, MemoryBudget, Result};
-use vlake_storage::{DiskCache, Pacing, ReadPacer, Store};
+use vlake_storage::{DiskCache, Pacer, Pacing, Store};
 
 use crate::admission::Admission;
 use crate::backlog_history::BacklogHistory;
@@ -70,8 +70,8 @@ impl QueryEngine {
             read_budget: ReadBudget::new(memory.read_buffer_bytes),
             shared_scans: SharedScans::new(),
             planner: Planner::new(options.max_load_bytes_per_thread * thread_count),
-            pacer: ReadPacer::new(Pacing::SHARD_LOADS),
-            point_read_pacer: ReadPacer::new(Pacing::POINT_READS),
+            pacer: Pacer::new(Pacing::SHARD_LOADS),
+            point_read_pacer: Pacer::new(Pacing::POINT_READS),
             peer_loads: PeerLoads::default(),
             admission: Admission::new(&options, thread_count),
             backlog_history: BacklogHistory::default(),
@@ -197,8 +197,8 @@ pub(crate) struct Engine {
     pub warm_up_budget: MemoryBudget,
     pub shared_scans: SharedScans,
     pub planner: Planner,
-    pub pacer: ReadPacer,
-    pub point_read_pacer: ReadPacer,
+    pub pacer: Pacer,
+    pub point_read_pacer: Pacer,
     pub peer_loads: PeerLoads,
     pub admission: Admission,
     pub backlog_history: BacklogHistory,

@@ -1,10 +1,10 @@
 //! Answers searches. Any node coordinates a query, and any node can serve any shard.
 //!
-//! A query runs on the cached head while a probe checks that the head is fresh (`coordinator`).
+//! A query runs on the cached head while a probe checks that the head is fresh (`speculation`).
 //! The index is searched in rounds (`index_search`), and the files that it does not cover are
 //! scanned exactly (`uncovered`). What this node holds in memory it scans itself; the rest goes to
-//! the owners (`fan_out`), and in the last resort is read from the store (`loader`). All of these
-//! paths return the same result, so ownership and cache state affect only speed.
+//! the owners (`placement`, `fan_out`), and in the last resort is read from the store (`loader`).
+//! All paths return the same result, so ownership and cache state affect only speed.
 //!
 //! Background tasks keep store reads off the query's path: one for each table follows its head
 //! (`table`), one decides which index sections stay in memory (`residency`), and writers and
@@ -28,6 +28,7 @@ mod memory_cache;
 mod memory_usage;
 mod options;
 mod peer_loads;
+mod placement;
 mod read_budget;
 mod recall_monitor;
 mod remote_round;

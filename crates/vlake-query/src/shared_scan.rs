@@ -3,7 +3,7 @@
 //! A search adds its files to its table's queue, or joins the entries that are there already. A file
 //! is read once for all searches that have joined it. So the queue is a circular scan: however many
 //! searches run, each waits for one pass, and the store serves one. The reads of all tables together
-//! take only what the store has to spare (`ReadPacer`). See journal/shared-scan.md.
+//! take only what the store has to spare (`Pacer`). See journal/shared-scan.md.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use vlake_catalog::{DataFile, DeletionVectors, Snapshot};
 use vlake_core::{Error, FileId, Neighbor, Priority, Result, RowIdRef};
-use vlake_storage::{Pacing, ReadPacer};
+use vlake_storage::{Pacer, Pacing};
 use vlake_table::{FileSearch, Reader, merge_neighbors};
 
 use crate::context::Context;
@@ -40,14 +40,14 @@ pub(crate) struct SharedScans {
 struct Scans {
     /// By table uuid.
     queues: WeakMap<u128, ScanQueue>,
-    pacer: ReadPacer,
+    pacer: Pacer,
 }
 
 impl SharedScans {
     pub fn new() -> Self {
         let create_scans = |metric_name| Scans {
             queues: WeakMap::default(),
-            pacer: ReadPacer::new(Pacing::for_file_scans(metric_name)),
+            pacer: Pacer::new(Pacing::for_file_scans(metric_name)),
         };
         Self {
             foreground: create_scans("vlake_query_uncovered_read_limit"),

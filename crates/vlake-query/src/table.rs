@@ -19,8 +19,8 @@ use vlake_table::Reader;
 
 use crate::context::Context;
 use crate::engine::Engine;
-use crate::fan_out::ShardOwners;
 use crate::index_view::IndexView;
+use crate::placement::ShardOwners;
 use crate::recall_monitor::SampleWindow;
 use crate::uncovered::{self, FileSlot, UncoveredFile};
 

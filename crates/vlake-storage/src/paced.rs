@@ -9,7 +9,7 @@ use futures::future::RemoteHandle;
 use futures::stream::BoxStream;
 use vlake_core::{Environment, Result};
 
-use crate::{ObjectMetadata, Pacing, PutOutcome, ReadPacer, Store, Upload};
+use crate::{ObjectMetadata, Pacer, Pacing, PutOutcome, Store, Upload};
 
 /// A transfer counts as one request for each of these, so that the limit also bounds the bytes.
 const REQUEST_SIZE_BYTES: u64 = 1 << 20;
@@ -24,7 +24,7 @@ pub struct PacedStore {
 #[derive(Clone)]
 struct Transfers {
     environment: Environment,
-    pacer: Arc<ReadPacer>,
+    pacer: Arc<Pacer>,
 }
 
 impl Transfers {
@@ -45,7 +45,7 @@ impl Transfers {
 
 impl PacedStore {
     pub fn new(inner: Arc<dyn Store>, environment: Environment, pacing: Pacing) -> Self {
-        let pacer = Arc::new(ReadPacer::new(pacing));
+        let pacer = Arc::new(Pacer::new(pacing));
         let (task_pacer, store) = (pacer.clone(), inner.clone());
         let _sampling =
             environment.spawn_scoped(async move { task_pacer.run_sampling(&*store).await });

@@ -11,22 +11,20 @@
 mod tests;
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
 use futures::future::{self, BoxFuture, Either};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use vlake_cluster::{Address, Delivery, Member, Role, View};
+use vlake_cluster::{Address, Delivery};
 use vlake_core::{ErrorKind, Priority, Result};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::context::Context;
 use crate::engine::Engine;
 use crate::peer_loads::Call;
+use crate::placement::OwnerTable;
 use crate::round_window::RoundPermit;
 
 /// Ends calls that hang. Their callers have given up long before.
@@ -50,11 +48,6 @@ const NODES_PER_BATCH_MILLISECOND: usize = 4;
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(8);
 
-/// The same in every generation, so that a swap moves no shard to another node.
-fn compute_shard_key(table_uuid: u128, shard: usize) -> u64 {
-    xxh3_64_with_seed(&table_uuid.to_le_bytes(), shard as u64)
-}
-
 /// A packet costs more CPU time than a short scan. With few searches in flight, none would share it.
 pub(crate) fn select_delivery(engine: &Engine, owners: &OwnerTable) -> Delivery {
     if engine.admission.get_running_count() < engine.options.min_batched_query_count {
@@ -64,82 +57,6 @@ pub(crate) fn select_delivery(engine: &Engine, owners: &OwnerTable) -> Delivery 
     Delivery::Batched(
         Duration::from_millis(milliseconds).clamp(MIN_BATCH_INTERVAL, MAX_BATCH_INTERVAL),
     )
-}
-
-/// Whether this node should have the shard or file with `key` loaded.
-pub(crate) fn is_holder(engine: &Engine, members: &View, key: u64) -> bool {
-    let holders = members.select_holders(Role::Query, key, engine.options.replica_count);
-    holders.iter().any(|member| member.address == *engine.cluster.get_address())
-}
-
-/// The reachable owners of `key`, or none if this node is an owner itself.
-pub(crate) fn select_remote_owners(engine: &Engine, members: &View, key: u64) -> Vec<Address> {
-    let owners = members.select_owners(Role::Query, key, engine.options.replica_count);
-    let placement = Placement::new(engine, &owners, &[]);
-    if placement.is_owner { Vec::new() } else { placement.remote_owners }
-}
-
-/// Where a shard or file is, as seen from this node.
-pub(crate) struct Placement {
-    /// Only the reachable ones.
-    pub remote_owners: Vec<Address>,
-    /// Whether other nodes send their scans here.
-    pub is_owner: bool,
-    /// Whether this node should load it.
-    pub is_assignee: bool,
-}
-
-impl Placement {
-    fn new(engine: &Engine, owners: &[&Member], assignees: &[&Member]) -> Self {
-        let is_local = |member: &&Member| member.address == *engine.cluster.get_address();
-        let remote_owners = owners.iter().filter(|owner| owner.is_reachable && !is_local(owner));
-        Self {
-            remote_owners: remote_owners.map(|owner| owner.address.clone()).collect(),
-            is_owner: owners.iter().any(is_local),
-            is_assignee: assignees.iter().any(is_local),
-        }
-    }
-}
-
-/// Caches the placements of the shards of one table, for each shard count of its generations.
-#[derive(Default)]
-pub(crate) struct ShardOwners(ArcSwap<Vec<Arc<OwnerTable>>>);
-
-pub(crate) struct OwnerTable {
-    view_version: u64,
-    table_uuid: u128,
-    /// The query nodes in this node's zone.
-    node_count: usize,
-    pub placements: Vec<Placement>,
-}
-
-impl ShardOwners {
-    pub fn get(&self, engine: &Engine, table_uuid: u128, shard_count: usize) -> Arc<OwnerTable> {
-        let (members, tables) = (engine.cluster.get_view(), self.0.load());
-        let current_tables = tables
-            .iter()
-            .filter(|it| (it.view_version, it.table_uuid) == (members.version, table_uuid));
-        if let Some(table) = current_tables.clone().find(|it| it.placements.len() == shard_count) {
-            return table.clone();
-        }
-        let keys: Vec<_> =
-            (0..shard_count).map(|shard| compute_shard_key(table_uuid, shard)).collect();
-        let owners = members.assign_owners(Role::Query, &keys, engine.options.replica_count);
-        let assignees = members.assign_loaders(Role::Query, &keys, engine.options.replica_count);
-        let placements = (owners.iter().zip(&assignees))
-            .map(|(owners, assignees)| Placement::new(engine, owners, assignees))
-            .collect();
-        let mut nodes = members.rank_members(Role::Query, 0);
-        nodes.retain(|node| node.zone == *engine.cluster.get_zone());
-        let table = Arc::new(OwnerTable {
-            view_version: members.version,
-            table_uuid,
-            node_count: nodes.len(),
-            placements,
-        });
-        self.0.store(Arc::new(current_tables.cloned().chain([table.clone()]).collect()));
-        table
-    }
 }
 
 /// Work that any node can do for any subset of its items.

@@ -1,10 +1,11 @@
 //! Scripted owners, in simulated time.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use vlake_catalog::{Catalog, CatalogOptions};
-use vlake_cluster::{Cluster, ClusterOptions, LocalNetwork};
+use vlake_cluster::{Cluster, ClusterOptions, LocalNetwork, Role};
 use vlake_core::Environment;
 use vlake_storage::MemoryStore;
 

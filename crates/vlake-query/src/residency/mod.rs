@@ -1,5 +1,5 @@
 //! The background task that loads what `plan` grants. Assigned shards are loaded first, and all loads
-//! are paced (`ReadPacer`).
+//! are paced (`Pacer`).
 
 mod plan;
 
