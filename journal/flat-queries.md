@@ -107,8 +107,8 @@ Static searches before and after these changes, three alternating runs on 8 core
 
 ## What is left
 
-Narrow tables calibrate to the least effort, 0.6, and still exceed the target: 0.990 on 100M x 64. A lower floor was not tried.
-The wide bound of overlays could be limited to those that hold drifted rows.
+Narrow tables exceeded the target, with 0.990 on 100M x 64, and every overlay had the wide bound. Both were
+[examined later](search-cost.md).
 
 Recall is a mean. The quarter of the queries with the highest mean rank has 0.91 to 0.95, and steeper targets raised the
 lowest of these only to 0.93. Traffic that consists of such queries relies on the monitor.
