@@ -68,3 +68,20 @@ a row is gone. CPU time is zero in simulated time, so no test covers that.
 **Left.** The recall of the farthest quarter comes from 64 samples. At a constant effort it moved between 0.948 and 0.976 in one minute, and
 the target is 0.967. An effort below 1 does not change those queries, so noise decides between 0.6 and 1.2, and the higher one cost that run
 a sixth of its rate. More samples, or an effort for each class, would fix that.
+
+## The fault timeline afterwards
+
+The commit before these changes and the one after ran [the timeline](../docs/performance/faults.md) alternately on an idle machine, each at
+70% of its own peak, with the whole index on each node. The second also has other changes, above all the probe that overlaps the start queue.
+
+| | Peak | Worst 5 s, p99 ms | p99 of the run | Refused | Worst second from 78 s on, which has the swap |
+| --- | --- | --- | --- | --- | --- |
+| Before | 11,000; 9,500; 12,000 | 184; 166; 186 | 111; 110; 126 | 5,886; 7,079; 93,975 | 138; 138; 236 |
+| After | 10,000; 9,500; 11,500 | 143; 110; 137 | 90; 91; 87 | 3,443; 9; 2,488 | 97; 114; 89 |
+
+The rebuild was published 27 to 37 s after its request, against 20 to 23 s before: that is the cost of slower loads and a whole calibration.
+
+**Fan-out got worse, or the machine did.** Its worst 5 s were 281 to 1,556 ms, where one earlier run with two restarts had 178 ms. Its
+overload p99 rose from 207 to 315 ms, and the viral topic's p99 from 71 to 226 ms. The old commit did not run beside these, and all ran on a busy
+machine. The suspects are a calibration that now lasts its full 20 to 40 s and whose calls cost the owners' I/O threads, the pacing of point
+reads, and the window of rounds. None was tested.

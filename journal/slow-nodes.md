@@ -13,7 +13,7 @@ balancer that counts requests in flight still sends it over 1% of them, and its 
 A cause that all nodes share, such as CPU throttling, must not take them all out of service. So nodes announce the state, and
 one withdraws only while at least two thirds are healthy. Peers avoid it in any case.
 
-Detection took 170 ms for a slow disk. [The worst second](../docs/performance/faults.md) of the slow node is now 105 ms, and 97 ms
+Detection took 170 ms for a slow disk. The worst second of the slow node was then 105 ms, and 97 ms
 with fan-out, without a refusal; at a higher rate it is 161 ms. Part of that gain belongs to the client, which now routes by `/readyz`, and to
 [the shared reads](stalls.md); they were not measured apart.
 

@@ -60,7 +60,7 @@ flight, about 20 ms of work twice a second, which is probably why a node at 90% 
 That trial had followed an overloaded one. The peak search began each trial at once, in the previous one's state, and one refusal
 fails a trial. On 1.5M x 768 it found 2,850/s live twice, against 4,200 and 4,650 without writes: the 62% that had been blamed on
 the writes. A new process served 3,900/s live for 14 s, at a p99 of 94 ms with 0.2% refused; another was saturated at 3,600/s. The search now
-pauses after a trial with refusals. The figures in [Faults](../docs/performance/faults.md) predate both changes.
+pauses after a trial with refusals.
 
 The opposite fault: a node that lacked a tenth of its refine sections answered 78 of 1,300 searches a second, and most
 others timed out. They waited for read buffers, which no probe watched. One does now, and limits the searches in flight
