@@ -36,3 +36,8 @@ probe took longer than that, the pause ended before the probes in flight did, an
 
 That store is still out of capacity, and misses the 3 s bound: each node keeps 2 point reads and each index node 4 MiB in flight, so
 that their work ends. 3% of the searches waited over 5 s, probably for their rescoring, and got no 429.
+
+Admission saw that queue only once it had filled the read buffers, which hold thousands of point reads on a large node. A search
+is now refused if none of its point reads has started after 2 s. In `point_reads_that_congest_the_store_block_neither_commits_nor_searches`,
+at three times the store's capacity, no search then takes 3 s, and without the rule they do. A timeout for each read was not built: the
+oldest search would lose its last reads, and in a standing queue none would complete. The namespaces were not run again with this rule.

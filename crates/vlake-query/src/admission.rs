@@ -300,7 +300,7 @@ impl Admission {
         self.create_refusal(format!("searches wait longer than {max_delay:?} for a thread"))
     }
 
-    fn create_refusal(&self, message: String) -> Error {
+    pub fn create_refusal(&self, message: String) -> Error {
         self.refusals.increment(1);
         Error::new(ErrorKind::Overloaded, message)
     }

@@ -1,7 +1,7 @@
 //! The priority, counters and compute pool of one query or background task.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,6 +13,7 @@ use crate::engine::Engine;
 pub(crate) struct Context<'a> {
     pub engine: &'a Arc<Engine>,
     pub priority: Priority,
+    pub has_started_point_read: AtomicBool,
     /// Held while one of the query's reads waits for buffers.
     read_turn: tokio::sync::Mutex<()>,
     read_count: AtomicU64,
@@ -22,8 +23,17 @@ pub(crate) struct Context<'a> {
 
 impl<'a> Context<'a> {
     pub fn new(engine: &'a Arc<Engine>, priority: Priority) -> Self {
-        let (read_turn, read_count, cpu_nanos, fan_out_time) = Default::default();
-        Self { engine, priority, read_turn, read_count, cpu_nanos, fan_out_time }
+        let (has_started_point_read, read_turn, read_count, cpu_nanos, fan_out_time) =
+            Default::default();
+        Self {
+            engine,
+            priority,
+            has_started_point_read,
+            read_turn,
+            read_count,
+            cpu_nanos,
+            fan_out_time,
+        }
     }
 
     /// The bytes are reserved until the result is dropped. A query has one read at a time in the queue

@@ -1,10 +1,14 @@
 //! Point reads of data files: exact distances and columns.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde_json::{Map, Value};
+use tokio::time::timeout;
 use vlake_catalog::DataFile;
 use vlake_core::{FileId, Neighbor, Result};
 use vlake_table::{DistanceFunction, Reader};
@@ -18,6 +22,9 @@ use crate::weak_map::ObjectKey;
 /// Small files are bound by the latency of the store, so many are read at once.
 const CONCURRENT_FILE_COUNT: usize = 64;
 
+/// Leaves a search a second for its reads within the promised 3 s. See journal/store-pacing.md.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+
 pub(crate) async fn run_pacer(engine: Arc<Engine>) {
     engine.point_read_pacer.run_sampling(&**engine.loader.get_store()).await;
 }
@@ -29,9 +36,20 @@ async fn reserve_read<'a>(context: &Context<'a>, size_bytes: usize) -> impl Size
     (buffers, context.engine.point_read_pacer.acquire_permit(false).await)
 }
 
-async fn begin_read<'a>(context: &Context<'a>, size_bytes: usize) -> impl Sized + use<'a> {
-    context.count_reads(1);
-    reserve_read(context, size_bytes).await
+/// As [`reserve_read`], but refuses a search that has started no point read after [`MAX_QUEUE_DELAY`].
+/// One that has started goes on, or in a standing queue no search would get all its reads.
+async fn admit_read<'a>(context: &Context<'a>, size_bytes: usize) -> Result<impl Sized + use<'a>> {
+    let mut reservation = pin!(reserve_read(context, size_bytes));
+    let reservation = match timeout(MAX_QUEUE_DELAY, &mut reservation).await {
+        Ok(reservation) => reservation,
+        Err(_) if context.has_started_point_read.load(Ordering::Relaxed) => reservation.await,
+        Err(_) => {
+            let message = format!("search waited {MAX_QUEUE_DELAY:?} to read a data file");
+            return Err(context.engine.admission.create_refusal(message));
+        }
+    };
+    context.has_started_point_read.store(true, Ordering::Relaxed);
+    Ok(reservation)
 }
 
 /// Replaces the distances of `neighbors` by exact ones, and sorts them again. The rows' vectors are
@@ -80,7 +98,7 @@ async fn compute_distances<'a>(
     let mut distances = vec![0.0; rows.len()];
     // Others wait for a claimed row, so it is claimed only when its read can start.
     let buffer_bytes = Reader::estimate_vector_read_memory_bytes(file, &rows);
-    let reservation = reserve_read(context, buffer_bytes).await;
+    let reservation = admit_read(context, buffer_bytes).await?;
     let (mut claimed_rows, mut claims, mut shared) = (Vec::new(), Vec::new(), Vec::new());
     for (&row, distance) in rows.iter().zip(&mut distances) {
         if let Some(insert) = cache.claim_load(&create_key(row)) {
@@ -104,7 +122,8 @@ async fn compute_distances<'a>(
     for (distance, row) in shared {
         let load = move |context: Arc<Context<'a>>| async move {
             let buffer_bytes = Reader::estimate_vector_read_memory_bytes(file, &[row]);
-            let _reservation = begin_read(&context, buffer_bytes).await;
+            let _reservation = reserve_read(&context, buffer_bytes).await;
+            context.count_reads(1);
             Ok((view.reader.read_vectors(file, &[row]).await?.remove(0), size_bytes))
         };
         let load = cache.get_or_load(context, create_key(row), load);
@@ -128,7 +147,8 @@ pub(crate) async fn read_columns(
         false => Reader::estimate_column_read_memory_bytes,
     };
     let read = |file, rows: Vec<u32>| async move {
-        let _reservation = begin_read(context, estimate_bytes(&file)).await;
+        let _reservation = admit_read(context, estimate_bytes(&file)).await?;
+        context.count_reads(1);
         view.reader.read_columns(&file, &rows, columns).await
     };
     let positions = neighbors.iter().map(|neighbor| (neighbor.file_id, neighbor.row)).collect();

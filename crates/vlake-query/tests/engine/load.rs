@@ -265,7 +265,7 @@ async fn searches_that_would_queue_for_cold_reads_are_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn point_reads_that_congest_the_store_do_not_block_commits() {
+async fn point_reads_that_congest_the_store_block_neither_commits_nor_searches() {
     const BLOCK_TIME: Duration = Duration::from_millis(20);
     let (mut cluster, _indexer) = TestCluster::create_indexed().await;
     let node = &cluster.start_query_nodes(1, 2 << 30).await[0];
@@ -286,8 +286,11 @@ async fn point_reads_that_congest_the_store_do_not_block_commits() {
         let query = queries[index % queries.len()].clone();
         let request =
             SearchRequest { columns: vec!["title".into()], ..SearchRequest::new(query, K) };
+        let started_at = Instant::now();
         let error = node.node.search(TABLE, request).await.err();
         assert!(error.as_ref().is_none_or(|it| it.kind() == ErrorKind::Overloaded), "{error:?}");
+        assert!(started_at.elapsed() < Duration::from_secs(3), "{:?}", started_at.elapsed());
+        error.is_none()
     };
     let measure_commit = async {
         sleep(Duration::from_secs(8)).await;
@@ -295,6 +298,9 @@ async fn point_reads_that_congest_the_store_do_not_block_commits() {
         cluster.delete_rows(vec![0]).await;
         started_at.elapsed()
     };
-    let (_, latency) = future::join(future::join_all((0..200).map(search)), measure_commit).await;
+    let (outcomes, latency) =
+        future::join(future::join_all((0..200).map(search)), measure_commit).await;
     assert!(latency < Duration::from_millis(500), "{latency:?}");
+    let answer_count = outcomes.into_iter().filter(|is_answered| *is_answered).count();
+    assert!(answer_count > 60, "{answer_count} answers");
 }
