@@ -129,10 +129,10 @@ and a load that keeps the nodes busy. [docs/testing.md](../docs/testing.md#resul
 | --- | --- | --- |
 | `verify` answered 500 if its table was dropped and created again under it | Read in the code; no run hit it | Fixed, with a scripted race |
 | A listing or sample of the newest snapshot answered 410 if that expired under it | The same | Fixed: 503 |
-| Slow searches in the first 9 s of a run on separate machines, with 4 MiB of query memory | 6 searches of up to 5.1 s on `6d39c6c`, and one of 4.0 s in the repeat on `1594fab` | **Open** |
-| Slow calls with 16 writers, 16 searchers and 8 load clients on MinIO | On one 8-core machine (`6d39c6c`), 38 calls of up to 4.6 s, mostly commits. MinIO used 5 cores, and the median status call rose from 0.08 to 0.67 s. | **Open** |
+| Slow searches in the first 9 s of a run on separate machines, with 4 MiB of query memory | 6 searches of up to 5.1 s on `6d39c6c`, and one of 4.0 s in the repeat on `1594fab` | Left open |
+| Slow calls with 16 writers, 16 searchers and 8 load clients on MinIO | On one 8-core machine (`6d39c6c`), 38 calls of up to 4.6 s, mostly commits. MinIO used 5 cores, and the median status call rose from 0.08 to 0.67 s. | Left open |
 
-Both open findings are listed as known violations in the guarantees; the check's limit was not changed.
+The check's limit was not changed, and both findings were [fixed later](shared-scan.md).
 
 **The slow start.** A short run without faults had the same pattern, up to 2.1 s: the node read 60 MB/s in pieces of
 400 KB, two at a time, and answered few searches. Those are data files, for `exact`, `rescore` and `columns`. Each read
@@ -178,3 +178,22 @@ pile up behind a silent owner; the new test sends them at a fixed rate.
 Two trial runs on cores that compilers shared, at a load of 5 to 8 a core, broke the latency rules: an `exact` search outlasted the
 retention, and with fan-out 13 calls took up to 3.8 s and 13 got 429. The setup with fan-out passed on quieter cores. On such cores a
 killed node also kept its port for over 2 s.
+
+**The final history runs** ([results](../docs/testing.md#results)) all passed at the first attempt, with seeds and setups that were chosen beforehand.
+
+| Setup that had failed in the third review | Then | Now |
+| --- | --- | --- |
+| Saturated MinIO on another machine | 488 calls over 3 s, up to 32 s | None, up to 2.1 s; MinIO used 91% of its 4 cores |
+| Five machines, `--index-cache-limit 4MiB` | 1 call of 4.0 s | None, up to 1.6 s |
+
+The seeds differ, and the earlier sizes of the machines were not recorded. The second setup also became easier through its fix: the
+read buffers now have at least 4 MiB, where that flag had left them 256 KiB. The simulator and the engine's tests still use the small ones.
+
+What these runs cannot show: the check's clients are closed-loop and it counts any 429 as a violation, so it never drives a node far beyond
+its capacity. The known violations that remain were all found by open-loop benchmarks on slow links or by a bulk load. On separate machines
+the slowest calls were writes while one node was cut off from the store.
+
+**One of 100,000 simulator seeds failed** (30065475). An `exact` search read 57 data files in its 15 s, while its node made 523 reads of base
+runs for background rounds, which by the log came from other nodes' recall monitors. With 4 KiB of buffers, background reads run one at a time. Each round has
+its own turn in that queue, and the [shared pass](shared-scan.md) has one, where an `exact` search used to have 64. One turn for all
+background rounds of a node should give the pass every second read; that was not tried.
