@@ -55,6 +55,25 @@ The changes were not measured one by one on real processes. `fan_out/tests.rs` h
   only silence, releases all permits, and stays in that state. Hence the answers of any peer count, for as long as the last one took.
 - **Refusing by the age of the queue's head is enough.** At 25 times the capacity, the 150 ms before the first refusal queue seconds of
   work. Those searches now leave after 400 ms.
+- **The queue needs no memory of its last refusal.** Admission reopened whenever the head was young, and a test at 6 times the capacity
+  had 350 searches in flight, against under 100 with that memory.
+
+## The cost
+
+With 6 nodes that share 4 cores and no limit on the links, two alternating runs of 7 s each: at 2,000 searches/s the old rule refused 13
+to 17% and the window 3 to 5%. At 9,000/s both answered 1,700 to 1,900 a second, and the p50 rose from 255 to 430 ms, because as many
+searches wait as run. At 700/s the p50 was 12 to 55 ms against 15 to 23 ms, which the machine's noise does not let me rank. The new
+binary also had other changes.
+
+## On real machines
+
+[60M rows on 16 nodes](../docs/performance/cluster.md#a-rebuild-under-load): under 0.2% of the calls were hedged at three times the peak, no
+forwarded commit timed out, and no put was repeated. The slowest append took 0.93 s, against 6.2 s on 30M rows before. The store was one
+MinIO machine instead of ten, and the old binary did not run there, so the run does not say what each change gains.
+
+The refusals at 70% of the peak remain, but nearly all fall in the minute in which the nodes load the next generation. Each then
+receives 20 to 30 MB/s through a tunnel that uses its own 2 cores. Slower loads would trade those refusals for a later publication; that
+was not tried. An owner that drops cells below a threshold, which would [remove most bytes](zones.md#what-is-left), was not built either.
 
 ## The round for uncovered files
 

@@ -41,3 +41,7 @@ Admission saw that queue only once it had filled the read buffers, which hold th
 is now refused if none of its point reads has started after 2 s. In `point_reads_that_congest_the_store_block_neither_commits_nor_searches`,
 at three times the store's capacity, no search then takes 3 s, and without the rule they do. A timeout for each read was not built: the
 oldest search would lose its last reads, and in a standing queue none would complete. The namespaces were not run again with this rule.
+
+On real machines, two index nodes that shared one MinIO had limits of 229 and 11 at the same moment, and their reads took 100 to 200 ms.
+My reading is that the pacer's idle latency drifts upwards while a queue never empties, so that one node takes the queue for the store's
+own latency. Two GC rounds of index nodes later timed out on a read of the log. Commits and the index lag stayed within their bounds.

@@ -63,14 +63,14 @@ the test, with 1,000 calls a second and a median that began at zero, reached the
 
 ### The check on real machines
 
-The budget allowed 30M rows on 8 nodes, not 250M on 16; the figures are in
-[the manual](../docs/performance/cluster.md#a-rebuild-under-load). At 25,000 searches/s for 290 s, the nodes answered 8,650 a second and
+The budget allowed 30M rows on 8 nodes, not 250M on 16. At 25,000 searches/s for 290 s, the nodes answered 8,650 a second and
 failed none, 1% of the answers read the store, and a rebuild took 207 s against 202 s at 7,000/s. The effort stayed at 1.
 
 The run does not show what each fix gains: the old binary did not run at this size, and the counter of refusals does not say which rule
 refused. Two results were worse than I expected. At 7,000/s, 2.8% of the searches were refused, in bursts throughout the rebuild; in the
 20 s without writes, 6,000/s had no refusal and a p99 near 90 ms, although the rebuild went on. And every calibration under load timed out, so
-a busy cluster's new generation inherits its effort. I found the cause of neither.
+a busy cluster's new generation inherits its effort. Appends took up to 6.2 s, and the index lag had a p99 of 8.8 s. I found none of the causes
+then; [the fan-out](fan-out-overload.md) and [the store](store-pacing.md) have the later work.
 
 The read-only clients lack the writer's history, so their checker reports the appended rows as uncommitted. They shared one seed, and
 so sent the same query vectors, at different rates.
