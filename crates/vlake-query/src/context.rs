@@ -36,11 +36,9 @@ impl<'a> Context<'a> {
         }
     }
 
-    /// The bytes are reserved until the result is dropped. A query has one read at a time in the queue
-    /// for buffers, so queries take turns however many reads each has.
+    /// The bytes are reserved until the result is dropped.
     pub async fn reserve_read_buffers(&self, size_bytes: usize) -> impl Sized + use<> {
-        let _turn = self.read_turn.lock().await;
-        self.engine.read_budget.reserve(self.priority, size_bytes).await
+        self.engine.read_budget.reserve_in_turn(&self.read_turn, self.priority, size_bytes).await
     }
 
     /// Counts store reads that the query waited for, on this node or another.
