@@ -196,4 +196,5 @@ the slowest calls were writes while one node was cut off from the store.
 **One of 100,000 simulator seeds failed** (30065475). An `exact` search read 57 data files in its 15 s, while its node made 523 reads of base
 runs for background rounds, which by the log came from other nodes' recall monitors. With 4 KiB of buffers, background reads run one at a time. Each round has
 its own turn in that queue, and the [shared pass](shared-scan.md) has one, where an `exact` search used to have 64. One turn for all
-background rounds of a node should give the pass every second read; that was not tried.
+background rounds of a node gives the pass every second read. With it, all 100,000 seeds pass. Any change reorders a seed's events,
+so the fix has its own test, `shared_scan_gets_every_second_read_beside_many_background_rounds`.
