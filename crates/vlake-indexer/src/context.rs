@@ -7,7 +7,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 use vlake_catalog::{ObjectRef, Operation, Snapshot, Table};
 use vlake_cluster::{Cluster, Role, View};
-use vlake_core::{Environment, Error, ErrorKind, MemoryBudget, Result};
+use vlake_core::{Environment, Error, ErrorKind, Result};
 use vlake_index::Model;
 use vlake_storage::Store;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -30,8 +30,6 @@ pub struct NodeContext {
     pub foreground: ResourcePool,
     /// Its transfers yield to a congested store.
     pub background: ResourcePool,
-    /// For the samples and spills of rebuilds that run on this node alone.
-    pub spill_budget: MemoryBudget,
 }
 
 impl NodeContext {

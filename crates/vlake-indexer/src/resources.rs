@@ -12,8 +12,15 @@ use vlake_storage::Store;
 
 /// Below this size, without its upload, a task's reads and spills are too small to be efficient.
 const MIN_TASK_SIZE_BYTES: usize = 56 << 20;
+/// Tasks that only overlap their uploads are added while each keeps this size. Smaller ones would
+/// write more spills, and need a merge pass sooner.
+const MIN_OVERLAPPED_TASK_SIZE_BYTES: usize = 192 << 20;
+/// One upload to S3 carries about half of what a thread produces. See journal/build-overlap.md.
+const UPLOADS_PER_THREAD: usize = 2;
 /// Above this size a task is no faster, and a crash loses more work.
 const MAX_TASK_SIZE_BYTES: usize = 1 << 30;
+/// Spills in memory take at most three quarters of a pool's capacity beyond this size.
+const MIN_TASK_CAPACITY_BYTES: usize = 512 << 20;
 /// Verifying and parsing this many bytes takes about 50 µs.
 const MAX_INLINE_SIZE_BYTES: usize = 512 << 10;
 /// Store requests that one task keeps in flight.
@@ -68,6 +75,8 @@ pub struct ResourcePool {
     pub store: Arc<dyn Store>,
     priority: Priority,
     budget: MemoryBudget,
+    /// The part of `budget` that samples and spills in memory may take from the tasks.
+    spill_budget: MemoryBudget,
     /// The sum of all [`HeldMemory`].
     held_size_bytes: AtomicUsize,
 }
@@ -79,20 +88,39 @@ impl ResourcePool {
         priority: Priority,
         capacity_bytes: usize,
     ) -> Self {
-        let (budget, held_size_bytes) = (MemoryBudget::new(capacity_bytes), AtomicUsize::new(0));
-        Self { environment, store, priority, budget, held_size_bytes }
+        let spill_capacity_bytes = capacity_bytes.saturating_sub(MIN_TASK_CAPACITY_BYTES) / 4 * 3;
+        Self {
+            environment,
+            store,
+            priority,
+            budget: MemoryBudget::new(capacity_bytes),
+            spill_budget: MemoryBudget::new(spill_capacity_bytes),
+            held_size_bytes: AtomicUsize::new(0),
+        }
     }
 
     /// A task spreads its jobs over all threads. Several run at once so that the serial part of
-    /// one overlaps with the parallel parts of the others.
+    /// one overlaps with the parallel parts of the others. A task has one upload, which is slower
+    /// than a thread on an object store, so spare memory goes to further tasks.
     pub fn get_task_concurrency(&self) -> usize {
-        let useful_count = 2 + self.environment.get_compute().get_thread_count() / 4;
+        let thread_count = self.environment.get_compute().get_thread_count();
+        let capacity_bytes = self.budget.get_capacity_bytes();
+        let useful_count = (capacity_bytes / MIN_OVERLAPPED_TASK_SIZE_BYTES)
+            .min(UPLOADS_PER_THREAD * thread_count)
+            .max(2 + thread_count / 4);
         let min_size_bytes = MIN_TASK_SIZE_BYTES + self.store.get_upload_buffer_size_bytes();
-        (self.budget.get_capacity_bytes() / min_size_bytes).clamp(1, useful_count)
+        (capacity_bytes / min_size_bytes).clamp(1, useful_count)
     }
 
     fn get_task_size_bytes(&self) -> usize {
-        (self.budget.get_capacity_bytes() / self.get_task_concurrency()).min(MAX_TASK_SIZE_BYTES)
+        (self.budget.get_capacity_bytes() / self.get_task_concurrency())
+            .min(MAX_TASK_SIZE_BYTES)
+            .min(self.get_min_task_capacity_bytes())
+    }
+
+    /// What the largest spills leave to the tasks.
+    fn get_min_task_capacity_bytes(&self) -> usize {
+        self.budget.get_capacity_bytes() - self.get_spill_capacity_bytes()
     }
 
     /// The memory of a task with a large input.
@@ -103,9 +131,22 @@ impl ResourcePool {
     /// What the held memory leaves of a task's reservation: at least a quarter.
     fn get_usable_task_size_bytes(&self) -> usize {
         let held_size_bytes = self.held_size_bytes.load(Ordering::Relaxed);
-        let free_bytes = self.budget.get_capacity_bytes().saturating_sub(held_size_bytes);
         let size_bytes = self.get_task_size_bytes();
-        (free_bytes / self.get_task_concurrency()).clamp(size_bytes / 4, size_bytes)
+        // The tasks that run beside the largest spills must make room for all of it.
+        let capacity_bytes = self.get_min_task_capacity_bytes();
+        let task_count = (capacity_bytes / size_bytes.max(1)).clamp(1, self.get_task_concurrency());
+        (capacity_bytes.saturating_sub(held_size_bytes) / task_count)
+            .clamp(size_bytes / 4, size_bytes)
+    }
+
+    pub fn get_spill_capacity_bytes(&self) -> usize {
+        self.spill_budget.get_capacity_bytes()
+    }
+
+    /// Waits until tasks have released `size_bytes`. `None` if the spills do not fit in memory.
+    pub async fn reserve_spills(&self, size_bytes: u64) -> Option<SpillReservation> {
+        let size_bytes = usize::try_from(size_bytes).ok()?;
+        Some([self.spill_budget.try_reserve(size_bytes)?, self.budget.reserve(size_bytes).await])
     }
 
     /// Counts `size_bytes` that are already allocated, such as tombstones, against later tasks.
@@ -143,6 +184,8 @@ impl ResourcePool {
         })
     }
 }
+
+pub type SpillReservation = [Reservation; 2];
 
 pub struct HeldMemory<'a> {
     pool: &'a ResourcePool,
@@ -241,6 +284,7 @@ impl Resources {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use vlake_storage::MemoryStore;
 
     use super::*;
@@ -257,5 +301,22 @@ mod tests {
         assert_eq!(measure_task().await, 30);
         drop((held, excess));
         assert_eq!(measure_task().await, 120);
+    }
+
+    #[tokio::test]
+    async fn tasks_use_the_memory_that_no_spills_take() {
+        for (thread_count, expected_counts) in [(1, [2, 1]), (4, [8, 3])] {
+            let (environment, store) =
+                (Environment::for_system(thread_count), Arc::new(MemoryStore::new()));
+            let pool = ResourcePool::new(environment, store, Priority::Background, 2 << 30);
+            let count_tasks = || {
+                let tasks = std::iter::from_fn(|| pool.reserve(u64::MAX).now_or_never());
+                tasks.collect::<Vec<_>>().len()
+            };
+            let initial_count = count_tasks();
+            let _spills = pool.reserve_spills(pool.get_spill_capacity_bytes() as u64).await;
+            assert_eq!([initial_count, count_tasks()], expected_counts);
+            assert!(pool.reserve_spills(1).await.is_none());
+        }
     }
 }

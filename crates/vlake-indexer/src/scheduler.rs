@@ -8,7 +8,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use vlake_catalog::{Catalog, Snapshot, Table};
 use vlake_cluster::Cluster;
-use vlake_core::{Environment, ErrorKind, MemoryBudget, Priority, Result};
+use vlake_core::{Environment, ErrorKind, Priority, Result};
 use vlake_storage::{PacedStore, Pacing, Store};
 
 use crate::context::{Context, NodeContext};
@@ -17,9 +17,6 @@ use crate::{IndexObserver, IndexerOptions, delta, fold, merge, rebuild};
 
 /// The foreground pool gets one part in this many of the memory.
 const FOREGROUND_MEMORY_DIVISOR: usize = 8;
-
-/// Only the memory beyond this is partly set aside for spills.
-const MIN_BACKGROUND_SIZE_BYTES: usize = 512 << 20;
 
 /// The indexing work of one node. Dropping it stops the work.
 pub struct Indexer {
@@ -42,13 +39,10 @@ impl Indexer {
         let paced_store =
             Arc::new(PacedStore::new(store.clone(), environment.clone(), Pacing::BUILDS));
         let foreground_size_bytes = options.memory_bytes / FOREGROUND_MEMORY_DIVISOR;
-        let shared_size_bytes = options.memory_bytes - foreground_size_bytes;
-        let spill_size_bytes = shared_size_bytes.saturating_sub(MIN_BACKGROUND_SIZE_BYTES) / 4 * 3;
-        let background_size_bytes = shared_size_bytes - spill_size_bytes;
+        let background_size_bytes = options.memory_bytes - foreground_size_bytes;
         let node = Arc::new(NodeContext {
             foreground: create_pool(store.clone(), Priority::Foreground, foreground_size_bytes),
             background: create_pool(paced_store, Priority::Background, background_size_bytes),
-            spill_budget: MemoryBudget::new(spill_size_bytes),
             environment: environment.clone(),
             store,
             cluster,

@@ -110,7 +110,8 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let row_count = head.get_row_count();
 
     let mut started_at = Instant::now();
-    let cluster = LocalCluster::start(&arguments.cluster).await?;
+    let mut cluster = LocalCluster::start(&arguments.cluster).await?;
+    cluster.apply_store_latency().await?;
     let last_node = cluster.get_node_count().checked_sub(1).context("build needs --index-node")?;
     let client = cluster.connect_node(last_node)?;
     let read_cpu_seconds =

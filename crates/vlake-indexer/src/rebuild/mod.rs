@@ -26,7 +26,7 @@ pub use progress::{Phase, Progress, read_progress};
 use tokio::time::{Instant, sleep};
 pub use trigger::request_repair;
 use vlake_catalog::{BaseExtension, Build, BuildOutput, ObjectKind, Operation, Snapshot};
-use vlake_core::{Error, Reservation, Result};
+use vlake_core::{Error, Result};
 use vlake_storage::{MemoryStore, Store};
 
 use self::plan::Plan;
@@ -35,6 +35,7 @@ use self::tasks::Step;
 use self::trigger::{Trigger, is_outgrown};
 use crate::backlog::FilePrefix;
 use crate::context::{Backoff, Context, is_damage};
+use crate::resources::SpillReservation;
 use crate::rows::{Boundary, split_rows};
 
 /// One node's part in a registered build.
@@ -47,7 +48,7 @@ struct Rebuild {
     progress: ProgressReporter,
     spill_store: Arc<dyn Store>,
     /// Present if `spill_store` is in memory.
-    spill_reservations: Option<Mutex<Vec<Reservation>>>,
+    spill_reservations: Option<Mutex<Vec<SpillReservation>>>,
 }
 
 pub async fn run_rebuilds(context: Arc<Context>) {
@@ -144,9 +145,9 @@ impl Rebuild {
         let mut spill_reservation = None;
         if !plan.is_shared {
             context.wait_until(|| context.is_leader()).await;
-            let budget = &context.node.spill_budget;
-            spill_reservation =
-                plan.spill_size_bytes.and_then(|size| budget.try_reserve(size as usize));
+            if let Some(size_bytes) = plan.spill_size_bytes {
+                spill_reservation = context.node.background.reserve_spills(size_bytes).await;
+            }
         }
         let spill_store = match spill_reservation {
             Some(_) => Arc::new(MemoryStore::new()),

@@ -41,7 +41,7 @@ impl Parameters {
         let thread_count = node.environment.get_compute().get_thread_count() as u64;
         let mut max_local_size_bytes = 0;
         if node.count_index_nodes() <= 1 && node.options.max_rebuild_row_rate.is_none() {
-            let capacity_bytes = node.spill_budget.get_capacity_bytes() as u64;
+            let capacity_bytes = node.background.get_spill_capacity_bytes() as u64;
             max_local_size_bytes =
                 capacity_bytes.min(thread_count * options.local_spill_size_bytes);
         }

@@ -59,7 +59,8 @@ impl Rebuild {
         files: FilePrefix,
     ) -> Result<BaseExtension> {
         let row_count = files.row_count - self.build.row_count;
-        if row_count < self.plan.min_task_row_count.max(1) || !self.reserve_spills(row_count) {
+        if row_count < self.plan.min_task_row_count.max(1) || !self.reserve_spills(row_count).await
+        {
             return Ok(BaseExtension::default());
         }
         let file_ids = self.build.file_id_end..files.file_id_end;
@@ -75,10 +76,10 @@ impl Rebuild {
     }
 
     /// Returns whether the spills of `row_count` more rows fit. In the store they always do.
-    fn reserve_spills(&self, row_count: u64) -> bool {
+    async fn reserve_spills(&self, row_count: u64) -> bool {
         let Some(reservations) = &self.spill_reservations else { return true };
         let size_bytes = row_count * estimate_entry_size_bytes(self.snapshot.get_settings());
-        let reservation = self.context.node.spill_budget.try_reserve(size_bytes as usize);
+        let reservation = self.context.node.background.reserve_spills(size_bytes).await;
         reservation.map(|reservation| reservations.lock().push(reservation)).is_some()
     }
 

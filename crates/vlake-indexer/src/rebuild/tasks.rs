@@ -184,11 +184,12 @@ impl<'a, T: Output> StepRunner<'a, T> {
         Ok(self.states.into_iter().map(get_output).collect())
     }
 
-    /// A busy node leaves a step's last tasks to the nodes that run out of work first.
+    /// A node runs at most its share of the unfinished tasks, so that it leaves the others theirs.
     fn compute_concurrency(&self) -> usize {
         let node = &self.rebuild.context.node;
-        let is_ending = self.rebuild.plan.is_shared && self.queue.len() < node.count_index_nodes();
-        node.background.get_task_concurrency().div_ceil(if is_ending { 2 } else { 1 })
+        let node_count = if self.rebuild.plan.is_shared { node.count_index_nodes() } else { 1 };
+        let share = (self.step.task_count - self.done_count).div_ceil(node_count.max(1));
+        node.background.get_task_concurrency().min(share)
     }
 
     /// The delay before each task that keeps this node within `max_rebuild_row_rate`.
