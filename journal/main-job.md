@@ -60,6 +60,19 @@ The Rust version differs in three ways. Its rotation is a product of Givens rota
 decomposition is cubic in the dimension. Its cosine is a polynomial. And a near-duplicate's source
 lies within 1,000 rows instead of 16,384.
 
+## A row that a search misses
+
+After a run, one row of each file is searched by its own vector. At first any miss was reported as a lost row. But the index is
+approximate: 1 of 700,000 such searches missed a row that `exact` returned, so a correct run of 20,000 checks could fail.
+
+| Option | Result |
+| --- | --- |
+| Allow a small number of misses | Also allows a lost file, which costs one miss. Not built. |
+| Confirm a miss with `exact` only | Passes a row that is in its data file but not in the index, which the first check detected. Not built. |
+| Confirm it with `exact` and with `k` = 1,000, as the history check does | Chosen. A miss on a stale snapshot still fails. Confirmed rows are reported as `approximate_miss_count`. |
+
+The check after each append of the run is unchanged, and allows no miss: an `exact` search would disturb the latencies.
+
 ## What the first runs taught
 
 - A peak search whose first trial fails never rises above that rate. Nodes report ready while

@@ -87,12 +87,10 @@ async fn run_job(
 
     println!("Checking the answers against brute force\n");
     let report = table.check_recording(recording);
-    println!("{report}");
+    let rows = table.find_missing_rows(FILE_ROW_COUNT).await?;
+    println!("{report}acknowledged rows   {rows}\n");
     let mut failures = list_failures(&report);
-    let missing_rows = table.find_missing_rows(FILE_ROW_COUNT).await?;
-    if !missing_rows.is_empty() {
-        failures.push(format!("{} acknowledged rows were not found", missing_rows.len()));
-    }
+    failures.extend(rows.violations);
     let client =
         Client::with_options(&urls[0], ClientOptions { token: Some(token), ..Default::default() })?;
     failures.extend(client.verify_table(TABLE).await?.problems);

@@ -141,6 +141,8 @@ struct Output {
     usage: Vec<Usage>,
     traffic: Traffic,
     events: Vec<Event>,
+    /// Of the final checks. See `RowReport`.
+    approximate_miss_count: Option<usize>,
     #[serde(flatten)]
     report: Report,
 }
@@ -187,10 +189,13 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let mut report = table.check_recording(recording);
     eprint!("{traffic}{report}");
     print_usage(&usage, &report, options.duration);
+    let mut approximate_miss_count = None;
     if let Some(file_hashes) = file_hashes {
-        report.violations.extend(check_table(arguments, &table, &file_hashes).await?);
+        let (violations, miss_count) = check_table(arguments, &table, &file_hashes).await?;
+        report.violations.extend(violations);
+        approximate_miss_count = Some(miss_count);
     }
-    let mut output = Output { setup, peak_qps, usage, traffic, events, report };
+    let mut output = Output { setup, peak_qps, usage, traffic, events, approximate_miss_count, report };
     if let Some(path) = &arguments.report {
         std::fs::write(path, serde_json::to_vec(&output)?)?;
     }
@@ -286,18 +291,19 @@ fn print_usage(usage: &[Usage], report: &Report, duration: Duration) {
     }
 }
 
-/// Returns the violations.
+/// Returns the violations, and the number of approximate misses.
 async fn check_table(
     arguments: &Arguments,
     table: &LiveTable,
     file_hashes: &FileHashes,
-) -> Result<Vec<String>> {
+) -> Result<(Vec<String>, usize)> {
     let mut violations = table.verify().await?;
-    let missing_ids = table.find_missing_rows(arguments.file_rows.get().min(1000)).await?;
-    violations.extend(missing_ids.iter().map(|id| format!("acknowledged id {id} is missing")));
+    let rows = table.find_missing_rows(arguments.file_rows.get().min(1000)).await?;
+    eprintln!("acknowledged rows   {rows}");
+    violations.extend(rows.violations);
     let changed_files = file_hashes.find_changed_files();
     violations.extend(changed_files.iter().map(|path| format!("{} changed", path.display())));
     let (file_count, problem_count) = (file_hashes.get_file_count(), violations.len());
     eprintln!("final checks        {file_count} data files compared, {problem_count} problems");
-    Ok(violations)
+    Ok((violations, rows.approximate_miss_count))
 }

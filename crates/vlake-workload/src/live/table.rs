@@ -15,25 +15,24 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_client::{
     Client, ClientOptions, CreateTableRequest, ErrorCode, FileList, ListFilesRequest,
-    MAX_PAGE_SIZE, RowFormat, RowId, SearchRequest, TableStatus,
+    MAX_PAGE_SIZE, RowFormat, TableStatus,
 };
 use vlake_core::SnapshotId;
 
-use super::{History, K};
+use super::History;
 use crate::{Dataset, RowSource, Vectors};
 
 const RETENTION_SECONDS: u64 = 60;
 /// Of a call's first attempt. It doubles whenever it expires.
-const INITIAL_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const INITIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Extends the timeout of a large append.
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 256 << 10;
 /// How long a call that fails with a retryable error is repeated, on one node after another.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The number of calls in flight during a bulk load or check.
-const CONCURRENCY: usize = 64;
+pub(super) const CONCURRENCY: usize = 64;
 const REGISTRATION_FILE_COUNT: usize = 50;
-const MAX_CHECKED_ROW_COUNT: usize = 20_000;
 
 #[derive(Clone, Debug)]
 pub struct Target {
@@ -119,31 +118,6 @@ impl LiveTable {
         }
     }
 
-    /// Searches for one row in every `step`, and returns the ids that are missing. A large table is
-    /// sampled more sparsely.
-    pub async fn find_missing_rows(&self, step: usize) -> Result<Vec<i64>> {
-        let (row_count, snapshot) = (self.history.get_row_count(), SnapshotId::MAX);
-        let step = step.max(row_count / MAX_CHECKED_ROW_COUNT);
-        let ids = (0..row_count).step_by(step).enumerate();
-        let ids = ids.map(|(index, start)| (start + index % step) as i64);
-        let check_row = |id| async move { Ok((!self.is_row_found(id).await?).then_some(id)) };
-        let checks = stream::iter(ids.filter(|&id| self.history.is_visible(id, snapshot)));
-        let results = checks.map(check_row).buffer_unordered(CONCURRENCY);
-        results.try_filter_map(|id| async move { Ok(id) }).try_collect().await
-    }
-
-    /// Whether a default search for the row's own vector returns it, or returns `K` rows that are
-    /// as near within the error of an estimated distance.
-    pub(super) async fn is_row_found(&self, id: i64) -> Result<bool> {
-        let dataset = self.dataset.clone();
-        let row = spawn_blocking(move || dataset.read_rows(id as usize..id as usize + 1)).await?;
-        let request = SearchRequest::new(row.row(0).to_vec(), K);
-        let results = self.call_any_node(|client| client.search(self.get_name(), &request));
-        let results = results.await?.results;
-        let has_duplicates = results.get(K - 1).is_some_and(|result| result.distance < 1e-4);
-        Ok(has_duplicates || results.iter().any(|result| result.id == RowId::Int64(id)))
-    }
-
     /// Returns the problems that the server finds in the table's objects, and any difference
     /// between the table's row count and the acknowledged one.
     pub async fn verify(&self) -> Result<Vec<String>> {
@@ -213,7 +187,7 @@ impl LiveTable {
         self.call_with_timeout(INITIAL_TIMEOUT, call).await
     }
 
-    async fn call_with_timeout<'a, T, F>(
+    pub(super) async fn call_with_timeout<'a, T, F>(
         &'a self,
         mut attempt_timeout: Duration,
         call: impl Fn(&'a Client) -> F,

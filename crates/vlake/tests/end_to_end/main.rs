@@ -6,5 +6,6 @@ mod api;
 mod cli;
 mod documentation;
 mod lifecycle;
+mod live_checks;
 mod security;
 mod support;
