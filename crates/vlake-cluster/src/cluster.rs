@@ -17,7 +17,9 @@ use vlake_storage::Store;
 
 use crate::peers::{Announcement, Peers};
 use crate::service::Registry;
-use crate::{Address, Delivery, MemberState, Role, Service, Transport, View, Zone, heartbeat};
+use crate::{
+    Address, Delivery, Member, MemberState, Role, Service, Transport, View, Zone, heartbeat,
+};
 
 const PING: Service<Announcement, Announcement> = Service::new("cluster.ping.v3");
 
@@ -363,10 +365,25 @@ impl Cluster {
             return;
         }
         let unreachable_count = members.iter().filter(|member| !member.is_reachable).count();
-        tracing::info!(member_count = members.len(), unreachable_count, "cluster view changed");
         metrics::gauge!("vlake_cluster_members").set(members.len() as f64);
         metrics::gauge!("vlake_cluster_unreachable_members").set(unreachable_count as f64);
-        self.shared.view.send_replace(Arc::new(View { version: previous.version + 1, members }));
+        let view = View { version: previous.version + 1, members };
+        log_changes(&previous, &view);
+        self.shared.view.send_replace(Arc::new(view));
+    }
+}
+
+/// Only failures and departures are worth `info`: each node logs its own start.
+fn log_changes(previous: &View, view: &View) {
+    tracing::debug!(member_count = view.members.len(), "cluster view changed");
+    for Member { address, is_reachable: was_reachable, .. } in &previous.members {
+        match view.find_member(address) {
+            None => tracing::info!(%address, "member left the cluster"),
+            Some(Member { is_reachable, .. }) if is_reachable != was_reachable => {
+                tracing::info!(%address, is_reachable, "member's reachability changed");
+            }
+            Some(_) => {}
+        }
     }
 }
 
