@@ -68,11 +68,14 @@ impl View {
         Some(&self.members[index])
     }
 
+    pub fn filter_members(&self, role: Role) -> impl Iterator<Item = &Member> + Clone {
+        self.members.iter().filter(move |member| member.roles.contains(&role))
+    }
+
     /// All members with `role`, in their order of preference for `key`. Adding or removing a member
     /// does not change the order of the others. Hot paths should cache the result by `version`.
     pub fn rank_members(&self, role: Role, key: u64) -> Vec<&Member> {
-        let mut members: Vec<&Member> =
-            self.members.iter().filter(|member| member.roles.contains(&role)).collect();
+        let mut members: Vec<&Member> = self.filter_members(role).collect();
         members.sort_by_cached_key(|member| compute_rank(&member.address, key));
         members
     }
@@ -108,7 +111,7 @@ impl View {
     /// Whether clients should avoid the member at `address`: it is degraded, and at most a third of
     /// the members with `role` are degraded or unavailable. A common cause thus removes none of them.
     pub fn is_outlier(&self, role: Role, address: &str) -> bool {
-        let members = self.members.iter().filter(|member| member.roles.contains(&role));
+        let members = self.filter_members(role);
         let is_impaired = |member: &&Member| {
             member.is_degraded || !member.is_reachable || member.state != MemberState::Ready
         };

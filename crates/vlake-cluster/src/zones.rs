@@ -41,7 +41,7 @@ impl View {
         excluded_state: MemberState,
         keys: &[u64],
     ) -> Option<Vec<Vec<&Member>>> {
-        let members = self.members.iter().filter(|member| member.roles.contains(&role));
+        let members = self.filter_members(role);
         members.clone().find(|member| member.zone.is_some())?;
         let mut zones: BTreeMap<_, Vec<&Member>> = BTreeMap::new();
         for member in members.filter(|member| member.state != excluded_state) {

@@ -137,7 +137,7 @@ impl<'a> Evaluator<'a> {
     /// Returns the results in the order of `searches`. A slow one does not delay the start of others.
     async fn run_all<T>(&self, searches: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
         let engine = self.context.engine;
-        let node_count = engine.cluster.get_view().rank_members(Role::Query, 0).len().max(1);
+        let node_count = engine.cluster.get_view().filter_members(Role::Query).count().max(1);
         let thread_count = node_count * engine.environment.get_compute().get_thread_count();
         let concurrency = MAX_CONCURRENT_SEARCH_COUNT.min(SEARCHES_PER_THREAD * thread_count);
         let mut indexed_searches = Vec::new();

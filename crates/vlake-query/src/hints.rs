@@ -114,7 +114,7 @@ pub(crate) async fn wait_for_peers(engine: &Engine, timeout: Duration) {
 }
 
 fn list_query_nodes(members: &View) -> Vec<&Member> {
-    members.members.iter().filter(|member| member.roles.contains(&Role::Query)).collect()
+    members.filter_members(Role::Query).collect()
 }
 
 async fn call_members<Request: Serialize>(

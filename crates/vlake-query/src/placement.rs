@@ -76,12 +76,12 @@ impl ShardOwners {
         let placements = (owners.iter().zip(&assignees))
             .map(|(owners, assignees)| Placement::new(engine, owners, assignees))
             .collect();
-        let mut nodes = members.rank_members(Role::Query, 0);
-        nodes.retain(|node| node.zone == *engine.cluster.get_zone());
+        let nodes = members.filter_members(Role::Query);
+        let nodes = nodes.filter(|node| node.zone == *engine.cluster.get_zone());
         let table = Arc::new(OwnerTable {
             view_version: members.version,
             table_uuid,
-            node_count: nodes.len(),
+            node_count: nodes.count(),
             placements,
         });
         self.0.store(Arc::new(current_tables.cloned().chain([table.clone()]).collect()));

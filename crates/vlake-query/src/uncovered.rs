@@ -123,14 +123,17 @@ pub(crate) fn is_short_remote_scan(engine: &Engine, snapshot: &Snapshot) -> bool
 }
 
 fn has_many_query_nodes(engine: &Engine, members: &vlake_cluster::View) -> bool {
-    let node_count = members.members.iter().filter(|m| m.roles.contains(&Role::Query)).count();
-    node_count > engine.options.max_broadcast_node_count
+    members.filter_members(Role::Query).count() > engine.options.max_broadcast_node_count
 }
 
 fn has_small_backlog(engine: &Engine, snapshot: &Snapshot) -> bool {
-    let value_count = snapshot.get_uncovered_row_count() * snapshot.get_settings().dimension as u64;
     // An `f32` and a code for each value, and room for the files that were covered last.
-    2 * 5 * value_count <= engine.file_vector_budget.get_capacity_bytes() as u64
+    2 * 5 * count_uncovered_values(snapshot)
+        <= engine.file_vector_budget.get_capacity_bytes() as u64
+}
+
+fn count_uncovered_values(snapshot: &Snapshot) -> u64 {
+    snapshot.get_uncovered_row_count() * snapshot.get_settings().dimension as u64
 }
 
 async fn list_files<'a>(engine: &Engine, view: &'a View) -> Result<&'a [UncoveredFile]> {
@@ -178,8 +181,8 @@ pub(crate) fn admit_scans<'a>(
     snapshot: &Snapshot,
     search_count: usize,
 ) -> Result<Option<ScanPermit<'a>>> {
-    let row_count = snapshot.get_uncovered_row_count();
-    let value_count = row_count * snapshot.get_settings().dimension as u64;
+    let (row_count, value_count) =
+        (snapshot.get_uncovered_row_count(), count_uncovered_values(snapshot));
     if value_count * SCAN_COST_FACTOR <= engine.options.max_inline_value_count {
         return Ok(None);
     }

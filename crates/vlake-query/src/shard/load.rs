@@ -37,9 +37,7 @@ impl DeltaObject {
         if let Some(content) = &self.content {
             return decode_blocks(model, blocks, content, 0);
         }
-        context.count_reads(1);
-        let decode = |bytes| future::ready(decode_blocks(model, blocks, &bytes, span.start));
-        context.engine.loader.read(&delta.object.path, span.clone(), decode).await
+        Ok(fetch_blocks(context, model, delta, blocks, span).await?.0)
     }
 }
 
@@ -177,13 +175,8 @@ impl IndexView {
             if let Some(entries) = decoded.collect() {
                 return Ok((entries, size_bytes));
             }
-            context.count_reads(1);
-            let decode = |bytes: Bytes| {
-                future::ready(
-                    decode_blocks(model, blocks, &bytes, span.start).map(|it| (it, bytes)),
-                )
-            };
-            let (entries, bytes) = loader.read(&key.path, span.clone(), decode).await?;
+            let (entries, bytes) =
+                fetch_blocks(&context, model, delta, blocks, span.clone()).await?;
             for BlockInfo { range, .. } in blocks {
                 let block = bytes
                     .slice((range.start - span.start) as usize..(range.end - span.start) as usize);
@@ -305,6 +298,22 @@ fn estimate_overlay_bytes(block_bytes: u64) -> usize {
 
 fn get_span(blocks: &[BlockInfo]) -> Option<Range<u64>> {
     Some(blocks.first()?.range.start..blocks.last()?.range.end)
+}
+
+/// Reads `span`, the byte range of `blocks`, from the store. Returns their entries and its bytes.
+async fn fetch_blocks(
+    context: &Context<'_>,
+    model: &Model,
+    delta: &DeltaRun,
+    blocks: &[BlockInfo],
+    span: Range<u64>,
+) -> Result<(Vec<Entries>, Bytes)> {
+    context.count_reads(1);
+    let decode = |bytes: Bytes| {
+        let entries = decode_blocks(model, blocks, &bytes, span.start);
+        future::ready(entries.map(|entries| (entries, bytes)))
+    };
+    context.engine.loader.read(&delta.object.path, span.clone(), decode).await
 }
 
 /// `bytes` holds the object from `offset` on.
