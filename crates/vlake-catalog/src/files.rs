@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
-use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject, is_damage};
+use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::path_table::PathTable;
 use crate::paths::Scope;
 use crate::state::{ObjectUse, State};
@@ -127,7 +127,7 @@ pub(crate) async fn get_file_path(objects: &Objects, state: &State, id: FileId) 
 /// A damaged path table is computed from its file chunk.
 pub(crate) async fn load_paths(objects: &Objects, chunk: &FileChunk) -> Result<Arc<PathTable>> {
     match objects.load::<PathTable>(&chunk.paths).await {
-        Err(error) if is_damage(&error) => {
+        Err(error) if error.is_damage() => {
             let files: Vec<DataFile> = Box::pin(objects.read(&chunk.files)).await?;
             tracing::warn!(%error, "computed a path table from its file chunk");
             let paths = Arc::new(PathTable::new(files.iter().map(|file| &*file.path)));

@@ -19,7 +19,7 @@ use vlake_storage::PutOutcome;
 use crate::apply::apply;
 use crate::command::{Change, Command, Payload, StoredCommand};
 use crate::keys::CommitKey;
-use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject, is_damage};
+use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::state::{CheckpointRef, Identity, State};
 use crate::{TableSettings, paths};
 
@@ -243,7 +243,7 @@ impl Log {
     /// has deleted a side object that it needs.
     async fn load_checkpoint(&self, checkpoint: &CheckpointRef) -> Result<State> {
         let (error, root) = match (self.read_root(checkpoint).await, &checkpoint.root) {
-            (Err(error), Some(root)) if is_damage(&error) => (error, root),
+            (Err(error), Some(root)) if error.is_damage() => (error, root),
             (result, _) => return result,
         };
         // GC may have deleted any root but that of the head.
@@ -261,7 +261,7 @@ impl Log {
         if state.is_ok() {
             tracing::warn!(%error, "replayed the log in place of a checkpoint");
         }
-        state.map_err(|replay_error| if is_damage(&replay_error) { error } else { replay_error })
+        state.map_err(|replay_error| if replay_error.is_damage() { error } else { replay_error })
     }
 
     /// The state at the parent of the checkpoint `root` of snapshot `id` or, if the parent is damaged
@@ -269,7 +269,7 @@ impl Log {
     async fn load_ancestor(&self, id: SnapshotId, root: &str) -> Result<State> {
         let parent = self.find_checkpoint(id).await?.ok_or_else(|| self.create_order_error(id))?;
         match (self.read_root(&parent).await, paths::find_created_snapshot(root)) {
-            (Err(error), Some(snapshot)) if is_damage(&error) => {
+            (Err(error), Some(snapshot)) if error.is_damage() => {
                 self.read_root(&CheckpointRef { snapshot, root: None }).await
             }
             (result, _) => result,

@@ -10,7 +10,7 @@ use rustc_hash::FxBuildHasher;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use vlake_core::envelope::Format;
-use vlake_core::{Environment, Error, ErrorKind, Priority, Result};
+use vlake_core::{Environment, Priority, Result};
 use vlake_storage::Store;
 
 use crate::CatalogOptions;
@@ -137,8 +137,4 @@ impl Objects {
 pub(crate) fn measure_encoded_size(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("stored types serialize")
-}
-
-pub(crate) fn is_damage(error: &Error) -> bool {
-    matches!(error.kind(), ErrorKind::ObjectNotFound | ErrorKind::Corrupt)
 }

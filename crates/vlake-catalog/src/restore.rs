@@ -10,7 +10,7 @@ use vlake_core::{Error, Result, SnapshotId};
 use crate::DataFile;
 use crate::files::{FileChunk, load_paths};
 use crate::log::{Body, Log};
-use crate::objects::{REQUEST_CONCURRENCY, is_damage};
+use crate::objects::REQUEST_CONCURRENCY;
 use crate::paths::Scope;
 use crate::state::State;
 use crate::verify::check_objects;
@@ -24,7 +24,7 @@ pub(crate) async fn restore_file_list(log: &Log, head: &State) -> Result<Vec<Str
         let chunk = head.file_chunks.iter().find(is_owner).expect("the path is from a chunk");
         match restore_object(log, head, chunk, &object.path).await {
             Ok(()) => messages.push(format!("{error}; it is restored now")),
-            Err(error) if is_damage(&error) => {}
+            Err(error) if error.is_damage() => {}
             Err(error) => return Err(error),
         }
     }
@@ -65,7 +65,7 @@ async fn read_added_files(log: &Log, id: SnapshotId) -> Result<Vec<DataFile>> {
     let mut files = Vec::new();
     for stored in commands {
         match log.load_command(stored).await {
-            Err(error) if is_damage(&error) => {}
+            Err(error) if error.is_damage() => {}
             command => files.extend_from_slice(command?.change.get_files()),
         }
     }

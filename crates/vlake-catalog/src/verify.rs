@@ -1,13 +1,14 @@
 //! Checks that the store holds what the retained snapshots need.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
 use crate::command::Change;
 use crate::keys::KeyChunk;
-use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject, is_damage};
+use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::path_table::PathTable;
 use crate::reachability::{Extent, Reachability};
 use crate::restore::restore_file_list;
@@ -20,6 +21,8 @@ pub struct VerifyReport {
     pub object_count: u64,
     /// One message for each missing or damaged object.
     pub problems: Vec<String>,
+    /// The objects of `problems` that are still missing or damaged, as far as they are known.
+    pub damaged_paths: BTreeSet<Arc<str>>,
 }
 
 /// The objects that failed their check.
@@ -31,7 +34,8 @@ impl Table {
     pub async fn verify(&self) -> Result<VerifyReport> {
         let mut head = self.get_fresh_head().await?;
         let problems = restore_file_list(&self.inner.log, head.get_state()).await?;
-        let mut report = VerifyReport { snapshot: head.get_id(), object_count: 0, problems };
+        let (snapshot, damaged_paths) = (head.get_id(), BTreeSet::new());
+        let mut report = VerifyReport { snapshot, object_count: 0, problems, damaged_paths };
         let mut suspects: Option<Failures> = None;
         loop {
             let checked = self.check_snapshots(&head, suspects.as_ref(), &mut report).await;
@@ -45,10 +49,14 @@ impl Table {
                     continue;
                 }
                 Ok(failures) => {
-                    report.problems.extend(failures.iter().map(|it| it.1.to_string()));
+                    for (object, error) in failures {
+                        if report.damaged_paths.insert(object.path) {
+                            report.problems.push(error.to_string());
+                        }
+                    }
                 }
                 Err(error) if has_expired && error.kind() == ErrorKind::ObjectNotFound => continue,
-                Err(error) if is_damage(&error) => report.problems.push(error.to_string()),
+                Err(error) if error.is_damage() => report.problems.push(error.to_string()),
                 Err(error) => return Err(error),
             }
             return Ok(report);
@@ -95,7 +103,7 @@ impl Table {
 pub(crate) async fn check_objects(objects: &Objects, uses: Vec<ObjectUse>) -> Result<Failures> {
     let check = move |object: ObjectUse| async move {
         match check_object(objects, &object).await {
-            Err(error) if is_damage(&error) => Ok(vec![(object, error)]),
+            Err(error) if error.is_damage() => Ok(vec![(object, error)]),
             result => result.map(|()| Vec::new()),
         }
     };

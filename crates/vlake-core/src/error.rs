@@ -88,4 +88,9 @@ impl Error {
     pub fn kind(&self) -> ErrorKind {
         self.kind
     }
+
+    /// Whether an object is missing or corrupt, so that a retry of the read cannot succeed.
+    pub fn is_damage(&self) -> bool {
+        matches!(self.kind, ErrorKind::Corrupt | ErrorKind::ObjectNotFound)
+    }
 }

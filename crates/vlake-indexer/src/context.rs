@@ -40,7 +40,7 @@ impl NodeContext {
 
     pub fn count_index_nodes(&self) -> usize {
         let view = self.cluster.get_view();
-        view.members.iter().filter(|member| member.roles.contains(&Role::Index)).count()
+        view.filter_members(Role::Index).count()
     }
 
     /// The pool for work that reads `input_size_bytes`.
@@ -147,7 +147,7 @@ impl Context {
     /// corrupt although the current generation still has them all, requests a rebuild.
     pub async fn check_damage<T>(&self, result: Result<T>, paths: &[Arc<str>]) -> Result<T> {
         let error = match result {
-            Err(error) if is_damage(&error) => error,
+            Err(error) if error.is_damage() => error,
             result => return result,
         };
         let head = self.table.get_fresh_head().await?;
@@ -172,11 +172,6 @@ impl Context {
     ) -> Option<F::Output> {
         timeout(duration, call(self.node.observer.as_deref()?)).await.ok()
     }
-}
-
-/// Whether `error` says that an object is lost, so that a retry cannot succeed.
-pub fn is_damage(error: &Error) -> bool {
-    matches!(error.kind(), ErrorKind::Corrupt | ErrorKind::ObjectNotFound)
 }
 
 /// The events that can create work.

@@ -8,7 +8,6 @@ use vlake_core::{Environment, Error, Priority, Result};
 use vlake_index::{ClusterId, Model};
 use vlake_storage::Store;
 
-use crate::context::is_damage;
 use crate::rebuild::request_repair;
 use crate::resources::ResourcePool;
 use crate::run::{Merger, read_model};
@@ -16,17 +15,17 @@ use crate::run::{Merger, read_model};
 const MEMORY_SIZE_BYTES: usize = 32 << 20;
 const RUN_CONCURRENCY: usize = 4;
 
-/// Checks the checksums and entry counts of the index of `snapshot`, and returns one message for
-/// each damaged object. Damage to the current generation also requests a rebuild.
+/// Checks the checksums and entry counts of the index of `snapshot`, and returns each damaged
+/// object's path and error. Damage to the current generation also requests a rebuild.
 pub async fn verify_index(
     environment: &Environment,
     store: &Arc<dyn Store>,
     table: &Table,
     snapshot: &Snapshot,
-) -> Result<Vec<String>> {
+) -> Result<Vec<(Arc<str>, Error)>> {
     let Some(generation) = snapshot.get_generation() else { return Ok(Vec::new()) };
     let outcomes = match read_model(environment, &**store, &generation.model).await {
-        Err(error) => vec![Err(error)],
+        Err(error) => vec![(&generation.model.path, Err(error))],
         Ok(model) => {
             let pool = ResourcePool::new(
                 environment.clone(),
@@ -34,24 +33,28 @@ pub async fn verify_index(
                 Priority::Background,
                 MEMORY_SIZE_BYTES,
             );
+            let (pool, model) = (&pool, &model);
             let bases =
                 generation.bases.iter().map(|base| (Run::Base, &base.object, base.row_count));
             let deltas =
                 generation.deltas.iter().map(|delta| (Run::Delta, &delta.object, delta.row_count));
             let checks: Vec<_> = bases
                 .chain(deltas)
-                .map(|(kind, object, row_count)| verify_run(&pool, &model, kind, object, row_count))
+                .map(|(kind, object, row_count)| async move {
+                    (&object.path, verify_run(pool, model, kind, object, row_count).await)
+                })
                 .collect();
             stream::iter(checks).buffered(RUN_CONCURRENCY).collect().await
         }
     };
     let mut problems = Vec::new();
-    for error in outcomes.into_iter().filter_map(Result::err) {
+    for (path, outcome) in outcomes {
+        let Err(error) = outcome else { continue };
         let error = table.explain_read_error(snapshot, error).await;
-        if !is_damage(&error) {
+        if !error.is_damage() {
             return Err(error);
         }
-        problems.push(error.to_string());
+        problems.push((path.clone(), error));
     }
     if !problems.is_empty() {
         request_repair(table, &generation.model.path).await?;

@@ -1,8 +1,11 @@
 //! Rebuild requests, garbage collection and verification.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use futures::{StreamExt, stream};
 use vlake_api::{GcResponse, RebuildResponse, VerifyResponse};
-use vlake_catalog::{Operation, Table};
+use vlake_catalog::{Operation, Table, VerifyReport};
 use vlake_core::{Error, ErrorKind, FileId, Result};
 use vlake_indexer::verify_index;
 
@@ -39,33 +42,32 @@ impl Node {
 
     async fn verify_head(&self, table: &str) -> Result<VerifyResponse> {
         let (table, head) = self.open_snapshot(table, None).await?;
-        let report = table.verify().await?;
-        let mut problems = report.problems;
+        let VerifyReport { snapshot, object_count, mut problems, damaged_paths } =
+            table.verify().await?;
         let Shared { environment, store, .. } = &*self.shared;
-        problems.extend(verify_index(environment, store, &table, &table.get_cached_head()?).await?);
-        let uuid = head.get_uuid();
-        let checks =
-            stream::iter(0..head.get_next_file_id()).map(|id| self.verify_file(&table, uuid, id));
+        let failures = verify_index(environment, store, &table, &table.get_cached_head()?).await?;
+        let failures = failures.into_iter().filter(|(path, _)| !damaged_paths.contains(path));
+        problems.extend(failures.map(|(_, error)| error.to_string()));
+        let checks = stream::iter(0..head.get_next_file_id())
+            .map(|id| self.verify_file(&table, head.get_uuid(), id, &damaged_paths));
         let mut checks = checks.buffered(READ_CONCURRENCY);
         while problems.len() < MAX_PROBLEM_COUNT
             && let Some(problem) = checks.next().await
         {
-            problems.extend(problem?);
+            // All files of a damaged chunk of the file list have the same problem.
+            problems.extend(problem?.filter(|problem| !problems.contains(problem)));
         }
         problems.truncate(MAX_PROBLEM_COUNT);
-        Ok(VerifyResponse {
-            snapshot: report.snapshot,
-            checked_object_count: report.object_count,
-            problems,
-        })
+        Ok(VerifyResponse { snapshot, checked_object_count: object_count, problems })
     }
 
-    /// Starts again if the head expires meanwhile, and GC deletes the file index.
+    /// Skips `damaged_paths`. Starts again if the head expires meanwhile, and GC deletes the file index.
     async fn verify_file(
         &self,
         table: &Table,
         uuid: u128,
         file_id: FileId,
+        damaged_paths: &BTreeSet<Arc<str>>,
     ) -> Result<Option<String>> {
         loop {
             let head = table.get_cached_head()?;
@@ -74,16 +76,21 @@ impl Node {
                     format!("table {:?} was dropped during verify", head.get_table_name());
                 return Err(Error::new(ErrorKind::TableNotFound, message));
             }
-            let reader = self.create_reader(&head);
-            let check = async { reader.verify_file(&head.get_file(file_id).await?).await };
+            let check = async {
+                let mut file = head.get_file(file_id).await?;
+                if damaged_paths.contains(&file.path) {
+                    return Ok(());
+                }
+                file.index.take_if(|index| damaged_paths.contains(&index.path));
+                self.create_reader(&head).verify_file(&file).await
+            };
             let Err(error) = check.await else { return Ok(None) };
             let error = table.explain_read_error(&head, error).await;
-            match error.kind() {
-                ErrorKind::SnapshotExpired => {}
-                ErrorKind::ObjectNotFound | ErrorKind::Corrupt => {
-                    return Ok(Some(error.to_string()));
-                }
-                _ => return Err(error),
+            if error.is_damage() {
+                return Ok(Some(error.to_string()));
+            }
+            if error.kind() != ErrorKind::SnapshotExpired {
+                return Err(error);
             }
         }
     }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_catalog::{Operation, Snapshot, Table};
-use vlake_core::{Error, ErrorKind, Priority, Result, SnapshotId};
+use vlake_core::{Error, Priority, Result, SnapshotId};
 use vlake_table::Reader;
 
 use crate::context::Context;
@@ -204,7 +204,7 @@ impl TableState {
         index: &Arc<IndexView>,
         error: &Error,
     ) {
-        if !is_damage(error) || self.is_repair_in_progress.swap(true, Ordering::AcqRel) {
+        if !error.is_damage() || self.is_repair_in_progress.swap(true, Ordering::AcqRel) {
             return;
         }
         let (table, index, error) = (self.clone(), index.clone(), error.clone());
@@ -222,17 +222,13 @@ impl TableState {
         let is_current =
             head.get_generation().is_some_and(|current| current.model == index.generation.model);
         let is_rebuilding = head.is_rebuild_requested() || head.get_build().is_some();
-        if is_damage(&error) && is_current && !is_rebuilding {
+        if error.is_damage() && is_current && !is_rebuilding {
             tracing::error!(table = head.get_table_name(), %error, "rebuilding a damaged index");
             metrics::counter!("vlake_query_index_repairs_total").increment(1);
             self.handle.commit(&head, Operation::RequestRebuild).await?;
         }
         Ok(())
     }
-}
-
-fn is_damage(error: &Error) -> bool {
-    matches!(error.kind(), ErrorKind::Corrupt | ErrorKind::ObjectNotFound)
 }
 
 /// Runs until the table is dropped.

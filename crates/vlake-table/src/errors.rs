@@ -26,12 +26,7 @@ pub(crate) fn create_missing_column_error<'a>(
 
 /// Damaged or absent input is the client's error, unlike a damaged or absent committed file.
 pub(crate) fn convert_input_error(error: Error) -> Error {
-    match error.kind() {
-        ErrorKind::Corrupt | ErrorKind::ObjectNotFound => {
-            Error::invalid_argument(error.to_string())
-        }
-        _ => error,
-    }
+    if error.is_damage() { Error::invalid_argument(error.to_string()) } else { error }
 }
 
 /// Runs a decoder on bytes from a client. The Parquet and Arrow libraries panic on some malformed

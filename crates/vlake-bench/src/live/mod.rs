@@ -195,7 +195,8 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
         report.violations.extend(violations);
         approximate_miss_count = Some(miss_count);
     }
-    let mut output = Output { setup, peak_qps, usage, traffic, events, approximate_miss_count, report };
+    let mut output =
+        Output { setup, peak_qps, usage, traffic, events, approximate_miss_count, report };
     if let Some(path) = &arguments.report {
         std::fs::write(path, serde_json::to_vec(&output)?)?;
     }

@@ -34,7 +34,7 @@ use self::progress::ProgressReporter;
 use self::tasks::Step;
 use self::trigger::{Trigger, is_outgrown};
 use crate::backlog::FilePrefix;
-use crate::context::{Backoff, Context, is_damage};
+use crate::context::{Backoff, Context};
 use crate::resources::SpillReservation;
 use crate::rows::{Boundary, split_rows};
 
@@ -117,7 +117,7 @@ async fn run_with_retries(
         let attempt =
             async { Rebuild::start(context, head, build).await?.run_steps(restart_deadline).await };
         match attempt.await {
-            Err(error) if !is_damage(&error) => backoff.record_outcome(Err(error)).await,
+            Err(error) if !error.is_damage() => backoff.record_outcome(Err(error)).await,
             outcome => return outcome,
         }
     }

@@ -28,7 +28,6 @@ use vlake_storage::{ObjectMetadata, PutOutcome, Store};
 
 use super::{Phase, Rebuild};
 use crate::backlog::FilePrefix;
-use crate::context::is_damage;
 use crate::resources::{REQUEST_CONCURRENCY, Resources};
 
 pub(super) const MARKER_FORMAT: Format =
@@ -226,7 +225,7 @@ impl<'a, T: Output> StepRunner<'a, T> {
     fn record_outcome(&mut self, index: usize, outcome: Result<Option<T>>) -> Result<()> {
         match outcome {
             Ok(Some(output)) => self.record_output(index, output),
-            Err(error) if is_damage(&error) || !self.rebuild.plan.is_shared => return Err(error),
+            Err(error) if error.is_damage() || !self.rebuild.plan.is_shared => return Err(error),
             outcome => {
                 if let Err(error) = outcome {
                     tracing::warn!(step = self.step.name, index, %error, "rebuild task failed");
@@ -251,7 +250,7 @@ impl<'a, T: Output> StepRunner<'a, T> {
     /// Reads the other nodes' claims and markers. A transient failure leaves that to the next poll.
     async fn read_states(&mut self) -> Result<()> {
         match self.try_read_states().await {
-            Err(error) if !is_damage(&error) => {
+            Err(error) if !error.is_damage() => {
                 tracing::warn!(step = self.step.name, %error, "cannot read the rebuild's tasks");
                 Ok(())
             }

@@ -243,7 +243,7 @@ async fn damaged_artifact_is_found_and_rebuilt() {
         node.kill();
         let (head, generation) = (harness.get_head(), harness.get_generation());
         let verify = || verify_index(&harness.environment, &harness.store, &harness.table, &head);
-        assert_eq!(verify().await.unwrap(), [""; 0]);
+        assert!(verify().await.unwrap().is_empty());
 
         let path = [
             &generation.model.path,
@@ -253,7 +253,8 @@ async fn damaged_artifact_is_found_and_rebuilt() {
         damage_object(&harness, path).await;
         if is_verified {
             let problems = verify().await.unwrap();
-            assert!(problems.len() == 1 && problems[0].contains(&**path), "{problems:?}");
+            let [(damaged_path, error)] = &problems[..] else { panic!("{problems:?}") };
+            assert!(damaged_path == path && error.to_string().contains(&**path), "{problems:?}");
         } else {
             // The delta and the fold of these rows read every object.
             harness.append(100).await;

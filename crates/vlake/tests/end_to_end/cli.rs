@@ -1,5 +1,8 @@
 //! The client commands.
 
+use std::fs;
+use std::path::{Path, PathBuf};
+
 use serde_json::{Value, json};
 use vlake_workload::ndarray::Array2;
 use vlake_workload::npy::write_array;
@@ -151,12 +154,38 @@ fn recall_and_verify_report_through_their_exit_codes() {
     server.run_json_command("verify t");
     let file = server.run_json_command("files t")["files"][0]["path"].as_str().unwrap().to_owned();
     let path = server.get_directory().join("store").join(&file);
-    let mut content = std::fs::read(&path).unwrap();
+    let mut content = fs::read(&path).unwrap();
     content[30_000] ^= 1;
-    std::fs::write(path, content).unwrap();
+    fs::write(path, content).unwrap();
     let output = server.run_command("verify t");
     assert!(String::from_utf8_lossy(&output.stdout).contains(&file));
     expect_failure(output, 4, &["damaged"]);
+}
+
+#[test]
+fn verify_reports_each_missing_object_once() {
+    let server = Server::start(&["--small-thresholds"]);
+    server.create_table(4);
+    server.append_parquet(&create_rows(0, &generate_vectors(5, 3000, 4))).expect_status(200);
+    server.build_index();
+    // Without an index node, no rebuild replaces a missing index object.
+    let verifier = server.start_peer(&["--roles", "ingest"]);
+    drop(server);
+    let hidden_path = verifier.get_directory().join("hidden");
+    for extension in ["parquet", "base", "model"] {
+        let path = find_file(&verifier.get_directory().join("store/t"), extension).unwrap();
+        fs::rename(&path, &hidden_path).unwrap();
+        let report = verifier.post("/v1/tables/t/verify", json!({})).expect_status(200);
+        assert_eq!(report["problems"].as_array().unwrap().len(), 1, "{report}");
+        fs::rename(&hidden_path, &path).unwrap();
+    }
+}
+
+fn find_file(path: &Path, extension: &str) -> Option<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(mut entries) => entries.find_map(|entry| find_file(&entry.unwrap().path(), extension)),
+        Err(_) => (path.extension()? == extension).then(|| path.to_owned()),
+    }
 }
 
 #[test]
