@@ -122,6 +122,8 @@ def test_bad_input_names_its_cause_and_commits_nothing(create_table: CreateTable
         "dict of columns": lambda: table.append(VECTORS),
         "cannot be converted": lambda: table.append({"id": [1], "vector": VECTORS}),
         "must be a list": lambda: table.delete("abc"),
+        "ids is a DataFrame": lambda: table.delete(pd.DataFrame([7, 8])),
+        "ids is a dict": lambda: table.delete({"id": [7, 8]}),
         "1.5": lambda: table.delete([1.5]),
         "dimension": lambda: table.search([1, 2]),
         "largest dimension, 4096": lambda: table.search(np.ones(4097)),

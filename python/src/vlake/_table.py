@@ -3,7 +3,7 @@
 import base64
 import os
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, fields
 from typing import Any, TypeVar
 from urllib.parse import quote
@@ -56,7 +56,9 @@ class TableStatus:
     row_count: int
     uncovered_file_count: int
     uncovered_row_count: int
+    tombstone_count: int
     generation: int | None
+    index_size_bytes: int
     rebuild: RebuildProgress | None
 
 
@@ -236,6 +238,11 @@ def _encode_vector(vector: npt.NDArray[np.float32]) -> str:
 def _convert_list(name: str, values: Iterable[Any]) -> list[Any]:
     if isinstance(values, str | bytes) or not isinstance(values, Iterable):
         raise InvalidArgumentError(f"{name} is {values!r}, but must be a list")
+    # Iterating over a dict or a data frame yields its column names.
+    if isinstance(values, Mapping) or len(getattr(values, "shape", ())) > 1:
+        raise InvalidArgumentError(
+            f"{name} is a {type(values).__name__}, but must be a list or a single column"
+        )
     # Arrow, NumPy and pandas columns convert themselves to Python values.
     for method_name in ("to_pylist", "tolist"):
         if convert := getattr(values, method_name, None):
