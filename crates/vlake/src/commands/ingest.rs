@@ -86,8 +86,11 @@ impl Command for Ingest {
         };
         let commits = input.stream_batches().enumerate().map(&commit_batch);
         let summary = self.bulk.run_commits(client, &table, commits).await.with_context(|| {
+            // The default of --first-id applies only while the table is empty.
+            let has_npy = input.files.iter().any(|file| file.format == FileFormat::Npy);
+            let id_flag = if has_npy && !self.has_id_flag() { " --first-id 0" } else { "" };
             format!(
-                "stopped after {} of {row_count} rows; to resume, add --idempotency-key {key}",
+                "stopped after {} of {row_count} rows; to resume, add --idempotency-key {key}{id_flag}",
                 bar.position()
             )
         })?;
@@ -99,9 +102,13 @@ impl Command for Ingest {
 }
 
 impl Ingest {
+    fn has_id_flag(&self) -> bool {
+        self.first_id.is_some() || self.ids_file.is_some()
+    }
+
     fn select_ids(&self, table: &TableStatus, files: &[InputFile]) -> Result<IdSource> {
         let npy_file = files.iter().find(|file| file.format == FileFormat::Npy);
-        let has_id_flag = self.first_id.is_some() || self.ids_file.is_some();
+        let has_id_flag = self.has_id_flag();
         ensure!(npy_file.is_some() || !has_id_flag, "--first-id and --ids-file need a .npy file");
         if let Some(path) = &self.ids_file {
             let ids = InputFile::open(path)?.read_ids(table.id_type)?.into();

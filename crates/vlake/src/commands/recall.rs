@@ -23,8 +23,8 @@ const TIE_TOLERANCE: f64 = 1e-6;
 pub struct Recall {
     /// The table's name
     table: String,
-    /// A .npy or JSON Lines file of queries. By default, the queries are random stored rows, and
-    /// each is left out of its own results
+    /// A Parquet, .npy or JSON Lines file of queries. By default, the queries are random stored rows,
+    /// and each is left out of its own results
     #[arg(long, value_name = "FILE")]
     queries: Option<PathBuf>,
     /// The number of stored rows to use as queries

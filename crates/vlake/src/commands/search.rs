@@ -17,7 +17,7 @@ pub struct Search {
     /// The query, such as '[0.1, -0.2]' or 0.1,-0.2
     #[arg(long, required_unless_present = "queries", allow_hyphen_values = true, value_parser = parse_vector)]
     vector: Option<Box<[f32]>>,
-    /// A .npy or JSON Lines file of queries, or - for standard input. All read one snapshot
+    /// A Parquet, .npy or JSON Lines file of queries, or - for standard input. All read one snapshot
     #[arg(long, value_name = "FILE", conflicts_with = "vector")]
     queries: Option<PathBuf>,
     /// The number of results

@@ -7,9 +7,9 @@ mod parquet;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use arrow_array::RecordBatch;
 use arrow_ipc::writer::StreamWriter;
 use bytes::Bytes;
@@ -30,7 +30,43 @@ pub enum FileFormat {
 pub struct InputFile {
     pub name: String,
     pub format: FileFormat,
-    file: File,
+    source: Source,
+}
+
+enum Source {
+    /// Opened for each read, because a command may have more files than it can keep open.
+    Path(PathBuf),
+    /// The content of a pipe.
+    TemporaryFile(File),
+}
+
+impl Source {
+    /// `-` is standard input.
+    fn new(path: &Path) -> Result<Self> {
+        if path == Path::new("-") {
+            return Ok(Self::TemporaryFile(copy_to_temporary_file(io::stdin())?));
+        }
+        let metadata = path.metadata()?;
+        ensure!(
+            !metadata.is_dir(),
+            "it is a directory: pass its files, such as {:?}",
+            path.join("*.parquet")
+        );
+        if metadata.is_file() {
+            return Ok(Self::Path(path.to_owned()));
+        }
+        Ok(Self::TemporaryFile(copy_to_temporary_file(File::open(path)?)?))
+    }
+
+    /// Returns the file, positioned at its start.
+    fn open_file(&self) -> Result<File> {
+        let mut file = match self {
+            Self::Path(path) => File::open(path)?,
+            Self::TemporaryFile(file) => file.try_clone()?,
+        };
+        file.rewind()?;
+        Ok(file)
+    }
 }
 
 /// The body of one append.
@@ -56,16 +92,13 @@ impl InputFile {
     pub fn open(path: &Path) -> Result<Self> {
         let is_stdin = path == Path::new("-");
         let name = if is_stdin { "standard input".to_owned() } else { path.display().to_string() };
-        let open_file = || {
-            if is_stdin {
-                return copy_to_temporary_file(io::stdin());
-            }
-            let file = File::open(path)?;
-            if file.metadata()?.is_file() { Ok(file) } else { copy_to_temporary_file(file) }
-        };
-        let file = open_file().with_context(|| format!("cannot read {name}"))?;
+        let add_context = || format!("cannot read {name}");
+        let source = Source::new(path).with_context(add_context)?;
         let mut magic = [0; 4];
-        file.read_at(&mut magic, 0).with_context(|| format!("cannot read {name}"))?;
+        source
+            .open_file()
+            .and_then(|file| Ok(file.read_at(&mut magic, 0)?))
+            .with_context(add_context)?;
         let format = match &magic {
             b"PAR1" => FileFormat::Parquet,
             b"\x93NUM" => FileFormat::Npy,
@@ -73,9 +106,10 @@ impl InputFile {
             [0x1f, 0x8b, ..] | b"\x28\xb5\x2f\xfd" | b"PK\x03\x04" => {
                 bail!("{name} is compressed: extract it, or pipe its content to the file name -")
             }
+            b"ARRO" | b"\xff\xff\xff\xff" => bail!("{name} is Arrow IPC: save it as Parquet"),
             _ => FileFormat::Text,
         };
-        Ok(Self { name, format, file })
+        Ok(Self { name, format, source })
     }
 
     /// Splits the file into batches of about `size_bytes`. Only a `.npy` file draws on `ids`.
@@ -86,47 +120,50 @@ impl InputFile {
         size_bytes: usize,
     ) -> Result<Batches<'a>> {
         match self.format {
-            FileFormat::Parquet => parquet::read_batches(self.rewind()?, settings, size_bytes),
-            FileFormat::Npy => npy::read_batches(self.rewind()?, settings, ids, size_bytes),
+            FileFormat::Parquet => {
+                parquet::read_batches(self.source.open_file()?, settings, size_bytes)
+            }
+            FileFormat::Npy => {
+                npy::read_batches(self.source.open_file()?, settings, ids, size_bytes)
+            }
             FileFormat::Text => Ok(json_lines::read_batches(self.decode_text()?, size_bytes)),
         }
     }
 
-    /// Reads a `.npy` array, or JSON Lines of arrays or of objects with `vector_column`.
+    /// Reads a `.npy` array, JSON Lines of arrays, or `vector_column` of JSON Lines or Parquet.
     pub fn read_vectors(&self, vector_column: &str) -> Result<Vec<Vec<f32>>> {
         let vectors = match self.format {
-            FileFormat::Npy => npy::read_vectors(self.rewind()?),
+            FileFormat::Npy => npy::read_vectors(self.source.open_file()?),
             FileFormat::Text => json_lines::read_vectors(self.decode_text()?, vector_column),
-            FileFormat::Parquet => bail!("{} is Parquet, not .npy or JSON Lines", self.name),
+            FileFormat::Parquet => parquet::read_vectors(self.source.open_file()?, vector_column),
         };
         let vectors = vectors.with_context(|| self.name.clone())?;
-        anyhow::ensure!(!vectors.is_empty(), "{} holds no vector", self.name);
+        ensure!(!vectors.is_empty(), "{} holds no vector", self.name);
         Ok(vectors)
     }
 
     /// Reads one id from each line that is not empty.
     pub fn read_ids(&self, id_type: IdType) -> Result<Vec<RowId>> {
+        ensure!(
+            self.format == FileFormat::Text,
+            "{} is not text with one id on each line",
+            self.name
+        );
         let mut ids = Vec::new();
         for (line_number, line) in (1..).zip(self.decode_text()?.lines()) {
             let get_location = || format!("{}: line {line_number}", self.name);
             let line = line.with_context(get_location)?;
             if !line.trim().is_empty() {
-                ids.push(parse_id(&line, id_type).with_context(get_location)?);
+                ids.push(parse_id_line(&line, id_type).with_context(get_location)?);
             }
         }
         Ok(ids)
     }
 
-    fn rewind(&self) -> Result<File> {
-        let mut file = self.file.try_clone()?;
-        file.rewind()?;
-        Ok(file)
-    }
-
     /// UTF-8, or UTF-16 with a byte order mark.
     fn decode_text(&self) -> Result<impl BufRead + use<>> {
         let mut builder = DecodeReaderBytesBuilder::new();
-        let decoder = builder.utf8_passthru(true).strip_bom(true).build(self.rewind()?);
+        let decoder = builder.utf8_passthru(true).strip_bom(true).build(self.source.open_file()?);
         Ok(BufReader::with_capacity(1 << 20, decoder))
     }
 }
@@ -163,6 +200,18 @@ pub fn parse_id(text: &str, id_type: IdType) -> Result<RowId> {
             RowId::Int64(text.trim().parse().with_context(|| format!("id {text:?} is no int64"))?)
         }
     })
+}
+
+/// An editor or a CSV export may have added quotes or whitespace to a string id. The id would then
+/// match no row, and a delete does not report that.
+fn parse_id_line(line: &str, id_type: IdType) -> Result<RowId> {
+    let is_quoted = line.starts_with('"') && line.ends_with('"');
+    let is_ambiguous = is_quoted || line != line.trim() || line.contains(['\r', '\t']);
+    ensure!(
+        id_type != IdType::String || !is_ambiguous,
+        "id {line:?} is ambiguous: remove its outer quotes or whitespace, tabs and carriage returns"
+    );
+    parse_id(line, id_type)
 }
 
 /// The inverse of [`parse_id`].

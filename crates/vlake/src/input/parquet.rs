@@ -2,7 +2,11 @@
 
 use std::fs::File;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use arrow_array::cast::AsArray;
+use arrow_array::types::Float32Type;
+use arrow_schema::DataType;
+use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::file::reader::{ChunkReader, Length};
 use vlake_api::RowFormat;
@@ -33,4 +37,22 @@ pub fn read_batches(
     Ok(Box::new(
         reader.zip(first_rows).map(|(rows, first_row)| Batch::encode_arrow(&rows?, first_row)),
     ))
+}
+
+pub fn read_vectors(file: File, vector_column: &str) -> Result<Vec<Vec<f32>>> {
+    let builder = ParquetRecordBatchReaderBuilder::try_new(file)?;
+    let column_index = builder.schema().index_of(vector_column)?;
+    let projection = ProjectionMask::roots(builder.parquet_schema(), [column_index]);
+    let mut vectors = Vec::new();
+    for batch in builder.with_projection(projection).build()? {
+        let lists =
+            arrow_cast::cast(batch?.column(0), &DataType::new_list(DataType::Float32, true))?;
+        for list in lists.as_list::<i32>().iter() {
+            let vector = list.and_then(|list| list.as_primitive::<Float32Type>().iter().collect());
+            let row = vectors.len();
+            vectors
+                .push(vector.with_context(|| format!("row {row}: vector is no list of numbers"))?);
+        }
+    }
+    Ok(vectors)
 }

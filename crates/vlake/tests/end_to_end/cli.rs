@@ -2,7 +2,9 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
+use reqwest::Method;
 use serde_json::{Value, json};
 use vlake_workload::ndarray::Array2;
 use vlake_workload::npy::write_array;
@@ -72,6 +74,7 @@ fn invalid_row_late_in_a_split_input_is_named_and_nothing_is_committed() {
     server.write_file("truncated.jsonl", &lines[..lines.len() - 5]);
     server.write_file("text.jsonl", r#"{"id": 1, "vector": [1, "n/a", 1, 1]}"#);
     server.write_file("rows.jsonl.gz", b"\x1f\x8b\x08\x00");
+    server.write_file("rows.feather", "ARROW1");
     server.write_file("valid.jsonl", lines);
     let cases = [
         ("rows.parquet", "row 450"),
@@ -80,7 +83,9 @@ fn invalid_row_late_in_a_split_input_is_named_and_nothing_is_committed() {
         ("truncated.jsonl", "line 500"),
         ("text.jsonl", r#"line 1: vector value 1: invalid type: string "n/a""#),
         ("rows.jsonl.gz", "is compressed"),
+        ("rows.feather", "is Arrow IPC"),
         ("absent.jsonl", "cannot read"),
+        ("store", "is a directory"),
     ];
     for (file, location) in cases {
         let output = server.run_command(&format!("ingest t valid.jsonl {file} --batch-size 4KiB"));
@@ -108,6 +113,79 @@ fn npy_rows_get_ids_that_the_user_chose() {
     }
     server.run_json_command("delete t z -1");
     assert_eq!(list_rows(&server, "t"), [(json!("x y"), json!(4.0)), (json!("0"), json!(16.0))]);
+}
+
+#[test]
+fn ingest_takes_more_files_than_it_can_keep_open() {
+    let server = Server::start(&[]);
+    server.create_table(1);
+    for id in 0..100 {
+        server.write_file(&format!("{id}.jsonl"), json!({"id": id, "vector": [id]}).to_string());
+    }
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", r#"ulimit -n 64 && "$0" ingest t *.jsonl"#, BINARY]);
+    command.env_clear().env("VLAKE_URL", &server.url).current_dir(server.get_directory());
+    assert!(command.status().unwrap().success());
+    assert_eq!(server.get_status()["row_count"], 100);
+}
+
+#[test]
+fn stopped_ingest_of_a_npy_file_resumes_with_the_flags_that_it_printed() {
+    let server = Server::start(&["--allow-fault-injection"]);
+    server.create_table(4);
+    let matrix = create_matrix(&generate_vectors(7, 300, 4));
+    write_array(&server.get_directory().join("a.npy"), &matrix).unwrap();
+    let set_faults = |faults: Value| {
+        send_request(server.create_request(Method::PUT, "/v1/node/faults").json(&faults))
+            .expect_status(200)
+    };
+    let line = "ingest t a.npy --batch-size 1 --concurrency 1 --retry-seconds 0";
+    // Keeps the command from finishing before the fault.
+    server.run_json_command("set-latency s3");
+    let output = std::thread::scope(|scope| {
+        let ingest = scope.spawn(|| server.run_command(line));
+        wait_until("a row is committed", || server.get_status()["row_count"] != 0);
+        set_faults(json!({"store_error_rate": 1.0}));
+        ingest.join().unwrap()
+    });
+    set_faults(json!({}));
+    server.run_json_command("set-latency none");
+
+    let message = String::from_utf8(output.stderr).unwrap();
+    let flags = message.split("to resume, add ").nth(1).unwrap().split(':').next().unwrap();
+    server.run_json_command(&format!("{line} {flags}"));
+    assert_eq!(server.get_status()["row_count"], 300);
+}
+
+#[test]
+fn ambiguous_string_id_in_a_file_is_refused() {
+    let server = Server::start(&[]);
+    server.run_json_command("create-table t --dimension 1 --id-type string");
+    for line in ["b ", "b\rc", "b\tc", "\"b\""] {
+        server.write_file("ids.txt", format!("a\n{line}\n"));
+        expect_failure(
+            server.run_command("delete t --ids-file ids.txt"),
+            1,
+            &["line 2", "ambiguous"],
+        );
+    }
+    assert_eq!(server.get_status()["tombstone_count"], 0);
+}
+
+#[test]
+fn every_query_format_gives_the_same_results() {
+    let server = Server::start(&[]);
+    server.create_table(4);
+    let vectors = generate_vectors(8, 1500, 4);
+    server.write_file("rows.parquet", encode_parquet(&create_rows(0, &vectors)));
+    server.write_file("rows.jsonl", format_lines(&vectors));
+    write_array(&server.get_directory().join("rows.npy"), &create_matrix(&vectors)).unwrap();
+    server.run_json_command("ingest t rows.parquet");
+    for file in ["rows.parquet", "rows.jsonl", "rows.npy"] {
+        let response = server.run_json_command(&format!("search t --queries {file} -k 1"));
+        let results = response["results"].as_array().unwrap().iter();
+        assert!(results.map(|rows| rows[0]["id"].as_i64().unwrap()).eq(0..1500), "{file}");
+    }
 }
 
 #[test]
