@@ -6,24 +6,22 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::time::Instant;
 use vlake_api::{
-    BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse, SearchResult,
-    SearchStats,
+    BatchSearchRequest, BatchSearchResponse, MAX_BATCH_VECTOR_COUNT, MAX_K, SearchRequest,
+    SearchResponse, SearchResult, SearchStats,
 };
 use vlake_catalog::Snapshot;
 use vlake_core::{Error, ErrorKind, Neighbor, Priority, Result, SnapshotId};
-use vlake_table::{merge_neighbors, validate_vector};
+use vlake_table::validate_vector;
 
 use crate::context::Context;
 use crate::data_files::{read_columns, rescore_neighbors};
 use crate::engine::Engine;
-use crate::index_search::{Answer, search_index};
+use crate::index_search::Answer;
 use crate::shared_scan::search_file_range;
 use crate::speculation::search_fresh_head;
 use crate::table::{TableState, View};
-use crate::uncovered::{admit_scans, is_short_remote_scan, scan_uncovered_files};
-
-const MAX_K: usize = 1000;
-const MAX_BATCH_SIZE: usize = 1000;
+use crate::uncovered::admit_scans;
+use crate::view_search::search_view;
 
 /// The searches of a batch that run at once, for each thread. Some of them wait for peers.
 const TASKS_PER_THREAD: usize = 4;
@@ -97,9 +95,9 @@ pub(crate) async fn search_batch(
     let parameters = Parameters { k, snapshot, exact, rescore, columns };
     let permit = engine.admission.admit_query()?;
     validate_k(k)?;
-    if vectors.len() > MAX_BATCH_SIZE {
+    if vectors.len() > MAX_BATCH_VECTOR_COUNT {
         return Err(Error::invalid_argument(format!(
-            "vectors has {} elements, but the limit is {MAX_BATCH_SIZE}",
+            "vectors has {} elements, but the limit is {MAX_BATCH_VECTOR_COUNT}",
             vectors.len()
         )));
     }
@@ -118,39 +116,6 @@ fn validate_k(k: usize) -> Result<()> {
 
 fn describe_snapshot(snapshot: &Snapshot) -> (SnapshotId, Option<u64>) {
     (snapshot.get_id(), snapshot.get_generation().map(|generation| generation.number))
-}
-
-pub(crate) async fn search_view(
-    context: &Context<'_>,
-    table: &Arc<TableState>,
-    view: &Arc<View>,
-    vector: &[f32],
-    k: usize,
-) -> Result<Answer> {
-    let snapshot = &view.snapshot;
-    validate_vector(snapshot.get_settings(), vector)?;
-    let search_covered_files = || async {
-        let Some(index) = &view.index else { return Ok(Answer::default()) };
-        let effort = index.generation.search_effort;
-        let mut answer = search_index(context, table, index, vector, k, effort).await?;
-        if answer.is_ambiguous {
-            Box::pin(rescore_neighbors(context, view, vector, &mut answer.neighbors)).await?;
-            answer.neighbors.truncate(k);
-        }
-        Ok(answer)
-    };
-    let file_ids = snapshot.get_covered_end()..snapshot.get_next_file_id();
-    // The index's k-th distance would save such a scan less than its round trip costs.
-    if is_short_remote_scan(context.engine, snapshot) {
-        let mut others = Vec::new();
-        let scan = scan_uncovered_files(context, view, file_ids, vector, k, &mut others);
-        let (mut answer, ()) = Box::pin(future::try_join(search_covered_files(), scan)).await?;
-        merge_neighbors(&mut answer.neighbors, others, k);
-        return Ok(answer);
-    }
-    let mut answer = search_covered_files().await?;
-    scan_uncovered_files(context, view, file_ids, vector, k, &mut answer.neighbors).await?;
-    Ok(answer)
 }
 
 /// Waits for the probe first: a batch, a brute-force search or a pinned one gains little from

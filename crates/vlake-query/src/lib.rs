@@ -1,9 +1,10 @@
 //! Answers searches. Any node coordinates a query, and any node can serve any shard.
 //!
 //! A query runs on the cached head while a probe checks that the head is fresh (`speculation`).
-//! The index is searched in rounds (`index_search`), and the files that it does not cover are
-//! scanned exactly (`uncovered`). What this node holds in memory it scans itself; the rest goes to
-//! the owners (`placement`, `fan_out`), and in the last resort is read from the store (`loader`).
+//! On that snapshot (`view_search`), the index is searched in rounds (`index_search`), and the files
+//! that it does not cover are scanned exactly (`uncovered`). What this node holds in memory it
+//! scans itself; the rest goes to the owners (`placement`, `fan_out`), and in the last resort is
+//! read from the store (`loader`).
 //! All paths return the same result, so ownership and cache state affect only speed.
 //!
 //! Background tasks keep store reads off the query's path: one for each table follows its head
@@ -41,6 +42,7 @@ mod speculation;
 mod start_queue;
 mod table;
 mod uncovered;
+mod view_search;
 mod weak_map;
 
 pub use engine::QueryEngine;

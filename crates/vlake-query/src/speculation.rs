@@ -10,10 +10,10 @@ use vlake_core::Result;
 
 use crate::admission::Permit;
 use crate::context::Context;
-use crate::coordinator::search_view;
 use crate::index_search::Answer;
 use crate::table::{TableState, View};
 use crate::uncovered::scan_uncovered_files;
+use crate::view_search::search_view;
 
 /// Searches a snapshot that includes every commit that returned before the call. The outer error is
 /// the probe's, and the inner one belongs to the view.

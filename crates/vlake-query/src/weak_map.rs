@@ -25,7 +25,7 @@ impl<K: Eq + std::hash::Hash, V: Default> WeakMap<K, V> {
         let mut map = self.0.lock();
         if map.len() == map.capacity() {
             map.retain(|_, value| value.strong_count() > 0);
-            // Leaves as much room as is in use, so that the sweep's cost is amortized.
+            // Reserves as many free slots as are in use, so that the sweep's cost is amortized.
             let live_count = map.len();
             map.reserve(live_count);
         }

@@ -1,33 +1,28 @@
-//! The exact scan of the files that the index does not cover yet.
-//!
-//! While there are few, every query node of a small cluster holds all of them. Otherwise each has
-//! owners, like a shard. A node keeps a file with its vectors while that budget lasts, then with
-//! its codes only, and streams the rest from the store for each query.
+//! Scans the uncovered files on this node and on their owners.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::future;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
-use vlake_catalog::{DataFile, Snapshot};
-use vlake_cluster::{Address, Delivery, Role, Service};
-use vlake_core::{Error, FileId, Neighbor, Priority, Reservation, Result};
-use vlake_table::{ExactResult, ExactSearch, LoadedFile, Reader, Residency, merge_neighbors};
-use xxhash_rust::xxh3::xxh3_64;
+use vlake_catalog::Snapshot;
+use vlake_cluster::{Address, Delivery, Service};
+use vlake_core::{Error, FileId, Neighbor, Priority, Result};
+use vlake_table::{ExactResult, ExactSearch, merge_neighbors};
 
+use super::files::{
+    UncoveredFile, compute_file_key, count_uncovered_values, is_broadcast, list_files, load_files,
+};
 use crate::admission::ScanPermit;
 use crate::context::Context;
 use crate::data_files::rescore_neighbors;
 use crate::engine::Engine;
 use crate::fan_out::{Work, distribute_work};
-use crate::loader::{CONCURRENT_READ_COUNT, split_by_size};
-use crate::placement::{is_holder, select_remote_owners};
+use crate::loader::split_by_size;
+use crate::placement::select_remote_owners;
 use crate::remote_round::{QueryHeader, Reply};
 use crate::shared_scan::{search_file_range, search_files};
 use crate::table::View;
-use crate::weak_map::ObjectKey;
 
 const SCAN_FILES: Service<FilesRequest, Reply<Vec<Neighbor>>> = Service::new("query.scan_files.v1");
 
@@ -37,142 +32,6 @@ const SCAN_COST_FACTOR: u64 = 32;
 
 /// The amount of work, in vector components, that one job of the compute pool takes.
 const JOB_VALUE_COUNT: u64 = 64 << 20;
-
-#[derive(Default)]
-pub(crate) struct FileSlot(OnceCell<(LoadedFile, Reservation)>);
-
-impl FileSlot {
-    fn get(&self) -> Option<&LoadedFile> {
-        self.0.get().map(|(file, _)| file)
-    }
-
-    /// Loads the file from `content` or else from the store, unless both budgets are used up.
-    pub async fn load(
-        &self,
-        context: &Context<'_>,
-        reader: &Reader,
-        file: &DataFile,
-        content: Option<Bytes>,
-    ) -> Result<()> {
-        if self.0.initialized() {
-            return Ok(());
-        }
-        let engine = context.engine;
-        let budgets = [
-            (Residency::CodesAndVectors, &engine.file_vector_budget),
-            (Residency::Codes, &engine.file_code_budget),
-        ];
-        let load = || async {
-            let (residency, reservation) = budgets
-                .into_iter()
-                .find_map(|(residency, budget)| {
-                    let size = reader.estimate_loaded_size_bytes(file.row_count.into(), residency);
-                    Some((residency, budget.try_reserve(size)?))
-                })
-                .ok_or(None)?;
-            // Searches wait for this load, whoever has started it.
-            let size_bytes = Reader::estimate_read_memory_bytes(file);
-            let _buffers = engine.read_budget.reserve(Priority::Foreground, size_bytes).await;
-            let loaded = match (content, residency) {
-                (Some(content), Residency::CodesAndVectors) => {
-                    reader.load_content(file, content).await?
-                }
-                (Some(_), Residency::Codes) => return Err(None),
-                (None, _) => reader.load_file(file, residency).await?,
-            };
-            Ok((loaded, reservation))
-        };
-        match self.0.get_or_try_init(load).await {
-            Ok(_) => context.count_reads(1),
-            Err(Some(error)) => return Err(error),
-            Err(None) => {}
-        }
-        Ok(())
-    }
-}
-
-pub(crate) struct UncoveredFile {
-    id: FileId,
-    record: DataFile,
-    slot: Arc<FileSlot>,
-}
-
-pub(crate) fn get_file_slot(engine: &Engine, table_uuid: u128, file: &DataFile) -> Arc<FileSlot> {
-    engine.files.get_or_default(ObjectKey { table_uuid, path: file.path.clone() })
-}
-
-/// By path, because a writer sends a file to its owners before it has an id.
-pub(crate) fn compute_file_key(file: &DataFile) -> u64 {
-    xxh3_64(file.path.as_bytes())
-}
-
-/// Whether every query node should hold all uncovered files of `snapshot`.
-pub(crate) fn is_broadcast(
-    engine: &Engine,
-    members: &vlake_cluster::View,
-    snapshot: &Snapshot,
-) -> bool {
-    !has_many_query_nodes(engine, members) && has_small_backlog(engine, snapshot)
-}
-
-/// Whether the scan of the uncovered files is short, but takes a round trip to their owners.
-pub(crate) fn is_short_remote_scan(engine: &Engine, snapshot: &Snapshot) -> bool {
-    snapshot.get_uncovered_row_count() > 0
-        && has_many_query_nodes(engine, &engine.cluster.get_view())
-        && has_small_backlog(engine, snapshot)
-}
-
-fn has_many_query_nodes(engine: &Engine, members: &vlake_cluster::View) -> bool {
-    members.filter_members(Role::Query).count() > engine.options.max_broadcast_node_count
-}
-
-fn has_small_backlog(engine: &Engine, snapshot: &Snapshot) -> bool {
-    // An `f32` and a code for each value, and room for the files that were covered last.
-    2 * 5 * count_uncovered_values(snapshot)
-        <= engine.file_vector_budget.get_capacity_bytes() as u64
-}
-
-fn count_uncovered_values(snapshot: &Snapshot) -> u64 {
-    snapshot.get_uncovered_row_count() * snapshot.get_settings().dimension as u64
-}
-
-async fn list_files<'a>(engine: &Engine, view: &'a View) -> Result<&'a [UncoveredFile]> {
-    if let Some(files) = view.uncovered_files.get() {
-        return Ok(files);
-    }
-    let list = || async {
-        let (snapshot, start) = (&view.snapshot, view.snapshot.get_covered_end());
-        let max_end = start.saturating_add(engine.options.max_cached_file_count);
-        let records = snapshot.get_files(start..snapshot.get_next_file_id().min(max_end)).await?;
-        let create_file = |(id, record)| UncoveredFile {
-            id,
-            slot: get_file_slot(engine, snapshot.get_uuid(), &record),
-            record,
-        };
-        Result::<_>::Ok((start..).zip(records).map(create_file).collect())
-    };
-    Ok(Box::pin(view.uncovered_files.get_or_try_init(list)).await?)
-}
-
-async fn load_files(context: &Context<'_>, view: &View, files: Vec<&UncoveredFile>) -> Result<()> {
-    let absent_files = files.into_iter().filter(|file| file.slot.get().is_none());
-    let loads: Vec<_> = absent_files
-        .map(|file| file.slot.load(context, &view.reader, &file.record, None))
-        .collect();
-    stream::iter(loads).buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await
-}
-
-/// Loads the uncovered files of `view` that queries will ask this node to scan.
-pub(crate) async fn load_held_files(context: &Context<'_>, view: &View) -> Result<()> {
-    let (engine, members) = (context.engine, context.engine.cluster.get_view());
-    let holds_all = is_broadcast(engine, &members, &view.snapshot);
-    let mut files: Vec<_> = list_files(engine, view).await?.iter().collect();
-    files.retain(|file| {
-        file.slot.get().is_none()
-            && (holds_all || is_holder(engine, &members, compute_file_key(&file.record)))
-    });
-    load_files(context, view, files).await
-}
 
 /// Admits `search_count` concurrent scans of the uncovered files of `snapshot`. Short ones need no
 /// permit. The coordinator counts the peers' parts too, as they count its parts of their searches.
@@ -292,8 +151,8 @@ impl FileWork<'_> {
             merge_neighbors(&mut neighbors, result.neighbors, k);
             unscored.extend(result.unscored);
         }
-        // Each exact distance costs a read, so the rows with the lowest bounds go first, and raise
-        // the bar for the others.
+        // Each exact distance costs a read, so the rows with the lowest bounds go first. They
+        // lower the k-th distance, which then excludes most of the others.
         unscored.sort_by(Neighbor::compare_distance);
         for candidates in unscored.chunks_mut(2 * k) {
             if neighbors.get(k - 1).is_some_and(|last| last.distance < candidates[0].distance) {
