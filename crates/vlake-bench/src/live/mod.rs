@@ -2,6 +2,7 @@
 
 pub mod cluster;
 mod events;
+mod final_checks;
 pub mod load;
 mod setup;
 pub mod traffic;
@@ -19,7 +20,8 @@ use vlake_workload::live::{LiveTable, LoadOptions, Report, SearchSummary, Target
 
 use self::cluster::{ClusterArguments, LocalCluster, Usage};
 use self::events::Event;
-use self::setup::{FileHashes, SetupReport};
+use self::final_checks::{FileHashes, check_table};
+use self::setup::SetupReport;
 use self::traffic::{Counters, Traffic};
 use crate::data::{DataArguments, FloatType};
 
@@ -290,21 +292,4 @@ fn print_usage(usage: &[Usage], report: &Report, duration: Duration) {
         let rate = report.searches.answered_count as f64 / cpu_seconds;
         eprintln!("serving efficiency  {rate:.0} searches a CPU second");
     }
-}
-
-/// Returns the violations, and the number of approximate misses.
-async fn check_table(
-    arguments: &Arguments,
-    table: &LiveTable,
-    file_hashes: &FileHashes,
-) -> Result<(Vec<String>, usize)> {
-    let mut violations = table.verify().await?;
-    let rows = table.find_missing_rows(arguments.file_rows.get().min(1000)).await?;
-    eprintln!("acknowledged rows   {rows}");
-    violations.extend(rows.violations);
-    let changed_files = file_hashes.find_changed_files();
-    violations.extend(changed_files.iter().map(|path| format!("{} changed", path.display())));
-    let (file_count, problem_count) = (file_hashes.get_file_count(), violations.len());
-    eprintln!("final checks        {file_count} data files compared, {problem_count} problems");
-    Ok((violations, rows.approximate_miss_count))
 }

@@ -1,8 +1,6 @@
-//! Fills the table before a run, and checks it afterwards.
+//! Fills the table before a run.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,7 +12,6 @@ use tokio::time::{sleep, timeout};
 use vlake_client::{Client, ClientError, ClientOptions, SearchRequest};
 use vlake_workload::live::{History, LiveTable, Target};
 use vlake_workload::{Dataset, RowSource};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::Arguments;
 use crate::data::{FloatType, write_parquet};
@@ -150,32 +147,4 @@ fn write_files(
         Ok(path)
     };
     (0..row_count).into_par_iter().step_by(file_row_count).map(write_file).collect()
-}
-
-/// The hash of each data file. Empty unless the store is a directory.
-pub struct FileHashes(BTreeMap<PathBuf, u128>);
-
-impl FileHashes {
-    pub async fn compute(arguments: &Arguments, table: &LiveTable) -> Result<Self> {
-        let Some(store) = arguments.cluster.store.as_ref().filter(|store| store.is_dir()) else {
-            return Ok(Self(BTreeMap::new()));
-        };
-        let paths = table.list_file_paths().await?.into_par_iter().map(|path| store.join(path));
-        let hashes = paths.map(|path| Ok((path.clone(), hash_file(&path)?)));
-        Ok(Self(hashes.collect::<Result<_>>()?))
-    }
-
-    pub fn get_file_count(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn find_changed_files(&self) -> Vec<&PathBuf> {
-        let files = self.0.par_iter();
-        let changed = files.filter(|&(path, &expected)| hash_file(path).ok() != Some(expected));
-        changed.map(|(path, _)| path).collect()
-    }
-}
-
-fn hash_file(path: &Path) -> Result<u128> {
-    Ok(xxh3_128(&fs::read(path).with_context(|| format!("cannot read {}", path.display()))?))
 }

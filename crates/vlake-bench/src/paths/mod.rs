@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use vlake_client::{BatchSearchRequest, CreateTableRequest, RowId};
+use vlake_client::{BatchSearchRequest, CreateTableRequest, MAX_K, RowId};
 use vlake_cluster::Role;
 use vlake_core::{Environment, IdType};
 use vlake_node::{Node, NodeOptions};
@@ -21,7 +21,6 @@ use crate::embedded::{self, Appender, TABLE};
 
 const BATCH_SIZE: usize = 100;
 const FILE_ROW_COUNT: usize = 1000;
-const MAX_K: usize = 1000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
