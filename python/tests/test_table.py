@@ -127,7 +127,7 @@ def test_bad_input_names_its_cause_and_commits_nothing(create_table: CreateTable
         "1.5": lambda: table.delete([1.5]),
         "dimension": lambda: table.search([1, 2]),
         "largest dimension, 4096": lambda: table.search(np.ones(4097)),
-        "no vector or matrix": lambda: table.search([[1, 2, 3], [1]]),
+        "not a vector or matrix": lambda: table.search([[1, 2, 3], [1]]),
         "not printable ASCII": lambda: table.delete([1], idempotency_key="a\n"),
         "needs http://": lambda: vlake.connect("localhost:7700"),
         "must be 1-D or 2-D": lambda: table.search(np.ones((1, 1, 3))),

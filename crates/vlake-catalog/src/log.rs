@@ -292,7 +292,7 @@ impl Log {
         state.ok_or_else(|| self.create_order_error(checkpoint.snapshot))
     }
 
-    /// The state of snapshot `id`, which exists and is no drop. See [`Self::load_start`] for `start`.
+    /// The state of snapshot `id`, which exists and is not a drop. See [`Self::load_start`] for `start`.
     pub async fn load_state(&self, id: SnapshotId, start: Option<State>) -> Result<State> {
         let start = self.load_start(id, start).await?;
         self.replay_until(start.ok_or_else(|| self.create_order_error(id))?, id).await

@@ -126,7 +126,7 @@ impl Tombstones {
         tables.chain(retired.map(measure_batch)).sum()
     }
 
-    /// Spares the first lookup after decoding the time for this.
+    /// Builds the hash tables now, so that the first lookup after decoding does not wait for them.
     pub fn build_tables(&self) {
         for layer in &self.layers {
             layer.get_positions();

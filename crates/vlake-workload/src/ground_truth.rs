@@ -10,7 +10,8 @@ use vlake_core::Metric;
 
 use crate::{CHUNK_ROW_COUNT, RowSource, Vectors};
 
-const TIE_TOLERANCE: f64 = 1e-6;
+/// Distances this close, relative to the vectors' squared norms, are ties.
+pub const TIE_TOLERANCE: f64 = 1e-6;
 /// Bounds the error of a cosine computed in `f32`.
 const FILTER_MARGIN: f64 = 1e-4;
 /// The number of queries in one matrix product, whose output then fits in the L2 cache.

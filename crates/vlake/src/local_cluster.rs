@@ -37,14 +37,14 @@ pub async fn run_cluster(arguments: UpArguments) -> Result<()> {
     let result = tokio::select! {
         biased;
         _ = stop_listener.wait_for_request() => Ok(()),
-        result = supervise(&mut cluster) => result,
+        result = supervise_nodes(&mut cluster) => result,
     };
     cluster.stop().await;
     result
 }
 
 /// The other nodes carry on when one exits.
-async fn supervise(cluster: &mut LocalCluster) -> Result<()> {
+async fn supervise_nodes(cluster: &mut LocalCluster) -> Result<()> {
     let urls = cluster.wait_until_ready().await?;
     for (node, url) in cluster.nodes.iter().zip(&urls) {
         writeln!(io::stdout(), "pid {} {url} {}", node.process_id, node.roles)?;

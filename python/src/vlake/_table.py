@@ -225,7 +225,7 @@ def _convert_queries(vectors: npt.ArrayLike) -> npt.NDArray[np.float32]:
             matrix = np.array(matrix.tolist())
         matrix = np.ascontiguousarray(matrix, dtype="<f4")
     except (TypeError, ValueError) as error:
-        raise InvalidArgumentError(f"vectors is no vector or matrix of numbers: {error}") from error
+        raise InvalidArgumentError(f"vectors is not a vector or matrix: {error}") from error
     if matrix.ndim > 2:
         raise InvalidArgumentError(f"vectors has shape {matrix.shape}, but must be 1-D or 2-D")
     return matrix

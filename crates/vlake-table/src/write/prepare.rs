@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use vlake_api::{MAX_DELETE_ID_COUNT, MAX_PATH_COUNT};
 use vlake_catalog::{DataFile, Operation, TableSettings};
 use vlake_core::{Error, ErrorKind, IdType, Priority, Result, RowFormat, RowId, RowIdRef};
 
@@ -14,8 +15,6 @@ use crate::errors::{add_file_context, catch_decoder_panic, convert_input_error};
 use crate::read::{OpenFile, Source};
 use crate::{Reader, Residency, TableOptions, VectorBatch};
 
-const MAX_DELETE_ID_COUNT: usize = 1_000_000;
-const MAX_PATH_COUNT: usize = 100_000;
 /// More than the threads, because a validation also waits for the store.
 const MIN_CONCURRENT_FILE_COUNT: usize = 32;
 const ID_BATCH_SIZE_BYTES: usize = 1 << 20;

@@ -8,16 +8,13 @@ use serde::Serialize;
 use vlake_client::{
     BatchSearchRequest, Client, Metric, SampleRequest, SampledRow, SearchResult, TableStatus,
 };
-use vlake_workload::compute_distance;
+use vlake_workload::{TIE_TOLERANCE, compute_distance};
 
 use super::Command;
 use super::output::Output;
 use super::search::search_all;
 use crate::exit::CheckFailure;
 use crate::input::InputFile;
-
-/// Distances this close, relative to the vectors' squared norms, are ties.
-const TIE_TOLERANCE: f64 = 1e-6;
 
 #[derive(Args)]
 pub struct Recall {

@@ -94,7 +94,7 @@ pub async fn search_all(
 
 fn parse_vector(text: &str) -> Result<Box<[f32]>, String> {
     let parse_value =
-        |value: &str| value.trim().parse().map_err(|_| format!("{value:?} is no number"));
+        |value: &str| value.trim().parse().map_err(|_| format!("{value:?} is not a number"));
     text.trim().trim_matches(['[', ']']).split(',').map(parse_value).collect()
 }
 

@@ -74,7 +74,9 @@ pub fn read_vectors(text: impl BufRead, vector_column: &str) -> Result<Vec<Vec<f
         let mut value: Value = parse_line(line, line_number)?;
         let vector = value.get_mut(vector_column).map(Value::take).unwrap_or(value);
         vectors.push(serde_json::from_value(vector).with_context(|| {
-            format!("line {line_number} is no array of numbers, and has none in {vector_column:?}")
+            format!(
+                "line {line_number} is neither an array of numbers nor has one in {vector_column:?}"
+            )
         })?);
     }
     Ok(vectors)

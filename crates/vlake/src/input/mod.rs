@@ -196,9 +196,9 @@ impl Batch {
 pub fn parse_id(text: &str, id_type: IdType) -> Result<RowId> {
     Ok(match id_type {
         IdType::String => RowId::String(text.into()),
-        IdType::Int64 => {
-            RowId::Int64(text.trim().parse().with_context(|| format!("id {text:?} is no int64"))?)
-        }
+        IdType::Int64 => RowId::Int64(
+            text.trim().parse().with_context(|| format!("id {text:?} is not an int64"))?,
+        ),
     })
 }
 

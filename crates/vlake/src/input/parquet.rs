@@ -50,8 +50,9 @@ pub fn read_vectors(file: File, vector_column: &str) -> Result<Vec<Vec<f32>>> {
         for list in lists.as_list::<i32>().iter() {
             let vector = list.and_then(|list| list.as_primitive::<Float32Type>().iter().collect());
             let row = vectors.len();
-            vectors
-                .push(vector.with_context(|| format!("row {row}: vector is no list of numbers"))?);
+            vectors.push(
+                vector.with_context(|| format!("row {row}: vector is not a list of numbers"))?,
+            );
         }
     }
     Ok(vectors)

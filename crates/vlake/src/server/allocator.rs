@@ -1,10 +1,10 @@
 //! Keeps the allocator's free pages from taking the process over its memory limit.
 //!
 //! Returning each freed page to the kernel at once doubles the CPU time of an index build, and
-//! keeping them doubles its resident set. So they are kept only while there is room. See
+//! keeping them doubles its resident set. So they are kept only while there is headroom. See
 //! journal/build-memory.md.
 //!
-//! With room, they are kept for up to an hour, and only this module's thread returns them. Left to itself
+//! With headroom, they are kept for up to an hour, and only this module's thread returns them. Left to itself
 //! the allocator does so after seconds, on any thread, and the next generation of the index then
 //! takes page faults of milliseconds on the cores that serve searches. See journal/stalls.md.
 
@@ -25,7 +25,7 @@ const MIN_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the pages are returned at once before the next measurement.
 const PURGE_INTERVAL: Duration = Duration::from_millis(100);
-/// How often free pages are returned while there is room. Longer than a large rebuild.
+/// How often free pages are returned while there is headroom. Longer than a large rebuild.
 const RETENTION_INTERVAL: Duration = Duration::from_secs(3600);
 /// As the allocator's purge delay in milliseconds, this never expires.
 const UNBOUNDED_DELAY: c_long = i32::MAX as c_long;

@@ -20,7 +20,7 @@ impl Sockets {
     pub async fn bind(listen: &str) -> Result<Self> {
         let addresses = lookup_host(listen).await;
         let addresses =
-            addresses.with_context(|| format!("--listen {listen:?} is no HOST:PORT"))?;
+            addresses.with_context(|| format!("--listen {listen:?} is not HOST:PORT"))?;
         let address = addresses
             .min_by_key(SocketAddr::is_ipv6)
             .with_context(|| format!("--listen {listen:?} has no address"))?;
@@ -39,7 +39,7 @@ impl Sockets {
         let port = http.local_addr()?.port();
         let peer_port = port
             .checked_add(PEER_PORT_OFFSET)
-            .with_context(|| format!("port {port} + {PEER_PORT_OFFSET} is no port"))?;
+            .with_context(|| format!("port {port} + {PEER_PORT_OFFSET} exceeds 65535"))?;
         let peer_address = SocketAddr::new(address.ip(), peer_port);
         let peer = bind_listener(peer_address)
             .with_context(|| format!("cannot listen for other nodes on {peer_address}"))?;
@@ -58,7 +58,7 @@ impl Sockets {
         let is_valid = advertise.rsplit_once(':').is_some_and(|(host, port)| {
             !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
         });
-        ensure!(is_valid, "--advertise {advertise:?} is no HOST:PORT");
+        ensure!(is_valid, "--advertise {advertise:?} is not HOST:PORT");
         Ok(advertise.to_owned())
     }
 }

@@ -43,7 +43,7 @@ async fn report_table(table: Table) {
     let mut heads = table.watch_head();
     let mut commits = UncoveredCommits::default();
     while let Some(head) = { heads.borrow_and_update().clone() } {
-        commits.update(&head);
+        commits.record_head(&head);
         current_lag.set(commits.get_oldest_age());
         uncovered_rows.set(head.get_uncovered_row_count() as f64);
         timeout(REPORT_INTERVAL, heads.changed()).await.ok();
@@ -57,7 +57,7 @@ async fn report_table(table: Table) {
 struct UncoveredCommits(VecDeque<(FileId, Instant)>);
 
 impl UncoveredCommits {
-    fn update(&mut self, head: &Snapshot) {
+    fn record_head(&mut self, head: &Snapshot) {
         // A table is too small for an index, and not behind, until it has its first generation.
         if head.get_generation().is_none() {
             return self.0.clear();

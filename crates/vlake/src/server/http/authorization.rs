@@ -19,7 +19,7 @@ impl Tokens {
         self.read_write.is_empty() && self.read_only.is_empty()
     }
 
-    pub(super) fn authorize(&self, request: &Parts) -> Result<()> {
+    pub(super) fn authorize_request(&self, request: &Parts) -> Result<()> {
         if self.is_empty() {
             return reject_browser_request(&request.headers);
         }

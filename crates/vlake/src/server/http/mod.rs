@@ -80,7 +80,8 @@ impl Api {
     }
 
     async fn route_request(&self, parts: &Parts, mut body: Incoming) -> Result<Response> {
-        let RequestBody { content, _reservation } = match self.admit(parts, &mut body).await {
+        let RequestBody { content, _reservation } = match self.admit_request(parts, &mut body).await
+        {
             Ok(body) => body,
             Err(error) => {
                 discard_body(&parts.headers, body);
@@ -97,8 +98,8 @@ impl Api {
         Ok(response)
     }
 
-    async fn admit(&self, parts: &Parts, body: &mut Incoming) -> Result<RequestBody> {
-        self.tokens.authorize(parts)?;
+    async fn admit_request(&self, parts: &Parts, body: &mut Incoming) -> Result<RequestBody> {
+        self.tokens.authorize_request(parts)?;
         if is_search(parts) {
             self.services.node.check_search_admission()?;
         }

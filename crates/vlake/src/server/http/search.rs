@@ -17,7 +17,7 @@ use super::numbers;
 pub const ROUTE: &str = "POST /v1/tables/{table}/search";
 /// A result without columns, and the rest of a response, are usually smaller.
 const RESULT_SIZE_BYTES: usize = 192;
-/// The fields before `vector` fit in this. It spares a scan of a base64 body.
+/// The fields before `vector` fit in this. It avoids a scan of a base64 body.
 const MAX_HEAD_SIZE_BYTES: usize = 128;
 
 /// The table of a search whose URL needs no decoding. The router takes any other.
