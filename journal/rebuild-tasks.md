@@ -37,6 +37,12 @@ writes in turn, and requires a second node to publish the same build.
   take longer than computing them. A lone index node keeps a short build's spills in memory. This
   gain is computed from those two figures; it was not measured by itself.
 
+## A limit on the row rate
+
+`--max-rebuild-row-rate` spaces the starts of a node's tasks. At 400 rows a second, a rebuild of 1M rows published after 2,544 s,
+which is how the 40-minute rebuild is tested. Its gain for other requests was not measured. It is off by default: no fixed rate
+suits every store, and [the pacer](store-pacing.md) finds one that keeps vlake's own requests fast.
+
 ## Merges and folds
 
 Fixed tiers of 4 give up to 27 deltas at the production size, and tiers of 8 about 40. Instead,

@@ -60,7 +60,9 @@ pub struct IndexerOptions {
     /// A build starts again if a bulk backlog grows the table by `rebuild_growth_factor` before the
     /// build has assigned its rows, but only this long after the generation's first build began.
     pub max_restart_duration: Duration,
-    /// Limits the rows a second that this node rebuilds, to spare the store's bandwidth.
+    /// Limits the rows a second that this node rebuilds, and so their traffic to the store. Off by
+    /// default, because it delays every rebuild and the pacer already yields to a congested store.
+    /// Set it where other programs share the store. See journal/rebuild-tasks.md.
     pub max_rebuild_row_rate: Option<f64>,
     /// Another node takes over a rebuild task whose claim has not been renewed for this long. It
     /// must exceed three times the resolution of the store's timestamps.

@@ -67,7 +67,7 @@ pub struct NodeArguments {
     /// The disk space of --cache-dir
     #[arg(long, env = "VLAKE_CACHE_SIZE", value_name = "SIZE", default_value = "64GiB")]
     pub cache_size: ByteSize,
-    /// Limit the rows a second that each index node rebuilds, to spare the store's bandwidth
+    /// Limit the rows a second that each index node rebuilds, to cap their traffic to the store
     #[arg(long, env = "VLAKE_MAX_REBUILD_ROW_RATE", value_name = "ROWS")]
     pub max_rebuild_row_rate: Option<NonZero<u32>>,
     /// Which clusters share a shard in new generations: neighboring or hashed
