@@ -204,6 +204,7 @@ fn invalid_request_names_its_cause_and_commits_nothing() {
             r#"{"rows": [{"id": 7, "vector": [1, 0]}, {"id": 7, "vector": [0, 1]}]}"#,
             "7",
         ),
+        ("/t/append", "PAR1", "application/vnd.apache.parquet"),
         ("/t/delete", r#"{"ids": ["a"]}"#, "\"a\""),
         ("/t/files", r#"{"paths": ["absent.parquet"]}"#, "absent.parquet"),
         ("/t/rebuild", r#"{"force": true}"#, "force"),

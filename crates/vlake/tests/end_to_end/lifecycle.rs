@@ -77,6 +77,20 @@ fn up_outlives_a_node_and_stops_the_others_on_sigterm() {
 }
 
 #[test]
+fn up_does_not_log_each_change_of_the_cluster_view() {
+    let directory = TempDir::new().unwrap();
+    let mut command = create_command(&["up", "--store", "store", "--nodes", "2", "--port", "0"]);
+    command.current_dir(&directory).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut up = command.spawn().unwrap();
+    let mut lines = BufReader::new(up.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.starts_with("ready")));
+    send_signal(up.id(), Signal::TERM);
+    let log = String::from_utf8(up.wait_with_output().unwrap().stderr).unwrap();
+    assert_eq!(log.matches("listening").count(), 3, "{log}");
+    assert!(!log.contains("view changed"), "{log}");
+}
+
+#[test]
 fn demo_keeps_every_promise() {
     let flags = ["demo", "--rows", "50000", "--seconds", "10", "--rate", "100", "--seed", "1"];
     let output = create_command(&flags).stderr(Stdio::inherit()).output().unwrap();

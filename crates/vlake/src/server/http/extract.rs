@@ -106,7 +106,13 @@ impl<S: Send + Sync> FromRequest<S> for Rows {
     async fn from_request(request: Request, _: &S) -> ApiResult<Self> {
         let content_type = request.headers().get(CONTENT_TYPE).map(|value| value.as_bytes());
         let format = parse_row_format(&String::from_utf8_lossy(content_type.unwrap_or_default()))?;
-        Ok(Self(format, take_body(request).await?))
+        let content = take_body(request).await?;
+        if format == RowFormat::Json && content.starts_with(b"PAR1") {
+            let expected = RowFormat::Parquet.get_content_type();
+            let message = format!("the body is Parquet, but Content-Type is not {expected}");
+            return Err(Error::invalid_argument(message).into());
+        }
+        Ok(Self(format, content))
     }
 }
 
