@@ -1,0 +1,72 @@
+# Journal
+
+One entry for each design decision: the problem, the options that were tried, and what failed. Figures are those of the time of
+the decision; [Performance](../docs/performance.md) has the current ones.
+
+## Commits and the catalog
+
+- [The catalog: a log of changes, against Iceberg, Delta and Lance](catalog-log.md)
+- [Freshness probes that stay cheap](catalog-freshness.md)
+- [Garbage collection that does not grow with the table](catalog-gc.md)
+- [Commits on a saturated store](commit-forwarding.md)
+- [A damaged checkpoint](checkpoint-damage.md)
+
+## Stores and data files
+
+- [Store access and the disk cache](store-access.md)
+- [Commits on a store with slow links](store-pacing.md)
+- [Reading and validating Parquet](parquet-access.md)
+- [The exact scan of uncovered files](exact-scan.md)
+- [Searches that block the store](shared-scan.md)
+
+## The index and its search
+
+- [Layout of the index artifacts](artifact-layout.md)
+- [Scan codes and their kernel](scan-codes.md)
+- [Small cells with coded centroids](small-cells.md)
+- [Better clusters from the same tree](cluster-quality.md)
+- [The stop rule](stop-rule.md)
+- [Flat queries, deleted results and drift](flat-queries.md)
+- [Searching a cosine query at a greater length](query-stretch.md)
+- [The CPU time of a search in large tables](search-cost.md)
+
+## Building the index
+
+- [Sharing a rebuild among index nodes](rebuild-tasks.md)
+- [Sampling without a full pass](rebuild-sampling.md)
+- [Building within a memory limit](build-memory.md)
+- [A faster build](build-speed.md)
+- [A rebuild that waits for its uploads](build-overlap.md)
+- [Rebuilding on cores that also serve searches](build-priority.md)
+- [Publishing a rebuild while the query nodes are saturated](busy-rebuild.md)
+- [A table that grows severalfold at once](bulk-load.md)
+- [Bounding write amplification](write-amplification.md)
+
+## Serving
+
+- [The query path](query-path.md)
+- [Searching from the disk cache](disk-cache-reads.md)
+- [Loading shards without a stampede](warm-up.md)
+- [Dividing the memory limit](memory-limit.md)
+- [Stalls below capacity](stalls.md)
+- [The cost around a search](http-overhead.md)
+
+## The cluster
+
+- [Peer transport and membership](peer-transport.md)
+- [Zones, and what bounds a search on many machines](zones.md)
+- [Nodes that are slow, but alive](slow-nodes.md)
+- [Overload of a cluster that fans out](fan-out-overload.md)
+
+## Clients
+
+- [The Python client](python-client.md)
+- [Files and arguments as users give them](user-input.md)
+
+## Tests and measurements
+
+- [Deterministic simulation](simulation.md)
+- [The black-box history check](history-check.md)
+- [The main job, and how it is measured](main-job.md)
+- [The baseline](baseline.md)
+- [Comparing with other indexes](peer-comparison.md)
