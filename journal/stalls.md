@@ -42,6 +42,32 @@ with neither change. Those runs had only five swaps each, and other processes on
 A job that an idle thread has begun cannot move, and gets 0.3% of a saturated core. So while searches queue, jobs go to the
 threads of niceness 10 from the start.
 
+## Two I/O threads on one core
+
+In a one-hour soak, 9 of 164 swaps refused searches on cores that were 55% busy. **Wrong guesses:** that calibration took too much CPU time,
+or that an idle thread held a lock. A profile in steps of 0.2 s showed the I/O threads of a two-core node at exactly half of the CPU,
+and the threads of niceness 10 at the other half. In a scheduler trace both I/O threads took turns on one core for over 200 ms,
+while the other core ran calibration and was even idle for 3 ms. Linux had found no free core for a thread that woke, and its
+load balancer was slow to correct that. The backlog then sent more jobs to the threads of niceness 10, which kept that core busy.
+
+3M x 64 live with `--random-deletes` on two cores, for 70 s and 7 to 10 swaps. The variants of one column ran at the same time.
+
+| p99 ms; refused | 3,800 searches/s, 75% busy | 4,500/s, 85% busy |
+| --- | --- | --- |
+| Before | 45; 2,078 | |
+| Each I/O thread pinned to a core | 8.7; 0 | 46; 0 |
+| A thread that wakes on another's core moves away | 11; 0 | 56; 898 |
+| It also checks at each request (chosen) | | 60; 0 |
+
+Pinning is as good, but only while the node has its cores to itself: a pinned thread cannot avoid another process.
+
+| Also tried | Result |
+| --- | --- |
+| No use of the threads of niceness 10 unless the idle ones starve | 6M x 64 at 3,300/s: p99 72 ms and 534 refused, against 50 ms and 266 |
+| The compute pool's threads claim cores too | 2.5M x 768 on 4 cores beside four busy loops of niceness 10, two runs: p99 114 and 30 ms, against 22 and 18 for the I/O threads alone and 131 and 16 before. It also took 4 to 13% more CPU time. Not kept |
+| The same table beside one busy loop of normal priority | No harm: p99 12.5 and 13.1 ms with all threads claiming, against 12.5 twice |
+| 600,000 x 768 on two cores that were 83% busy | p99 61 ms and no refusal, against 43 ms and 113. One run each |
+
 ## Refusals
 
 One run refused 316 searches although none took over 67 ms. The start queue estimates the wait from the intervals between

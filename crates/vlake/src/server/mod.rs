@@ -2,6 +2,8 @@
 
 mod allocator;
 mod arguments;
+#[cfg(target_os = "linux")]
+mod core_claims;
 mod health;
 mod http;
 mod injection;
@@ -40,7 +42,10 @@ pub fn run_server(arguments: ServeArguments) -> Result<()> {
     let limits = Limits::new(&arguments.node)?;
     limits.configure_process();
     telemetry::install_logger(arguments.node.log_level, arguments.node.log_format);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    #[cfg(target_os = "linux")]
+    builder.on_thread_unpark(core_claims::claim_core).on_thread_park(core_claims::release_core);
+    let runtime = builder
         .worker_threads(limits.thread_count)
         .max_blocking_threads(limits.file_thread_count)
         .thread_name("io")

@@ -88,7 +88,12 @@ async fn serve_connection(
     api: &Api,
     shutdown: CancellationToken,
 ) {
-    let service = service_fn(|request| api.handle_request(request).map(Ok::<_, Infallible>));
+    let service = service_fn(|request| {
+        // A saturated thread never parks.
+        #[cfg(target_os = "linux")]
+        crate::server::core_claims::claim_core();
+        api.handle_request(request).map(Ok::<_, Infallible>)
+    });
     let mut connection = pin!(
         http1::Builder::new()
             .timer(TokioTimer::new())
