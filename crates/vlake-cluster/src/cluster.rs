@@ -204,7 +204,8 @@ impl Cluster {
     }
 
     /// Serves `service`, before or after [`Self::join`]. The handler runs on an I/O thread, and
-    /// runs to its end even if a remote caller has given up. Panics if the name is taken.
+    /// for a [`Delivery::Control`] call runs to its end even if a remote caller has given up. Panics if
+    /// the name is taken.
     pub fn register<Request, Response, Reply>(
         &self,
         service: &Service<Request, Response>,

@@ -66,7 +66,7 @@ impl Transport for LocalTransport {
         self.network.state.lock().listeners.insert(self.address.clone(), listener);
     }
 
-    async fn call(&self, address: &str, request: Bytes, _: Delivery) -> Result<Bytes> {
+    async fn call(&self, address: &str, request: Bytes, delivery: Delivery) -> Result<Bytes> {
         let create_error = || Error::unavailable(format!("no node listens at {address}"));
         let listener = self.network.state.lock().listeners.get(address).cloned();
         let (environment, handler) = listener.ok_or_else(create_error)?;
@@ -76,10 +76,14 @@ impl Transport for LocalTransport {
         }
         // The receiver's task holds the request in flight, so that it arrives even if the caller
         // gives up or crashes meanwhile.
-        let (sender, receiver) = oneshot::channel();
+        let (mut sender, receiver) = oneshot::channel();
         environment.spawn(async move {
             wait_for_delivery(request_delay).await;
-            sender.send(handler(request).await).ok();
+            tokio::select! {
+                biased;
+                response = handler(request) => drop(sender.send(response)),
+                () = sender.closed(), if delivery != Delivery::Control => {}
+            }
         });
         let response = receiver.await;
         wait_for_delivery(self.network.get_delay(address, &self.address)).await;

@@ -7,7 +7,8 @@
 //! The side that connects sends requests, and the other answers each under its call id. One task
 //! drives a connection, and sends all queued frames with one system call. An odd call id marks a
 //! [`Delivery::Batched`] call: its request waits for the next tick, and its response for the other
-//! responses of the batch, but at most for 2 ms. See journal/peer-transport.md.
+//! responses of the batch, but at most for 2 ms. A frame whose call id has [`CANCELLATION_FLAG`] drops
+//! the handler of that call. See journal/peer-transport.md.
 
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::try_join;
+use futures::future::{AbortHandle, abortable, try_join};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
@@ -46,7 +47,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// outlast a partition by up to two minutes.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const RESPONSE_DELIVERY: Delivery = Delivery::Batched(Duration::from_millis(2));
+/// Of cancellations, and of the responses to a batch.
+const DEFERRED_DELIVERY: Delivery = Delivery::Batched(Duration::from_millis(2));
+const CANCELLATION_FLAG: u64 = 1 << 63;
 
 struct Frame {
     call_id: u64,
@@ -127,15 +130,21 @@ struct Calls {
     error: Option<Error>,
 }
 
-/// Forgets a call whose future was dropped.
+/// Forgets a call whose future was dropped, and cancels it at the peer.
 struct CallGuard<'a> {
     connection: &'a Connection,
     call_id: u64,
+    delivery: Delivery,
 }
 
 impl Drop for CallGuard<'_> {
     fn drop(&mut self) {
-        self.connection.calls.lock().waiters.remove(&self.call_id);
+        let is_unanswered = self.connection.calls.lock().waiters.remove(&self.call_id).is_some();
+        if is_unanswered && self.delivery != Delivery::Control {
+            let frame = Frame { call_id: self.call_id | CANCELLATION_FLAG, payload: Bytes::new() };
+            // If the queue is full, the handler runs to its end.
+            self.connection.outbox.queue.try_send((frame, DEFERRED_DELIVERY)).ok();
+        }
     }
 }
 
@@ -239,7 +248,7 @@ impl Connection {
             calls.waiters.insert(call_id, sender);
             call_id
         };
-        let _guard = CallGuard { connection: self, call_id };
+        let _guard = CallGuard { connection: self, call_id, delivery };
         // If the connection has closed, it has also dropped `sender`.
         self.outbox.send(Frame { call_id, payload }, delivery).await;
         receiver.await.map_err(|_| {
@@ -282,6 +291,15 @@ async fn connect(
     connector.connect(SERVER_NAME.try_into().expect("the name is valid"), socket).await
 }
 
+/// The side of a connection that answers calls.
+struct Server {
+    outbox: Outbox,
+    /// The batched calls that are being handled.
+    batched_count: AtomicUsize,
+    /// Of all calls that are being handled, by call id.
+    handlers: Mutex<FxHashMap<u64, AbortHandle>>,
+}
+
 async fn serve_connection(
     environment: Environment,
     acceptor: TlsAcceptor,
@@ -290,16 +308,25 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let stream = timeout(CONNECT_TIMEOUT, acceptor.accept(configure_socket(socket)?)).await??;
     let (outbox, mut frames) = Outbox::new(QUEUE_FRAME_COUNT);
-    // With the number of batched calls that are being handled.
-    let shared = Arc::new((outbox, AtomicUsize::new(0)));
-    exchange_frames(stream, &shared.0, &mut frames, |Frame { call_id, payload }| {
-        let (shared, response, is_batched) = (shared.clone(), handler(payload), call_id % 2 == 1);
-        shared.1.fetch_add(is_batched.into(), Ordering::Relaxed);
+    let (batched_count, handlers) = Default::default();
+    let server = Arc::new(Server { outbox, batched_count, handlers });
+    exchange_frames(stream, &server.outbox, &mut frames, |Frame { call_id, payload }| {
+        if call_id & CANCELLATION_FLAG != 0 {
+            let handle = server.handlers.lock().remove(&(call_id ^ CANCELLATION_FLAG));
+            return handle.iter().for_each(AbortHandle::abort);
+        }
+        let (server, is_batched) = (server.clone(), call_id % 2 == 1);
+        let (response, handle) = abortable(handler(payload));
+        server.handlers.lock().insert(call_id, handle);
+        server.batched_count.fetch_add(is_batched.into(), Ordering::Relaxed);
         environment.spawn(async move {
-            let (frame, (outbox, batched_count)) =
-                (Frame { call_id, payload: response.await }, &*shared);
-            let is_last = !is_batched || batched_count.fetch_sub(1, Ordering::Relaxed) == 1;
-            outbox.send(frame, if is_last { Delivery::Immediate } else { RESPONSE_DELIVERY }).await;
+            let response = response.await;
+            server.handlers.lock().remove(&call_id);
+            let is_last = !is_batched || server.batched_count.fetch_sub(1, Ordering::Relaxed) == 1;
+            if let Ok(payload) = response {
+                let delivery = if is_last { Delivery::Immediate } else { DEFERRED_DELIVERY };
+                server.outbox.send(Frame { call_id, payload }, delivery).await;
+            }
         });
     })
     .await

@@ -29,6 +29,7 @@ pub trait Transport: Send + Sync + 'static {
     fn listen(&self, handler: Handler);
 
     /// Delivers `request` at most once. After an error, or when the future is dropped, the peer
-    /// may still handle it. There is no timeout: a call to a paused peer never returns.
+    /// may still handle it. Unless `delivery` is `Control`, dropping the future may also drop the
+    /// peer's handler. There is no timeout: a call to a paused peer never returns.
     async fn call(&self, address: &str, request: Bytes, delivery: Delivery) -> Result<Bytes>;
 }

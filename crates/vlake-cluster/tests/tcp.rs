@@ -97,6 +97,30 @@ async fn check_that_calls_are_independent(delivery: Delivery) {
 }
 
 #[tokio::test]
+async fn dropped_call_ends_its_handler_unless_it_is_a_control_call() {
+    let (store, gate) = (MemoryStore::new(), Arc::new(Semaphore::new(0)));
+    let (handler, mut requests) = create_gated_handler(&gate);
+    let (client, server) =
+        (create_echo_endpoint(&store).await, create_endpoint(&store, 0, handler).await);
+    for (delivery, expected_count) in
+        [(Delivery::Immediate, 1), (BATCHED, 1), (Delivery::Control, 0)]
+    {
+        let call = |request: &'static str| {
+            client.transport.call(&server.address, request.into(), delivery)
+        };
+        tokio::select! {
+            biased;
+            _ = call("gated") => panic!("the gate is closed"),
+            _ = requests.recv() => {}
+        }
+        // The connection delivers in order, so the server has then seen the cancellation.
+        assert_eq!(call("fast").await.unwrap(), requests.recv().await.unwrap());
+        gate.add_permits(1);
+        assert_eq!(gate.forget_permits(1), expected_count, "{delivery:?}");
+    }
+}
+
+#[tokio::test]
 async fn control_call_does_not_wait_for_the_connection_of_scans() {
     let store = MemoryStore::new();
     let (client, server) = (create_echo_endpoint(&store).await, create_echo_endpoint(&store).await);

@@ -11,7 +11,7 @@
 //!
 //! A third probe passes through the queue for read buffers. While that is long, the store or the
 //! disk is the bottleneck, and only a few queries are in flight. A queue in the network or at the peers,
-//! which no probe of this node sees, moves into the [`RoundWindow`].
+//! which no probe of this node sees, fills the [`RoundWindow`], and so moves into the start queue too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -20,12 +20,12 @@ use std::time::Duration;
 use futures::{FutureExt, future};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use vlake_core::{Error, ErrorKind, Priority, Result};
 
 use crate::QueryOptions;
 use crate::engine::Engine;
-use crate::round_window::{RoundPermit, RoundWindow};
+use crate::round_window::RoundWindow;
 use crate::start_queue::StartQueue;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
@@ -56,6 +56,11 @@ const PEER_DELAY_FACTOR: u32 = 3;
 const MAX_READ_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// With fewer queries in flight, slow calls to peers are no sign of overload.
 const MIN_REFUSING_QUERY_COUNT: usize = 32;
+/// A sudden overload of the peers queues more queries than can start. They leave after this.
+const MAX_START_DELAY: Duration = Duration::from_millis(400);
+/// While the peers are overloaded, a query that is unanswered for this long is refused, whatever it
+/// waits for. The rest of the promised 3 s is for the request and the response on full links.
+const MAX_CONGESTED_LATENCY: Duration = Duration::from_secs(2);
 /// This many queries may run while reads queue.
 const MAX_CONGESTED_QUERY_COUNT: usize = 64;
 
@@ -150,16 +155,47 @@ pub(crate) struct Admission {
     pub round_window: RoundWindow,
     start_queue: StartQueue,
     running_count: AtomicUsize,
+    /// The last refusal of a new query while the round window was full.
+    peer_refusal_at: Mutex<Option<Instant>>,
     refusals: metrics::Counter,
 }
 
 pub(crate) struct Permit<'a>(&'a Admission);
 
 impl Permit<'_> {
-    /// Waits in the start queue, if the runtime lags.
-    pub async fn wait_for_turn(&self) {
-        if self.0.runtime_probe.is_later_than(MAX_IDLE_DELAY) || self.0.has_backlog() {
-            self.0.start_queue.wait_for_turn().await;
+    /// Waits in the start queue, if the runtime lags or the round window is full.
+    pub async fn wait_for_turn(&self) -> Result<()> {
+        let Admission { runtime_probe, round_window, start_queue, .. } = self.0;
+        if !(runtime_probe.is_later_than(MAX_IDLE_DELAY)
+            || !start_queue.is_empty()
+            || round_window.is_full())
+        {
+            return Ok(());
+        }
+        let wait_for_peers = |delay| async move {
+            if delay > MAX_START_DELAY && round_window.is_full() && self.0.has_many_queries() {
+                return Err(self.0.create_peer_refusal());
+            }
+            round_window.wait_for_capacity().await;
+            Ok(())
+        };
+        start_queue.wait_for_turn(wait_for_peers).await
+    }
+
+    /// Runs `query`, and refuses it if it is late while the peers are overloaded.
+    pub async fn limit_latency<T>(&self, query: impl Future<Output = Result<T>>) -> Result<T> {
+        let wait_until_late = async {
+            sleep(MAX_CONGESTED_LATENCY).await;
+            while !self.0.has_round_queue() {
+                sleep(OVERLOAD_DURATION).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = query => result,
+            () = wait_until_late => Err(self.0.create_refusal(format!(
+                "search took over {MAX_CONGESTED_LATENCY:?} while searches queue for their calls to peers"
+            ))),
         }
     }
 }
@@ -194,6 +230,7 @@ impl Admission {
             round_window: RoundWindow::new(),
             start_queue: StartQueue::new(thread_count, options.max_queue_delay),
             running_count: AtomicUsize::new(0),
+            peer_refusal_at: Mutex::default(),
             refusals: metrics::counter!("vlake_query_refusals_total"),
         }
     }
@@ -210,11 +247,11 @@ impl Admission {
             let message = format!("searches wait longer than {MAX_READ_QUEUE_DELAY:?} to read");
             return Err(self.create_refusal(message));
         }
-        if self.has_many_queries() && self.round_window.is_full() {
+        let (max_delay, is_window_full) = (self.max_queue_delay, self.round_window.is_full());
+        if is_window_full && self.has_many_queries() && self.start_queue.is_full() {
             return Err(self.create_peer_refusal());
         }
-        let max_delay = self.max_queue_delay;
-        if self.start_queue.is_full()
+        if !is_window_full && self.start_queue.is_full()
             || self.runtime_probe.detect_overload(max_delay * PEER_DELAY_FACTOR)
             || self.pool_probe.detect_overload(max_delay)
         {
@@ -259,8 +296,9 @@ impl Admission {
         Ok(())
     }
 
+    /// Whether the node has no idle time. A short queue also forms well below that load.
     pub fn has_backlog(&self) -> bool {
-        !self.start_queue.is_empty()
+        self.start_queue.is_longer_than(self.max_queue_delay / 2)
     }
 
     /// Whether a query or a peer's request has arrived within [`SERVING_DURATION`].
@@ -280,19 +318,14 @@ impl Admission {
         self.get_running_count() >= MIN_REFUSING_QUERY_COUNT
     }
 
-    /// Waits until a round may call its owners.
-    pub async fn admit_round(&self, is_first_round: bool) -> Result<RoundPermit<'_>> {
-        let permit = self.round_window.acquire_permit(is_first_round, || self.has_many_queries());
-        permit.await.ok_or_else(|| self.create_peer_refusal())
-    }
-
     /// Whether searches queue for their calls to peers, so that the node is out of capacity.
     pub fn has_round_queue(&self) -> bool {
-        let window = &self.round_window;
-        self.has_many_queries() && window.has_waiters() || window.has_refused_recently()
+        self.has_many_queries() && self.round_window.is_full() && !self.start_queue.is_empty()
+            || self.peer_refusal_at.lock().is_some_and(|time| time.elapsed() < MAX_START_DELAY)
     }
 
-    pub fn create_peer_refusal(&self) -> Error {
+    fn create_peer_refusal(&self) -> Error {
+        *self.peer_refusal_at.lock() = Some(Instant::now());
         self.create_refusal("searches queue for their calls to peers".into())
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use tokio::time::Instant;
 use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, MAX_BATCH_VECTOR_COUNT, MAX_K, SearchRequest,
@@ -13,6 +13,7 @@ use vlake_catalog::Snapshot;
 use vlake_core::{Error, ErrorKind, Neighbor, Priority, Result, SnapshotId};
 use vlake_table::validate_vector;
 
+use crate::admission::Permit;
 use crate::context::Context;
 use crate::data_files::{read_columns, rescore_neighbors};
 use crate::engine::Engine;
@@ -61,29 +62,37 @@ pub(crate) async fn search(
         let _scan_permit = head.map(|head| admit_scans(engine, &head, 1)).transpose()?;
         engine.sampler.sample_query(&table, &vector);
         let context = Context::new(engine, Priority::Foreground);
-        let (view, answer) = search_fresh_head(&context, &permit, &table, &vector, k).await?;
-        let outcome = match answer {
-            Ok(answer) => complete_answer(&context, &view, &vector, &parameters, answer).await,
-            Err(error) => Err(error),
-        };
-        match outcome {
-            Ok((results, stats)) => {
-                let (snapshot, generation) = describe_snapshot(&view.snapshot);
-                return Ok(SearchResponse { snapshot, generation, results, stats });
-            }
-            Err(error) => {
-                let error = Box::pin(table.handle.explain_read_error(&view.snapshot, error)).await;
-                if error.kind() != ErrorKind::SnapshotExpired {
-                    return Err(error);
-                }
+        let attempt = search_newest_snapshot(&context, &permit, &table, &vector, &parameters);
+        match permit.limit_latency(attempt.boxed()).await {
+            Err(error) if error.kind() == ErrorKind::SnapshotExpired => {
                 expired_at = Some(Instant::now());
             }
+            result => return result,
         }
+    } else {
+        permit.wait_for_turn().await?;
     }
-    permit.wait_for_turn().await;
     let BatchSearchResponse { snapshot, generation, mut results, stats } =
         Box::pin(search_one_snapshot(engine, &table, vec![vector], parameters, expired_at)).await?;
     Ok(SearchResponse { snapshot, generation, results: results.remove(0), stats })
+}
+
+async fn search_newest_snapshot(
+    context: &Context<'_>,
+    permit: &Permit<'_>,
+    table: &Arc<TableState>,
+    vector: &[f32],
+    parameters: &Parameters,
+) -> Result<SearchResponse> {
+    let (view, answer) = search_fresh_head(context, permit, table, vector, parameters.k).await?;
+    let outcome = async { complete_answer(context, &view, vector, parameters, answer?).await };
+    match outcome.await {
+        Ok((results, stats)) => {
+            let (snapshot, generation) = describe_snapshot(&view.snapshot);
+            Ok(SearchResponse { snapshot, generation, results, stats })
+        }
+        Err(error) => Err(Box::pin(table.handle.explain_read_error(&view.snapshot, error)).await),
+    }
 }
 
 pub(crate) async fn search_batch(
@@ -103,7 +112,7 @@ pub(crate) async fn search_batch(
     }
     let table = engine.open_table(table_name).await?;
     let vectors = vectors.into_iter().map(|vector| vector.values).collect();
-    permit.wait_for_turn().await;
+    permit.wait_for_turn().await?;
     search_one_snapshot(engine, &table, vectors, parameters, None).await
 }
 

@@ -42,7 +42,10 @@ pub(crate) async fn search_index(
             search.add_result(result);
             continue;
         }
-        if index.is_round_resident(model, &round, disk.is_some()) {
+        // A round that waits for the disk is hedged, if other nodes have its shards.
+        let get_owners =
+            || table.shard_owners.get(context.engine, index.snapshot.get_uuid(), index.slots.len());
+        if index.is_round_resident(model, &round, disk.is_some() && !get_owners().has_replicas()) {
             let job = PoolJob::new(context, index, model, vector);
             let remaining_round;
             (remaining_round, search) =

@@ -1,12 +1,18 @@
 //! Which nodes own each shard and each uncovered file.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use tokio::time::Instant;
 use vlake_cluster::{Address, Member, Role, View};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::engine::Engine;
+
+/// An owner that has declined a shard, because it is still loading it, is not asked for this long.
+const DECLINE_DURATION: Duration = Duration::from_millis(250);
 
 /// The same in every generation, so that a swap moves no shard to another node.
 fn compute_shard_key(table_uuid: u128, shard: usize) -> u64 {
@@ -23,28 +29,45 @@ pub(crate) fn is_holder(engine: &Engine, members: &View, key: u64) -> bool {
 pub(crate) fn select_remote_owners(engine: &Engine, members: &View, key: u64) -> Vec<Address> {
     let owners = members.select_owners(Role::Query, key, engine.options.replica_count);
     let placement = Placement::new(engine, &owners, &[]);
-    if placement.is_owner { Vec::new() } else { placement.remote_owners }
+    if placement.is_owner { Vec::new() } else { placement.owners }
 }
 
 /// Where a shard or file is, as seen from this node.
 pub(crate) struct Placement {
-    /// Only the reachable ones.
-    pub remote_owners: Vec<Address>,
+    /// Only the reachable ones. This node comes last, if it is one.
+    pub owners: Vec<Address>,
     /// Whether other nodes send their scans here.
     pub is_owner: bool,
     /// Whether this node should load it.
     pub is_assignee: bool,
+    last_decline: Mutex<Option<(Address, Instant)>>,
 }
 
 impl Placement {
     fn new(engine: &Engine, owners: &[&Member], assignees: &[&Member]) -> Self {
         let is_local = |member: &&Member| member.address == *engine.cluster.get_address();
         let remote_owners = owners.iter().filter(|owner| owner.is_reachable && !is_local(owner));
+        let local_owner = owners.iter().find(|owner| is_local(owner));
         Self {
-            remote_owners: remote_owners.map(|owner| owner.address.clone()).collect(),
-            is_owner: owners.iter().any(is_local),
+            owners: remote_owners.chain(local_owner).map(|owner| owner.address.clone()).collect(),
+            is_owner: local_owner.is_some(),
             is_assignee: assignees.iter().any(is_local),
+            last_decline: Mutex::default(),
         }
+    }
+
+    pub fn get_remote_owners(&self) -> &[Address] {
+        &self.owners[..self.owners.len() - usize::from(self.is_owner)]
+    }
+
+    pub fn record_decline(&self, owner: &Address) {
+        *self.last_decline.lock() = Some((owner.clone(), Instant::now()));
+    }
+
+    pub fn has_declined(&self, owner: &Address) -> bool {
+        let mut last_decline = self.last_decline.lock();
+        last_decline.take_if(|(_, time)| time.elapsed() >= DECLINE_DURATION);
+        last_decline.as_ref().is_some_and(|(address, _)| address == owner)
     }
 }
 
@@ -58,6 +81,13 @@ pub(crate) struct OwnerTable {
     /// The query nodes in this node's zone.
     pub node_count: usize,
     pub placements: Vec<Placement>,
+}
+
+impl OwnerTable {
+    /// Whether another node can scan a shard that this node owns.
+    pub fn has_replicas(&self) -> bool {
+        self.placements.iter().any(|it| it.is_owner && !it.get_remote_owners().is_empty())
+    }
 }
 
 impl ShardOwners {

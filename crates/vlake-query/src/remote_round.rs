@@ -14,6 +14,7 @@ use crate::engine::Engine;
 use crate::fan_out::{Work, distribute_work, select_delivery};
 use crate::index_search::scan_round;
 use crate::index_view::IndexView;
+use crate::placement::Placement;
 use crate::table::TableState;
 
 const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.scan_round.v4");
@@ -76,14 +77,21 @@ pub(crate) async fn distribute_round(
         round.probes.iter().map(|it| model.get_shard(it.cluster)).collect();
     shards.sort_unstable();
     shards.dedup();
+    let has_disk = context.engine.loader.disk.is_some();
     let locate_shard = |shard: ShardId| {
         let (slot, placement) = (&index.slots[shard as usize], &owners.placements[shard as usize]);
-        let is_local = placement.is_owner && slot.is_warm() || slot.is_resident();
-        (shard, if is_local { &[] } else { &placement.remote_owners[..] })
+        let remote_owners = placement.get_remote_owners();
+        match placement.is_owner && slot.is_warm() {
+            _ if slot.is_resident() => (shard, &[][..]),
+            true if has_disk && !remote_owners.is_empty() => (shard, &placement.owners[..]),
+            true => (shard, &[][..]),
+            false => (shard, remote_owners),
+        }
     };
     let shards = shards.into_iter().map(locate_shard).collect();
     let delivery = select_delivery(context.engine, &owners);
-    let work = RoundWork { delivery, context, index, model, vector, round };
+    let placements = &owners.placements;
+    let work = RoundWork { delivery, placements, context, index, model, vector, round };
     let mut results = distribute_work(context, &work, shards).await?.into_iter();
     let mut merged = results.next().unwrap_or_default();
     results.for_each(|result| merged.merge(result));
@@ -95,6 +103,7 @@ struct RoundWork<'a> {
     index: &'a Arc<IndexView>,
     model: &'a Model,
     vector: &'a [f32],
+    placements: &'a [Placement],
     delivery: Delivery,
     round: Round,
 }
@@ -136,7 +145,14 @@ impl Work for RoundWork<'_> {
             engine.cluster.call_with_delivery(peer, &SCAN_ROUND, &request, self.delivery).await?;
         self.context.count_reads(reply.read_count);
         self.context.add_cpu_time(cpu_time);
+        for &shard in &reply.output.1 {
+            self.placements[shard as usize].record_decline(peer);
+        }
         Ok(reply.output)
+    }
+
+    fn is_cold(&self, peer: &Address, shard: ShardId) -> bool {
+        self.placements[shard as usize].has_declined(peer)
     }
 }
 

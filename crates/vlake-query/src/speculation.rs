@@ -27,7 +27,7 @@ pub(crate) async fn search_fresh_head(
     let mut refresh = pin!(table.handle.refresh_head());
     // The first poll requests the probe.
     let immediate_result = refresh.as_mut().now_or_never();
-    permit.wait_for_turn().await;
+    permit.wait_for_turn().await?;
     let mut probe = pin!(async {
         match immediate_result {
             Some(result) => result?,

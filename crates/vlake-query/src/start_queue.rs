@@ -1,4 +1,4 @@
-//! Starts new queries only when the runtime has done its other work.
+//! Starts new queries only when the runtime has done its other work, and their calls have room.
 //!
 //! A query passes through the runtime's queue many times: for its request, its freshness probe and
 //! each call to a peer. A backlog there would delay it on every pass. Here it waits once, behind the
@@ -11,11 +11,16 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::Instant;
+use vlake_core::Result;
 
 use crate::admission::OVERLOAD_DURATION;
 
-/// The queries that a thread starts between two polls of the sockets.
+/// The queries that a thread starts at once.
 const STARTS_PER_THREAD: usize = 2;
+
+/// A query starts after this many passes through the runtime's queue. One that fans out leaves more
+/// work than one pass completes. See journal/fan-out-overload.md.
+const PASS_COUNT: usize = 2;
 
 /// Before the first refusal the wait may be this many times the limit, so that the backlog of a
 /// burst or a stall is answered.
@@ -78,6 +83,10 @@ impl StartQueue {
         self.waiter_count.load(Ordering::Relaxed) == 0
     }
 
+    pub fn is_longer_than(&self, delay: Duration) -> bool {
+        !self.is_empty() && self.state.lock().last_wait > delay
+    }
+
     /// Whether a further query would wait too long. The caller then refuses it.
     pub fn is_full(&self) -> bool {
         let waiter_count = self.waiter_count.load(Ordering::Relaxed);
@@ -102,7 +111,11 @@ impl StartQueue {
         is_full
     }
 
-    pub async fn wait_for_turn(&self) {
+    /// `wait_for_peers` gets the time that the query has waited, once it is at the head of the queue.
+    pub async fn wait_for_turn<Wait: Future<Output = Result<()>>>(
+        &self,
+        wait_for_peers: impl FnOnce(Duration) -> Wait,
+    ) -> Result<()> {
         let arrived_at = Instant::now();
         if self.waiter_count.fetch_add(1, Ordering::Relaxed) == 0 {
             let mut state = self.state.lock();
@@ -110,14 +123,18 @@ impl StartQueue {
         }
         let _waiter = Waiter(self);
         let _turn = self.turns.acquire().await;
-        // The runtime resumes a task that yields after its ready tasks and a poll of the sockets.
-        yield_now().await;
+        wait_for_peers(arrived_at.elapsed()).await?;
+        for _ in 0..PASS_COUNT {
+            // The runtime resumes a task that yields after its ready tasks and a poll of the sockets.
+            yield_now().await;
+        }
         let (mut state, now) = (self.state.lock(), Instant::now());
         let interval = (now - state.advanced_at).min(MAX_INTERVAL);
         let count = INTERVAL_WINDOW_SIZE.min(state.interval_count + 1);
         state.mean_interval = (state.mean_interval * (count - 1) + interval) / count;
         (state.advanced_at, state.interval_count) = (now, count);
         state.last_wait = now - arrived_at;
+        Ok(())
     }
 }
 
@@ -146,7 +163,8 @@ mod tests {
                 if queue.is_full() {
                     refused_count += 1;
                 } else {
-                    let mut waiter = queue.wait_for_turn().boxed_local();
+                    let mut waiter =
+                        queue.wait_for_turn(|_| async { Ok(()) }).map(Result::unwrap).boxed_local();
                     assert!((&mut waiter).now_or_never().is_none());
                     waiters.push_back(waiter);
                 }

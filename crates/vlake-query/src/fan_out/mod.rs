@@ -6,6 +6,9 @@
 //!
 //! Hedges and store reads are for owners that have failed. If the owners are only busy, both would
 //! add to their load, so the search waits, and is refused if that takes too long.
+//!
+//! An item that this node scans from its disk lists the node among its owners. It is the first
+//! choice, and a slow disk is routed around like a slow peer.
 
 #[cfg(test)]
 mod tests;
@@ -85,6 +88,11 @@ pub(crate) trait Work: Sync {
     ) -> impl Future<Output = Result<(Self::Output, Vec<Self::Item>)>> + Send {
         self.run_on_peer(peer, items).map_ok(|output| (output, Vec::new()))
     }
+
+    /// Whether `peer` is expected to decline `item`.
+    fn is_cold(&self, _peer: &Address, _item: Self::Item) -> bool {
+        false
+    }
 }
 
 /// An item with the peers that own it.
@@ -97,6 +105,7 @@ type Assignment<'a, W> = (Vec<(&'a Address, Vec<OwnedItem<'a, W>>)>, Vec<<W as W
 
 fn assign_items<'a, W: Work>(
     engine: &Engine,
+    work: &W,
     items: Vec<OwnedItem<'a, W>>,
     tried_peers: &[&'a Address],
 ) -> Assignment<'a, W> {
@@ -105,18 +114,15 @@ fn assign_items<'a, W: Work>(
     let view = engine.cluster.get_view();
     let (state, now) = (engine.peer_loads.lock_state(), Instant::now());
     for (item, owners) in items {
-        // A peer that gets a request anyway is preferred, which keeps the fan-out small, unless it
-        // has more than twice as many calls in flight as the other owner.
         let compute_cost = |peer: &&Address| {
-            let load = state.peers.get(*peer);
-            let is_penalized = load.is_some_and(|load| load.penalized_until > Some(now));
-            let is_new = groups.iter().all(|(chosen, _)| chosen != peer);
-            let call_count = load.map_or(0, |load| load.call_count);
+            let needs_call = groups.iter().all(|(chosen, _)| chosen != peer);
             let member = view.find_member(peer);
             let is_degraded = member.is_some_and(|member| member.is_degraded);
             let is_distant = member.is_some_and(|it| it.zone != *engine.cluster.get_zone());
-            let load_cost = if is_new { 2 * call_count + 3 } else { call_count };
-            (is_degraded, is_penalized, is_distant, load_cost)
+            let is_remote = *peer != engine.cluster.get_address();
+            let (is_cold, is_penalized) = (work.is_cold(peer, item), state.is_penalized(peer, now));
+            let load_cost = state.estimate_cost(peer, needs_call, now);
+            (is_cold, is_degraded, is_penalized, is_distant, is_remote, load_cost)
         };
         let untried_owners = owners.iter().filter(|peer| !tried_peers.contains(peer));
         let Some(peer) = untried_owners.min_by_key(compute_cost) else {
@@ -142,7 +148,7 @@ pub(crate) async fn distribute_work<'a, W: Work>(
     }
     let (engine, waited) = (context.engine, context.get_fan_out_time());
     let permit = match context.priority {
-        Priority::Foreground => Some(engine.admission.admit_round(waited.is_none()).await?),
+        Priority::Foreground => Some(engine.admission.round_window.acquire_permit().await),
         Priority::Background => None,
     };
     // All rounds of a query share one `fallback_delay`.
@@ -184,7 +190,8 @@ impl<'a, W: Work> Distribution<'a, W> {
         tried_peers: Vec<&'a Address>,
         attempt: Attempt,
     ) -> BoxFuture<'_, Outputs<W>> {
-        let (groups, local_items) = assign_items::<W>(self.context.engine, items, &tried_peers);
+        let (groups, local_items) =
+            assign_items(self.context.engine, self.work, items, &tried_peers);
         let weight = if attempt == Attempt::First { 1.0 / groups.len() as f64 } else { 0.0 };
         let call_owner = |(peer, group)| {
             let tried_peers = tried_peers.iter().copied().chain([peer]).collect();
@@ -207,9 +214,27 @@ impl<'a, W: Work> Distribution<'a, W> {
             .boxed()
     }
 
-    async fn call_warm_owner(&self, peer: &Address, group: Vec<OwnedItem<'a, W>>) -> Outputs<W> {
-        let call = self.context.engine.peer_loads.start_call(peer);
-        match self.work.offer_to_peer(peer, list_items::<W>(&group), Vec::new()).await {
+    fn start_call(&self, peer: &'a Address) -> Call<'a> {
+        let engine = self.context.engine;
+        engine.peer_loads.start_call(peer, peer == engine.cluster.get_address())
+    }
+
+    async fn offer_items(
+        &self,
+        call: &Call<'_>,
+        group: &[OwnedItem<'a, W>],
+        required_items: Vec<W::Item>,
+    ) -> Result<(W::Output, Vec<W::Item>)> {
+        let items = list_items::<W>(group);
+        match call.is_local {
+            true => Ok((Box::pin(self.work.run_locally(items)).await?, Vec::new())),
+            false => self.work.offer_to_peer(call.peer, items, required_items).await,
+        }
+    }
+
+    async fn call_warm_owner(&self, peer: &'a Address, group: Vec<OwnedItem<'a, W>>) -> Outputs<W> {
+        let call = self.start_call(peer);
+        match self.offer_items(&call, &group, Vec::new()).await {
             Ok((output, declined_items)) if declined_items.is_empty() => {
                 call.record_answer(Priority::Foreground);
                 Ok(vec![output])
@@ -229,7 +254,7 @@ impl<'a, W: Work> Distribution<'a, W> {
         tried_peers: Vec<&'a Address>,
         weight: f64,
     ) -> Outputs<W> {
-        let Self { context, work, .. } = *self;
+        let context = self.context;
         let (options, window) = (&context.engine.options, &context.engine.admission.round_window);
         let is_foreground = context.priority == Priority::Foreground;
         let lacks_replica = |(_, owners): &&OwnedItem<'a, W>| {
@@ -241,13 +266,12 @@ impl<'a, W: Work> Distribution<'a, W> {
         let call_next_owners =
             |items, attempt| self.call_owners(items, tried_peers.clone(), attempt);
 
-        let call = context.engine.peer_loads.start_call(peer);
+        let call = self.start_call(peer);
         let mut primary = pin!(async {
             let read_count = context.get_read_count();
-            let (output, declined_items) =
-                work.offer_to_peer(peer, list_items::<W>(&group), required_items).await?;
+            let (output, declined_items) = self.offer_items(&call, &group, required_items).await?;
             let latency = call.record_answer(context.priority);
-            if is_foreground {
+            if is_foreground && !call.is_local {
                 window.record_call(latency, weight, context.get_read_count() > read_count);
             }
             if declined_items.is_empty() {
@@ -340,7 +364,7 @@ impl<'a, W: Work> Distribution<'a, W> {
             count_hedge();
             return Ok(None);
         }
-        call.penalize_peer(options.peer_penalty);
+        call.penalize_late_peer(options.peer_penalty);
         self.wait_for_queue(call, Instant::now()).await?;
         count_hedge();
         let due_at = self.limit_wait(Instant::now(), options.fallback_delay / COLD_HEDGE_DIVISOR);
@@ -379,7 +403,7 @@ impl<'a, W: Work> Distribution<'a, W> {
             } else if !(is_queued && admission.has_round_queue()) {
                 return Ok(());
             } else if now >= self.deadline + options.fallback_delay {
-                return Err(admission.create_peer_refusal());
+                return Err(admission.create_refusal("owners are busy for too long".into()));
             }
             sleep_until(check_at).await;
         }

@@ -1,5 +1,6 @@
 //! Scripted owners, in simulated time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -50,7 +51,8 @@ impl Owners {
     }
 
     async fn run_search(&self, engine: &Arc<Engine>) -> Result<()> {
-        let _permit = engine.admission.admit_query()?;
+        let permit = engine.admission.admit_query()?;
+        permit.wait_for_turn().await?;
         let context = Context::new(engine, Priority::Foreground);
         for _ in 0..ROUND_COUNT {
             self.run_round(&context, Duration::ZERO).await?;
@@ -122,7 +124,7 @@ async fn overload_keeps_the_link_busy_and_its_queue_short() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn lasting_overload_keeps_the_queue_as_short_as_the_window() {
+async fn lasting_overload_keeps_the_queue_shorter_than_the_window() {
     let (query_engine, owners) = (start_engine(), Owners::new(Duration::from_millis(1)));
     let engine = &query_engine.engine;
     let searches = owners.run_searches(engine, 12_000, Duration::from_micros(500));
@@ -137,7 +139,7 @@ async fn lasting_overload_keeps_the_queue_as_short_as_the_window() {
     };
     // About 40 rounds fill the link for the target latency.
     let max_count = future::join(searches, count_searches).await.1;
-    assert!((60..100).contains(&max_count), "{max_count} searches in flight");
+    assert!((40..70).contains(&max_count), "{max_count} searches in flight");
 }
 
 #[tokio::test(start_paused = true)]
@@ -209,7 +211,7 @@ async fn background_round_waits_only_for_an_owner_that_answers_other_calls() {
     let answer_other_calls = async {
         for _ in 0..50 {
             for address in &owners.addresses {
-                engine.peer_loads.start_call(address).record_answer(Priority::Foreground);
+                engine.peer_loads.start_call(address, false).record_answer(Priority::Foreground);
             }
             sleep(Duration::from_millis(100)).await;
         }
@@ -219,4 +221,120 @@ async fn background_round_waits_only_for_an_owner_that_answers_other_calls() {
 
     owners.run_round(&Context::new(engine, Priority::Background), work_time).await.unwrap();
     assert_eq!(owners.get_store_read_count(), 1);
+}
+
+/// Nodes that each scan one item at a time.
+struct Scanners {
+    /// With the time that the node takes for an item, and the end of its queue.
+    nodes: Mutex<BTreeMap<Address, (Duration, Instant)>>,
+    scan_counts: Mutex<BTreeMap<Address, usize>>,
+}
+
+impl Scanners {
+    fn new(scan_times: &[(&str, Duration)]) -> Self {
+        let create_node = |&(name, time): &(&str, _)| (name.into(), (time, Instant::now()));
+        let nodes = Mutex::new(scan_times.iter().map(create_node).collect());
+        Self { nodes, scan_counts: Mutex::default() }
+    }
+
+    fn set_scan_time(&self, name: &str, scan_time: Duration) {
+        self.nodes.lock().insert(name.into(), (scan_time, Instant::now()));
+    }
+
+    fn take_scan_count(&self, name: &str) -> usize {
+        self.scan_counts.lock().remove(name).unwrap_or_default()
+    }
+
+    /// Starts a round every `interval`, with an item for each list of owners. Returns the latencies.
+    async fn run_rounds(
+        &self,
+        engine: &Arc<Engine>,
+        owners: &[&[&str]],
+        count: u32,
+        interval: Duration,
+    ) -> Vec<Duration> {
+        let owners: Vec<Vec<Address>> =
+            owners.iter().map(|names| names.iter().map(|&name| name.into()).collect()).collect();
+        let run_round = async |index| {
+            sleep(interval * index).await;
+            let (context, started_at) =
+                (Context::new(engine, Priority::Foreground), Instant::now());
+            let items = owners.iter().map(|owners| ((), &owners[..])).collect();
+            distribute_work(&context, self, items).await.unwrap();
+            started_at.elapsed()
+        };
+        future::join_all((0..count).map(run_round)).await
+    }
+}
+
+impl Work for Scanners {
+    type Item = ();
+    type Output = ();
+
+    async fn run_locally(&self, items: Vec<()>) -> Result<()> {
+        self.run_on_peer(&"coordinator".into(), items).await
+    }
+
+    async fn run_on_peer(&self, peer: &Address, items: Vec<()>) -> Result<()> {
+        *self.scan_counts.lock().entry(peer.clone()).or_default() += items.len();
+        let ended_at = {
+            let mut nodes = self.nodes.lock();
+            let (scan_time, idle_at) = nodes.get_mut(peer).unwrap();
+            *idle_at = Instant::now().max(*idle_at) + *scan_time * items.len() as u32;
+            *idle_at
+        };
+        sleep_until(ended_at + PROPAGATION_TIME).await;
+        Ok(())
+    }
+}
+
+const FAST_SCAN_TIME: Duration = Duration::from_micros(100);
+const ROUND_INTERVAL: Duration = Duration::from_millis(1);
+
+#[tokio::test(start_paused = true)]
+async fn owner_of_most_items_gets_no_longer_queue_than_the_others() {
+    let scan_time = Duration::from_micros(400);
+    let scanners = Scanners::new(&["large", "a", "b", "c"].map(|name| (name, scan_time)));
+    let query_engine = start_engine();
+    // One item needs the large owner in any case, so the others cost it no further call.
+    let owners: [&[&str]; 4] = [&["large"], &["large", "a"], &["large", "b"], &["large", "c"]];
+    let latencies = scanners.run_rounds(&query_engine.engine, &owners, 4000, ROUND_INTERVAL).await;
+    let max_latency = latencies[3000..].iter().max().unwrap();
+    assert!(*max_latency <= PROPAGATION_TIME + Duration::from_millis(2), "{max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_gets_its_share_again_soon_after_a_short_stall() {
+    let scanners = Scanners::new(&[("first", FAST_SCAN_TIME), ("second", FAST_SCAN_TIME)]);
+    let query_engine = start_engine();
+    let run_rounds = |count| {
+        scanners.run_rounds(&query_engine.engine, &[&["first", "second"]], count, ROUND_INTERVAL)
+    };
+    run_rounds(200).await;
+    scanners.nodes.lock().get_mut("first").unwrap().1 = Instant::now() + Duration::from_millis(15);
+    run_rounds(100).await;
+    scanners.take_scan_count("first");
+    run_rounds(100).await;
+    let scan_count = scanners.take_scan_count("first");
+    assert!(scan_count > 10, "{scan_count} scans");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_scans_the_items_of_a_coordinator_only_while_its_disk_is_slow() {
+    let scanners = Scanners::new(&[("replica", FAST_SCAN_TIME), ("coordinator", FAST_SCAN_TIME)]);
+    let query_engine = start_engine();
+    let (engine, owners) = (&query_engine.engine, [&["replica", "coordinator"][..]]);
+    scanners.run_rounds(engine, &owners, 100, ROUND_INTERVAL).await;
+    assert_eq!(scanners.take_scan_count("replica"), 0);
+
+    scanners.set_scan_time("coordinator", Duration::from_millis(200));
+    let latencies = scanners.run_rounds(engine, &owners, 1000, ROUND_INTERVAL).await;
+    let max_latency = latencies.iter().max().unwrap();
+    assert!(*max_latency < Duration::from_millis(25), "{max_latency:?}");
+
+    engine.cluster.set_degraded(true).await;
+    sleep(engine.options.peer_penalty).await;
+    scanners.take_scan_count("coordinator");
+    scanners.run_rounds(engine, &owners, 100, ROUND_INTERVAL).await;
+    assert_eq!(scanners.take_scan_count("coordinator"), 0);
 }

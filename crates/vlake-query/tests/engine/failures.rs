@@ -206,6 +206,14 @@ async fn replica_serves_a_shard_until_the_successor_of_a_dead_owner_has_loaded_i
     let nodes = cluster.start_query_nodes(5, memory_bytes).await;
     let expected = cluster.search_all(&cluster.writer).await;
     sleep(Duration::from_secs(10)).await;
+    let measure_searches = async || {
+        cluster.network.set_link_hook(|_, _| Some(Duration::from_millis(1)));
+        let started_at = Instant::now();
+        search_remotely(&cluster, &expected).await;
+        cluster.network.set_link_hook(|_, _| Some(Duration::ZERO));
+        started_at.elapsed()
+    };
+    let usual_time = measure_searches().await;
     let request_count = Arc::new(AtomicUsize::new(0));
     for node in &nodes {
         let request_count = request_count.clone();
@@ -220,6 +228,10 @@ async fn replica_serves_a_shard_until_the_successor_of_a_dead_owner_has_loaded_i
     sleep(Duration::from_secs(15)).await;
     assert_eq!(cluster.writer.node.get_cluster_status().nodes.len(), 6);
     assert_eq!(search_remotely(&cluster, &expected).await, (Duration::ZERO, 0));
+
+    // A successor that has just declined a shard is not asked for it again.
+    let (time, max_time) = (measure_searches().await, usual_time * 11 / 10);
+    assert!(time < max_time, "{time:?} against {usual_time:?}");
 
     // Every call is now late, and no hedge may make a successor read the store.
     let load_request_count = request_count.load(Ordering::Relaxed);

@@ -197,20 +197,42 @@ async fn searches_that_would_queue_in_the_network_are_refused() {
     assert!(overload_link(micros(500), micros(500), 3).await > 200);
 }
 
-/// Starts a search every `interval`, after `warm_up_count` passes over the queries. Returns the
-/// number of answers.
-async fn overload_link(
+#[tokio::test(start_paused = true)]
+async fn late_search_is_refused_only_while_the_links_are_overloaded() {
+    const READ_TIME: Duration = Duration::from_secs(6);
+    let (cluster, coordinator, _nodes) = start_with_shared_link(Duration::from_micros(500)).await;
+    cluster.search_all(&coordinator).await;
+    coordinator.store.set_fault_hook(|request| {
+        request.path.ends_with(".parquet").then(|| Fault::PauseBefore(Box::pin(sleep(READ_TIME))))
+    });
+    let request = SearchRequest::new(cluster.queries[0].clone(), K);
+    let slow_request = SearchRequest { columns: vec!["title".into()], ..request.clone() };
+    coordinator.node.search(TABLE, slow_request.clone()).await.unwrap();
+
+    let search = async |index: u32| {
+        sleep(Duration::from_millis(1) * index).await;
+        drop(coordinator.node.search(TABLE, request.clone()).await);
+    };
+    let started_at = Instant::now();
+    let refuse_slow_search = async {
+        let error = coordinator.node.search(TABLE, slow_request).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::Overloaded);
+        assert!(started_at.elapsed() < Duration::from_secs(3), "{:?}", started_at.elapsed());
+    };
+    future::join(refuse_slow_search, future::join_all((0..4000).map(search))).await;
+}
+
+/// Returns a coordinator whose messages all share one link, and the other nodes.
+async fn start_with_shared_link(
     transmission_time: Duration,
-    interval: Duration,
-    warm_up_count: usize,
-) -> usize {
+) -> (TestCluster, TestNode, Vec<TestNode>) {
     const PROPAGATION_TIME: Duration = Duration::from_millis(3);
-    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
-    let _nodes = cluster.start_query_nodes(4, 64 << 20).await;
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    let mut nodes = cluster.start_query_nodes(4, 64 << 20).await;
+    nodes.push(indexer);
     let remove_limit =
         |options: &mut NodeOptions| options.query.max_concurrent_query_count = 10_000;
-    let coordinator = &cluster.start_node("coordinator", Role::Ingest, remove_limit).await;
-    // All messages to and from the coordinator share one link.
+    let coordinator = cluster.start_node("coordinator", Role::Ingest, remove_limit).await;
     let idle_at = Mutex::new(Instant::now());
     cluster.network.set_link_hook(move |source, destination| {
         if source != "coordinator" && destination != "coordinator" {
@@ -220,10 +242,20 @@ async fn overload_link(
         *idle_at = now.max(*idle_at) + transmission_time;
         Some(*idle_at - now + PROPAGATION_TIME)
     });
+    (cluster, coordinator, nodes)
+}
+
+/// Starts a search every `interval`, after `warm_up_count` passes over the queries. Returns the
+/// number of answers.
+async fn overload_link(
+    transmission_time: Duration,
+    interval: Duration,
+    warm_up_count: usize,
+) -> usize {
+    let (cluster, coordinator, _nodes) = &start_with_shared_link(transmission_time).await;
     for _ in 0..warm_up_count {
         cluster.search_all(coordinator).await;
     }
-    let cluster = &cluster;
     let search = async |index: usize| {
         sleep(interval * index as u32).await;
         let request = SearchRequest::new(cluster.queries[index % cluster.queries.len()].clone(), K);
