@@ -86,6 +86,7 @@ pub(crate) struct Committer {
     is_checkpoint_running: AtomicBool,
     /// The end and the duration of the last batch that took longer than `forward_timeout`.
     last_slow_batch: Mutex<Option<(Instant, Duration)>>,
+    last_entry_stored_at: Mutex<Option<Instant>>,
 }
 
 impl Committer {
@@ -98,7 +99,12 @@ impl Committer {
             streak: streak.into(),
             is_checkpoint_running: false.into(),
             last_slow_batch: Mutex::default(),
+            last_entry_stored_at: Mutex::default(),
         }
+    }
+
+    pub fn get_last_entry_age(&self) -> Option<Duration> {
+        self.last_entry_stored_at.lock().map(|stored_at| stored_at.elapsed())
     }
 
     /// How long to wait for a preferred committer that stays reachable, beyond `forward_timeout`.
@@ -295,6 +301,7 @@ impl Table {
         streak.record_put(started_at, is_won);
         if is_won {
             metrics::counter!("vlake_catalog_log_entries_total").increment(1);
+            *self.inner.committer.last_entry_stored_at.lock() = Some(Instant::now());
             head.install(id, state, Some(entry.clone()));
             self.announce_entry(entry);
             self.start_checkpoint_if_due();

@@ -8,7 +8,7 @@ use futures::future;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vlake_cluster::{Address, Cluster, Delivery, MemberState, Role, Service};
 use vlake_core::{Error, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,6 +21,8 @@ use crate::{Catalog, Table};
 const ANNOUNCE: Service<(String, Update), ()> = Service::new("catalog.announce.v1");
 const COMMIT: Service<(String, Submission<StoredCommand>), (Outcome, Update)> =
     Service::new("catalog.commit.v1");
+/// Answers with the time since the peer last stored a log entry.
+const PROGRESS: Service<String, Option<Duration>> = Service::new("catalog.progress.v1");
 /// Takes the caller's cached head, and answers after a probe that started later.
 const PROBE: Service<(String, SnapshotId), Update> = Service::new("catalog.probe.v1");
 /// Takes the entry that the caller is about to put, and answers when no probe reads the store.
@@ -100,6 +102,11 @@ pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
             let outcome = table.commit_locally(submission.replace_command(command)).await?;
             Ok((outcome, table.create_update(submission.checked_snapshot)))
         }
+    });
+    let get_catalog = catalog.create_weak_accessor();
+    cluster.register(&PROGRESS, move |name| {
+        let table = get_catalog().map(|catalog| catalog.find_open_table(&name));
+        future::ready(table.map(|table| table?.inner.committer.get_last_entry_age()))
     });
     let get_catalog = catalog.create_weak_accessor();
     cluster.register(&PAUSE_PROBES, move |(name, id)| {
@@ -225,7 +232,7 @@ impl Table {
         let call = peers.cluster.call_with_delivery(&address, &COMMIT, &request, Delivery::Control);
         let wait_for_timeout = async {
             let forward_timeout = self.get_options().forward_timeout;
-            sleep(forward_timeout).await;
+            self.wait_for_committer(&peers.cluster, &address).await;
             let extension = self.inner.committer.compute_timeout_extension(self.get_options());
             let mut views = peers.cluster.watch_view();
             let leader_change = views.wait_for(|view| {
@@ -252,6 +259,18 @@ impl Table {
                 None
             }
         }
+    }
+
+    /// Returns after `forward_timeout`, which starts again once if the committer at `address` stores an
+    /// entry meanwhile. The commit then waits for the next entry, which a direct commit would only delay.
+    async fn wait_for_committer(&self, cluster: &Cluster, address: &str) {
+        let forward_timeout = self.get_options().forward_timeout;
+        let (deadline, call_timeout) = (Instant::now() + forward_timeout, forward_timeout / 10);
+        sleep(forward_timeout - call_timeout).await;
+        let (name, called_at) = (self.get_name().to_owned(), Instant::now());
+        let age = cluster.call(address, &PROGRESS, &name, call_timeout).await.ok().flatten();
+        let remaining_time = forward_timeout.saturating_sub(age.unwrap_or(forward_timeout));
+        sleep_until(deadline.max(called_at + remaining_time)).await;
     }
 
     /// Forwards `submission` once another peer has replaced the committer that did not answer. That one

@@ -1,5 +1,6 @@
 //! Sends requests to one node, with authentication and retries.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use vlake_api::{ErrorBody, ErrorCode, ErrorResponse, IDEMPOTENCY_KEY_HEADER};
 
-use crate::{ClientError, Result};
+use crate::{ClientError, Result, UploadWindow};
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
@@ -21,7 +22,8 @@ pub struct ClientOptions {
     /// Bounds one attempt. Unbounded by default.
     pub request_timeout: Option<Duration>,
     /// How long after its first attempt a request that failed with a retryable error is sent
-    /// again. Zero by default: one attempt.
+    /// again. Zero by default: one attempt. With retries, concurrent appends and upserts share an
+    /// [`UploadWindow`], and the wait for it does not count.
     pub retry_timeout: Duration,
     /// PEM certificates to trust in place of the system's.
     pub ca_certificates: Option<Vec<u8>>,
@@ -33,6 +35,7 @@ pub(crate) struct Connection {
     pub url: Url,
     token: Option<String>,
     retry_timeout: Duration,
+    upload_window: Arc<UploadWindow>,
 }
 
 impl Connection {
@@ -52,7 +55,13 @@ impl Connection {
             builder = builder.tls_certs_only([]);
         }
         let ClientOptions { token, retry_timeout, .. } = options;
-        Ok(Self { http: builder.build()?, url, token, retry_timeout })
+        Ok(Self {
+            http: builder.build()?,
+            url,
+            token,
+            retry_timeout,
+            upload_window: Arc::default(),
+        })
     }
 
     /// Each of `segments` is percent-encoded.
@@ -70,29 +79,56 @@ impl Connection {
         Ok(serde_json::from_slice(&self.fetch(request).await?)?)
     }
 
-    /// A write that may be retried gets a random idempotency key if the caller gave none.
-    #[allow(clippy::disallowed_methods)]
     pub async fn write<T: DeserializeOwned>(
         &self,
-        mut request: RequestBuilder,
+        request: RequestBuilder,
         idempotency_key: Option<&str>,
     ) -> Result<T> {
-        if let Some(key) = idempotency_key {
-            request = request.header(IDEMPOTENCY_KEY_HEADER, key);
-        } else if !self.retry_timeout.is_zero() {
-            let key = format!("{:032x}", rand::random::<u128>());
-            request = request.header(IDEMPOTENCY_KEY_HEADER, key);
+        self.fetch_json(self.attach_key(request, idempotency_key)).await
+    }
+
+    /// As [`Self::write`], for a body of rows.
+    pub async fn upload<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+        idempotency_key: Option<&str>,
+    ) -> Result<T> {
+        let request = self.attach_key(request, idempotency_key);
+        Ok(serde_json::from_slice(&self.fetch_in_window(request, &self.upload_window).await?)?)
+    }
+
+    /// A write that may be retried gets a random idempotency key if the caller gave none.
+    #[allow(clippy::disallowed_methods)]
+    fn attach_key(&self, request: RequestBuilder, idempotency_key: Option<&str>) -> RequestBuilder {
+        match idempotency_key {
+            Some(key) => request.header(IDEMPOTENCY_KEY_HEADER, key),
+            None if self.retry_timeout.is_zero() => request,
+            None => {
+                request.header(IDEMPOTENCY_KEY_HEADER, format!("{:032x}", rand::random::<u128>()))
+            }
         }
-        self.fetch_json(request).await
     }
 
     pub async fn fetch(&self, request: RequestBuilder) -> Result<Bytes> {
-        let deadline = Instant::now() + self.retry_timeout;
+        self.fetch_in_window(request, &UploadWindow::default()).await
+    }
+
+    async fn fetch_in_window(
+        &self,
+        request: RequestBuilder,
+        window: &UploadWindow,
+    ) -> Result<Bytes> {
+        let mut deadline = Instant::now() + self.retry_timeout;
         let mut backoff = INITIAL_BACKOFF;
         while Instant::now() < deadline
             && let Some(attempt) = request.try_clone()
         {
-            let delay = match fetch_once(attempt).await {
+            let queued_at = Instant::now();
+            let attempt = async {
+                deadline += queued_at.elapsed();
+                fetch_once(attempt).await
+            };
+            let delay = match window.run_attempt(attempt).await {
                 Err(ClientError::Api { retry_after: Some(delay), .. }) => delay.max(backoff),
                 Err(error) if error.is_retryable() => backoff,
                 result => return result,

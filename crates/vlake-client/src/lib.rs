@@ -15,6 +15,7 @@
 
 mod connection;
 mod error;
+mod window;
 
 use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
@@ -25,6 +26,7 @@ pub use vlake_api::*;
 pub use crate::connection::ClientOptions;
 use crate::connection::{Connection, fetch_once};
 pub use crate::error::ClientError;
+pub use crate::window::UploadWindow;
 
 pub type Result<T, E = ClientError> = std::result::Result<T, E>;
 
@@ -74,7 +76,7 @@ impl Client {
         idempotency_key: Option<&str>,
     ) -> Result<WriteResponse> {
         let request = attach_rows(self.create_post(table, "append"), format, body);
-        self.connection.write(request, idempotency_key).await
+        self.connection.upload(request, idempotency_key).await
     }
 
     pub async fn upsert(
@@ -85,7 +87,7 @@ impl Client {
         idempotency_key: Option<&str>,
     ) -> Result<WriteResponse> {
         let request = attach_rows(self.create_post(table, "upsert"), format, body);
-        self.connection.write(request, idempotency_key).await
+        self.connection.upload(request, idempotency_key).await
     }
 
     /// Registers Parquet files that are already in the store.

@@ -14,7 +14,6 @@ use vlake_core::{FileId, Neighbor, Result};
 use vlake_table::{DistanceFunction, Reader};
 
 use crate::context::Context;
-use crate::engine::Engine;
 use crate::memory_cache::Item;
 use crate::table::View;
 use crate::weak_map::ObjectKey;
@@ -24,10 +23,6 @@ const CONCURRENT_FILE_COUNT: usize = 64;
 
 /// Leaves a search a second for its reads within the promised 3 s. See journal/store-pacing.md.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
-
-pub(crate) async fn run_pacer(engine: Arc<Engine>) {
-    engine.point_read_pacer.run_sampling(&**engine.loader.get_store()).await;
-}
 
 /// Waits until the read of one file may start. It holds its buffers while it waits for a congested
 /// store, so a long queue fills them, and admission then refuses new searches.

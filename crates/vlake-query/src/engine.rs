@@ -32,8 +32,8 @@ use crate::table::TableState;
 use crate::uncovered::FileSlot;
 use crate::weak_map::{ObjectKey, WeakMap};
 use crate::{
-    QueryOptions, admission, calibration, coordinator, data_files, hints, memory_usage,
-    recall_monitor, remote_round, residency, shared_scan, table, uncovered,
+    QueryOptions, admission, calibration, coordinator, hints, memory_usage, recall_monitor,
+    remote_round, residency, table, uncovered,
 };
 
 /// Cheap to clone. Its background tasks end when the last clone is dropped.
@@ -85,14 +85,12 @@ impl QueryEngine {
         engine.spawn_background(admission::run_delay_probes(engine.clone()));
         engine.spawn_background(recall_monitor::run_monitor(engine.clone()));
         engine.spawn_background(residency::run_planner(engine.clone()));
-        engine.spawn_background(shared_scan::run_pacers(engine.clone()));
-        engine.spawn_background(data_files::run_pacer(engine.clone()));
+        engine.spawn_background(engine.clone().run_pacers());
         if engine.is_query_node {
             remote_round::register_service(&engine);
             uncovered::register_service(&engine);
             hints::register_services(&engine);
             calibration::register_service(&engine);
-            engine.spawn_background(engine.clone().run_pacer());
             engine.spawn_background(engine.clone().run_table_discovery());
         }
         Self { _shutdown_guard: Arc::new(engine.shutdown.clone().drop_guard()), engine }
@@ -276,8 +274,10 @@ impl Engine {
         }
     }
 
-    async fn run_pacer(self: Arc<Self>) {
-        self.pacer.run_sampling(&**self.loader.get_store()).await;
+    async fn run_pacers(self: Arc<Self>) {
+        let [uncovered, exact] = self.shared_scans.get_pacers();
+        let pacers = [&self.pacer, &self.point_read_pacer, uncovered, exact];
+        vlake_storage::run_pacers(&**self.loader.get_store(), &pacers).await;
     }
 
     async fn run_table_discovery(self: Arc<Self>) {

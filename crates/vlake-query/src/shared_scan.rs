@@ -55,18 +55,16 @@ impl SharedScans {
         }
     }
 
+    pub fn get_pacers(&self) -> [&Pacer; 2] {
+        [&self.foreground.pacer, &self.background.pacer]
+    }
+
     fn get_scans(&self, priority: Priority) -> &Scans {
         match priority {
             Priority::Foreground => &self.foreground,
             Priority::Background => &self.background,
         }
     }
-}
-
-pub(crate) async fn run_pacers(engine: Arc<Engine>) {
-    let SharedScans { foreground, background } = &engine.shared_scans;
-    let store = &**engine.loader.get_store();
-    future::join(foreground.pacer.run_sampling(store), background.pacer.run_sampling(store)).await;
 }
 
 #[derive(Default)]

@@ -22,7 +22,7 @@ pub use instrumented::InstrumentedStore;
 pub use memory::MemoryStore;
 pub use open::{check_put_if_absent, open_store};
 pub use paced::PacedStore;
-pub use pacer::{Pacer, PacerPermit, Pacing};
+pub use pacer::{Pacer, PacerPermit, Pacing, run_pacers};
 pub use request::{Request, RequestKind, RequestTotals};
 pub use s3::S3Options;
 pub use store::{ObjectMetadata, PutOutcome, Store, Upload, validate_path};

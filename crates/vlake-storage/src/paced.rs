@@ -9,7 +9,7 @@ use futures::future::RemoteHandle;
 use futures::stream::BoxStream;
 use vlake_core::{Environment, Result};
 
-use crate::{ObjectMetadata, Pacer, Pacing, PutOutcome, Store, Upload};
+use crate::{ObjectMetadata, Pacer, Pacing, PutOutcome, Store, Upload, run_pacers};
 
 /// A transfer counts as one request for each of these, so that the limit also bounds the bytes.
 const REQUEST_SIZE_BYTES: u64 = 1 << 20;
@@ -48,7 +48,7 @@ impl PacedStore {
         let pacer = Arc::new(Pacer::new(pacing));
         let (task_pacer, store) = (pacer.clone(), inner.clone());
         let _sampling =
-            environment.spawn_scoped(async move { task_pacer.run_sampling(&*store).await });
+            environment.spawn_scoped(async move { run_pacers(&*store, &[&task_pacer]).await });
         Self { inner, transfers: Transfers { environment, pacer }, _sampling }
     }
 }

@@ -37,6 +37,12 @@ pub async fn load_part(arguments: &Arguments) -> Result<()> {
     let (rows, start) =
         (get_first_row(arguments.part)..get_first_row(arguments.part + 1), Instant::now());
     table.load_rows(rows.clone(), arguments.file_rows.get()).await?;
-    println!("{}", json!({"row_count": rows.len(), "load_seconds": start.elapsed().as_secs_f64()}));
+    let output = json!({
+        "row_count": rows.len(),
+        "load_seconds": start.elapsed().as_secs_f64(),
+        "refusal_count": table.get_refusal_count(),
+        "max_attempt_seconds": table.get_max_attempt_duration().as_secs_f64(),
+    });
+    println!("{output}");
     Ok(())
 }

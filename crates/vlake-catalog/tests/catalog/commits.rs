@@ -177,6 +177,10 @@ async fn concurrent_commits_through_three_nodes_share_log_entries() {
 
 /// As on a saturated MinIO, each put takes 1.2 s, and holds the lock of its path meanwhile.
 fn serialize_puts(nodes: &[Node]) {
+    serialize_puts_for(nodes, Duration::from_millis(1200));
+}
+
+fn serialize_puts_for(nodes: &[Node], put_duration: Duration) {
     let locks = Arc::new(Mutex::new(BTreeMap::<String, Arc<tokio::sync::Mutex<()>>>::new()));
     for store in nodes.iter().flat_map(|node| [&node.store, &node.heartbeat_store]) {
         let locks = locks.clone();
@@ -185,7 +189,7 @@ fn serialize_puts(nodes: &[Node]) {
                 .then(|| locks.lock().entry(request.path.to_string()).or_default().clone())?;
             Some(Fault::PauseBefore(Box::pin(async move {
                 let _guard = lock.lock().await;
-                sleep(Duration::from_millis(1200)).await;
+                sleep(put_duration).await;
             })))
         });
     }
@@ -213,6 +217,21 @@ async fn forty_senders_keep_forwarding_when_a_put_outlasts_the_forward_timeout()
     let put_count: u64 = nodes.iter().map(count_puts).sum();
     assert!(put_count < 300, "{put_count} puts for 1,200 commits");
     assert!(started_at.elapsed() < Duration::from_secs(100), "{:?}", started_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn senders_do_not_race_with_a_busy_committer_that_stores_entries() {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let nodes = join_all((0..4).map(|_| fixture.start_member(&[Role::Ingest]))).await;
+    sleep(Duration::from_secs(6)).await;
+    serialize_puts_for(&nodes, Duration::from_millis(450));
+    let delete_row = async |id: u32| {
+        sleep(Duration::from_millis(50) * id).await;
+        nodes[id as usize % nodes.len()].delete(&[id.into()]).await;
+    };
+    join_all((0..200).map(delete_row)).await;
+    let has_put = |node: &&Node| node.store.get_totals(RequestKind::PutIfAbsent).request_count > 0;
+    assert_eq!(nodes.iter().filter(has_put).count(), 1);
 }
 
 #[tokio::test(start_paused = true)]

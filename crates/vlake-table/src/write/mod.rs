@@ -1,9 +1,10 @@
-//! The write path: validate, stage, commit.
+//! The write path: admit, validate, stage, commit.
 //!
 //! A write stages its objects under names that carry the snapshot it has seen. If garbage
 //! collection has fenced that snapshot by the time of the commit, the objects may be gone, so the
 //! write stages them again under new names.
 
+mod admission;
 mod arrow;
 mod input;
 mod json;
@@ -16,6 +17,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future;
+use tokio::time::Instant;
 use vlake_catalog::{
     Catalog, DataFile, IdempotencyKey, ObjectKind, ObjectRef, Operation, Receipt, Snapshot, Table,
 };
@@ -26,6 +29,7 @@ use vlake_storage::Store;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::TableOptions;
+use admission::Admission;
 pub use input::validate_rows;
 use prepare::{PreparedRows, PreparedWrite};
 
@@ -59,6 +63,7 @@ pub struct Writer {
     environment: Environment,
     store: Arc<dyn Store>,
     catalog: Catalog,
+    admission: Admission,
     memory_budget: MemoryBudget,
     observer: Option<Arc<dyn WriteObserver>>,
     options: TableOptions,
@@ -74,7 +79,8 @@ impl Writer {
         observer: Option<Arc<dyn WriteObserver>>,
         options: TableOptions,
     ) -> Self {
-        Self { environment, store, catalog, memory_budget, observer, options }
+        let admission = Admission::new(&environment, store.clone());
+        Self { environment, store, catalog, admission, memory_budget, observer, options }
     }
 
     /// Validates, stages and commits `write`, and starts again if it is fenced. After
@@ -85,6 +91,7 @@ impl Writer {
         write: Write,
         idempotency_key: Option<String>,
     ) -> Result<WriteOutcome> {
+        let received_at = Instant::now();
         let (write, key) = match idempotency_key {
             None => (write, None),
             Some(key) => {
@@ -95,34 +102,53 @@ impl Writer {
                 self.environment.get_compute().run(Priority::Foreground, add_hash).await
             }
         };
-        let head = table.get_fresh_head().await?;
-        if let Some(key) = &key
-            && let Some(receipt) = table.find_receipt(&head, key).await?
-        {
+        let read_head = async {
+            let head = table.get_fresh_head().await?;
+            let receipt = match &key {
+                Some(key) => table.find_receipt(&head, key).await?,
+                None => None,
+            };
+            Ok((head, receipt))
+        };
+        let admit = async {
+            let (Write::Append { content, .. } | Write::Upsert { content, .. }) = &write else {
+                return Ok(None);
+            };
+            self.admission.admit_write(received_at, content.len()).await.map(Some)
+        };
+        let ((head, receipt), admitted) = future::try_join(read_head, admit).await?;
+        if let Some(receipt) = receipt {
             return Ok(receipt.into());
         }
-        let prepared = self.prepare_write(head.get_settings(), write).await?;
-        Ok(self.commit_write(table, head, &prepared, key.as_ref()).await?.into())
+        let (head, key) = (&head, key.as_ref());
+        let staging = Box::pin(async {
+            let prepared = self.prepare_write(head.get_settings(), write).await?;
+            Ok((self.stage_operation(table, head, &prepared).await?, prepared))
+        });
+        let commit = |(operation, prepared)| {
+            Box::pin(self.commit_write(table, head.clone(), operation, prepared, key))
+        };
+        let receipt = match admitted {
+            Some(admitted) => admitted.run_steps(staging, commit).await?,
+            None => commit(staging.await?).await?,
+        };
+        Ok(receipt.into())
     }
 
+    /// `operation` is `prepared`, as staged for `head`.
     async fn commit_write(
         &self,
         table: &Table,
         mut head: Snapshot,
-        prepared: &PreparedWrite,
+        operation: Operation,
+        prepared: PreparedWrite,
         key: Option<&IdempotencyKey>,
     ) -> Result<Receipt> {
-        let uuid = head.get_uuid();
+        let (uuid, mut staged_operation) = (head.get_uuid(), Some(operation));
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let operation = match prepared {
-                PreparedWrite::Operation(operation) => operation.clone(),
-                PreparedWrite::Rows(rows) => {
-                    let files = vec![self.stage_rows(table, &head, rows).await?];
-                    match rows.replaced_ids.clone() {
-                        None => Operation::Append { files },
-                        Some(ids) => Operation::Upsert { ids, files },
-                    }
-                }
+            let operation = match staged_operation.take() {
+                Some(operation) => operation,
+                None => self.stage_operation(table, &head, &prepared).await?,
             };
             match table.commit_with_key(&head, operation, key).await {
                 Err(error) if error.kind() == ErrorKind::Fenced => {
@@ -140,6 +166,23 @@ impl Writer {
         Err(Error::unavailable(format!(
             "the write took longer than the staging grace period {MAX_ATTEMPT_COUNT} times"
         )))
+    }
+
+    async fn stage_operation(
+        &self,
+        table: &Table,
+        head: &Snapshot,
+        prepared: &PreparedWrite,
+    ) -> Result<Operation> {
+        let rows = match prepared {
+            PreparedWrite::Operation(operation) => return Ok(operation.clone()),
+            PreparedWrite::Rows(rows) => rows,
+        };
+        let files = vec![self.stage_rows(table, head, rows).await?];
+        Ok(match rows.replaced_ids.clone() {
+            None => Operation::Append { files },
+            Some(ids) => Operation::Upsert { ids, files },
+        })
     }
 
     async fn stage_rows(

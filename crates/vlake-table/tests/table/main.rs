@@ -1,5 +1,6 @@
 //! Tests of the crate's public API on an in-memory store.
 
+mod admission;
 mod bad_input;
 mod corruption;
 mod fixture;

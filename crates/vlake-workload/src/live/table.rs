@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -14,8 +14,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_client::{
-    Client, ClientOptions, CreateTableRequest, ErrorCode, FileList, ListFilesRequest,
-    MAX_PAGE_SIZE, RowFormat, TableStatus,
+    Client, ClientError, ClientOptions, CreateTableRequest, ErrorCode, FileList, ListFilesRequest,
+    MAX_PAGE_SIZE, RowFormat, TableStatus, UploadWindow,
 };
 use vlake_core::SnapshotId;
 
@@ -49,6 +49,9 @@ pub struct LiveTable {
     pub(super) history: History,
     pub(super) clients: Vec<Client>,
     call_count: AtomicUsize,
+    append_window: UploadWindow,
+    refusal_count: AtomicU64,
+    max_attempt_micros: AtomicU64,
 }
 
 impl LiveTable {
@@ -58,7 +61,17 @@ impl LiveTable {
         let options = ClientOptions { token: target.token.clone(), ..ClientOptions::default() };
         let connect = |address| Client::with_options(&format!("http://{address}"), options.clone());
         let clients = target.addresses.iter().map(connect).collect::<Result<_, _>>()?;
-        Ok(Self { target, dataset, history, clients, call_count: AtomicUsize::new(0) })
+        let (call_count, append_window, refusal_count, max_attempt_micros) = Default::default();
+        Ok(Self {
+            target,
+            dataset,
+            history,
+            clients,
+            call_count,
+            append_window,
+            refusal_count,
+            max_attempt_micros,
+        })
     }
 
     /// Several processes may create the table, and each load its own rows.
@@ -72,6 +85,16 @@ impl LiveTable {
         };
         table.call_any_node(create_if_absent).await?;
         Ok(table)
+    }
+
+    /// The attempts of all calls that got 429.
+    pub fn get_refusal_count(&self) -> u64 {
+        self.refusal_count.load(Ordering::Relaxed)
+    }
+
+    /// The longest attempt of any call, whatever its outcome.
+    pub fn get_max_attempt_duration(&self) -> Duration {
+        Duration::from_micros(self.max_attempt_micros.load(Ordering::Relaxed))
     }
 
     pub fn get_history(&self) -> &History {
@@ -170,7 +193,8 @@ impl LiveTable {
     pub(super) async fn append_rows(&self, first_id: usize, body: Bytes) -> Result<SnapshotId> {
         let (name, key) = (self.get_name(), format!("append-{first_id}"));
         let upload_time = Duration::from_secs(body.len() as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
-        let response = self.call_with_timeout(INITIAL_TIMEOUT + upload_time, |client| {
+        let attempt_timeout = INITIAL_TIMEOUT + upload_time;
+        let response = self.call_in_window(attempt_timeout, &self.append_window, |client| {
             client.append(name, RowFormat::ArrowStream, body.clone(), Some(&key))
         });
         Ok(response.await?.snapshot)
@@ -189,22 +213,45 @@ impl LiveTable {
 
     pub(super) async fn call_with_timeout<'a, T, F>(
         &'a self,
-        mut attempt_timeout: Duration,
+        attempt_timeout: Duration,
         call: impl Fn(&'a Client) -> F,
     ) -> Result<T>
     where
         F: Future<Output = vlake_client::Result<T>>,
     {
-        let deadline = Instant::now() + RETRY_TIMEOUT;
+        self.call_in_window(attempt_timeout, &UploadWindow::default(), call).await
+    }
+
+    /// The wait for `window` counts toward no timeout.
+    async fn call_in_window<'a, T, F>(
+        &'a self,
+        mut attempt_timeout: Duration,
+        window: &UploadWindow,
+        call: impl Fn(&'a Client) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = vlake_client::Result<T>>,
+    {
+        let mut deadline = Instant::now() + RETRY_TIMEOUT;
         let mut index = self.call_count.fetch_add(1, Ordering::Relaxed);
         loop {
-            let client = &self.clients[index % self.clients.len()];
-            match timeout(attempt_timeout, call(client)).await {
-                Ok(Err(error)) if error.is_retryable() && Instant::now() < deadline => {}
-                Ok(result) => {
+            let (client, queued_at) = (&self.clients[index % self.clients.len()], Instant::now());
+            let attempt = async {
+                let started_at = Instant::now();
+                deadline += started_at - queued_at;
+                let response = timeout(attempt_timeout, call(client)).await.ok().transpose();
+                let micros = started_at.elapsed().as_micros() as u64;
+                self.max_attempt_micros.fetch_max(micros, Ordering::Relaxed);
+                let is_refused = matches!(response, Err(ClientError::Api { status: 429, .. }));
+                self.refusal_count.fetch_add(is_refused.into(), Ordering::Relaxed);
+                response
+            };
+            match window.run_attempt(attempt).await.transpose() {
+                Some(Err(error)) if error.is_retryable() && Instant::now() < deadline => {}
+                Some(result) => {
                     return result.with_context(|| format!("call to {}", client.get_url()));
                 }
-                Err(_) => {
+                None => {
                     ensure!(Instant::now() < deadline, "call to {} timed out", client.get_url());
                     attempt_timeout *= 2;
                 }

@@ -14,8 +14,8 @@ use vlake_core::{Error, ErrorKind, MemoryBudget, Reservation, Result};
 /// Bodies up to this size, which every search fits, never wait behind an upload. The connection
 /// limit bounds their memory.
 pub const SMALL_BODY_SIZE_BYTES: usize = 128 << 10;
-/// How long a request waits for memory before it is refused.
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a request waits for memory before it is refused. It counts toward the promised 3 s.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a client may send nothing in the middle of a body.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);

@@ -1,11 +1,13 @@
 //! Limits bulk transfers to the bandwidth that the store and the network have to spare.
 //!
 //! Freshness probes and commits wait in the same queues as those transfers. So while any are in
-//! flight, the pacer times a request like a probe. A late one halves the limit on concurrent
+//! flight, [`run_pacers`] times a request like a probe. A late one halves the limit on concurrent
 //! transfers, and a prompt one raises it. Nodes that transfer at the same time share the bandwidth.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::{FutureExt, future};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -16,8 +18,11 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A prompt request adds one part in this many to the limit, and at least one.
 const INCREASE_DIVISOR: usize = 8;
 const INITIAL_IDLE_LATENCY: Duration = Duration::from_millis(40);
-/// Added to the idle latency with each sample, in case the store has become slower for good.
+/// Added to the idle latency with each sample that is late although all limits are at their minimum,
+/// in case the store has become slower for good.
 const IDLE_LATENCY_DRIFT: Duration = Duration::from_micros(200);
+/// After this long without a transfer, a limit no longer describes the store and starts afresh.
+const LIMIT_LIFETIME: Duration = Duration::from_secs(10);
 /// No such object exists.
 const SAMPLE_PATH: &str = "_cluster/latency-sample";
 
@@ -88,8 +93,15 @@ struct State {
     /// Includes the transfers that wait.
     permit_count: usize,
     admitted_weight: usize,
+    /// The highest `admitted_weight` since the last sample.
+    peak_weight: usize,
     /// Zero stops optional transfers. Others always get one.
     limit: usize,
+    last_release: Instant,
+    /// The operations in flight that have exceeded their expected duration.
+    overdue_count: usize,
+    /// Whether an operation has become overdue since the last sample.
+    has_new_overdue: bool,
 }
 
 /// Counts as a transfer until it is dropped.
@@ -104,7 +116,16 @@ impl Drop for PacerPermit<'_> {
         let mut state = self.pacer.state.lock();
         state.permit_count -= 1;
         state.admitted_weight -= self.weight;
+        state.last_release = Instant::now();
         self.pacer.has_changed.notify_one();
+    }
+}
+
+struct Overdue<'a>(&'a Pacer);
+
+impl Drop for Overdue<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().overdue_count -= 1;
     }
 }
 
@@ -115,7 +136,11 @@ impl Pacer {
             state: Mutex::new(State {
                 permit_count: 0,
                 admitted_weight: 0,
+                peak_weight: 0,
                 limit: pacing.initial_limit,
+                last_release: Instant::now(),
+                overdue_count: 0,
+                has_new_overdue: false,
             }),
             queue: Default::default(),
             has_changed: Notify::new(),
@@ -133,7 +158,13 @@ impl Pacer {
         is_optional: bool,
         weight: usize,
     ) -> PacerPermit<'_> {
-        self.state.lock().permit_count += 1;
+        {
+            let mut state = self.state.lock();
+            if state.permit_count == 0 && state.last_release.elapsed() > LIMIT_LIFETIME {
+                (state.limit, state.has_new_overdue) = (self.pacing.initial_limit, false);
+            }
+            state.permit_count += 1;
+        }
         let mut permit = PacerPermit { pacer: self, weight: 0 };
         self.first_request.notify_one();
         let _turn = self.queue.lock().await;
@@ -142,6 +173,7 @@ impl Pacer {
                 let mut state = self.state.lock();
                 if state.admitted_weight < state.limit.max(usize::from(!is_optional)) {
                     state.admitted_weight += weight;
+                    state.peak_weight = state.peak_weight.max(state.admitted_weight);
                     permit.weight = weight;
                     return permit;
                 }
@@ -150,76 +182,75 @@ impl Pacer {
         }
     }
 
-    pub async fn run_sampling(&self, store: &dyn Store) {
-        let Pacing { min_limit, max_limit, max_queue_delay, .. } = self.pacing;
-        let mut idle_latency = INITIAL_IDLE_LATENCY;
-        loop {
-            self.first_request.notified().await;
-            sleep(SAMPLE_INTERVAL).await;
-            while self.state.lock().permit_count > 0 {
-                let started_at = Instant::now();
-                let response =
-                    timeout(idle_latency + max_queue_delay, store.head(SAMPLE_PATH)).await;
-                idle_latency += IDLE_LATENCY_DRIFT;
-                if let Ok(Ok(_)) = response {
-                    idle_latency = idle_latency.min(started_at.elapsed());
-                }
-                self.adjust_limit(|limit| match response {
-                    Err(_late) => min_limit.max(limit / 2),
-                    Ok(_) => max_limit.min(limit + (limit / INCREASE_DIVISOR).max(1)),
-                });
-                sleep(SAMPLE_INTERVAL).await;
-            }
+    /// Runs `operation`. If it outlasts `expected_duration`, the limit is halved and does not grow
+    /// until it ends: a store whose disks or locks are saturated can answer the samples promptly.
+    pub async fn watch_operation<T>(
+        &self,
+        expected_duration: Duration,
+        operation: impl Future<Output = T>,
+    ) -> T {
+        let mut operation = pin!(operation);
+        if let Ok(output) = timeout(expected_duration, &mut operation).await {
+            return output;
         }
+        let _overdue = {
+            let mut state = self.state.lock();
+            state.overdue_count += 1;
+            state.has_new_overdue = true;
+            Overdue(self)
+        };
+        operation.await
     }
 
-    fn adjust_limit(&self, adjust: impl FnOnce(usize) -> usize) {
-        let limit = &mut self.state.lock().limit;
-        *limit = adjust(*limit);
-        metrics::gauge!(self.pacing.metric_name).set(*limit as f64);
+    fn is_active(&self) -> bool {
+        self.state.lock().permit_count > 0
+    }
+
+    /// Returns whether the sample was late although the limit could fall no further.
+    fn record_sample(&self, is_late: bool) -> bool {
+        let Pacing { metric_name, min_limit, initial_limit, max_limit, .. } = self.pacing;
+        let mut state = self.state.lock();
+        let limit = state.limit;
+        // Prompt samples say nothing about a limit that is far from used.
+        let is_used = limit < initial_limit || limit <= 2 * state.peak_weight;
+        if std::mem::take(&mut state.has_new_overdue) || is_late {
+            state.limit = min_limit.max(limit / 2);
+        } else if is_used && state.overdue_count == 0 {
+            state.limit = max_limit.min(limit + (limit / INCREASE_DIVISOR).max(1));
+        }
+        state.peak_weight = state.admitted_weight;
+        metrics::gauge!(metric_name).set(state.limit as f64);
         self.has_changed.notify_one();
+        is_late && limit == min_limit
+    }
+}
+
+/// Adjusts the limits of `pacers`, with one series of samples for all of them. Never returns.
+pub async fn run_pacers(store: &dyn Store, pacers: &[&Pacer]) {
+    let mut idle_latency = INITIAL_IDLE_LATENCY;
+    loop {
+        future::select_all(pacers.iter().map(|it| Box::pin(it.first_request.notified()))).await;
+        sleep(SAMPLE_INTERVAL).await;
+        while pacers.iter().any(|pacer| pacer.is_active()) {
+            let started_at = Instant::now();
+            let sample = store.head(SAMPLE_PATH).map(|it| it.ok().map(|_| started_at.elapsed()));
+            let sample = sample.shared();
+            let adjustments = pacers.iter().filter(|pacer| pacer.is_active()).map(|pacer| {
+                let response = timeout(idle_latency + pacer.pacing.max_queue_delay, sample.clone());
+                response.map(|response| pacer.record_sample(response.is_err()))
+            });
+            // While a limit can still fall, a late sample is a queue and must not become the norm.
+            if future::join_all(adjustments).await.into_iter().all(|is_stuck| is_stuck) {
+                idle_latency += IDLE_LATENCY_DRIFT;
+            }
+            if let Some(&Some(latency)) = sample.peek() {
+                idle_latency = idle_latency.min(latency);
+            }
+            drop(sample);
+            sleep(SAMPLE_INTERVAL).await;
+        }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use futures::FutureExt;
-    use vlake_core::Environment;
-
-    use super::*;
-    use crate::{Fault, InstrumentedStore, MemoryStore};
-
-    /// Returns the permits that are free now.
-    fn acquire_all(pacer: &Pacer, is_optional: bool) -> Vec<PacerPermit<'_>> {
-        std::iter::from_fn(|| pacer.acquire_permit(is_optional).now_or_never()).collect()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn only_a_slow_store_stops_optional_reads() {
-        let store = InstrumentedStore::new(Arc::new(MemoryStore::new()), Environment::for_test(0));
-        let pacer = Pacer::new(Pacing::SHARD_LOADS);
-        let Pacing { max_limit, max_queue_delay, .. } = pacer.pacing;
-        let count_permits_after_loading = async || {
-            let permit = pacer.acquire_permit(false).await;
-            sleep(20 * SAMPLE_INTERVAL).await;
-            drop(permit);
-            [false, true].map(|is_optional| acquire_all(&pacer, is_optional).len())
-        };
-        let change_latency = async {
-            assert_eq!(count_permits_after_loading().await, [max_limit; 2]);
-            store.set_fault_hook(move |_| {
-                Some(Fault::PauseBefore(Box::pin(sleep(2 * max_queue_delay))))
-            });
-            assert_eq!(count_permits_after_loading().await, [1, 0]);
-            store.set_fault_hook(|_| None);
-            assert_eq!(count_permits_after_loading().await, [max_limit; 2]);
-        };
-        tokio::select! {
-            biased;
-            () = pacer.run_sampling(&store) => {}
-            () = change_latency => {}
-        }
-    }
-}
+mod tests;
