@@ -65,6 +65,10 @@ Six one-core nodes with fan-out, at 70% of their peak, now load and calibrate 4M
 The monitor had two estimates of its cost, because it did not see the CPU time of its peers. They now return it, and the estimate of 5 ns
 a row is gone. CPU time is zero in simulated time, so no test covers that.
 
+With fan-out, two more parts of a swap ran at the priority of searches: the planning of the reference searches, on the I/O threads, and
+the writes to the disk cache. Both now run on background threads. Measured together, on four one-core nodes with 2.7M x 64 at 1,700
+searches/s and four swaps a run, alternately: the worst 5 s had a p99 of 77 and 62 ms, against 181 and 81 ms. No test covers the priorities.
+
 **Left.** The recall of the farthest quarter comes from 64 samples. At a constant effort it moved between 0.948 and 0.976 in one minute, and
 the target is 0.967. An effort below 1 does not change those queries, so noise decides between 0.6 and 1.2, and the higher one cost that run
 a sixth of its rate. More samples, or an effort for each class, would fix that.

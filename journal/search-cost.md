@@ -126,7 +126,11 @@ of the 0.955: the same rows have 0.967 with uniformly drawn queries.
 
 A table's first generation keeps an effort of at least 1, because calibration lowers it only after 64 live queries. The live runs above had no
 rebuild, and the run with 0.990 on 100M x 64 published none, so that is probably the rest of their excess. On 1M x 64, effort 1 scans 1.8 times
-the rows of 0.6 for stored-like queries.
+the rows of 0.6 for stored-like queries. Letting the monitor lower that effort was considered and not built: a table's first searches are
+often for its own rows, which are easier than real queries, so the recall could then be too low until the monitor raises it again.
+
+In a profile of 10M x 64 over HTTP, the scan kernel is 21% of an I/O thread, the rest of a round 24%, planning 28% and system calls 13%.
+Allocation and copies are about 7%, and no caller has over 0.8% of that.
 
 Cross-modal queries at 64-d reach only 0.985 with 16 times the effort, probably because of the 8-bit codes. Half of their allowed misses are
 therefore not the scan's. Their recall also falls with the table's size: 0.979 at 1M rows, 0.970 at 30M and 0.965 at 100M.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vlake_core::{Error, Neighbor, ReadMode, Result};
+use vlake_core::{Error, Neighbor, Priority, ReadMode, Result};
 use vlake_index::{Model, Query, Round, RoundResult, Search};
 use vlake_storage::DiskCache;
 
@@ -34,12 +34,14 @@ pub(crate) async fn search_index(
     let mut query = Query::new(model, vector);
     let mut search = Search::new(&query, k, effort);
     let disk = context.engine.loader.disk.as_ref();
-    while let Some(mut round) = search.plan_round(&mut query) {
+    let mut next_round = search.plan_round(&mut query);
+    while let Some(mut round) = next_round {
         if context.is_inline(index.estimate_value_count(model, &round))
             && let Some(result) =
                 index.scan_resident(model, &mut query, &round, disk, ReadMode::NonBlocking)
         {
             search.add_result(result);
+            next_round = search.plan_round(&mut query);
             continue;
         }
         // A round that waits for the disk is hedged, if other nodes have its shards.
@@ -54,7 +56,16 @@ pub(crate) async fn search_index(
             round = remaining_round;
         }
         let scan = Box::pin(distribute_round(context, table, index, model, vector, round));
-        search.add_result(scan.await.inspect_err(report_error)?);
+        let result = scan.await.inspect_err(report_error)?;
+        if context.priority == Priority::Foreground {
+            search.add_result(result);
+            next_round = search.plan_round(&mut query);
+        } else {
+            // A reference search plans for many times as long as the searches that it would delay.
+            let job = PoolJob::new(context, index, model, vector);
+            (next_round, search) =
+                context.compute(move || (job.plan_round(&mut search, result), search)).await;
+        }
     }
     let probed_cluster_count = search.get_probed_cluster_count() as u64;
     let scanned_row_count = search.get_scanned_row_count();
@@ -63,7 +74,7 @@ pub(crate) async fn search_index(
     Ok(Answer { neighbors, probed_cluster_count, scanned_row_count, is_ambiguous })
 }
 
-/// A scan of resident sections that is too long for an I/O thread, or waits for the disk.
+/// Work on resident sections that is too long for an I/O thread, or waits for the disk.
 struct PoolJob {
     index: Arc<IndexView>,
     model: Arc<Model>,
@@ -80,6 +91,12 @@ impl PoolJob {
     ) -> Self {
         let disk = context.engine.loader.disk.clone();
         Self { index: index.clone(), model: model.clone(), vector: vector.to_vec(), disk }
+    }
+
+    /// `result` is that of the previous round.
+    fn plan_round(self, search: &mut Search, result: RoundResult) -> Option<Round> {
+        search.add_result(result);
+        search.plan_round(&mut Query::new(&self.model, &self.vector))
     }
 
     fn scan_round(self, round: &Round) -> Option<RoundResult> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future;
 use vlake_catalog::RunObject;
-use vlake_core::{ErrorKind, Result};
+use vlake_core::{ErrorKind, Priority, Result};
 use vlake_index::{Model, RefineSection, ScanSection, SegmentInfo};
 use vlake_storage::{CacheKey, DiskCache, Store};
 
@@ -201,10 +201,16 @@ impl Loader {
             async move { Ok((opened.await?, bytes)) }
         };
         let (opened, bytes) = self.read(&key.path, span.clone(), decode).await?;
-        for info in infos {
-            for range in [&info.scan, &info.refine] {
-                self.write_to_disk(key, range, slice_section(&bytes, range)).await;
-            }
+        if let Some(disk) = self.disk.clone() {
+            let create_entry = |range| (format_disk_key(key, range), slice_section(&bytes, range));
+            let entries: Vec<_> = list_ranges(true).map(create_entry).collect();
+            let write = move || {
+                for (key, section) in entries {
+                    disk.write_value(&key, &section);
+                }
+            };
+            // Not on an idle thread, which could starve while it holds a lock of the file system.
+            context.engine.environment.get_compute().run(Priority::Background, write).await;
         }
         Ok(opened)
     }

@@ -122,12 +122,14 @@ impl DiskCache {
 
     /// Returns whether the value is now cached. It is not if the disk is full or failing.
     pub async fn put(&self, key: &CacheKey, value: Bytes) -> bool {
-        if self.contains(key) {
-            return true;
-        }
+        let (cache, key) = (self.clone(), *key);
+        run_blocking(move || cache.write_value(&key, &value)).await
+    }
+
+    /// As [`Self::put`], but blocks.
+    pub fn write_value(&self, key: &CacheKey, value: &[u8]) -> bool {
         let entry = Entry { key_hash: key.0, size_bytes: value.len() as u64 };
-        let shared = self.shared.clone();
-        run_blocking(move || shared.insert(entry, &value)).await
+        self.contains(key) || self.shared.insert(entry, value)
     }
 
     pub async fn get(&self, key: &CacheKey) -> Option<Bytes> {

@@ -43,7 +43,7 @@ impl Violations {
         }
     }
 
-    pub fn describe(&self) -> Vec<String> {
+    pub fn format_messages(&self) -> Vec<String> {
         let kinds = self.0.iter();
         kinds.map(|(kind, (count, example))| format!("{kind} ({count} times): {example}")).collect()
     }

@@ -190,7 +190,7 @@ impl LiveTable {
             delete_latency: writes.delete_latencies.summarize(),
             index_lag: writes.index_lags.summarize(),
             publication_times: writes.publication_times,
-            violations: violations.describe(),
+            violations: violations.format_messages(),
             nodes: searches.nodes,
             timeline: searches.windows.chunks(1).map(summarize_windows).collect(),
             searches: summary,

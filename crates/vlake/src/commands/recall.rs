@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
 use vlake_client::{
-    BatchSearchRequest, Client, Metric, SampleRequest, SampledRow, SearchResult, TableStatus,
+    BatchSearchRequest, Client, MAX_K, Metric, SampleRequest, SampledRow, SearchResult, TableStatus,
 };
 use vlake_workload::{TIE_TOLERANCE, compute_distance};
 
@@ -52,6 +52,10 @@ impl Command for Recall {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
         let table = client.get_table_status(&self.table).await?;
         let (k, snapshot) = (usize::from(self.k), Some(self.snapshot.unwrap_or(table.snapshot)));
+        ensure!(
+            k < MAX_K || self.queries.is_some(),
+            "-k {k} needs --queries: a stored row finds itself, and a search returns at most {MAX_K} rows"
+        );
         let limit = self.queries.is_none().then_some(self.sample_size);
         let sample =
             client.sample_rows(&self.table, &SampleRequest { snapshot, limit }).await?.rows;

@@ -228,6 +228,7 @@ fn recall_and_verify_report_through_their_exit_codes() {
     assert_eq!(server.run_json_command("recall t --queries queries.jsonl")["query_count"], 300);
     assert!(server.run_json_command("recall t")["recall"].as_f64().unwrap() <= 1.0);
     expect_failure(server.run_command("recall t --min-recall 1.01"), 4, &["below 1.01"]);
+    expect_failure(server.run_command("recall t -k 1000"), 1, &["needs --queries"]);
 
     server.run_json_command("verify t");
     let file = server.run_json_command("files t")["files"][0]["path"].as_str().unwrap().to_owned();
