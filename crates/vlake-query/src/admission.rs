@@ -173,7 +173,8 @@ impl Permit<'_> {
             return Ok(());
         }
         let wait_for_peers = |delay| async move {
-            if delay > MAX_START_DELAY && round_window.is_full() && self.0.has_many_queries() {
+            let is_late = delay > MAX_START_DELAY && round_window.is_full();
+            if is_late && (self.0.has_many_queries() || round_window.is_congested()) {
                 return Err(self.0.create_peer_refusal());
             }
             round_window.wait_for_capacity().await;
@@ -186,7 +187,7 @@ impl Permit<'_> {
     pub async fn limit_latency<T>(&self, query: impl Future<Output = Result<T>>) -> Result<T> {
         let wait_until_late = async {
             sleep(MAX_CONGESTED_LATENCY).await;
-            while !self.0.has_round_queue() {
+            while !self.0.are_peers_overloaded() {
                 sleep(OVERLOAD_DURATION).await;
             }
         };
@@ -194,7 +195,7 @@ impl Permit<'_> {
             biased;
             result = query => result,
             () = wait_until_late => Err(self.0.create_refusal(format!(
-                "search took over {MAX_CONGESTED_LATENCY:?} while searches queue for their calls to peers"
+                "search took over {MAX_CONGESTED_LATENCY:?} while calls to peers are slow"
             ))),
         }
     }
@@ -318,10 +319,11 @@ impl Admission {
         self.get_running_count() >= MIN_REFUSING_QUERY_COUNT
     }
 
-    /// Whether searches queue for their calls to peers, so that the node is out of capacity.
-    pub fn has_round_queue(&self) -> bool {
+    /// Whether the owners, or the links to them, are out of capacity.
+    pub fn are_peers_overloaded(&self) -> bool {
         self.has_many_queries() && self.round_window.is_full() && !self.start_queue.is_empty()
             || self.peer_refusal_at.lock().is_some_and(|time| time.elapsed() < MAX_START_DELAY)
+            || self.round_window.is_congested()
     }
 
     fn create_peer_refusal(&self) -> Error {

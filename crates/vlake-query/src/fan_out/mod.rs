@@ -388,8 +388,8 @@ impl<'a, W: Work> Distribution<'a, W> {
         }
     }
 
-    /// Waits until `due_at`, and then while the owner is busy rather than failed and searches queue
-    /// for their calls. Refuses the search if that lasts for a second `fallback_delay`.
+    /// Waits until `due_at`, and then while the owner is busy rather than failed and the peers are
+    /// overloaded. Refuses the search if that lasts for a second `fallback_delay`.
     async fn wait_for_queue(&self, call: &Call<'_>, due_at: Instant) -> Result<()> {
         let Engine { options, admission, .. } = &**self.context.engine;
         loop {
@@ -400,7 +400,7 @@ impl<'a, W: Work> Distribution<'a, W> {
             let mut check_at = now + options.fallback_delay / MIN_WAIT_DIVISOR;
             if now < due_at {
                 check_at = check_at.min(due_at);
-            } else if !(is_queued && admission.has_round_queue()) {
+            } else if !(is_queued && admission.are_peers_overloaded()) {
                 return Ok(());
             } else if now >= self.deadline + options.fallback_delay {
                 return Err(admission.create_refusal("owners are busy for too long".into()));

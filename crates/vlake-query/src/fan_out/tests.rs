@@ -182,6 +182,34 @@ async fn sudden_overload_is_refused_without_a_store_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn few_searches_on_a_link_that_other_traffic_fills_are_refused_without_a_store_read() {
+    let (query_engine, owners) = (start_engine(), Owners::new(Duration::ZERO));
+    let engine = &query_engine.engine;
+    let search = async |(index, queue_delay): (u32, Duration)| {
+        sleep(Duration::from_millis(200) * index).await;
+        let (permit, started_at) = (engine.admission.admit_query().unwrap(), Instant::now());
+        let context = Context::new(engine, Priority::Foreground);
+        let run_rounds = async {
+            for _ in 0..8 {
+                owners.run_round(&context, queue_delay).await?;
+            }
+            Ok(())
+        };
+        let result = permit.limit_latency(run_rounds).await;
+        assert!(started_at.elapsed() < Duration::from_secs(3), "{:?}", started_at.elapsed());
+        result.err().map(|error| error.kind())
+    };
+    let run_searches = |millis| {
+        future::join_all(
+            (0..100).map(move |index| (index, Duration::from_millis(millis))).map(&search),
+        )
+    };
+    assert_eq!(run_searches(100).await, [None; 100]);
+    assert_eq!(run_searches(400).await, [Some(ErrorKind::Overloaded); 100]);
+    assert_eq!(owners.get_store_read_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn wait_between_rounds_does_not_count_towards_the_fallback_delay() {
     let (query_engine, owners) = (start_engine(), Owners::new(Duration::ZERO));
     let engine = &query_engine.engine;
