@@ -15,6 +15,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 
 - [Store access and the disk cache](store-access.md)
 - [Commits on a store with slow links](store-pacing.md)
+- [Appends that saturate the store](write-admission.md)
 - [Reading and validating Parquet](parquet-access.md)
 - [The exact scan of uncovered files](exact-scan.md)
 - [Searches that block the store](shared-scan.md)

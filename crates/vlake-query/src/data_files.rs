@@ -21,8 +21,9 @@ use crate::weak_map::ObjectKey;
 /// Small files are bound by the latency of the store, so many are read at once.
 const CONCURRENT_FILE_COUNT: usize = 64;
 
-/// Leaves a search a second for its reads within the promised 3 s. See journal/store-pacing.md.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+/// Leaves a search 2 s of the promised 3 s: on a congested store its reads take about that long.
+/// See journal/store-pacing.md.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
 
 /// Waits until the read of one file may start. It holds its buffers while it waits for a congested
 /// store, so a long queue fills them, and admission then refuses new searches.

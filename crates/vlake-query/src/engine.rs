@@ -58,6 +58,7 @@ impl QueryEngine {
         let thread_count = environment.get_compute().get_thread_count();
         let engine = Arc::new(Engine {
             is_query_node: local.is_some_and(|member| member.roles.contains(&Role::Query)),
+            point_read_pacer: Pacer::new(Pacing::for_point_reads(&*store)),
             loader: Loader::new(store, disk_cache, &options),
             tables: ArcSwap::default(),
             models: WeakMap::default(),
@@ -71,7 +72,6 @@ impl QueryEngine {
             shared_scans: SharedScans::new(),
             planner: Planner::new(options.max_load_bytes_per_thread * thread_count),
             pacer: Pacer::new(Pacing::SHARD_LOADS),
-            point_read_pacer: Pacer::new(Pacing::POINT_READS),
             peer_loads: PeerLoads::default(),
             admission: Admission::new(&options, thread_count),
             backlog_history: BacklogHistory::default(),

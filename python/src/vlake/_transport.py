@@ -1,5 +1,6 @@
 """HTTP calls with retries and failover between nodes."""
 
+import functools
 import http.client
 import itertools
 import os
@@ -21,6 +22,7 @@ from vlake._errors import (
     create_error,
 )
 from vlake._http import ConnectionPool
+from vlake._upload_window import UploadWindow
 
 MAX_BODY_SIZE_BYTES = 256 << 20
 
@@ -62,6 +64,7 @@ class Transport:
 
     def _open_nodes(self) -> None:
         self._nodes = [_Node(url, ConnectionPool(url, self._timeout)) for url in self._urls]
+        self._upload_window = UploadWindow()
         self._process_id = os.getpid()
 
     def close(self) -> None:
@@ -107,10 +110,18 @@ class Transport:
         headers |= self._headers
         deadline = time.monotonic() + self._retry_timeout
         backoff_seconds = _MIN_BACKOFF_SECONDS
+        is_upload = path.endswith(("/append", "/upsert"))
+
+        def send_request(node: _Node, queued_at: float) -> tuple[int, bytes]:
+            nonlocal deadline
+            deadline += time.monotonic() - queued_at
+            return node.pool.send_request(method, path, body, headers)
+
         while True:
             for node in self._order_nodes():
+                send = functools.partial(send_request, node, time.monotonic())
                 try:
-                    status, content = node.pool.send_request(method, path, body, headers)
+                    status, content = self._upload_window.run_attempt(send) if is_upload else send()
                 except (ssl.SSLCertVerificationError, http.client.InvalidURL) as error:
                     raise VlakeError(f"{node.url}: {error}") from error
                 except (OSError, http.client.HTTPException) as error:

@@ -52,20 +52,22 @@ impl Pacing {
     pub const BUILDS: Self = Self {
         metric_name: "vlake_indexer_transfer_limit",
         min_limit: 4,
-        initial_limit: 32,
+        initial_limit: 8,
         max_limit: 512,
         max_queue_delay: Duration::from_millis(50),
     };
 
-    /// For single rows of data files. A store may move a whole block of its own for each, as MinIO
-    /// does between its machines.
-    pub const POINT_READS: Self = Self {
-        metric_name: "vlake_query_point_read_limit",
-        min_limit: 2,
-        initial_limit: 64,
-        max_limit: 1024,
-        max_queue_delay: Duration::from_millis(80),
-    };
+    /// For single rows of data files. On Amazon S3 and on a directory, all reads of one search start
+    /// at once. Another store may move a whole block for each, as MinIO does between its machines.
+    pub fn for_point_reads(store: &dyn Store) -> Self {
+        Self {
+            metric_name: "vlake_query_point_read_limit",
+            min_limit: 2,
+            initial_limit: if store.has_blocking_reads() { 16 } else { 64 },
+            max_limit: 1024,
+            max_queue_delay: Duration::from_millis(80),
+        }
+    }
 
     /// Small files are bound by the latency of the store, so many are read at once. Scans can go on
     /// without end, so they keep the queue shorter than loads do.
@@ -95,6 +97,11 @@ struct State {
     admitted_weight: usize,
     /// The highest `admitted_weight` since the last sample.
     peak_weight: usize,
+    /// Of the transfers that have ended since the last sample.
+    released_weight: usize,
+    /// Until its first decrease, the limit grows by `released_weight` and at most doubles, as in the
+    /// slow start of TCP. So it can start low enough for a slow store.
+    is_starting: bool,
     /// Zero stops optional transfers. Others always get one.
     limit: usize,
     last_release: Instant,
@@ -102,6 +109,22 @@ struct State {
     overdue_count: usize,
     /// Whether an operation has become overdue since the last sample.
     has_new_overdue: bool,
+}
+
+impl State {
+    fn new(pacing: Pacing) -> Self {
+        Self {
+            permit_count: 0,
+            admitted_weight: 0,
+            peak_weight: 0,
+            released_weight: 0,
+            is_starting: true,
+            limit: pacing.initial_limit,
+            last_release: Instant::now(),
+            overdue_count: 0,
+            has_new_overdue: false,
+        }
+    }
 }
 
 /// Counts as a transfer until it is dropped.
@@ -116,6 +139,7 @@ impl Drop for PacerPermit<'_> {
         let mut state = self.pacer.state.lock();
         state.permit_count -= 1;
         state.admitted_weight -= self.weight;
+        state.released_weight += self.weight;
         state.last_release = Instant::now();
         self.pacer.has_changed.notify_one();
     }
@@ -133,15 +157,7 @@ impl Pacer {
     pub fn new(pacing: Pacing) -> Self {
         Self {
             pacing,
-            state: Mutex::new(State {
-                permit_count: 0,
-                admitted_weight: 0,
-                peak_weight: 0,
-                limit: pacing.initial_limit,
-                last_release: Instant::now(),
-                overdue_count: 0,
-                has_new_overdue: false,
-            }),
+            state: Mutex::new(State::new(pacing)),
             queue: Default::default(),
             has_changed: Notify::new(),
             first_request: Notify::new(),
@@ -161,7 +177,7 @@ impl Pacer {
         {
             let mut state = self.state.lock();
             if state.permit_count == 0 && state.last_release.elapsed() > LIMIT_LIFETIME {
-                (state.limit, state.has_new_overdue) = (self.pacing.initial_limit, false);
+                *state = State { overdue_count: state.overdue_count, ..State::new(self.pacing) };
             }
             state.permit_count += 1;
         }
@@ -214,11 +230,14 @@ impl Pacer {
         // Prompt samples say nothing about a limit that is far from used.
         let is_used = limit < initial_limit || limit <= 2 * state.peak_weight;
         if std::mem::take(&mut state.has_new_overdue) || is_late {
-            state.limit = min_limit.max(limit / 2);
+            (state.limit, state.is_starting) = (min_limit.max(limit / 2), false);
         } else if is_used && state.overdue_count == 0 {
-            state.limit = max_limit.min(limit + (limit / INCREASE_DIVISOR).max(1));
+            let start_increase =
+                if state.is_starting { state.released_weight.min(limit) } else { 0 };
+            state.limit =
+                max_limit.min(limit + start_increase.max(limit / INCREASE_DIVISOR).max(1));
         }
-        state.peak_weight = state.admitted_weight;
+        (state.peak_weight, state.released_weight) = (state.admitted_weight, 0);
         metrics::gauge!(metric_name).set(state.limit as f64);
         self.has_changed.notify_one();
         is_late && limit == min_limit

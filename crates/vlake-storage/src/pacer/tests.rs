@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use futures::StreamExt;
 use vlake_core::Environment;
 
 use super::*;
@@ -64,9 +65,23 @@ async fn burst_after_light_or_no_load_gets_the_initial_limit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn burst_on_an_idle_store_reaches_the_maximum_limit_within_a_second() {
+    let store = create_store();
+    store.declare_blocking_reads();
+    let pacer = Pacer::new(Pacing::for_point_reads(&store));
+    let read = async |_| {
+        let _permit = pacer.acquire_permit(false).await;
+        sleep(Duration::from_millis(30)).await;
+    };
+    let reads = futures::stream::iter(0..).for_each_concurrent(2 * pacer.pacing.max_limit, read);
+    run_test(&store, &[&pacer], timeout(Duration::from_secs(1), reads).map(drop)).await;
+    assert_eq!(pacer.state.lock().limit, pacer.pacing.max_limit);
+}
+
+#[tokio::test(start_paused = true)]
 async fn pacers_share_a_sample_and_keep_their_own_delays() {
     let store = create_store();
-    let [loads, reads] = [Pacing::SHARD_LOADS, Pacing::POINT_READS].map(Pacer::new);
+    let [loads, reads] = [Pacing::SHARD_LOADS, Pacing::for_point_reads(&store)].map(Pacer::new);
     run_test(&store, &[&loads, &reads], async {
         saturate_limit(&reads, 2 * SAMPLE_INTERVAL).await;
         set_latency(&store, Duration::from_millis(60));

@@ -58,7 +58,7 @@ impl Admission {
     }
 
     /// Waits until a body of `size_bytes` may be staged. Fails with `Overloaded` if that is not within
-    /// [`MAX_QUEUE_DELAY`] of `received_at`.
+    /// [`MAX_QUEUE_DELAY`] of `received_at`, or within the body's own transfer time if that is longer.
     pub async fn admit_write(
         &self,
         received_at: Instant,
@@ -70,22 +70,24 @@ impl Admission {
         };
         let weight = size_bytes.clamp(1, MAX_COUNTED_SIZE_BYTES).div_ceil(unit_bytes);
         let permit = pacer.acquire_weighted_permit(false, weight);
-        let permit = timeout_at(received_at + MAX_QUEUE_DELAY, permit).await.map_err(|_| {
+        let transfer_time = Duration::from_secs_f64(size_bytes as f64 / EXPECTED_BYTES_PER_SECOND);
+        let max_delay = MAX_QUEUE_DELAY.max(transfer_time);
+        let permit = timeout_at(received_at + max_delay, permit).await.map_err(|_| {
             metrics::counter!("vlake_write_refusals_total").increment(1);
             let message = format!(
-                "a write of {size_bytes} bytes waited {MAX_QUEUE_DELAY:?} for earlier writes to \
+                "a write of {size_bytes} bytes waited {max_delay:.1?} for earlier writes to \
                  reach the store"
             );
             Error::new(ErrorKind::Overloaded, message)
         })?;
-        Ok(AdmittedWrite { pacer, permit, size_bytes })
+        Ok(AdmittedWrite { pacer, permit, transfer_time })
     }
 }
 
 pub(super) struct AdmittedWrite<'a> {
     pacer: &'a Pacer,
     permit: PacerPermit<'a>,
-    size_bytes: usize,
+    transfer_time: Duration,
 }
 
 impl AdmittedWrite<'_> {
@@ -95,8 +97,7 @@ impl AdmittedWrite<'_> {
         staging: impl Future<Output = Result<Staged>>,
         commit: impl FnOnce(Staged) -> Commit,
     ) -> Result<T> {
-        let Self { pacer, permit, size_bytes } = self;
-        let transfer_time = Duration::from_secs_f64(size_bytes as f64 / EXPECTED_BYTES_PER_SECOND);
+        let Self { pacer, permit, transfer_time } = self;
         let staged = pacer.watch_operation(EXPECTED_STAGING_TIME + transfer_time, staging).await?;
         drop(permit);
         pacer.watch_operation(EXPECTED_COMMIT_TIME, commit(staged)).await

@@ -102,24 +102,25 @@ impl Writer {
                 self.environment.get_compute().run(Priority::Foreground, add_hash).await
             }
         };
+        // Either step may end the write with its outcome: a repeated key does not wait in the queue.
         let read_head = async {
-            let head = table.get_fresh_head().await?;
-            let receipt = match &key {
-                Some(key) => table.find_receipt(&head, key).await?,
-                None => None,
-            };
-            Ok((head, receipt))
+            let head = table.get_fresh_head().await.map_err(Err)?;
+            let Some(key) = &key else { return Ok(head) };
+            match table.find_receipt(&head, key).await.map_err(Err)? {
+                Some(receipt) => Err(Ok(receipt.into())),
+                None => Ok(head),
+            }
         };
         let admit = async {
             let (Write::Append { content, .. } | Write::Upsert { content, .. }) = &write else {
                 return Ok(None);
             };
-            self.admission.admit_write(received_at, content.len()).await.map(Some)
+            self.admission.admit_write(received_at, content.len()).await.map(Some).map_err(Err)
         };
-        let ((head, receipt), admitted) = future::try_join(read_head, admit).await?;
-        if let Some(receipt) = receipt {
-            return Ok(receipt.into());
-        }
+        let (head, admitted) = match future::try_join(read_head, admit).await {
+            Ok(outputs) => outputs,
+            Err(outcome) => return outcome,
+        };
         let (head, key) = (&head, key.as_ref());
         let staging = Box::pin(async {
             let prepared = self.prepare_write(head.get_settings(), write).await?;

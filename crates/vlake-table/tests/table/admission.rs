@@ -90,3 +90,33 @@ async fn bursts_on_an_idle_store_with_s3_latency_are_not_refused() {
         assert_eq!(offer_appends(&fixture, size_bytes, count, Duration::from_secs(2)).await, count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeated_key_gets_its_receipt_while_appends_are_refused() {
+    let fixture = Fixture::new(TableSettings::new(2)).await;
+    let append = async || {
+        let write =
+            Write::Append { format: RowFormat::Json, content: create_body(LARGE_SIZE_BYTES) };
+        fixture.writer.write(&fixture.table, write, Some("key".into())).await.unwrap()
+    };
+    let expected = append().await;
+    limit_capacity(&fixture, &[RequestKind::Head, RequestKind::Put]);
+    let repeat_append = async {
+        sleep(Duration::from_millis(10)).await;
+        append().await
+    };
+    let (commit_count, actual) =
+        join(offer_appends(&fixture, LARGE_SIZE_BYTES, 40, Duration::ZERO), repeat_append).await;
+    assert!(commit_count < 40);
+    assert_eq!(actual, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_uploads_to_an_idle_store_are_not_refused() {
+    let fixture = Fixture::new(TableSettings::new(2)).await;
+    fixture.store.set_fault_hook(|request| {
+        let is_data_file = request.path.ends_with(".parquet");
+        is_data_file.then(|| Fault::PauseBefore(sleep(Duration::from_millis(1200)).boxed()))
+    });
+    assert_eq!(offer_appends(&fixture, 80 << 20, 3, Duration::ZERO).await, 3);
+}
