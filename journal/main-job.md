@@ -71,6 +71,10 @@ approximate: 1 of 700,000 such searches missed a row that `exact` returned, so a
 | Confirm a miss with `exact` only | Passes a row that is in its data file but not in the index, which the first check detected. Not built. |
 | Confirm it with `exact` and with `k` = 1,000, as the history check does | Chosen. A miss on a stale snapshot still fails. Confirmed rows are reported as `approximate_miss_count`. |
 
+A second reader found that this passed any number of misses, and a row that only one node or one snapshot lacked, because the
+confirmations went to other nodes and newer snapshots. So the miss must also repeat on its own snapshot, the search with
+`k` = 1,000 reads that snapshot, and more than one miss in 5,000 rows fails.
+
 The check after each append of the run is unchanged, and allows no miss: an `exact` search would disturb the latencies.
 
 ## What the first runs taught

@@ -18,24 +18,26 @@ const MAX_CHECKED_ROW_COUNT: usize = 20_000;
 const EXACT_SEARCH_TIMEOUT: Duration = Duration::from_secs(1800);
 /// Within the error of an estimated distance, a row this near is a duplicate of the query.
 const MAX_DUPLICATE_DISTANCE: f64 = 1e-4;
+/// One approximate miss is allowed for each of these, rounded up. See journal/main-job.md.
+const ROWS_PER_ALLOWED_MISS: usize = 5_000;
 
 #[derive(Debug, Default)]
 pub struct RowReport {
     pub checked_row_count: usize,
     /// Rows that are in the data files and in the index, but that a default search did not return.
-    /// The recall promise allows these.
+    /// The recall promise allows a few.
     pub approximate_miss_count: usize,
-    /// One message for each missing row.
+    /// One message for each missing row, and one if there are too many approximate misses.
     pub violations: Vec<String>,
 }
 
 impl fmt::Display for RowReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { checked_row_count, approximate_miss_count, violations } = self;
-        let missing_count = violations.len();
+        let violation_count = violations.len();
         write!(
             formatter,
-            "{checked_row_count} checked, {missing_count} missing, {approximate_miss_count} approximate misses"
+            "{checked_row_count} checked, {approximate_miss_count} approximate misses, {violation_count} violations"
         )
     }
 }
@@ -73,6 +75,10 @@ impl LiveTable {
                 }
             }
         }
+        let miss_count = report.approximate_miss_count;
+        if miss_count > report.checked_row_count.div_ceil(ROWS_PER_ALLOWED_MISS) {
+            report.violations.push(format!("default searches missed {miss_count} rows"));
+        }
         Ok(report)
     }
 
@@ -107,11 +113,18 @@ async fn classify_row(
     if response.snapshot < min_snapshot {
         return Ok(Outcome::Missing("a search that read a stale snapshot"));
     }
-    if !has_row(&search(SearchRequest { exact: true, ..request.clone() }).await?, id, request.k) {
+    // Results depend only on the snapshot, so a miss of the approximation repeats on any node.
+    let pinned = SearchRequest { snapshot: Some(response.snapshot), ..request.clone() };
+    if has_row(&search(pinned.clone()).await?, id, request.k) {
+        return Ok(Outcome::Missing("a search whose repeat on the same snapshot returned it"));
+    }
+    let is_indexed = has_row(&search(SearchRequest { k: MAX_K, ..pinned }).await?, id, MAX_K);
+    // Not pinned, because it can outlast the retention.
+    if !has_row(&search(SearchRequest { exact: true, ..request }).await?, id, K) {
         return Ok(Outcome::Missing("an exact search"));
     }
     // An exact search reads only the data files, so it also returns a row that the index has lost.
-    if !has_row(&search(SearchRequest { k: MAX_K, ..request }).await?, id, MAX_K) {
+    if !is_indexed {
         return Ok(Outcome::Missing("an index search with the largest k"));
     }
     Ok(Outcome::ApproximateMiss)
@@ -151,6 +164,11 @@ mod tests {
             classify_with(4, is_thorough).await,
             classify_with(5, |request| request.exact).await,
             classify_with(5, |request| request.k == MAX_K).await,
+            classify_with(5, |request| request.exact || request.snapshot.is_some()).await,
+            classify_with(5, |request| {
+                request.exact || request.snapshot.is_none() && request.k > K
+            })
+            .await,
             classify_with(5, |_| false).await,
         ] {
             assert!(matches!(outcome, Outcome::Missing(_)), "{outcome:?}");
