@@ -45,6 +45,8 @@ pub struct Write {
     pub table: usize,
     pub kind: WriteKind,
     pub has_idempotency_key: bool,
+    /// One of a burst that exceeds a node's capacity, so it may get 429.
+    pub is_burst: bool,
     pub files: Vec<DataFile>,
     /// The ids of a delete or an upsert.
     pub hidden_ids: Vec<u64>,

@@ -89,7 +89,10 @@ impl Machine {
     /// One attempt without an idempotency key. After an error the write's ids must not be used again.
     pub async fn write_once(&self, write: Write) -> Result<SnapshotId> {
         let index = self.simulation.begin_write(write).await;
-        self.attempt_write(index, None).await
+        let result = self.attempt_write(index, None).await;
+        self.simulation.world.history.lock().writes[index].is_refused =
+            result.as_ref().is_err_and(|error| error.kind() == ErrorKind::Overloaded);
+        result
     }
 
     async fn attempt_write(&self, index: usize, key: Option<String>) -> Result<SnapshotId> {
@@ -297,6 +300,7 @@ impl Simulation {
                 seen_snapshot,
                 snapshot: None,
                 has_failed_attempt: false,
+                is_refused: false,
             });
             history.writes.len() - 1
         };

@@ -117,6 +117,11 @@ impl Config {
             config.is_search_cold = config.latency == LatencyProfile::S3;
         }
         config.zone_count = choose(rng, &[0, 0, 2, 3]);
+        if rng.random_bool(0.2) {
+            // A sole index node then keeps a build's spills in memory.
+            config.options.indexer.memory_bytes = 2 << 30;
+            config.options.indexer.build.local_spill_size_bytes = 16 << 20;
+        }
         config
     }
 }

@@ -41,6 +41,8 @@ pub struct WriteRecord {
     pub snapshot: Option<SnapshotId>,
     /// Such an attempt may commit at any time, and its key has no effect on a later table.
     pub has_failed_attempt: bool,
+    /// Its only attempt got `Overloaded`, so it is in no snapshot.
+    pub is_refused: bool,
 }
 
 pub struct SearchRecord {
@@ -68,6 +70,7 @@ impl History {
     pub fn is_applied(&self, record: &WriteRecord, snapshot: SnapshotId) -> Option<bool> {
         let count_drops = |end| self.drops.iter().filter(|(dropped, _)| *dropped <= end).count();
         match record.snapshot {
+            None if record.is_refused => Some(false),
             Some(committed) if count_drops(committed) == count_drops(snapshot) => {
                 Some(committed <= snapshot)
             }

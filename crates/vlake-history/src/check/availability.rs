@@ -61,10 +61,12 @@ pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &
         if is_excused {
             continue;
         }
+        let is_burst =
+            matches!(call.request, Request::Write(index) if history.writes[index].is_burst);
         if matches!(call.response, Response::Lost(_) | Response::Error { status: 503, .. }) {
             let problem = "the node was running and reached the store".to_owned();
             report.add_call_violation(Guarantee::NeverBlocked, call, problem);
-        } else if limit.is_some() && call.response.has_error_code("overloaded") {
+        } else if limit.is_some() && call.response.has_error_code("overloaded") && !is_burst {
             let problem = "a node that can meet a latency limit is not out of capacity".to_owned();
             report.add_call_violation(Guarantee::NeverBlocked, call, problem);
         } else if has_bounded_work(call.request) {

@@ -59,8 +59,9 @@ impl ModelWrite {
     }
 }
 
+/// A 429 also says that the attempt has committed nothing, and never will.
 fn is_rejected(write: &WriteHistory) -> bool {
-    write.calls.iter().all(|call| matches!(call.response, Response::Error { status: 400..429, .. }))
+    write.calls.iter().all(|call| matches!(call.response, Response::Error { status: 400..500, .. }))
 }
 
 pub struct ModelRow {

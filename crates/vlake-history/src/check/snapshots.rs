@@ -66,6 +66,8 @@ pub fn check_commits(table: &TableHistory, report: &mut Report) {
         report.add_count(&format!("writes, {:?}", write.write.kind), usize::from(is_acknowledged));
         report.add_count("writes, unacknowledged", usize::from(!is_acknowledged));
         report.add_count("writes, acknowledged repeatedly", usize::from(commits.len() > 1));
+        let is_refused = write.calls.iter().all(|call| call.response.has_error_code("overloaded"));
+        report.add_count("writes, refused with 429", usize::from(is_refused));
         let Some(&(first_call, first_commit)) = commits.first() else { continue };
         if Some(first_commit.snapshot) <= table.newest_snapshot.get_before(write.first_sent_at) {
             let problem = "the snapshot existed before the write was sent".to_owned();

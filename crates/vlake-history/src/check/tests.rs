@@ -585,6 +585,35 @@ fn refusal_for_overload_is_detected_only_with_a_latency_limit() {
 }
 
 #[test]
+fn burst_append_may_be_refused_but_not_late() {
+    let mut script = Script::new();
+    script.add_write(WriteKind::Append, &[]);
+    let write = script.history.writes.last_mut().unwrap();
+    (write.is_burst, write.files, script.file_count) = (true, Vec::new(), 1);
+    script.get_last_call().response = create_error(429, "overloaded");
+    let list_violations = |script: &Script| {
+        let report = check_history(&script.finish_history(), Some(Duration::from_secs(3)));
+        Vec::from_iter(report.violations.into_keys())
+    };
+    assert_eq!(list_violations(&script), []);
+    script.time += Duration::from_secs(4);
+    script.get_last_call().returned_at += Duration::from_secs(4);
+    assert_eq!(list_violations(&script), [Guarantee::NeverBlocked]);
+}
+
+#[test]
+fn append_that_got_429_and_appears_is_detected() {
+    let mut script = Script::new();
+    script.add_write(WriteKind::Append, &[100]);
+    script.get_last_call().response = create_error(503, "unavailable");
+    script.history.episodes.push(script.create_episode(Fault::CutFromStore));
+    script.add_search(Search::new(Query::Row(100)));
+    assert_eq!(script.list_violations(), []);
+    script.history.calls[1].response = create_error(429, "overloaded");
+    assert_eq!(script.list_violations(), [Guarantee::AtomicWrite, Guarantee::Idempotency]);
+}
+
+#[test]
 fn file_that_outlives_its_dropped_table_is_detected() {
     assert_detects(Guarantee::Progress, &Script::new(), |script| {
         script.history.uncollected_files.push("dropped/data/0".into());

@@ -2,6 +2,7 @@
 //! read everything back.
 
 mod audit;
+mod burst;
 mod corruption;
 mod encoding;
 mod faults;
@@ -201,6 +202,8 @@ fn start_further_clients(
     }
     let (workload, session) = create_context();
     clients.spawn(async move { workload.run_pinned_lister(session).await });
+    let ((workload, session), append_count) = (create_context(), options.burst_append_count);
+    clients.spawn(async move { workload.run_burst_writer(session, append_count).await });
 }
 
 /// Records one episode in which the nodes from `first_faulty_node` on may fail in any way.

@@ -26,6 +26,9 @@ pub struct RunOptions {
     /// Number of further clients that search back to back. One in 20 of their answers is checked.
     #[arg(long, default_value_t = 0)]
     pub load_client_count: usize,
+    /// Number of appends of 4 MiB that one node gets at once, every 10 s or so. They may get 429.
+    #[arg(long, default_value_t = 0)]
+    pub burst_append_count: usize,
     /// The store: a directory or s3://BUCKET/PREFIX. With --binary, the default is a directory in
     /// the output directory. With --url and no store, no file is registered or read directly.
     #[arg(long)]

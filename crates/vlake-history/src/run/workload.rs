@@ -127,8 +127,13 @@ impl Workload {
             WriteKind::Delete => Some(encode_delete(table, &hidden_ids)),
             WriteKind::Drop => None,
         };
-        let write = Write { table: table_index, kind, has_idempotency_key, files, hidden_ids };
+        let (table, is_burst) = (table_index, false);
+        let write = Write { table, kind, has_idempotency_key, is_burst, files, hidden_ids };
         Ok(PreparedWrite { message: self.recorder.prepare_write(write, body), affected_rows })
+    }
+
+    pub fn generate_new_rows(&self, table: usize, row_count: usize) -> Vec<Row> {
+        self.row_pools[table].lock().generate_file(row_count, &[])
     }
 
     /// Prepares a delete of `hidden_ids`, with an idempotency key.
@@ -136,7 +141,8 @@ impl Workload {
         self.row_pools[table].lock().record_reuse(hidden_ids.iter().copied());
         let body = encode_delete(&self.recorder.tables[table], &hidden_ids);
         let (kind, files) = (WriteKind::Delete, Vec::new());
-        let write = Write { table, kind, has_idempotency_key: true, files, hidden_ids };
+        let write =
+            Write { table, kind, has_idempotency_key: true, is_burst: false, files, hidden_ids };
         self.recorder.prepare_write(write, Some(body))
     }
 

@@ -35,7 +35,7 @@ const REQUIRED_COUNTERS: [&str; 21] = [
 #[test]
 fn promises_hold_under_random_faults() {
     let reports: Vec<_> =
-        (0..160).into_par_iter().map(|seed| run_random_scenario(Config::generate(seed))).collect();
+        (0..200).into_par_iter().map(|seed| run_random_scenario(Config::generate(seed))).collect();
     let mut totals = BTreeMap::<String, u64>::new();
     for (seed, report) in reports.iter().enumerate() {
         assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);

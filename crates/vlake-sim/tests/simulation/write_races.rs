@@ -1,8 +1,9 @@
 //! Writes against drops, GC and power failures, on whole nodes.
 
+use futures::future::join_all;
 use tokio::time::sleep;
 use vlake_core::ErrorKind;
-use vlake_sim::{CrashMode, Query, Write};
+use vlake_sim::{CrashMode, Query, StoreCondition, Write};
 
 use crate::support::*;
 
@@ -65,6 +66,28 @@ fn retry_that_is_acknowledged_from_an_unsynced_entry_survives_a_power_failure() 
             simulation.fail_power();
             let (_, entry_path) = trap.wait_for_hit().await?;
             assert!(entry_path.ends_with(&format!("/{acknowledged}")));
+            simulation.clear_faults();
+            simulation.search_every_machine().await
+        },
+    );
+}
+
+#[test]
+fn appends_and_upserts_that_are_refused_as_overload_never_take_effect() {
+    run_scenario(
+        |_| {},
+        async |simulation| {
+            let writer = simulation.get_machine(1);
+            writer.set_store_condition(StoreCondition::Slow(100));
+            let create_write = |id| match LOADED_IDS.contains(&id) {
+                true => Write::Upsert(simulation.generate_rows([id])),
+                false => Write::Append(simulation.generate_rows([id])),
+            };
+            let ids = (1..LOADED_IDS.end).flat_map(|id| [id, id + LOADED_IDS.end]);
+            let outcomes = join_all(ids.map(|id| writer.write_once(create_write(id)))).await;
+            let errors = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
+            let refusal_count = errors.filter(|it| it.kind() == ErrorKind::Overloaded).count();
+            assert!(refusal_count > outcomes.len() / 4, "{refusal_count} refusals");
             simulation.clear_faults();
             simulation.search_every_machine().await
         },

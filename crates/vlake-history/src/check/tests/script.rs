@@ -79,6 +79,7 @@ impl Script {
             table: 0,
             kind,
             has_idempotency_key: false,
+            is_burst: false,
             files: Vec::new(),
             hidden_ids: Vec::new(),
         };
