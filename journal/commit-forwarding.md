@@ -37,3 +37,9 @@ Without the last condition, the simulator blocked a healthy node's write for 3 t
 commit also follows the node's own pause or outage, and a committer that has lost the store still answers pings. So the past
 does not tell a saturated store from a slow committer, and the sender has to measure the store now. The threshold is checked
 in simulated time only.
+
+## One limit for all attempts
+
+Once a sender waited up to 2 s for a committer that stores entries, simulator seed 39003909 blocked a delete for 3.5 s. Its first
+attempt was delayed for 1.5 s and came back stale, because a checkpoint had passed, and its second was lost. Each had its own
+timeout. Now all attempts share 2 s, which was the worst case of two attempts before.

@@ -8,7 +8,7 @@ use futures::future;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use vlake_cluster::{Address, Cluster, Delivery, MemberState, Role, Service};
 use vlake_core::{Error, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -224,7 +224,12 @@ impl Table {
     }
 
     /// Returns `None` if this node must commit directly. The peer may then still commit it too.
-    pub(crate) async fn forward_commit(&self, submission: &Submission) -> Option<Outcome> {
+    /// All attempts of a commit share twice the `forward_timeout`, from `first_attempt_at`.
+    pub(crate) async fn forward_commit(
+        &self,
+        submission: &Submission,
+        first_attempt_at: Instant,
+    ) -> Option<Outcome> {
         let peers = self.inner.peers.as_ref()?;
         let address = peers.find_other_leader(Role::Ingest)?;
         let stored = submission.replace_command(StoredCommand::from(&submission.command));
@@ -232,7 +237,8 @@ impl Table {
         let call = peers.cluster.call_with_delivery(&address, &COMMIT, &request, Delivery::Control);
         let wait_for_timeout = async {
             let forward_timeout = self.get_options().forward_timeout;
-            self.wait_for_committer(&peers.cluster, &address).await;
+            let deadline = first_attempt_at + 2 * forward_timeout;
+            timeout_at(deadline, self.wait_for_committer(&peers.cluster, &address)).await.ok();
             let extension = self.inner.committer.compute_timeout_extension(self.get_options());
             let mut views = peers.cluster.watch_view();
             let leader_change = views.wait_for(|view| {
@@ -287,7 +293,7 @@ impl Table {
             leader.is_some_and(|leader| leader.address != *committer)
         });
         leader_change.await.ok()?;
-        self.forward_commit(submission).await
+        self.forward_commit(submission, Instant::now()).await
     }
 
     /// One freshness probe. In a large cluster on a slow store, a few nodes probe for all others.

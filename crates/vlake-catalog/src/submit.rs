@@ -78,7 +78,7 @@ impl Table {
             measure_encoded_size(&command.change) <= objects.options.max_inline_size_bytes;
         let mut side_object_snapshot = 0;
         // A committer that does not answer costs one timeout, not one in each attempt.
-        let (mut may_forward, mut committer) = (true, None);
+        let (mut may_forward, mut committer, mut first_attempt_at) = (true, None, None);
         loop {
             let files = command.change.get_registered_files();
             let (head, receipt) = self.search_head(seen, &command.key, files, keys_after).await?;
@@ -97,11 +97,13 @@ impl Table {
                 checked_snapshot: state.id,
                 command: command.clone(),
             };
+            let mut forwarded = None;
             if may_forward {
                 committer =
                     self.inner.peers.as_ref().and_then(|it| it.find_other_leader(Role::Ingest));
+                let first_attempt_at = *first_attempt_at.get_or_insert_with(Instant::now);
+                forwarded = self.forward_commit(&submission, first_attempt_at).await;
             }
-            let forwarded = if may_forward { self.forward_commit(&submission).await } else { None };
             may_forward = forwarded.is_some();
             let outcome = match forwarded {
                 Some(outcome) => outcome,

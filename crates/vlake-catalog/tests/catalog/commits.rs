@@ -235,6 +235,28 @@ async fn senders_do_not_race_with_a_busy_committer_that_stores_entries() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn late_stale_answer_and_lost_second_attempt_share_one_timeout() {
+    let fixture = Fixture::new().await;
+    let committer = fixture.start_member(&[Role::Ingest]).await;
+    let sender = fixture.start_member(&[Role::Index]).await;
+    let sender_address = sender.cluster.as_ref().unwrap().get_address().clone();
+    let started_at = Instant::now();
+    fixture.network.set_link_hook(move |source, _| match started_at.elapsed().as_millis() {
+        0..10 if *source == *sender_address => Some(Duration::from_millis(1500)),
+        1500..1600 if *source == *sender_address => None,
+        _ => Some(Duration::ZERO),
+    });
+    // These cause a checkpoint before the first attempt arrives, and show that the committer works.
+    let delete_row = async |id: u32| {
+        sleep(Duration::from_millis(50) * (id + 1)).await;
+        committer.delete(&[id.into()]).await;
+    };
+    let measure_delete = sender.delete(&[100]).map(|_| started_at.elapsed());
+    let (duration, _) = join(measure_delete, join_all((0..100).map(delete_row))).await;
+    assert!(duration < MAX_BLOCKED_DURATION, "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn extended_forward_timeout_ends_when_the_committer_becomes_unreachable() {
     let fixture = Fixture::new().await;
     let committer = fixture.start_member(&[Role::Ingest]).await;
