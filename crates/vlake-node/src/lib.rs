@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 use vlake_api::{ClusterStatus, NodeStatus};
 use vlake_catalog::{Catalog, Snapshot, Table};
@@ -47,6 +47,7 @@ struct Shared {
     query_engine: QueryEngine,
     search_counters: SearchCounters,
     result_budget: MemoryBudget,
+    delayed_refusals: Semaphore,
     is_ready: watch::Sender<bool>,
     tasks: Mutex<Option<Tasks>>,
 }
@@ -125,6 +126,7 @@ impl Node {
             }),
         };
         let tasks = Mutex::new(Some(tasks));
+        let thread_count = environment.get_compute().get_thread_count();
         let shared = Shared {
             environment,
             store,
@@ -134,6 +136,7 @@ impl Node {
             query_engine,
             search_counters: SearchCounters::register(),
             result_budget: MemoryBudget::new(options.result_memory_bytes),
+            delayed_refusals: Semaphore::new(search::DELAYED_REFUSALS_PER_THREAD * thread_count),
             is_ready,
             tasks,
         };

@@ -1,6 +1,9 @@
 //! Searches, and the counters of their work.
 
+use std::time::Duration;
+
 use metrics::{Counter, counter};
+use tokio::time::sleep;
 use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, MAX_K, SearchRequest, SearchResponse, SearchStats,
 };
@@ -14,10 +17,24 @@ const COLUMN_SIZE_BYTES: usize = 4 << 10;
 /// Smaller searches never wait behind a large one. The limit on their number bounds their memory.
 const MIN_RESERVATION_BYTES: usize = 128 << 10;
 
+/// A load balancer prefers the node with the fewest requests in flight. If a refusal took less time
+/// than an answer, a slow node would attract the load of the others. See journal/slow-nodes.md.
+const REFUSAL_DELAY: Duration = Duration::from_millis(300);
+/// More than a thread has in flight at its peak. Further refusals are not delayed, so that an overload
+/// of all nodes holds no more connections.
+pub(crate) const DELAYED_REFUSALS_PER_THREAD: usize = 128;
+
 impl Node {
-    /// Fails with `Overloaded` if a search would be refused. Cheaper than parsing one.
-    pub fn check_search_admission(&self) -> Result<()> {
-        self.shared.query_engine.check_admission()
+    /// Fails with `Overloaded`, perhaps after a short delay, if a search would be refused. Cheaper than
+    /// parsing one.
+    pub async fn check_search_admission(&self) -> Result<()> {
+        let result = self.shared.query_engine.check_admission();
+        if result.is_err()
+            && let Ok(_permit) = self.shared.delayed_refusals.try_acquire()
+        {
+            sleep(REFUSAL_DELAY).await;
+        }
+        result
     }
 
     pub async fn search(&self, table: &str, request: SearchRequest) -> Result<SearchResponse> {

@@ -207,7 +207,7 @@ async fn measure_table(lake: &Lake, arguments: &Arguments) -> Result<()> {
         (create_store(), lake.dataset.read_queries(QueryClass::InDistribution, 20_000));
     let search = async |node: &Node, index: usize| {
         // A refused search is repeated, and its wait counts as latency.
-        while node.check_search_admission().is_err() {
+        while node.get_query_engine().check_admission().is_err() {
             sleep(Duration::from_millis(1)).await;
         }
         let (ids, _) = search_query(node, &queries, index % queries.nrows()).await?;

@@ -189,6 +189,23 @@ async fn searches_above_the_concurrency_limit_are_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_a_limited_number_of_refusals_take_longer_than_an_answer() {
+    let mut cluster = TestCluster::create_empty(3600).await;
+    let remove_capacity = |options: &mut NodeOptions| options.query.max_concurrent_query_count = 0;
+    let node = cluster.start_node("query", Role::Query, remove_capacity).await;
+    let started_at = Instant::now();
+    cluster.writer.node.check_search_admission().await.unwrap();
+    assert_eq!(started_at.elapsed(), Duration::ZERO);
+    let is_delayed = async |_| {
+        let error = node.node.check_search_admission().await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::Overloaded);
+        started_at.elapsed() > Duration::from_millis(100)
+    };
+    let outcomes = future::join_all((0..200).map(is_delayed)).await;
+    assert_eq!(outcomes.into_iter().filter(|is_delayed| *is_delayed).count(), 128);
+}
+
+#[tokio::test(start_paused = true)]
 async fn searches_that_would_queue_in_the_network_are_refused() {
     let micros = Duration::from_micros;
     assert!(overload_link(micros(100), micros(500), 3).await > 1000);

@@ -101,7 +101,7 @@ impl Api {
     async fn admit_request(&self, parts: &Parts, body: &mut Incoming) -> Result<RequestBody> {
         self.tokens.authorize_request(parts)?;
         if is_search(parts) {
-            self.services.node.check_search_admission()?;
+            self.services.node.check_search_admission().await?;
         }
         read_body(&parts.headers, body, &self.body_budget).await
     }
