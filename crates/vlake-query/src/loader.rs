@@ -181,10 +181,18 @@ impl Loader {
             })
         };
 
-        if list_ranges(true).all(|range| self.is_on_disk(key, range)) {
-            let reads = list_ranges(keeps_refine).map(|range| self.read_from_disk(key, range));
-            let reads: Vec<_> = reads.collect();
-            if let Some(sections) = future::join_all(reads).await.into_iter().collect()
+        let compute = context.engine.environment.get_compute();
+        if let Some(disk) = self.disk.clone()
+            && list_ranges(true).all(|range| self.is_on_disk(key, range))
+        {
+            // After a swap, all nodes move sections from their disks into memory at once.
+            let keys: Vec<_> =
+                list_ranges(keeps_refine).map(|range| format_disk_key(key, range)).collect();
+            let read = move || {
+                let read_value = |key| disk.read_value_at_priority(key, Priority::Background);
+                keys.iter().map(read_value).collect()
+            };
+            if let Some(sections) = compute.run(Priority::Background, read).await
                 && let Ok(opened) = open(sections).await
             {
                 return Ok(opened);
@@ -210,7 +218,7 @@ impl Loader {
                 }
             };
             // Not on an idle thread, which could starve while it holds a lock of the file system.
-            context.engine.environment.get_compute().run(Priority::Background, write).await;
+            compute.run(Priority::Background, write).await;
         }
         Ok(opened)
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use vlake_core::{Environment, ReadMode};
+use vlake_core::{Environment, Priority, ReadMode};
 use vlake_storage::{CacheKey, DiskCache};
 
 const CAPACITY_BYTES: u64 = 1 << 20;
@@ -210,12 +210,14 @@ async fn removal_keeps_all_parts_of_the_named_objects_only() {
 }
 
 #[tokio::test]
-async fn injected_delay_counts_as_slow_read_time() {
+async fn injected_delay_counts_as_slow_read_time_in_the_foreground() {
     let directory = tempfile::tempdir().unwrap();
     let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
     let (key, value, delay) = (create_key(0), create_value(0, 100), Duration::from_millis(5));
     assert!(cache.put(&key, value.clone()).await);
     cache.set_read_delay(delay);
+    assert_eq!(cache.read_value_at_priority(&key, Priority::Background).unwrap(), value);
+    assert_eq!(cache.get_slow_read_time(), Duration::ZERO);
     assert_eq!(cache.get(&key).await.unwrap(), value);
     assert!(cache.get_slow_read_time() >= delay);
 }

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rustix::process::{Resource, getrlimit};
 use tokio::time::Instant;
-use vlake_core::{Error, ReadMode, Result};
+use vlake_core::{Error, Priority, ReadMode, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::file::{Entry, ValueFile};
@@ -140,12 +140,18 @@ impl DiskCache {
 
     /// Blocks.
     pub fn read_value(&self, key: &CacheKey) -> Option<Bytes> {
+        self.read_value_at_priority(key, Priority::Foreground)
+    }
+
+    /// Blocks. `priority` is the calling thread's. A background thread also waits for its core, so its
+    /// reads do not count as slow.
+    pub fn read_value_at_priority(&self, key: &CacheKey, priority: Priority) -> Option<Bytes> {
         let entry = self.shared.find(key)?;
         let (file, size_bytes) = (self.shared.open_file(entry)?, entry.size_bytes as usize);
         let mut value = Vec::with_capacity(entry.get_disk_usage_bytes() as usize);
         let is_intact = (0..size_bytes).step_by(MAX_READ_SIZE_BYTES).all(|start| {
             let range = start..size_bytes.min(start + MAX_READ_SIZE_BYTES);
-            self.shared.read_ranges(&file, &[range], ReadMode::Blocking, &mut value)
+            self.shared.read_ranges(&file, &[range], ReadMode::Blocking, priority, &mut value)
         });
         is_intact.then(|| value.into())
     }
@@ -222,14 +228,14 @@ impl Shared {
     }
 
     /// Runs one read, after the injected delay.
-    fn time_read<T>(&self, read: impl FnOnce() -> T) -> T {
+    fn time_read<T>(&self, priority: Priority, read: impl FnOnce() -> T) -> T {
         let started_at = Instant::now();
         let delay_micros = self.injected_delay_micros.load(Ordering::Relaxed);
         if delay_micros > 0 {
             std::thread::sleep(Duration::from_micros(delay_micros));
         }
         let (result, duration) = (read(), started_at.elapsed());
-        if duration >= MIN_SLOW_READ_TIME {
+        if duration >= MIN_SLOW_READ_TIME && priority == Priority::Foreground {
             self.slow_read_micros.fetch_add(duration.as_micros() as u64, Ordering::Relaxed);
         }
         result
@@ -266,13 +272,14 @@ impl Shared {
         file: &ValueFile,
         ranges: &[Range<usize>],
         mode: ReadMode,
+        priority: Priority,
         output: &mut Vec<u8>,
     ) -> bool {
         if mode == ReadMode::NonBlocking {
             let is_slow = self.injected_delay_micros.load(Ordering::Relaxed) > 0;
             return !is_slow && file.read_ranges(ranges, mode, output);
         }
-        let is_read = self.time_read(|| file.read_ranges(ranges, mode, output));
+        let is_read = self.time_read(priority, || file.read_ranges(ranges, mode, output));
         if !is_read {
             metrics::counter!("vlake_disk_cache_errors_total", "kind" => "read").increment(1);
             self.remove(file.entry.key_hash);
@@ -380,6 +387,6 @@ impl CacheReader<'_> {
         mode: ReadMode,
         output: &mut Vec<u8>,
     ) -> bool {
-        self.shared.read_ranges(&self.open_file.file, ranges, mode, output)
+        self.shared.read_ranges(&self.open_file.file, ranges, mode, Priority::Foreground, output)
     }
 }
