@@ -23,6 +23,8 @@ const INITIAL_IDLE_LATENCY: Duration = Duration::from_millis(40);
 const IDLE_LATENCY_DRIFT: Duration = Duration::from_micros(200);
 /// After this long without a transfer, a limit no longer describes the store and starts afresh.
 const LIMIT_LIFETIME: Duration = Duration::from_secs(10);
+/// The store counts as congested for this long after a decrease of a limit.
+const CONGESTION_DURATION: Duration = Duration::from_secs(5);
 /// No such object exists.
 const SAMPLE_PATH: &str = "_cluster/latency-sample";
 
@@ -101,7 +103,7 @@ struct State {
     released_weight: usize,
     /// Until its first decrease, the limit grows by `released_weight` and at most doubles, as in the
     /// slow start of TCP. So it can start low enough for a slow store.
-    is_starting: bool,
+    last_decrease: Option<Instant>,
     /// Zero stops optional transfers. Others always get one.
     limit: usize,
     last_release: Instant,
@@ -118,7 +120,7 @@ impl State {
             admitted_weight: 0,
             peak_weight: 0,
             released_weight: 0,
-            is_starting: true,
+            last_decrease: None,
             limit: pacing.initial_limit,
             last_release: Instant::now(),
             overdue_count: 0,
@@ -218,6 +220,17 @@ impl Pacer {
         operation.await
     }
 
+    /// Returns once the store has shown a queue. Until then, transfers wait only for the limit to grow.
+    pub async fn wait_for_congestion(&self) {
+        let is_congested = |state: &State| {
+            state.overdue_count > 0
+                || state.last_decrease.is_some_and(|time| time.elapsed() < CONGESTION_DURATION)
+        };
+        while !is_congested(&self.state.lock()) {
+            sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+
     fn is_active(&self) -> bool {
         self.state.lock().permit_count > 0
     }
@@ -230,10 +243,10 @@ impl Pacer {
         // Prompt samples say nothing about a limit that is far from used.
         let is_used = limit < initial_limit || limit <= 2 * state.peak_weight;
         if std::mem::take(&mut state.has_new_overdue) || is_late {
-            (state.limit, state.is_starting) = (min_limit.max(limit / 2), false);
+            (state.limit, state.last_decrease) = (min_limit.max(limit / 2), Some(Instant::now()));
         } else if is_used && state.overdue_count == 0 {
             let start_increase =
-                if state.is_starting { state.released_weight.min(limit) } else { 0 };
+                if state.last_decrease.is_none() { state.released_weight.min(limit) } else { 0 };
             state.limit =
                 max_limit.min(limit + start_increase.max(limit / INCREASE_DIVISOR).max(1));
         }

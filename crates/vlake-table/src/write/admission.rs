@@ -1,11 +1,12 @@
 //! Limits the appends and upserts that a node stages at once to what it and the store can carry, and
 //! refuses the excess. See journal/write-admission.md.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::RemoteHandle;
-use tokio::time::{Instant, timeout_at};
+use futures::future::{Either, RemoteHandle, select};
+use tokio::time::{Instant, sleep_until};
 use vlake_core::{Environment, Error, ErrorKind, Result};
 use vlake_storage::{Pacer, PacerPermit, Pacing, Store, run_pacers};
 
@@ -57,8 +58,8 @@ impl Admission {
         Self { pacers, _sampling: environment.spawn_scoped(sampling) }
     }
 
-    /// Waits until a body of `size_bytes` may be staged. Fails with `Overloaded` if that is not within
-    /// [`MAX_QUEUE_DELAY`] of `received_at`, or within the body's own transfer time if that is longer.
+    /// Waits until a body of `size_bytes` may be staged. Fails with `Overloaded` if it still waits
+    /// [`MAX_QUEUE_DELAY`] after `received_at`, or its own transfer time, and the store is congested.
     pub async fn admit_write(
         &self,
         received_at: Instant,
@@ -72,14 +73,18 @@ impl Admission {
         let permit = pacer.acquire_weighted_permit(false, weight);
         let transfer_time = Duration::from_secs_f64(size_bytes as f64 / EXPECTED_BYTES_PER_SECOND);
         let max_delay = MAX_QUEUE_DELAY.max(transfer_time);
-        let permit = timeout_at(received_at + max_delay, permit).await.map_err(|_| {
+        let wait_for_overload = async {
+            sleep_until(received_at + max_delay).await;
+            pacer.wait_for_congestion().await;
+        };
+        let Either::Left((permit, _)) = select(pin!(permit), pin!(wait_for_overload)).await else {
             metrics::counter!("vlake_write_refusals_total").increment(1);
             let message = format!(
-                "a write of {size_bytes} bytes waited {max_delay:.1?} for earlier writes to \
-                 reach the store"
+                "a write of {size_bytes} bytes waited {:.1?} for earlier writes to reach the store",
+                received_at.elapsed()
             );
-            Error::new(ErrorKind::Overloaded, message)
-        })?;
+            return Err(Error::new(ErrorKind::Overloaded, message));
+        };
         Ok(AdmittedWrite { pacer, permit, transfer_time })
     }
 }

@@ -84,10 +84,15 @@ async fn bulk_load_does_not_get_small_appends_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn bursts_on_an_idle_store_with_s3_latency_are_not_refused() {
-    for (size_bytes, count) in [(LARGE_SIZE_BYTES, 200), (SMALL_SIZE_BYTES, 2000)] {
+    let bursts =
+        [(LARGE_SIZE_BYTES, 200, 2), (SMALL_SIZE_BYTES, 2000, 2), (LARGE_SIZE_BYTES, 400, 0)];
+    for (size_bytes, count, seconds) in bursts {
         let fixture = Fixture::new(TableSettings::new(2)).await;
         fixture.store.set_latency(Some(LatencyProfile::S3));
-        assert_eq!(offer_appends(&fixture, size_bytes, count, Duration::from_secs(2)).await, count);
+        assert_eq!(
+            offer_appends(&fixture, size_bytes, count, Duration::from_secs(seconds)).await,
+            count
+        );
     }
 }
 

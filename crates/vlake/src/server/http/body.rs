@@ -16,6 +16,8 @@ use vlake_core::{Error, ErrorKind, MemoryBudget, Reservation, Result};
 pub const SMALL_BODY_SIZE_BYTES: usize = 128 << 10;
 /// How long a request waits for memory before it is refused. It counts toward the promised 3 s.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A large body waits longer, because a few others of its size fill the budget of an idle node.
+const BYTES_PER_TIMEOUT: f64 = 10e6;
 /// How long a client may send nothing in the middle of a body.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -80,7 +82,8 @@ fn check_body_size(size_bytes: usize, budget: &MemoryBudget) -> Result<()> {
 }
 
 async fn reserve_memory(size_bytes: usize, budget: &MemoryBudget) -> Result<Reservation> {
-    timeout(RESERVATION_TIMEOUT, budget.reserve(size_bytes)).await.map_err(|_| {
+    let duration = RESERVATION_TIMEOUT.mul_f64((size_bytes as f64 / BYTES_PER_TIMEOUT).max(1.0));
+    timeout(duration, budget.reserve(size_bytes)).await.map_err(|_| {
         let message = format!("no memory was free for a body of {size_bytes} bytes");
         Error::new(ErrorKind::Overloaded, message)
     })
