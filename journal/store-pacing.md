@@ -40,8 +40,29 @@ that their work ends. 3% of the searches waited over 5 s, probably for their res
 Admission saw that queue only once it had filled the read buffers, which hold thousands of point reads on a large node. A search
 is now refused if none of its point reads has started after 2 s. In `point_reads_that_congest_the_store_block_neither_commits_nor_searches`,
 at three times the store's capacity, no search then takes 3 s, and without the rule they do. A timeout for each read was not built: the
-oldest search would lose its last reads, and in a standing queue none would complete. The namespaces were not run again with this rule.
+oldest search would lose its last reads, and in a standing queue none would complete.
 
 On real machines, two index nodes that shared one MinIO had limits of 229 and 11 at the same moment, and their reads took 100 to 200 ms.
 My reading is that the pacer's idle latency drifts upwards while a queue never empties, so that one node takes the queue for the store's
 own latency. Two GC rounds of index nodes later timed out on a read of the log. Commits and the index lag stayed within their bounds.
+
+## Later runs
+
+The same links with 4M rows, 40 s each. Runs differ in how many searches need rescoring, so the comparison is rough.
+
+| Version | Slowest search | Searches over 2.5 s | Slowest write |
+| --- | --- | --- | --- |
+| 429 after 2 s | 1.5 s, with little rescoring; 4.5 s | 0; 120 | 2.2 s; 3.8 s |
+| With the changes of [write admission](write-admission.md) | 3.1 s | Not recorded | 3.6 s, in the first seconds |
+| And limits that start at a quarter, with a slow start | 4.9 s; over 5 s | 33; 127 | 3.6 s; 2.3 s |
+| And 429 after 1 s (chosen) | 3.3 s; 4.0 s | 15; 25 | 2.2 s; 2.2 s |
+
+A node gets about 8 point reads a second from that store, so a search's own reads take 2 s or more. Refusing by the predicted end of
+those reads would be next. Starting at 16 on every store failed a latency test: on S3, one search should start all its reads at once.
+
+**Changes to the pacer.** A limit grew to its maximum under light load, so it did not hold back the next burst. It now grows only while
+it is used. The idle latency drifts only while every limit is at its minimum, because above that a late sample is a queue that the
+node can still shorten. Both were checked in simulated time only. The query engine's four pacers share one series of samples.
+
+`Context::has_started_point_read` stays. With a flag for each call, a batch, or a search with `rescore` and `columns`, could be refused
+after most of its reads.
