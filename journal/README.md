@@ -57,6 +57,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Peer transport and membership](peer-transport.md)
 - [Zones, and what bounds a search on many machines](zones.md)
 - [Nodes that are slow, but alive](slow-nodes.md)
+- [Choosing between replicas, and the tail of a search that fans out](replica-choice.md)
 - [Overload of a cluster that fans out](fan-out-overload.md)
 
 ## Clients

@@ -88,4 +88,4 @@ The rebuild was published 27 to 37 s after its request, against 20 to 23 s befor
 **Fan-out got worse, or the machine did.** Its worst 5 s were 281 to 1,556 ms, where one earlier run with two restarts had 178 ms. Its
 overload p99 rose from 207 to 315 ms, and the viral topic's p99 from 71 to 226 ms. The old commit did not run beside these, and all ran on a busy
 machine. The suspects are a calibration that now lasts its full 20 to 40 s and whose calls cost the owners' I/O threads, the pacing of point
-reads, and the window of rounds. None was tested.
+reads, and the window of rounds. A [later comparison](replica-choice.md#there-was-no-regression) found that it was the machine.

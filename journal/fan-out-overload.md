@@ -75,6 +75,47 @@ The refusals at 70% of the peak remain, but nearly all fall in the minute in whi
 receives 20 to 30 MB/s through a tunnel that uses its own 2 cores. Slower loads would trade those refusals for a later publication; that
 was not tried. An owner that drops cells below a threshold, which would [remove most bytes](zones.md#what-is-left), was not built either.
 
+## One queue for new searches
+
+The window had its own queue of new searches, with its own rules for refusals, behind the start queue. Now the head of the start queue waits until the
+window has a free permit. In the test at 6 times the capacity, 56 searches are in flight instead of 60 to 100. The first version woke one waiter for each
+permit, and a review found that a search which takes no permit then woke no other.
+
+The start queue also started searches too fast for fan-out, so that they waited in each round instead. Overload at 9,000/s, with the variants
+[alternating inside one run](replica-choice.md#there-was-no-regression):
+
+| A search starts after | Answers | p50 / p99 ms |
+| --- | --- | --- |
+| One pass of the runtime | 35,118; 23,923 | 95 / 514; 93 / 492 |
+| Two passes (chosen) | 35,352; 21,422 | 63 / 175; 60 / 158 |
+| A pass of under 1 ms, or 4 longer ones | 20,457 | 73 / 202 |
+| The same with 8 | 20,632 | 58 / 209 |
+
+The second run's first variant had one more period. With the whole index on 4 saturated cores, one and two passes answered the same number, within 0.4%.
+
+## Searches that took over 5 s
+
+The namespaces above did not repeat that with an overload alone: the slowest search took 2.9 s. They did once the nodes also loaded a generation, which
+takes four fifths of a 40 Mbit/s link. Rounds then take 400 ms, and the trace showed two causes:
+
+- Refusals began at 32 searches in flight, and at 13 searches a second the 24 that wait are 2 s of work.
+- With fewer in flight, nothing showed the overload. After 1 s the search read its shards from the store, over the same link.
+
+Three late calls of four now count as an overload too, and in an overload a search gets 429 at an age of 2 s, whatever it waits for. **Wrong guess:** that a
+window at its minimum shows congestion. It takes over 100 rounds to get there, and searches took 4.5 s meanwhile.
+
+| With a rebuild and its load | Before | After |
+| --- | --- | --- |
+| 2,000/s for 40 s, two alternating runs: searches over 5 s | 252; 107 | 0; 0 |
+| The slowest answer | | 2.6 s; 2.5 s |
+| Answers a second | 78; 80 | 98; 95 |
+| 350/s, one run: searches over 5 s; the slowest answer | 1 | 0; 2.7 s |
+
+No search was in a node for more than 2.1 s, refusals included. The client does not time refusals.
+
+**Left.** The load keeps one read in flight however late the calls are, so the nodes answer a quarter of 350 searches a second while it lasts. Pinned searches and batches
+have no age limit, because their work may be larger.
+
 ## The round for uncovered files
 
 Above 8 query nodes an uncovered file is on two owners, and its scan was one more round after the index's 3.4. It now runs beside them,

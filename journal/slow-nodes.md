@@ -21,7 +21,25 @@ The claim that load does not delay a sleeping thread was wrong at first. On one 
 healthy node withdrew. Only a delay of 25 ms counts now.
 
 **Left.** The searches that a node with a slow disk has already begun stay there, behind the scans that its peers have
-abandoned: 12 of them timed out. A degraded node could pass its own scans to their replicas.
+abandoned: 12 of them timed out. [It now passes its own scans to their replicas](replica-choice.md#a-slow-disk).
+
+## Refusals that attract the load
+
+One run with the whole index refused 14% of its searches at 70% of the peak, in stretches of up to 40 s with a p99 near 65 ms. **Wrong guess:** that a
+restarted node's recall monitor had raised the effort. The run's recall was as usual, and nine more restarts caused no calibration.
+
+A node that has begun to refuse keeps its queue at 25 ms, which caps its requests in flight. A load balancer that counts those holds every other node
+to the same count, and sends the slow node all the rest, so it never stops refusing. Before its first refusal, the same node would have queued for 50 ms and
+got its right share. The run had no counters for each node, so that it had this cause is an inference. The reproduction has one node at a third of its speed,
+at 12,000 searches/s, and a pause of three nodes that starts the refusals. One run each:
+
+| A refusal takes | Refused a second afterwards |
+| --- | --- |
+| No time | 2,700 |
+| 50 ms | 380 |
+| 300 ms, for up to 128 a thread at once (chosen) | 130 |
+
+A delayed refusal counts as a request in flight. Without the limit, an overload of all nodes would hold thousands of connections.
 
 ## Hedges to owners that have loaded nothing
 
