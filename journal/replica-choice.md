@@ -69,6 +69,28 @@ The slow searches began 0.25 s after the swap, when the old generation's memory 
 the disk cache into memory, with one blocking thread of normal priority for each section. One background job now reads them. That second had
 a p99 of 191 ms before and 81 ms after, in one run each at 2,400/s. Its reads do not count as slow, or their wait for the core would degrade the node.
 
+## The timeline afterwards
+
+The commits before and after ran alternately, each at 70% of its own peak, with two clusters side by side on an otherwise idle virtual machine.
+Its CPUs waited for the host for under 1 s in each run of the first pair, 25 s in the second, and 19 s and 143 s in the third.
+
+| | 0752457 | 841cf56 |
+| --- | --- | --- |
+| Fan-out: peak | 3,875; 3,500; 3,125 | 2,875; 4,000; 2,750 |
+| Worst 5 s, ms | 356; 520; 368 | 319; 485; 378 |
+| Refused | 2.4%; 6.4%; 1.9% | 0.01%; 16%; 0.2% |
+| Timeouts on the node with the slow disk | 13; 57; 17 | 0; 0; 0 |
+| Whole index: peak | 11,500; 9,500; 10,000 | 11,500; 9,000; 8,500 |
+| Worst 5 s, ms | 134; 153; 142 | 154; 138; 149 |
+| Refused | 5.0%; 2.7%; 3.8% | 2.1%; 0.3%; 5.2% |
+| Overload with fan-out: answers a second; p99 ms | 4,260; 4,066 and 257; 270 | 4,687; 3,425 and 170; 204 |
+| Overload with the whole index, the same | 9,921; 11,608 and 189; 109 | 9,916; 7,704 and 86; 105 |
+| Viral topic: offered; p99 ms | 1,400; 1,400 and 260; 326 | 2,100; 1,400 and 418; 247 |
+
+**The worst 5 s did not improve.** Only the slow disk's timeouts and the overload's p99 changed beyond the noise. The gain that a fixed rate showed does not
+appear, and these runs cannot say why: a better balance also raises the peak of which 70% is offered, and the peak varied by more than the 16% that are spare. They
+do not exclude a lower peak either. A comparison needs a fixed rate, one cluster at a time, and cores that no other tenant shares.
+
 ## What is left
 
 A search has 3 to 8 rounds, and each passes through the runtime's queue about six times. So the latency rises steadily from 80% of the CPU, long before

@@ -39,7 +39,8 @@ at 12,000 searches/s, and a pause of three nodes that starts the refusals. One r
 | 50 ms | 380 |
 | 300 ms, for up to 128 a thread at once (chosen) | 130 |
 
-A delayed refusal counts as a request in flight. Without the limit, an overload of all nodes would hold thousands of connections.
+A delayed refusal counts as a request in flight. Without the limit, an overload of all nodes would hold thousands of connections. The
+[timeline](replica-choice.md#the-timeline-afterwards) still has refusals, up to 5%, so this was at most one of their causes.
 
 ## Hedges to owners that have loaded nothing
 
