@@ -179,7 +179,7 @@ Two trial runs on cores that compilers shared, at a load of 5 to 8 a core, broke
 retention, and with fan-out 13 calls took up to 3.8 s and 13 got 429. The setup with fan-out passed on quieter cores. On such cores a
 killed node also kept its port for over 2 s.
 
-**The final history runs** ([results](../docs/testing.md#results)) all passed at the first attempt, with seeds and setups that were chosen beforehand.
+**The final history runs** of this review all passed at the first attempt, with seeds and setups that were chosen beforehand.
 
 | Setup that had failed in the third review | Then | Now |
 | --- | --- | --- |
@@ -198,3 +198,37 @@ runs for background rounds, which by the log came from other nodes' recall monit
 its own turn in that queue, and the [shared pass](shared-scan.md) has one, where an `exact` search used to have 64. One turn for all
 background rounds of a node gives the pass every second read. With it, all 100,000 seeds pass. Any change reorders a seed's events,
 so the fix has its own test, `shared_scan_gets_every_second_read_beside_many_background_rounds`.
+
+## Fifth review
+
+A fifth model that had written no product code listed the promises again, while others added the admission of writes and changed the
+queues of the fan-out and the memory of builds. [docs/testing.md](../docs/testing.md#results) has the results.
+
+| Promise | Added |
+| --- | --- |
+| A write that got 429 commits nothing | Both models had treated it as an unknown outcome, and no run had produced one. Bursts of 64 appends of 4 MiB still produced none; bursts of 256 do. |
+| A build that keeps its spills in memory loses no row | No simulated node had the memory for it, and each history run had two index nodes. A fifth of the seeds and one history setup now allow it. |
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| A search could wait forever for the round window, because a released permit woke only one waiter | Read in the code | Fixed |
+| The repeat of a committed key queued behind other appends and got 429; so did large appends on an idle node | Read in the code | [Fixed](write-admission.md) |
+| A delete took 3.5 s | Simulator seed 39003909 | [Fixed](commit-forwarding.md#one-limit-for-all-attempts) |
+| 7 searches took 3.1 to 4.1 s | Seed 2002 on `236eb43`, with fan-out and 4 cores in place of 8 | Open |
+| 10 searches got 429 | Seed 3003 on `841cf56` | Open |
+
+**The slow searches** began when a generation was published in the instant in which two of three query nodes restarted with an old and a
+corrupt cache. All three nodes were slow for 4 s, and writes took 0.1 to 0.2 s in place of 0.03 s. One further run of that seed each on
+`0752457` and `236eb43` had the same rate and p99, and no call over 2.1 s; the seed does not fix the time of the swap. A script that forced
+the coincidence 6 times on each commit, with far fewer deletes, showed no search over 0.3 s. The guess is that hedges and the
+fallback to the store multiplied the work of cold nodes on full cores, with too few searches in flight for a refusal. Late searches have
+since been [refused when most calls are late](fan-out-overload.md), which was not shown to cure this.
+
+**The refusals.** The only index node restarted with an empty cache, and loaded its shards and resumed indexing on 2 threads. Two searches
+were refused 0.2 s after its start, while it did not yet count as recovered. A refusal lowers the limit on the wait for the pool from 50 ms to 25 ms, and 0.2 s later one such
+wait refused 10 more. Searches just before them took 1 to 3 ms. The rule is older than this review, and the setup is new. It was found after the
+last benchmarks, which a change of the rule would have outdated. The next step is to refuse nothing for the pool's delay while few searches are in
+flight, as the rules for reads and for peers already do.
+
+**Writes beside a failing committer now take up to 2 s**, where they took 1.2 s: a sender waits a second longer for a committer that has just
+stored an entry. The slowest calls of seeds 3003 and 3023 were such writes; those of the other local runs were not examined.
