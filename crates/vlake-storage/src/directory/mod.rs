@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tempfile::NamedTempFile;
+use tokio::sync::Mutex;
 use vlake_core::{Error, Result};
 use walkdir::WalkDir;
 
@@ -22,8 +23,12 @@ use crate::{ObjectMetadata, PutOutcome, Store, Upload, run_blocking, validate_pa
 
 const LIST_BATCH_SIZE: usize = 1000;
 
+#[derive(Clone)]
 pub struct DirectoryStore {
     root: Arc<Root>,
+    /// Concurrent deletions of large files delay the `fsync` of a commit, and the searches that wait
+    /// for it, by hundreds of milliseconds. See journal/stalls.md.
+    deletion_lock: Arc<Mutex<()>>,
 }
 
 impl DirectoryStore {
@@ -31,7 +36,7 @@ impl DirectoryStore {
         let root = Root::open(path).map_err(|error| {
             Error::invalid_argument(format!("cannot use {path:?} as a store")).with_source(error)
         })?;
-        Ok(Self { root: Arc::new(root) })
+        Ok(Self { root: Arc::new(root), deletion_lock: Arc::default() })
     }
 
     /// Runs `job` with the file system path of the object at `path`.
@@ -101,7 +106,7 @@ impl Store for DirectoryStore {
 
     async fn start_upload(&self, path: &str) -> Result<Box<dyn Upload>> {
         let file = self.run(path, |root, _| root.create_staging_file()).await?;
-        let store = Self { root: self.root.clone() };
+        let store = self.clone();
         Ok(Box::new(DirectoryUpload { store, path: path.to_owned(), file: Some(file) }))
     }
 
@@ -111,6 +116,7 @@ impl Store for DirectoryStore {
     }
 
     async fn delete(&self, path: &str) -> Result<()> {
+        let _guard = self.deletion_lock.lock().await;
         self.run(path, Root::remove).await
     }
 
