@@ -155,7 +155,9 @@ impl Benchmark {
 
     async fn start_node(&self, role: Role) -> Result<Node> {
         self.store.set_latency(None);
-        let options = embedded::create_node_options(&[role]);
+        let mut options = embedded::create_node_options(&[role]);
+        // The recall monitor repeats a node's first search, and its reads would count as that search's.
+        options.query.monitor_cpu_share = 0.0;
         let node = embedded::start_node(&self.environment, self.store.clone(), options).await?;
         node.wait_until_ready().await;
         node.get_table_status(TABLE).await?;
