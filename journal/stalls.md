@@ -68,6 +68,24 @@ Pinning is as good, but only while the node has its cores to itself: a pinned th
 | The same table beside one busy loop of normal priority | No harm: p99 12.5 and 13.1 ms with all threads claiming, against 12.5 twice |
 | 600,000 x 768 on two cores that were 83% busy | p99 61 ms and no refusal, against 43 ms and 113. One run each |
 
+## Deletions
+
+The runs on 100M x 64 and 10M x 768, with a directory store on an ext4 disk mounted with `discard`, each stalled three times for 300 to 700 ms.
+Five of the six stalls came 6 to 9 s or about 66 s after a publication, when garbage collection deletes the build's spills and the replaced
+generation. **Wrong guess:** the index process's writes. A script then deleted 64 files of 128 MiB while it wrote and synced a small one:
+
+| Deletion | Slowest `fsync` | Time to delete |
+| --- | --- | --- |
+| None | 2 ms | |
+| 16 at once | 404 ms | Not measured |
+| One at a time (chosen) | 68 ms | 3.2 s |
+| The same, with an `fsync` of the directory after each | 37 ms | 2.8 s. It would slow the deletion of many small files |
+| The same, with a pause of 128 ms after each | 38 ms | 11 s |
+
+2.5M x 768 live for 70 s, alternately, two runs each on a busy machine: the slowest write took 803 and 1,045 ms before, and 160 and 565 ms after.
+Searches stalled for 229 ms, 6 s after the publication, in one of the old runs and in neither new one. The new runs had a higher p99 in one
+of the two pairs, 68 against 15 ms, while a compiler used the same disk. So the script shows the gain, and these runs do not prove it. No test covers it.
+
 ## Refusals
 
 One run refused 316 searches although none took over 67 ms. The start queue estimates the wait from the intervals between
