@@ -56,3 +56,11 @@ fn cold_reads_grow_with_the_number_of_pieces() {
     assert!(compute_cluster_reads(contiguous) < 2.0, "{reports:?}");
     assert!(get_field(split, "recall") > 0.5, "{reports:?}");
 }
+
+#[test]
+fn files_indexes_a_table_in_which_most_files_have_no_rows() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "files --files 300 --rows 100 --seconds 1 --search-rate 20";
+    let reports = run_command(directory.path(), arguments);
+    assert!(reports[0]["file_count"].as_u64().unwrap() >= 300, "{reports:?}");
+}

@@ -97,6 +97,7 @@ impl Lake {
         Ok(())
     }
 
+    /// The records have the layout of `template`, so that they have a real size. No reader opens them.
     async fn append_empty_files(
         &self,
         table: &Table,
@@ -130,7 +131,7 @@ impl Lake {
         let _gc =
             self.environment.spawn_scoped(async move { catalog.run_garbage_collection().await });
 
-        let row_file_count = arguments.files.min(MAX_ROW_FILE_COUNT);
+        let row_file_count = arguments.files.min(arguments.rows).min(MAX_ROW_FILE_COUNT);
         let (row_count, empty_count) =
             (arguments.rows / row_file_count, arguments.files / row_file_count - 1);
         for index in 0..row_file_count {

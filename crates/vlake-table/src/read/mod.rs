@@ -90,6 +90,9 @@ impl Reader {
         row_count: u32,
         max_id_size_bytes: usize,
     ) -> Result<Vec<Range<u32>>> {
+        if rows.is_empty() {
+            return Ok(Vec::new());
+        }
         let FileLayout { ids, vectors, .. } = &self.open_file(file)?.layout;
         let (mut ranges, mut start) = (Vec::new(), rows.start);
         while start < rows.end {
