@@ -81,11 +81,14 @@ pub(crate) async fn distribute_round(
     let locate_shard = |shard: ShardId| {
         let (slot, placement) = (&index.slots[shard as usize], &owners.placements[shard as usize]);
         let remote_owners = placement.get_remote_owners();
-        match placement.is_owner && slot.is_warm() {
-            _ if slot.is_resident() => (shard, &[][..]),
-            true if has_disk && !remote_owners.is_empty() => (shard, &placement.owners[..]),
-            true => (shard, &[][..]),
-            false => (shard, remote_owners),
+        let is_warm_owner = placement.is_owner && slot.is_warm();
+        let is_hedged = has_disk && !remote_owners.is_empty();
+        if slot.is_resident() || is_warm_owner && !is_hedged {
+            (shard, &[][..])
+        } else if is_warm_owner {
+            (shard, &placement.owners[..])
+        } else {
+            (shard, remote_owners)
         }
     };
     let shards = shards.into_iter().map(locate_shard).collect();

@@ -123,7 +123,7 @@ impl DiskCache {
     /// Returns whether the value is now cached. It is not if the disk is full or failing.
     pub async fn put(&self, key: &CacheKey, value: Bytes) -> bool {
         let (cache, key) = (self.clone(), *key);
-        run_blocking(move || cache.write_value(&key, &value)).await
+        self.contains(&key) || run_blocking(move || cache.write_value(&key, &value)).await
     }
 
     /// As [`Self::put`], but blocks.
