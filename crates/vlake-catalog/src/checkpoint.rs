@@ -8,16 +8,20 @@ use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
-use crate::CatalogOptions;
 use crate::files::{DeletionMerge, FileChunk};
 use crate::keys::{self, KeyRun};
 use crate::objects::{Objects, StoredObject};
 use crate::state::{CheckpointRef, ObjectUse, State};
+use crate::{CatalogOptions, format_v1};
 
 impl StoredObject for State {
-    const FORMAT: Format = Format { name: "checkpoint root", magic: *b"VLCP", version: 1 };
+    const FORMAT: Format = Format { name: "checkpoint root", magic: *b"VLCP", version: 2 };
     const EXTENSION: &'static str = "checkpoint";
     const MEMORY_FACTOR: u64 = 4;
+
+    fn decode(sealed: &[u8]) -> Result<Self> {
+        Self::FORMAT.decode_or_upgrade(sealed, format_v1::State::into)
+    }
 }
 
 /// The change that publishes a checkpoint of `snapshot`.

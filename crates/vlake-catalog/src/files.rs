@@ -14,7 +14,7 @@ use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::path_table::PathTable;
 use crate::paths::Scope;
 use crate::state::{ObjectUse, State};
-use crate::{DataFile, ObjectRef};
+use crate::{DataFile, ObjectRef, format_v1};
 
 /// The deleted positions of each file that has any.
 pub type DeletionVectors = BTreeMap<FileId, RoaringBitmap>;
@@ -26,9 +26,14 @@ impl StoredObject for DeletionVectors {
 }
 
 impl StoredObject for Vec<DataFile> {
-    const FORMAT: Format = Format { name: "file chunk", magic: *b"VLFC", version: 1 };
+    const FORMAT: Format = Format { name: "file chunk", magic: *b"VLFC", version: 2 };
     const EXTENSION: &'static str = "files";
     const MEMORY_FACTOR: u64 = 2;
+
+    fn decode(sealed: &[u8]) -> Result<Self> {
+        Self::FORMAT
+            .decode_or_upgrade(sealed, format_v1::upgrade_all::<format_v1::DataFile, DataFile, _>)
+    }
 }
 
 /// Consecutive files. Only `deletion_vectors` is ever replaced.

@@ -7,7 +7,7 @@
 //! | Concern | Modules |
 //! | --- | --- |
 //! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones` |
-//! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `objects` |
+//! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `objects`, `format_v1` |
 //! | Reading | `head`, `probe`, `snapshot` |
 //! | Writing | `submit`, `committer`, `lifecycle`, `peers` |
 //! | Cleanup | `age`, `reachability`, `gc`, `verify`, `restore` |
@@ -21,6 +21,7 @@ mod checkpoint;
 mod command;
 mod committer;
 mod files;
+mod format_v1;
 mod gc;
 mod head;
 mod keys;

@@ -21,9 +21,9 @@ use crate::command::{Change, Command, Payload, StoredCommand};
 use crate::keys::CommitKey;
 use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::state::{CheckpointRef, Identity, State};
-use crate::{TableSettings, paths};
+use crate::{TableSettings, format_v1, paths};
 
-pub(crate) const ENTRY_FORMAT: Format = Format { name: "log entry", magic: *b"VLOG", version: 1 };
+pub(crate) const ENTRY_FORMAT: Format = Format { name: "log entry", magic: *b"VLOG", version: 2 };
 
 /// The number of parallel requests in each round of the search for the head.
 const SEARCH_FANOUT: u64 = 16;
@@ -32,9 +32,13 @@ const SEARCH_FANOUT: u64 = 16;
 const MAX_INLINE_TOMBSTONE_COUNT: usize = 1 << 15;
 
 impl StoredObject for Change {
-    const FORMAT: Format = Format { name: "side object", magic: *b"VLSO", version: 1 };
+    const FORMAT: Format = Format { name: "side object", magic: *b"VLSO", version: 2 };
     const EXTENSION: &'static str = "change";
     const MEMORY_FACTOR: u64 = 4;
+
+    fn decode(sealed: &[u8]) -> Result<Self> {
+        Self::FORMAT.decode_or_upgrade(sealed, format_v1::Change::into)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -312,7 +316,7 @@ impl Log {
 }
 
 fn decode_entry(id: SnapshotId, content: &Bytes) -> Result<Entry> {
-    let entry: Entry = ENTRY_FORMAT.decode(content)?;
+    let entry: Entry = ENTRY_FORMAT.decode_or_upgrade(content, format_v1::Entry::into)?;
     if entry.snapshot != id {
         return Err(Error::corrupt(format!("log entry holds snapshot {}", entry.snapshot)));
     }

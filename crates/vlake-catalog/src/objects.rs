@@ -24,6 +24,11 @@ pub(crate) trait StoredObject: Serialize + DeserializeOwned + Send + Sync + 'sta
     const EXTENSION: &'static str;
     /// About how many bytes of memory one stored byte takes when decoded.
     const MEMORY_FACTOR: u64;
+
+    /// A kind whose format has several versions overrides this.
+    fn decode(sealed: &[u8]) -> Result<Self> {
+        Self::FORMAT.decode(sealed)
+    }
 }
 
 #[derive(Clone)]
@@ -100,7 +105,7 @@ impl Objects {
     }
 
     async fn decode<T: StoredObject>(&self, path: &str, content: Bytes) -> Result<T> {
-        let value = self.run_job(true, move || T::FORMAT.decode(&content)).await;
+        let value = self.run_job(true, move || T::decode(&content)).await;
         value.map_err(|error| error.with_context(path))
     }
 

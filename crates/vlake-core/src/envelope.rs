@@ -72,6 +72,23 @@ impl Format {
             Error::corrupt(format!("{} is malformed", self.name)).with_source(error)
         })
     }
+
+    /// As [`Self::decode`], but an object of version 1 is decoded as `V1` and passed to `upgrade`.
+    pub fn decode_or_upgrade<T: DeserializeOwned, V1: DeserializeOwned>(
+        &self,
+        sealed: &[u8],
+        upgrade: impl FnOnce(V1) -> T,
+    ) -> Result<T> {
+        match read_version(sealed) {
+            Some(1) => Self { version: 1, ..*self }.decode(sealed).map(upgrade),
+            _ => self.decode(sealed),
+        }
+    }
+}
+
+/// The format version in the trailer of `sealed`, which is not verified.
+pub fn read_version(sealed: &[u8]) -> Option<u32> {
+    Some(u32::from_le_bytes(sealed.last_chunk::<TRAILER_SIZE_BYTES>()?.as_chunks().0[1]))
 }
 
 #[cfg(test)]

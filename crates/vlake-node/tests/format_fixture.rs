@@ -186,13 +186,13 @@ async fn newer_format_version_is_named_in_the_error() {
             // A run's last envelope holds only its directory, whose start the test does not know.
             let is_valid = |start: &usize| format.open(&content[*start..]).is_ok();
             let start = (0..=payload.len()).find(is_valid).unwrap();
-            let newer = Format { version: 2, ..format }.seal(payload[start..].to_vec());
+            let newer = Format { version: 99, ..format }.seal(payload[start..].to_vec());
             store.put(&object.path, [&payload[..start], &newer].concat().into()).await.unwrap();
         }
         let node = start_node(store, &[Role::Query]).await;
         let request = SearchRequest::new(table.queries[0].clone(), K);
         let message = node.search(&table.name, request).await.unwrap_err().to_string();
-        let expected = "has format version 2, but this release reads version 1";
+        let expected = "has format version 99, but this release reads version";
         assert!(message.contains(expected), "{pattern}: {message}");
         node.stop().await;
     }
