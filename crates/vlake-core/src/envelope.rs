@@ -34,8 +34,16 @@ impl Format {
         payload.into()
     }
 
-    /// Verifies the trailer and returns the payload.
+    /// Verifies the trailer and returns the payload, which must have exactly this format's version.
     pub fn open<'a>(&self, sealed: &'a [u8]) -> Result<&'a [u8]> {
+        match self.open_any_version(sealed)? {
+            (version, payload) if version == self.version => Ok(payload),
+            (version, _) => Err(self.create_version_error(version)),
+        }
+    }
+
+    /// Verifies the trailer, and returns a version from 1 to this format's with the payload.
+    pub fn open_any_version<'a>(&self, sealed: &'a [u8]) -> Result<(u32, &'a [u8])> {
         let name = self.name;
         let Some((payload, trailer)) = sealed.split_last_chunk::<TRAILER_SIZE_BYTES>() else {
             return Err(Error::corrupt(format!("{name} is truncated to {} bytes", sealed.len())));
@@ -51,15 +59,19 @@ impl Format {
         if magic != self.magic {
             return Err(Error::corrupt(format!("{name} has magic \"{}\"", magic.escape_ascii())));
         }
-        // Not `Corrupt`: a newer release wrote the object, and it must not be repaired.
         let version = u32::from_le_bytes(version);
-        if version != self.version {
-            return Err(Error::internal(format!(
-                "{name} has format version {version}, but this release reads version {}",
-                self.version
-            )));
+        if !(1..=self.version).contains(&version) {
+            return Err(self.create_version_error(version));
         }
-        Ok(payload)
+        Ok((version, payload))
+    }
+
+    /// Not `Corrupt`: another release wrote the object, and it must not be repaired.
+    fn create_version_error(&self, version: u32) -> Error {
+        Error::internal(format!(
+            "{} has format version {version}, but this release reads version {}",
+            self.name, self.version
+        ))
     }
 
     /// Serializes `value` with postcard and seals it.
@@ -68,7 +80,12 @@ impl Format {
     }
 
     pub fn decode<T: DeserializeOwned>(&self, sealed: &[u8]) -> Result<T> {
-        postcard::from_bytes(self.open(sealed)?).map_err(|error| {
+        self.deserialize(self.open(sealed)?)
+    }
+
+    /// Deserializes a payload that [`Self::open_any_version`] has returned.
+    pub fn deserialize<T: DeserializeOwned>(&self, payload: &[u8]) -> Result<T> {
+        postcard::from_bytes(payload).map_err(|error| {
             Error::corrupt(format!("{} is malformed", self.name)).with_source(error)
         })
     }
@@ -108,6 +125,14 @@ mod tests {
             assert_eq!(FORMAT.open(&damaged).unwrap_err().kind(), ErrorKind::Corrupt);
             assert_eq!(FORMAT.open(&sealed[..bit / 8]).unwrap_err().kind(), ErrorKind::Corrupt);
         }
+    }
+
+    #[test]
+    fn older_version_opens_only_for_a_reader_that_asks_for_it() {
+        let (sealed, newer_format) = (FORMAT.seal(vec![7]), Format { version: 2, ..FORMAT });
+        assert_eq!(newer_format.open_any_version(&sealed).unwrap(), (1, &[7][..]));
+        assert_eq!(newer_format.open(&sealed).unwrap_err().kind(), ErrorKind::Internal);
+        assert!(FORMAT.open_any_version(&newer_format.seal(vec![7])).is_err());
     }
 
     #[test]

@@ -36,6 +36,30 @@ pub enum ErrorKind {
     Internal,
 }
 
+/// What a refused call was short of. It is the `reason` label of the refusal metrics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Resource {
+    Cpu,
+    Memory,
+    Peers,
+    Store,
+    Committer,
+}
+
+impl Resource {
+    pub const ALL: [Self; 5] = [Self::Cpu, Self::Memory, Self::Peers, Self::Store, Self::Committer];
+
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::Cpu => "cpu",
+            Self::Memory => "memory",
+            Self::Peers => "peers",
+            Self::Store => "store",
+            Self::Committer => "committer",
+        }
+    }
+}
+
 /// Cloneable, so that one failure reaches every waiter of a shared request, and serializable, so
 /// that it crosses an RPC. The source stays in the process that saw it.
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
@@ -43,13 +67,19 @@ pub enum ErrorKind {
 pub struct Error {
     kind: ErrorKind,
     message: String,
+    exhausted_resource: Option<Resource>,
     #[serde(skip)]
     source: Option<Arc<dyn std::error::Error + Send + Sync>>,
 }
 
 impl Error {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into(), source: None }
+        Self { kind, message: message.into(), exhausted_resource: None, source: None }
+    }
+
+    /// A refusal, which must have had no effect. The node counts it when it reaches the client.
+    pub fn overloaded(resource: Resource, message: impl Into<String>) -> Self {
+        Self { exhausted_resource: Some(resource), ..Self::new(ErrorKind::Overloaded, message) }
     }
 
     pub fn invalid_argument(message: impl Into<String>) -> Self {
@@ -87,6 +117,11 @@ impl Error {
 
     pub fn kind(&self) -> ErrorKind {
         self.kind
+    }
+
+    /// The reason of a refusal.
+    pub fn get_exhausted_resource(&self) -> Option<Resource> {
+        self.exhausted_resource
     }
 
     /// Whether an object is missing or corrupt, so that a retry of the read cannot succeed.

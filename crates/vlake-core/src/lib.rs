@@ -2,18 +2,22 @@
 //! the [`Environment`] through which a node gets time, randomness, tasks and CPU.
 
 mod compute;
+mod deadline;
 pub mod envelope;
 mod environment;
 mod error;
 mod memory;
 mod read_mode;
+mod standing_delay;
 mod types;
 
 pub use compute::{Compute, Priority};
+pub use deadline::Deadline;
 pub use environment::{Environment, Host};
-pub use error::{Error, ErrorKind, Result};
+pub use error::{Error, ErrorKind, Resource, Result};
 pub use memory::{MemoryBudget, Reservation};
 pub use read_mode::ReadMode;
+pub use standing_delay::StandingDelay;
 pub use types::{
     FileId, IdType, MAX_DIMENSION, Metric, Neighbor, RowFormat, RowId, RowIdRef, SnapshotId,
 };

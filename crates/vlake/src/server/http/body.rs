@@ -9,7 +9,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 use vlake_api::MAX_BODY_SIZE_BYTES;
-use vlake_core::{Error, ErrorKind, MemoryBudget, Reservation, Result};
+use vlake_core::{Error, ErrorKind, MemoryBudget, Reservation, Resource, Result};
 
 /// Bodies up to this size, which every search fits, never wait behind an upload. The connection
 /// limit bounds their memory.
@@ -85,7 +85,7 @@ async fn reserve_memory(size_bytes: usize, budget: &MemoryBudget) -> Result<Rese
     let duration = RESERVATION_TIMEOUT.mul_f64((size_bytes as f64 / BYTES_PER_TIMEOUT).max(1.0));
     timeout(duration, budget.reserve(size_bytes)).await.map_err(|_| {
         let message = format!("no memory was free for a body of {size_bytes} bytes");
-        Error::new(ErrorKind::Overloaded, message)
+        Error::overloaded(Resource::Memory, message)
     })
 }
 
