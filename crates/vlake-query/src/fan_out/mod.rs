@@ -1,411 +1,80 @@
-//! Sends the items of one step of a query to their owners, and routes around slow or dead ones.
-//!
-//! Each chosen peer gets one request. If it fails or is late, its items go to their next owners,
-//! and the first complete answer wins. An item with no owner left is done on this node. The first
-//! hedge goes only to owners that have the items loaded: a late answer is faster than a cold one.
-//!
-//! Hedges and store reads are for owners that have failed. If the owners are only busy, both would
-//! add to their load, so the search waits, and is refused if that takes too long.
-//!
-//! An item that this node scans from its disk lists the node among its owners. It is the first
-//! choice, and a slow disk is routed around like a slow peer.
+//! Decides which nodes own each shard and file, and sends them their parts of a query.
 
-#[cfg(test)]
-mod tests;
+mod distribution;
+mod peer_loads;
+mod placement;
 
-use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{self, BoxFuture, Either};
-use futures::{FutureExt, TryFutureExt};
-use parking_lot::Mutex;
-use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
-use vlake_cluster::{Address, Delivery};
-use vlake_core::{ErrorKind, Priority, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use vlake_cluster::{Address, Cluster, Role, Service, View};
+use vlake_core::{Error, Result};
 
-use crate::context::Context;
-use crate::engine::Engine;
-use crate::peer_loads::Call;
-use crate::placement::OwnerTable;
-use crate::round_window::RoundPermit;
+pub(crate) use self::distribution::{CALL_TIMEOUT, Work, distribute_work, select_delivery};
+use self::peer_loads::PeerLoads;
+pub(crate) use self::placement::{Placement, ShardOwners, is_holder, select_remote_owners};
+use crate::QueryOptions;
 
-/// Ends calls that hang. Their callers have given up long before.
-pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
-
-/// A request is hedged when it has taken this many times the median, which a slow peer cannot raise.
-const HEDGE_LATENCY_FACTOR: u32 = 4;
-
-/// An owner that must read the store gets a hedge after this part of `fallback_delay`.
-const COLD_HEDGE_DIVISOR: u32 = 4;
-
-/// A search that has used up `fallback_delay` still gives each call up to this part of it.
-const MIN_WAIT_DIVISOR: u32 = 8;
-
-/// Background work waits up to this many times `fallback_delay` for an owner that answers other calls.
-const BACKGROUND_WAIT_FACTOR: u32 = 10;
-
-/// More peers get fewer calls each, so a batch takes longer to fill. This holds a node to 4,000
-/// request packets a second, in a cluster of up to 32. See journal/peer-transport.md.
-const NODES_PER_BATCH_MILLISECOND: usize = 4;
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(8);
-
-/// A packet costs more CPU time than a short scan. With few searches in flight, none would share it.
-pub(crate) fn select_delivery(engine: &Engine, owners: &OwnerTable) -> Delivery {
-    if engine.admission.get_running_count() < engine.options.min_batched_query_count {
-        return Delivery::Immediate;
-    }
-    let milliseconds = (owners.node_count / NODES_PER_BATCH_MILLISECOND) as u64;
-    Delivery::Batched(
-        Duration::from_millis(milliseconds).clamp(MIN_BATCH_INTERVAL, MAX_BATCH_INTERVAL),
-    )
+/// This node's view of the query nodes.
+pub(crate) struct Peers {
+    pub cluster: Cluster,
+    /// Every node coordinates queries, but only a query node holds shards.
+    pub is_query_node: bool,
+    pub replica_count: usize,
+    loads: PeerLoads,
 }
 
-/// Work that any node can do for any subset of its items.
-pub(crate) trait Work: Sync {
-    type Item: Copy + PartialEq + Send + Sync;
-    type Output: Send;
+impl Peers {
+    pub fn new(cluster: Cluster, options: &QueryOptions) -> Self {
+        let local = cluster.get_view().find_member(cluster.get_address()).cloned();
+        Self {
+            is_query_node: local.is_some_and(|member| member.roles.contains(&Role::Query)),
+            replica_count: options.replica_count,
+            loads: PeerLoads::default(),
+            cluster,
+        }
+    }
 
-    fn run_locally(
+    /// Serves `service` on a query node. `handler` gets a clone of `state` with each request.
+    pub fn register_handler<State, Request, Response, Reply>(
         &self,
-        items: Vec<Self::Item>,
-    ) -> impl Future<Output = Result<Self::Output>> + Send;
+        service: &Service<Request, Response>,
+        state: &Arc<State>,
+        handler: impl Fn(Arc<State>, Request) -> Reply + Send + Sync + 'static,
+    ) where
+        State: Send + Sync + 'static,
+        Request: DeserializeOwned,
+        Response: Serialize,
+        Reply: Future<Output = Result<Response>> + Send + 'static,
+    {
+        if self.is_query_node {
+            let state = state.clone();
+            self.cluster.register(service, move |request| handler(state.clone(), request));
+        }
+    }
 
-    fn run_on_peer(
+    /// For long calls: a peer that dies or pauses costs only the time that its detection takes.
+    pub async fn call_while_reachable<Request: Serialize, Response>(
         &self,
         peer: &Address,
-        items: Vec<Self::Item>,
-    ) -> impl Future<Output = Result<Self::Output>> + Send;
-
-    /// As [`Self::run_on_peer`]. The peer may decline the items that it has not loaded yet, apart from
-    /// `required_items`. They are returned beside the output for the others.
-    fn offer_to_peer(
-        &self,
-        peer: &Address,
-        items: Vec<Self::Item>,
-        _required_items: Vec<Self::Item>,
-    ) -> impl Future<Output = Result<(Self::Output, Vec<Self::Item>)>> + Send {
-        self.run_on_peer(peer, items).map_ok(|output| (output, Vec::new()))
-    }
-
-    /// Whether `peer` is expected to decline `item`.
-    fn is_cold(&self, _peer: &Address, _item: Self::Item) -> bool {
-        false
-    }
-}
-
-/// An item with the peers that own it.
-type OwnedItem<'a, W> = (<W as Work>::Item, &'a [Address]);
-
-type Outputs<W> = Result<Vec<<W as Work>::Output>>;
-
-/// The items that each chosen peer gets, and those that have no owner left.
-type Assignment<'a, W> = (Vec<(&'a Address, Vec<OwnedItem<'a, W>>)>, Vec<<W as Work>::Item>);
-
-fn assign_items<'a, W: Work>(
-    engine: &Engine,
-    work: &W,
-    items: Vec<OwnedItem<'a, W>>,
-    tried_peers: &[&'a Address],
-) -> Assignment<'a, W> {
-    let mut local_items = Vec::new();
-    let mut groups: Vec<(&Address, Vec<OwnedItem<'a, W>>)> = Vec::new();
-    let view = engine.cluster.get_view();
-    let (state, now) = (engine.peer_loads.lock_state(), Instant::now());
-    for (item, owners) in items {
-        let compute_cost = |peer: &&Address| {
-            let needs_call = groups.iter().all(|(chosen, _)| chosen != peer);
-            let member = view.find_member(peer);
-            let is_degraded = member.is_some_and(|member| member.is_degraded);
-            let is_distant = member.is_some_and(|it| it.zone != *engine.cluster.get_zone());
-            let is_remote = *peer != engine.cluster.get_address();
-            let (is_cold, is_penalized) = (work.is_cold(peer, item), state.is_penalized(peer, now));
-            let load_cost = state.estimate_cost(peer, needs_call, now);
-            (is_cold, is_degraded, is_penalized, is_distant, is_remote, load_cost)
+        service: &Service<Request, Response>,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Response>
+    where
+        Response: DeserializeOwned,
+    {
+        let mut views = self.cluster.watch_view();
+        let wait_until_unreachable = async {
+            let is_reachable = |view: &View| view.find_member(peer).is_some_and(|m| m.is_reachable);
+            drop(views.wait_for(|view| !is_reachable(view)).await);
         };
-        let untried_owners = owners.iter().filter(|peer| !tried_peers.contains(peer));
-        let Some(peer) = untried_owners.min_by_key(compute_cost) else {
-            local_items.push(item);
-            continue;
-        };
-        match groups.iter_mut().find(|(chosen, _)| *chosen == peer) {
-            Some((_, group)) => group.push((item, owners)),
-            None => groups.push((peer, vec![(item, owners)])),
-        }
-    }
-    (groups, local_items)
-}
-
-/// Returns outputs that together cover each of `items` exactly once.
-pub(crate) async fn distribute_work<'a, W: Work>(
-    context: &'a Context<'a>,
-    work: &'a W,
-    items: Vec<OwnedItem<'a, W>>,
-) -> Outputs<W> {
-    if items.iter().all(|(_, owners)| owners.is_empty()) {
-        return Ok(vec![work.run_locally(list_items::<W>(&items)).await?]);
-    }
-    let (engine, waited) = (context.engine, context.get_fan_out_time());
-    let permit = match context.priority {
-        Priority::Foreground => Some(engine.admission.round_window.acquire_permit().await),
-        Priority::Background => None,
-    };
-    // All rounds of a query share one `fallback_delay`.
-    let started_at = Instant::now();
-    let deadline =
-        started_at + engine.options.fallback_delay.saturating_sub(waited.unwrap_or_default());
-    let distribution = Distribution { context, work, deadline, permit: Mutex::new(permit) };
-    let outputs = distribution.call_owners(items, Vec::new(), Attempt::First).await;
-    context.add_fan_out_time(started_at.elapsed());
-    outputs
-}
-
-fn list_items<W: Work>(items: &[OwnedItem<'_, W>]) -> Vec<W::Item> {
-    items.iter().map(|(item, _)| *item).collect()
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Attempt {
-    First,
-    /// Never returns if an owner fails, or has not loaded one of its items.
-    WarmHedge,
-    Failover,
-}
-
-/// One call of [`distribute_work`].
-struct Distribution<'a, W> {
-    context: &'a Context<'a>,
-    work: &'a W,
-    /// When the query has waited `fallback_delay` for owners.
-    deadline: Instant,
-    /// Released early if an owner is silent or fails: that wait puts no load on the network.
-    permit: Mutex<Option<RoundPermit<'a>>>,
-}
-
-impl<'a, W: Work> Distribution<'a, W> {
-    fn call_owners(
-        &self,
-        items: Vec<OwnedItem<'a, W>>,
-        tried_peers: Vec<&'a Address>,
-        attempt: Attempt,
-    ) -> BoxFuture<'_, Outputs<W>> {
-        let (groups, local_items) =
-            assign_items(self.context.engine, self.work, items, &tried_peers);
-        let weight = if attempt == Attempt::First { 1.0 / groups.len() as f64 } else { 0.0 };
-        let call_owner = |(peer, group)| {
-            let tried_peers = tried_peers.iter().copied().chain([peer]).collect();
-            match attempt {
-                Attempt::WarmHedge => self.call_warm_owner(peer, group).left_future(),
-                _ => self.call_with_hedging(peer, group, tried_peers, weight).right_future(),
-            }
-        };
-        let calls = future::try_join_all(groups.into_iter().map(call_owner));
-        let run_local_items = async move {
-            if local_items.is_empty() {
-                Ok(None)
-            } else {
-                self.work.run_locally(local_items).await.map(Some)
-            }
-        };
-        // The requests are sent first, so that the peers work while this node does.
-        future::try_join(calls, run_local_items)
-            .map_ok(|(remote, local)| remote.into_iter().flatten().chain(local).collect())
-            .boxed()
-    }
-
-    fn start_call(&self, peer: &'a Address) -> Call<'a> {
-        let engine = self.context.engine;
-        engine.peer_loads.start_call(peer, peer == engine.cluster.get_address())
-    }
-
-    async fn offer_items(
-        &self,
-        call: &Call<'_>,
-        group: &[OwnedItem<'a, W>],
-        required_items: Vec<W::Item>,
-    ) -> Result<(W::Output, Vec<W::Item>)> {
-        let items = list_items::<W>(group);
-        match call.is_local {
-            true => Ok((Box::pin(self.work.run_locally(items)).await?, Vec::new())),
-            false => self.work.offer_to_peer(call.peer, items, required_items).await,
-        }
-    }
-
-    async fn call_warm_owner(&self, peer: &'a Address, group: Vec<OwnedItem<'a, W>>) -> Outputs<W> {
-        let call = self.start_call(peer);
-        match self.offer_items(&call, &group, Vec::new()).await {
-            Ok((output, declined_items)) if declined_items.is_empty() => {
-                call.record_answer(Priority::Foreground);
-                Ok(vec![output])
-            }
-            _ => {
-                drop(call);
-                future::pending().await
-            }
-        }
-    }
-
-    /// `weight` is the call's share of its round. `tried_peers` includes `peer`.
-    async fn call_with_hedging(
-        &self,
-        peer: &'a Address,
-        group: Vec<OwnedItem<'a, W>>,
-        tried_peers: Vec<&'a Address>,
-        weight: f64,
-    ) -> Outputs<W> {
-        let context = self.context;
-        let (options, window) = (&context.engine.options, &context.engine.admission.round_window);
-        let is_foreground = context.priority == Priority::Foreground;
-        let lacks_replica = |(_, owners): &&OwnedItem<'a, W>| {
-            owners.iter().all(|owner| tried_peers.contains(&owner))
-        };
-        let required_items: Vec<_> =
-            group.iter().filter(lacks_replica).map(|(item, _)| *item).collect();
-        let has_replica = required_items.is_empty();
-        let call_next_owners =
-            |items, attempt| self.call_owners(items, tried_peers.clone(), attempt);
-
-        let call = self.start_call(peer);
-        let mut primary = pin!(async {
-            let read_count = context.get_read_count();
-            let (output, declined_items) = self.offer_items(&call, &group, required_items).await?;
-            let latency = call.record_answer(context.priority);
-            if is_foreground && !call.is_local {
-                window.record_call(latency, weight, context.get_read_count() > read_count);
-            }
-            if declined_items.is_empty() {
-                return Ok(vec![output]);
-            }
-            let declined_group = group.iter().filter(|(item, _)| declined_items.contains(item));
-            let mut outputs =
-                call_next_owners(declined_group.copied().collect(), Attempt::Failover).await?;
-            outputs.push(output);
-            Result::<_>::Ok(outputs)
-        });
-
-        let call_warm_owners = || call_next_owners(group.clone(), Attempt::WarmHedge);
-        let outcome = tokio::select! {
-            biased;
-            result = &mut primary => Some(result),
-            outputs = self.hedge_call(&call, has_replica, call_warm_owners) => outputs?.map(Ok),
-        };
-        match outcome {
-            Some(Ok(outputs)) => Ok(outputs),
-            // Reading the store instead would add load to a cluster that has too much.
-            Some(Err(error)) if error.kind() == ErrorKind::Overloaded && !has_replica => Err(error),
-            Some(Err(error)) => {
-                tracing::debug!(%peer, %error, "owner failed");
-                metrics::counter!("vlake_query_failovers_total").increment(1);
-                call.penalize_peer(options.peer_penalty);
-                self.permit.lock().take();
-                call_next_owners(group.clone(), Attempt::Failover).await
-            }
-            None => {
-                let failover = call_next_owners(group.clone(), Attempt::Failover);
-                match future::select(primary, failover).await {
-                    Either::Left((Ok(outputs), _)) => Ok(outputs),
-                    Either::Left((Err(_), failover)) => failover.await,
-                    // A replica that refuses or fails says nothing about the first owner, whose
-                    // answer may also never come. Any other error is about the snapshot, and is final.
-                    Either::Right((Err(error), primary))
-                        if has_replica
-                            && matches!(
-                                error.kind(),
-                                ErrorKind::Overloaded | ErrorKind::Unavailable
-                            ) =>
-                    {
-                        let outputs = timeout(options.fallback_delay, primary).await;
-                        outputs.ok().and_then(Result::ok).ok_or(error)
-                    }
-                    Either::Right((outputs, _)) => outputs,
-                }
-            }
-        }
-    }
-
-    fn get_hedge_delay(&self) -> Duration {
-        self.context.engine.peer_loads.lock_state().median_latency * HEDGE_LATENCY_FACTOR
-    }
-
-    /// The end of a wait of `delay` from `start`. Past the deadline, a call of the usual latency
-    /// still ends first, or one failed owner would make the search read every shard from the store.
-    fn limit_wait(&self, start: Instant, delay: Duration) -> Instant {
-        let options = &self.context.engine.options;
-        let min_delay = self.get_hedge_delay().min(options.fallback_delay / MIN_WAIT_DIVISOR);
-        self.deadline.min(start + delay).max(start + min_delay.max(options.min_hedge_delay))
-    }
-
-    /// Runs beside `call`. Returns the outputs of the warm owners, or `None` when the items should
-    /// go to their next owners or the store.
-    async fn hedge_call<'s>(
-        &self,
-        call: &Call<'_>,
-        has_replica: bool,
-        call_warm_owners: impl FnOnce() -> BoxFuture<'s, Outputs<W>>,
-    ) -> Result<Option<Vec<W::Output>>> {
-        let options = &self.context.engine.options;
-        let count_hedge = || metrics::counter!("vlake_query_hedges_total").increment(1);
-        if self.context.priority == Priority::Background {
-            for _ in 0..BACKGROUND_WAIT_FACTOR {
-                sleep(options.fallback_delay).await;
-                if !call.is_peer_answering(options.fallback_delay) {
-                    break;
-                }
-            }
-            count_hedge();
-            return Ok(None);
-        }
-        self.wait_for_hedge_delay(call).await;
-        if !has_replica {
-            self.wait_for_queue(call, self.limit_wait(call.started_at, options.fallback_delay))
-                .await?;
-            call.penalize_peer(options.peer_penalty);
-            count_hedge();
-            return Ok(None);
-        }
-        call.penalize_late_peer(options.peer_penalty);
-        self.wait_for_queue(call, Instant::now()).await?;
-        count_hedge();
-        let due_at = self.limit_wait(Instant::now(), options.fallback_delay / COLD_HEDGE_DIVISOR);
         tokio::select! {
             biased;
-            outputs = call_warm_owners() => outputs.map(Some),
-            result = self.wait_for_queue(call, due_at) => result.map(|()| None),
-        }
-    }
-
-    /// The delay grows with the median, so calls that queue together are not hedged.
-    async fn wait_for_hedge_delay(&self, call: &Call<'_>) {
-        loop {
-            let due_at = self.limit_wait(call.started_at, self.get_hedge_delay());
-            if due_at <= Instant::now() {
-                return;
-            }
-            sleep_until(due_at).await;
-            // After a stall of this node, the answer may be in the socket already.
-            yield_now().await;
-        }
-    }
-
-    /// Waits until `due_at`, and then while the owner is busy rather than failed and the peers are
-    /// overloaded. Refuses the search if that lasts for a second `fallback_delay`.
-    async fn wait_for_queue(&self, call: &Call<'_>, due_at: Instant) -> Result<()> {
-        let Engine { options, admission, .. } = &**self.context.engine;
-        loop {
-            let (is_queued, now) = (call.is_queued(), Instant::now());
-            if !is_queued {
-                self.permit.lock().take();
-            }
-            let mut check_at = now + options.fallback_delay / MIN_WAIT_DIVISOR;
-            if now < due_at {
-                check_at = check_at.min(due_at);
-            } else if !(is_queued && admission.are_peers_overloaded()) {
-                return Ok(());
-            } else if now >= self.deadline + options.fallback_delay {
-                return Err(admission.create_refusal("owners are busy for too long".into()));
-            }
-            sleep_until(check_at).await;
+            () = wait_until_unreachable => Err(Error::unavailable(format!("{peer} is unreachable"))),
+            response = self.cluster.call(peer, service, request, timeout) => response,
         }
     }
 }

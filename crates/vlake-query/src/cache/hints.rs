@@ -1,0 +1,188 @@
+//! Warms the query nodes before a commit, so that no query waits for the store after it.
+//!
+//! A hint may be lost, repeated, or never followed by its commit. It only fills caches.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future;
+use serde::{Deserialize, Serialize};
+use vlake_catalog::{BaseRun, DataFile, DeltaRun, Generation, ObjectRef, Snapshot};
+use vlake_cluster::{Member, Role, Service, View};
+use vlake_core::{Error, Priority, Result, SnapshotId};
+
+use super::Cache;
+use super::index_view::IndexView;
+use super::residency::Need;
+use super::table::{self, TableState};
+use super::uncovered_files::{compute_file_key, get_file_slot, is_broadcast};
+use crate::admission::Context;
+use crate::fan_out::CALL_TIMEOUT;
+
+const WARM_FILE: Service<FileHint, ()> = Service::new("query.warm_file.v1");
+const WARM_INDEX: Service<(Origin, Change), ()> = Service::new("query.warm_index.v1");
+const WAIT_UNTIL_WARM: Service<(), ()> = Service::new("query.wait_until_warm.v1");
+
+/// A larger file is left to be read from the store: on a peer connection it would delay queries.
+const MAX_PUSHED_FILE_BYTES: usize = 16 << 20;
+
+/// The state of a table that a message was written for.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Origin {
+    table: Arc<str>,
+    table_uuid: u128,
+    snapshot: SnapshotId,
+}
+
+impl Origin {
+    pub fn new(seen: &Snapshot) -> Self {
+        let table = seen.get_table_name().into();
+        Self { table, table_uuid: seen.get_uuid(), snapshot: seen.get_id() }
+    }
+
+    /// Returns the table with its head, which is not older than the origin.
+    pub async fn load_head(
+        &self,
+        cache: &Arc<Cache>,
+    ) -> Result<(Arc<TableState>, Arc<table::View>)> {
+        let table = cache.open_table(&self.table).await?;
+        let head = match table.handle.get_cached_head() {
+            Ok(head) if head.get_id() >= self.snapshot => head,
+            _ => table.handle.get_fresh_head().await?,
+        };
+        if head.get_uuid() != self.table_uuid {
+            return Err(Error::conflict(format!("table {:?} was created again", self.table)));
+        }
+        let view = table.get_view(cache, &head);
+        Ok((table, view))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct FileHint {
+    origin: Origin,
+    file: DataFile,
+    content: Bytes,
+}
+
+/// `model` identifies the generation that a run was encoded for.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Change {
+    Delta { model: ObjectRef, delta: DeltaRun },
+    Base { model: ObjectRef, shard: usize, base: BaseRun },
+    Generation(Generation),
+}
+
+pub(crate) fn register_services(cache: &Arc<Cache>) {
+    cache.peers.register_handler(&WARM_FILE, cache, receive_file);
+    cache.peers.register_handler(&WARM_INDEX, cache, receive_change);
+    cache.peers.register_handler(&WAIT_UNTIL_WARM, cache, |cache, ()| async move {
+        cache.wait_until_warm(Need::Owned).await;
+        Ok(())
+    });
+}
+
+pub(crate) async fn send_file(cache: &Cache, seen: &Snapshot, file: &DataFile, content: Bytes) {
+    if content.len() > MAX_PUSHED_FILE_BYTES {
+        return;
+    }
+    let members = cache.peers.cluster.get_view();
+    let holders = match is_broadcast(cache, &members, seen) {
+        true => list_query_nodes(&members),
+        false => {
+            let replica_count = cache.resources.options.replica_count;
+            members.select_holders(Role::Query, compute_file_key(file), replica_count)
+        }
+    };
+    let hint = FileHint { origin: Origin::new(seen), file: file.clone(), content };
+    call_members(cache, holders, &WARM_FILE, &hint, CALL_TIMEOUT).await;
+}
+
+/// Goes to all query nodes, because any of them may have the memory to hold every shard.
+pub(crate) async fn send_change(cache: &Cache, seen: &Snapshot, change: Change) {
+    let hint = (Origin::new(seen), change);
+    let members = cache.peers.cluster.get_view();
+    call_members(cache, list_query_nodes(&members), &WARM_INDEX, &hint, CALL_TIMEOUT).await;
+}
+
+pub(crate) async fn wait_for_peers(cache: &Cache, timeout: Duration) {
+    let members = cache.peers.cluster.get_view();
+    let mut peers = list_query_nodes(&members);
+    peers.retain(|peer| {
+        cache.peers.is_query_node && peer.address != *cache.peers.cluster.get_address()
+    });
+    call_members(cache, peers, &WAIT_UNTIL_WARM, &(), timeout).await;
+}
+
+fn list_query_nodes(members: &View) -> Vec<&Member> {
+    members.filter_members(Role::Query).collect()
+}
+
+async fn call_members<Request: Serialize>(
+    cache: &Cache,
+    members: Vec<&Member>,
+    service: &Service<Request, ()>,
+    request: &Request,
+    timeout: Duration,
+) {
+    let mut calls = Vec::new();
+    for Member { address, .. } in members {
+        calls.push(async move {
+            if let Err(error) =
+                cache.peers.call_while_reachable(address, service, request, timeout).await
+            {
+                tracing::debug!(peer = %address, %error, "peer did not warm its caches");
+            }
+        });
+    }
+    future::join_all(calls).await;
+}
+
+async fn receive_file(cache: Arc<Cache>, hint: FileHint) -> Result<()> {
+    let FileHint { origin, file, content } = hint;
+    // The file depends on the table's settings only, so any of its snapshots will do.
+    let (table, head) = Origin { snapshot: 0, ..origin }.load_head(&cache).await?;
+    let slot = get_file_slot(&cache, head.snapshot.get_uuid(), &file);
+    table.retain_pushed_file(slot.clone());
+    let context = Context::new(&cache.resources, Priority::Foreground);
+    slot.load(&context, &head, &file, Some(content)).await
+}
+
+async fn receive_change(cache: Arc<Cache>, (origin, change): (Origin, Change)) -> Result<()> {
+    let (table, head) = origin.load_head(&cache).await?;
+    let context = Context::new(&cache.resources, Priority::Foreground);
+    let create_pending_index =
+        |generation| Arc::new(IndexView::new(&cache, &head.snapshot, Arc::new(generation), true));
+    // The current generation comes first.
+    let find_index = |model: &ObjectRef| {
+        let current = table.get_head_view(&cache).and_then(|view| view.index.clone());
+        let mut indexes = current.into_iter().chain(table.list_pending_indexes());
+        let index = indexes.find(|index| index.generation.model == *model);
+        index.ok_or_else(|| Error::conflict(format!("model {:?} is not in use", model.path)))
+    };
+    match change {
+        Change::Delta { model, delta } => {
+            find_index(&model)?.load_held_shards(&context, Some(&delta)).await
+        }
+        Change::Base { model, shard, base } => {
+            let apply_fold = || {
+                let mut generation = Generation::clone(&find_index(&model)?.generation);
+                Arc::make_mut(&mut generation.bases)[shard] = base.clone();
+                Result::<_>::Ok(create_pending_index(generation))
+            };
+            table.retain_pending_index(Some(shard), apply_fold()?);
+            cache.planner.wait_until_loaded(Need::Optional).await;
+            // Again, with the deltas that were published during the load.
+            apply_fold()?.load_held_shards(&context, None).await
+        }
+        Change::Generation(generation) => {
+            let index = create_pending_index(generation);
+            table.retain_pending_index(None, index.clone());
+            // Every node routes, whether or not it holds a shard.
+            index.load_model(&context).await?;
+            cache.planner.wait_until_loaded(Need::Optional).await;
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! Verified reads of index objects: from memory, else from the disk cache, else from the store.
+
+use std::any::Any;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future;
+use vlake_catalog::RunObject;
+use vlake_core::{ErrorKind, MemoryBudget, Priority, Result};
+use vlake_index::{Model, RefineSection, ScanSection, SegmentInfo};
+use vlake_storage::{CacheKey, DiskCache, Pacer, Pacing, Store};
+
+use super::memory_cache::{Item, MemoryCache};
+use super::weak_map::ObjectKey;
+use crate::QueryOptions;
+use crate::admission::Context;
+
+/// The number of store reads that one load keeps in flight.
+pub(crate) const CONCURRENT_READ_COUNT: usize = 8;
+
+/// The scan kernels are fastest on whole cache lines.
+const SECTION_ALIGNMENT_BYTES: usize = 64;
+
+/// One of the two sections of a segment.
+pub(crate) trait Section: Any + Send + Sync + Sized {
+    fn get_range(info: &SegmentInfo) -> Range<u64>;
+    fn open(model: &Model, info: &SegmentInfo, bytes: Bytes) -> Result<Self>;
+}
+
+impl Section for ScanSection {
+    fn get_range(info: &SegmentInfo) -> Range<u64> {
+        info.scan.clone()
+    }
+
+    fn open(model: &Model, info: &SegmentInfo, bytes: Bytes) -> Result<Self> {
+        ScanSection::open(model, info, bytes)
+    }
+}
+
+impl Section for RefineSection {
+    fn get_range(info: &SegmentInfo) -> Range<u64> {
+        info.refine.clone()
+    }
+
+    fn open(model: &Model, info: &SegmentInfo, bytes: Bytes) -> Result<Self> {
+        RefineSection::open(model, info, bytes)
+    }
+}
+
+pub(crate) fn get_range_size(range: &Range<u64>) -> u64 {
+    range.end - range.start
+}
+
+pub(crate) fn get_directory_range(object: &RunObject) -> Range<u64> {
+    object.size_bytes.saturating_sub(object.directory_size_bytes)..object.size_bytes
+}
+
+/// Splits `items` into consecutive groups of at most `max_size`, or of one larger item.
+pub(crate) fn split_by_size<T>(
+    mut items: &[T],
+    max_size: u64,
+    get_size: impl Fn(&T) -> u64,
+) -> Vec<&[T]> {
+    let mut groups = Vec::new();
+    while !items.is_empty() {
+        let mut size = 0;
+        let fitting_items = items.iter().take_while(|item| {
+            size += get_size(item);
+            size <= max_size
+        });
+        let (group, remainder) = items.split_at(fitting_items.count().max(1));
+        groups.push(group);
+        items = remainder;
+    }
+    groups
+}
+
+pub(crate) struct Loader {
+    store: Arc<dyn Store>,
+    pub disk: Option<DiskCache>,
+    /// Parts of shards that are not resident.
+    pub sections: MemoryCache,
+    /// Directories of delta runs, with the content of small ones.
+    pub deltas: MemoryCache,
+    pub point_read_pacer: Pacer,
+    pub(super) file_vector_budget: MemoryBudget,
+    pub(super) file_code_budget: MemoryBudget,
+    pub(super) overlay_budget: MemoryBudget,
+    /// Apart from the read budget, so that a cold probe does not wait behind the load of a shard.
+    pub(super) warm_up_budget: MemoryBudget,
+}
+
+impl Loader {
+    pub fn new(store: Arc<dyn Store>, disk: Option<DiskCache>, options: &QueryOptions) -> Self {
+        let memory = options.split_memory();
+        Self {
+            sections: MemoryCache::new(memory.min_section_cache_bytes),
+            deltas: MemoryCache::new(memory.delta_cache_bytes),
+            point_read_pacer: Pacer::new(Pacing::for_point_reads(&*store)),
+            file_vector_budget: MemoryBudget::new(memory.file_vector_bytes),
+            file_code_budget: MemoryBudget::new(memory.file_code_bytes),
+            overlay_budget: MemoryBudget::new(memory.max_overlay_bytes),
+            warm_up_budget: MemoryBudget::new(memory.warm_up_buffer_bytes),
+            store,
+            disk,
+        }
+    }
+
+    pub fn get_store(&self) -> &Arc<dyn Store> {
+        &self.store
+    }
+
+    /// Reads `range` from the store and decodes it. Bytes that fail to decode are read once more,
+    /// because they may have been damaged in transit.
+    pub async fn read<T, Decode: Future<Output = Result<T>>>(
+        &self,
+        path: &str,
+        range: Range<u64>,
+        decode: impl Fn(Bytes) -> Decode,
+    ) -> Result<T> {
+        let attempt = || async { decode(self.store.get_range(path, range.clone()).await?).await };
+        let result = match attempt().await {
+            Err(error) if error.kind() == ErrorKind::Corrupt => attempt().await,
+            result => result,
+        };
+        result.map_err(|error| error.with_context(format!("cannot read index object {path:?}")))
+    }
+
+    pub async fn load_section<S: Section>(
+        &self,
+        context: &Context<'_>,
+        model: &Model,
+        key: &ObjectKey,
+        info: &SegmentInfo,
+    ) -> Result<Arc<S>> {
+        let range = S::get_range(info);
+        let cache_key = (key.clone(), Item::Offset(range.start));
+        self.sections
+            .get_or_load(context, cache_key, |context| async move {
+                let size_bytes = get_range_size(&range);
+                if let Some(bytes) = self.read_from_disk(key, &range).await
+                    && let Ok(section) = S::open(model, info, bytes)
+                {
+                    return Ok((section, size_bytes));
+                }
+                context.count_reads(1);
+                let open = |bytes: Bytes| {
+                    future::ready(S::open(model, info, bytes.clone()).map(|open| (open, bytes)))
+                };
+                let (section, bytes) = self.read(&key.path, range.clone(), open).await?;
+                self.write_to_disk(key, &range, bytes).await;
+                Ok((section, size_bytes))
+            })
+            .await
+    }
+
+    /// Blocks. Returns `None` unless the disk cache has the section intact.
+    pub fn read_disk_section<S: Section>(
+        &self,
+        model: &Model,
+        key: &ObjectKey,
+        info: &SegmentInfo,
+    ) -> Option<Arc<S>> {
+        let range = S::get_range(info);
+        let bytes = self.disk.as_ref()?.read_value(&format_disk_key(key, &range))?;
+        let section = Arc::new(S::open(model, info, bytes).ok()?);
+        let cache_key = (key.clone(), Item::Offset(range.start));
+        self.sections.insert(cache_key, section.clone(), get_range_size(&range));
+        Some(section)
+    }
+
+    /// Loads adjacent segments with one read, for residency, and leaves them in the disk cache.
+    /// The second list is empty unless `keeps_refine` is set.
+    pub async fn load_segments(
+        &self,
+        context: &Context<'_>,
+        model: &Arc<Model>,
+        key: &ObjectKey,
+        infos: &[SegmentInfo],
+        keeps_refine: bool,
+    ) -> Result<(Vec<ScanSection>, Vec<RefineSection>)> {
+        let list_ranges = |has_refine: bool| {
+            let refine_ranges = infos.iter().filter(move |_| has_refine).map(|info| &info.refine);
+            infos.iter().map(|info| &info.scan).chain(refine_ranges)
+        };
+        let open = |sections: Vec<Bytes>| {
+            let (model, infos) = (model.clone(), infos.to_vec());
+            context.compute(move || {
+                let (scans, refines) = sections.split_at(infos.len());
+                let scans = open_sections(&model, &infos, copy_aligned(scans))?;
+                let refines = if keeps_refine { copy_aligned(refines) } else { refines.to_vec() };
+                let mut refines = open_sections(&model, &infos, refines)?;
+                refines.retain(|_| keeps_refine);
+                Ok((scans, refines))
+            })
+        };
+
+        let compute = context.resources.environment.get_compute();
+        if let Some(disk) = self.disk.clone()
+            && list_ranges(true).all(|range| self.is_on_disk(key, range))
+        {
+            // After a swap, all nodes move sections from their disks into memory at once.
+            let keys: Vec<_> =
+                list_ranges(keeps_refine).map(|range| format_disk_key(key, range)).collect();
+            let read = move || {
+                let read_value = |key| disk.read_value_at_priority(key, Priority::Background);
+                keys.iter().map(read_value).collect()
+            };
+            if let Some(sections) = compute.run(Priority::Background, read).await
+                && let Ok(opened) = open(sections).await
+            {
+                return Ok(opened);
+            }
+        }
+
+        let span = infos[0].scan.start..infos[infos.len() - 1].refine.end;
+        let slice_section = |bytes: &Bytes, range: &Range<u64>| {
+            bytes.slice((range.start - span.start) as usize..(range.end - span.start) as usize)
+        };
+        let has_refine = keeps_refine || self.disk.is_some();
+        let decode = |bytes: Bytes| {
+            let opened = open(list_ranges(has_refine).map(|r| slice_section(&bytes, r)).collect());
+            async move { Ok((opened.await?, bytes)) }
+        };
+        let (opened, bytes) = self.read(&key.path, span.clone(), decode).await?;
+        if let Some(disk) = self.disk.clone() {
+            let create_entry = |range| (format_disk_key(key, range), slice_section(&bytes, range));
+            let entries: Vec<_> = list_ranges(true).map(create_entry).collect();
+            let write = move || {
+                for (key, section) in entries {
+                    disk.write_value(&key, &section);
+                }
+            };
+            // Not on an idle thread, which could starve while it holds a lock of the file system.
+            compute.run(Priority::Background, write).await;
+        }
+        Ok(opened)
+    }
+
+    pub fn is_on_disk(&self, key: &ObjectKey, range: &Range<u64>) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.contains(&format_disk_key(key, range)))
+    }
+
+    pub async fn read_from_disk(&self, key: &ObjectKey, range: &Range<u64>) -> Option<Bytes> {
+        self.disk.as_ref()?.get(&format_disk_key(key, range)).await
+    }
+
+    pub async fn write_to_disk(&self, key: &ObjectKey, range: &Range<u64>, bytes: Bytes) {
+        if let Some(disk) = &self.disk {
+            disk.put(&format_disk_key(key, range), bytes).await;
+        }
+    }
+}
+
+pub(crate) fn format_disk_key(key: &ObjectKey, range: &Range<u64>) -> CacheKey {
+    CacheKey::new(key.table_uuid, &key.path, range.start)
+}
+
+fn open_sections<S: Section>(
+    model: &Model,
+    infos: &[SegmentInfo],
+    sections: Vec<Bytes>,
+) -> Result<Vec<S>> {
+    infos.iter().zip(sections).map(|(info, bytes)| S::open(model, info, bytes)).collect()
+}
+
+/// Copies `sections` into one aligned buffer, which frees the rest of the read that held them.
+fn copy_aligned(sections: &[Bytes]) -> Vec<Bytes> {
+    let size_bytes: usize = sections.iter().map(Bytes::len).sum();
+    let mut buffer: Vec<u8> = Vec::with_capacity(size_bytes + SECTION_ALIGNMENT_BYTES);
+    let padding_bytes = buffer.as_ptr().align_offset(SECTION_ALIGNMENT_BYTES);
+    buffer.resize(padding_bytes, 0);
+    for section in sections {
+        buffer.extend_from_slice(section);
+    }
+    let mut remainder = Bytes::from(buffer).slice(padding_bytes..);
+    sections.iter().map(|section| remainder.split_to(section.len())).collect()
+}

@@ -1,0 +1,117 @@
+//! The cache of decoded objects that are not part of a resident shard.
+
+use std::any::Any;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
+use quick_cache::{OptionsBuilder, Weighter};
+use rustc_hash::FxBuildHasher;
+use vlake_core::{FileId, Result};
+use vlake_index::ClusterId;
+
+use super::weak_map::ObjectKey;
+use crate::admission::Context;
+
+/// What a cache entry holds of an object.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Item {
+    /// The section or directory at this offset.
+    Offset(u64),
+    /// A cluster's entries of these files, which follow the base run.
+    Overlay(ClusterId, Range<FileId>),
+    /// The entries of the blocks in this byte range of a delta.
+    Blocks(Range<u64>),
+    /// The vector of this row of a data file.
+    Vector(u32),
+}
+
+#[derive(Clone)]
+struct CacheEntry {
+    value: Arc<dyn Any + Send + Sync>,
+    size_bytes: u64,
+    read_count: u64,
+}
+
+#[derive(Clone)]
+struct SizeWeighter;
+
+impl Weighter<(ObjectKey, Item), CacheEntry> for SizeWeighter {
+    fn weight(&self, _: &(ObjectKey, Item), entry: &CacheEntry) -> u64 {
+        const ENTRY_OVERHEAD_BYTES: u64 = 256;
+        entry.size_bytes + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// A size-bounded cache in which concurrent misses of one key share a load.
+pub(crate) struct MemoryCache(Cache<(ObjectKey, Item), CacheEntry, SizeWeighter, FxBuildHasher>);
+
+impl MemoryCache {
+    pub fn new(capacity_bytes: usize) -> Self {
+        // One shard, because an entry that is larger than a shard is never cached.
+        let options = OptionsBuilder::new()
+            .shards(1)
+            .estimated_items_capacity(4096)
+            .weight_capacity(capacity_bytes as u64)
+            .build()
+            .expect("both capacities are set");
+        Self(Cache::with_options(options, SizeWeighter, FxBuildHasher, DefaultLifecycle::default()))
+    }
+
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.0.set_capacity(capacity_bytes);
+    }
+
+    pub fn get<T: Any + Send + Sync>(&self, key: &(ObjectKey, Item)) -> Option<Arc<T>> {
+        self.0.get(key)?.value.downcast().ok()
+    }
+
+    pub fn insert<T: Any + Send + Sync>(
+        &self,
+        key: (ObjectKey, Item),
+        value: Arc<T>,
+        size_bytes: u64,
+    ) {
+        self.0.insert(key, CacheEntry { value, size_bytes, read_count: 0 });
+    }
+
+    /// For a caller that loads many keys with one read. Returns the function that inserts the value
+    /// and its size, or `None` if the key is present or being loaded. [`Self::get_or_load`] waits
+    /// until that function is called or dropped.
+    pub fn claim_load<T: Any + Send + Sync>(
+        &self,
+        key: &(ObjectKey, Item),
+    ) -> Option<impl FnOnce(T, u64) + use<'_, T>> {
+        let GuardResult::Guard(guard) = self.0.get_value_or_guard(key, Some(Duration::ZERO)) else {
+            return None;
+        };
+        Some(|value: T, size_bytes| {
+            guard.insert(CacheEntry { value: Arc::new(value), size_bytes, read_count: 1 }).ok();
+        })
+    }
+
+    /// `load` returns the value and its size. Its reads count for every query that waits for it.
+    pub async fn get_or_load<'a, T: Any + Send + Sync, Load>(
+        &self,
+        context: &Context<'a>,
+        key: (ObjectKey, Item),
+        load: impl FnOnce(Arc<Context<'a>>) -> Load,
+    ) -> Result<Arc<T>>
+    where
+        Load: Future<Output = Result<(T, u64)>>,
+    {
+        if let Some(value) = self.get(&key) {
+            return Ok(value);
+        }
+        let load_entry = async {
+            let load_context = Arc::new(Context::new(context.resources, context.priority));
+            let (value, size_bytes) = load(load_context.clone()).await?;
+            let read_count = load_context.get_read_count();
+            Result::<_>::Ok(CacheEntry { value: Arc::new(value), size_bytes, read_count })
+        };
+        let entry = self.0.get_or_insert_async(&key, load_entry).await?;
+        context.count_reads(entry.read_count);
+        Ok(entry.value.downcast().expect("a key always has a value of one type"))
+    }
+}

@@ -1,0 +1,39 @@
+//! Measures the memory that the index takes on this node.
+
+use super::Cache;
+
+/// The memory of the index on one node, over all tables and generations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MemoryUsage {
+    /// Centroids, and the directories of base runs.
+    pub routing_bytes: u64,
+    pub overlay_bytes: u64,
+    pub scan_bytes: u64,
+    pub refine_bytes: u64,
+}
+
+pub(crate) fn measure_memory(cache: &Cache) -> MemoryUsage {
+    let mut usage = MemoryUsage::default();
+    for slot in cache.models.list_values() {
+        usage.routing_bytes += slot.get().map_or(0, |model| model.get_size_bytes() as u64);
+    }
+    for shard in cache.shards.list_values().iter().filter_map(|slot| slot.get()) {
+        usage.routing_bytes += size_of_val(shard.directory.get_segments()) as u64;
+        usage.overlay_bytes += shard.overlays.size_bytes;
+        usage.scan_bytes += u64::from(shard.heads.is_some()) * shard.head_bytes;
+        usage.scan_bytes += u64::from(shard.scans.is_some()) * shard.scan_bytes;
+        usage.refine_bytes += u64::from(shard.refines.is_some()) * shard.refine_bytes;
+    }
+    usage
+}
+
+pub(crate) fn record_metrics(usage: MemoryUsage) {
+    for (kind, size_bytes) in [
+        ("routing", usage.routing_bytes),
+        ("overlay", usage.overlay_bytes),
+        ("scan", usage.scan_bytes),
+        ("refine", usage.refine_bytes),
+    ] {
+        metrics::gauge!("vlake_query_index_memory_bytes", "kind" => kind).set(size_bytes as f64);
+    }
+}

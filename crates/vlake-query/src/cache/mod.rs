@@ -1,0 +1,156 @@
+//! Everything that a node keeps of its tables in memory and on its disk.
+//!
+//! Background tasks keep store reads off the query's path: one for each table follows its head
+//! (`table`), one decides which index sections stay in memory (`residency`), and writers and
+//! indexers send hints before they commit (`hints`). What is missing is read on demand (`loader`).
+
+mod disk_segment;
+pub(crate) mod hints;
+mod index_view;
+mod loader;
+mod memory_cache;
+mod memory_usage;
+mod residency;
+mod shard;
+mod table;
+pub(crate) mod uncovered_files;
+mod weak_map;
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use rustc_hash::FxHashMap;
+use tokio::time::sleep;
+use vlake_catalog::Catalog;
+use vlake_core::{ErrorKind, FileId, Result};
+use vlake_storage::{DiskCache, Pacer, Pacing, Store};
+
+pub(crate) use self::disk_segment::{DiskAccess, DiskSegment};
+use self::index_view::ModelSlot;
+pub(crate) use self::index_view::{IndexView, ResolvedShards};
+pub(crate) use self::loader::{Loader, get_range_size, split_by_size};
+pub(crate) use self::memory_cache::{Item, MemoryCache};
+pub use self::memory_usage::MemoryUsage;
+pub(crate) use self::memory_usage::measure_memory;
+pub(crate) use self::residency::Need;
+use self::residency::Planner;
+use self::shard::ShardSlot;
+pub(crate) use self::shard::{Overlays, Shard};
+pub(crate) use self::table::{TableState, View};
+use self::uncovered_files::FileSlot;
+pub(crate) use self::weak_map::{ObjectKey, WeakMap};
+use crate::admission::Resources;
+use crate::fan_out::Peers;
+
+pub(crate) struct Cache {
+    pub resources: Arc<Resources>,
+    pub peers: Arc<Peers>,
+    pub loader: Arc<Loader>,
+    /// Paces the loads of shards.
+    pub pacer: Pacer,
+    catalog: Catalog,
+    tables: ArcSwap<FxHashMap<Arc<str>, Arc<TableState>>>,
+    models: WeakMap<ObjectKey, ModelSlot>,
+    /// By base run and its `file_id_end`: a fold may keep the object and move its end.
+    shards: WeakMap<(ObjectKey, FileId), ShardSlot>,
+    files: WeakMap<ObjectKey, FileSlot>,
+    planner: Planner,
+}
+
+impl Cache {
+    pub fn start(
+        resources: Arc<Resources>,
+        peers: Arc<Peers>,
+        store: Arc<dyn Store>,
+        catalog: Catalog,
+        disk_cache: Option<DiskCache>,
+    ) -> Arc<Self> {
+        let options = &resources.options;
+        let cache = Arc::new(Self {
+            loader: Arc::new(Loader::new(store, disk_cache, options)),
+            pacer: Pacer::new(Pacing::SHARD_LOADS),
+            tables: ArcSwap::default(),
+            models: WeakMap::default(),
+            shards: WeakMap::default(),
+            files: WeakMap::default(),
+            planner: Planner::new(options.max_load_bytes_per_thread * resources.get_thread_count()),
+            resources,
+            peers,
+            catalog,
+        });
+        cache.resources.spawn_background(residency::run_planner(cache.clone()));
+        hints::register_services(&cache);
+        if cache.peers.is_query_node {
+            cache.resources.spawn_background(cache.clone().run_table_discovery());
+        }
+        cache
+    }
+
+    /// Follows the table from now until it is dropped.
+    pub async fn open_table(self: &Arc<Self>, name: &str) -> Result<Arc<TableState>> {
+        if let Some(table) = self.tables.load().get(name) {
+            return Ok(table.clone());
+        }
+        let mut table = Arc::new(TableState::new(Box::pin(self.catalog.open_table(name)).await?));
+        let previous = self.tables.rcu(|tables| {
+            let mut tables = FxHashMap::clone(tables);
+            tables.entry(name.into()).or_insert_with(|| table.clone());
+            tables
+        });
+        match previous.get(name) {
+            Some(existing) => table = existing.clone(),
+            None => {
+                self.resources.spawn_background(table::follow_head(self.clone(), table.clone()))
+            }
+        }
+        Ok(table)
+    }
+
+    fn close_table(&self, name: &str) {
+        self.tables.rcu(|tables| {
+            let mut tables = FxHashMap::clone(tables);
+            tables.remove(name);
+            tables
+        });
+    }
+
+    fn list_open_tables(&self) -> Vec<Arc<TableState>> {
+        self.tables.load().values().cloned().collect()
+    }
+
+    pub async fn wait_until_warm(self: &Arc<Self>, need: Need) {
+        if !self.peers.is_query_node {
+            return;
+        }
+        while let Err(error) = self.open_all_tables().await {
+            tracing::warn!(%error, "could not list the tables to warm");
+            sleep(self.resources.options.retry_interval).await;
+        }
+        self.planner.wait_until_loaded(need).await;
+        for table in self.list_open_tables() {
+            table.load_head(self).await;
+        }
+    }
+
+    async fn run_table_discovery(self: Arc<Self>) {
+        loop {
+            sleep(self.resources.options.table_discovery_interval).await;
+            if let Err(error) = self.open_all_tables().await {
+                tracing::warn!(%error, "could not list the tables");
+            }
+        }
+    }
+
+    async fn open_all_tables(self: &Arc<Self>) -> Result<()> {
+        let mut is_complete = true;
+        for name in self.catalog.list_tables().await? {
+            // One table that is damaged or was dropped meanwhile must not keep the others cold.
+            if let Err(error) = self.open_table(&name).await {
+                tracing::warn!(table = name, %error, "could not open a table");
+                is_complete &= error.kind() != ErrorKind::Unavailable;
+            }
+        }
+        self.planner.record_table_listing(is_complete);
+        Ok(())
+    }
+}

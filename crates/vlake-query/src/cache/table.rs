@@ -1,0 +1,281 @@
+//! The views of one table's snapshots, and the task that follows its head.
+//!
+//! Cached objects belong to views. The head's view, recently used views and the views of pending
+//! changes are retained here; whatever none of them refers to is freed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use futures::future;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep, timeout};
+use vlake_catalog::{Operation, Snapshot, Table};
+use vlake_core::{Error, Priority, Result, SnapshotId};
+use vlake_table::Reader;
+
+use super::Cache;
+use super::index_view::IndexView;
+use super::loader::Loader;
+use super::uncovered_files::{self, FileSlot, UncoveredFile};
+use crate::admission::{Context, Resources};
+use crate::fan_out::ShardOwners;
+
+/// After a swap, the searches in flight have this long before the memory of their generation may go
+/// to the shards of the new one that did not fit beside it.
+const HANDOVER_DELAY: Duration = Duration::from_millis(250);
+
+/// A snapshot with the cached objects that its queries need.
+pub(crate) struct View {
+    pub snapshot: Snapshot,
+    pub reader: Reader,
+    pub loader: Arc<Loader>,
+    pub index: Option<Arc<IndexView>>,
+    /// The first `max_cached_file_count` uncovered files.
+    pub uncovered_files: OnceCell<Vec<UncoveredFile>>,
+}
+
+pub(crate) struct TableState {
+    pub handle: Table,
+    head: ArcSwapOption<View>,
+    retained: Mutex<Retained>,
+    pub shard_owners: ShardOwners,
+    is_repair_in_progress: AtomicBool,
+}
+
+#[derive(Default)]
+struct Retained {
+    /// With the time of their last use.
+    views: BTreeMap<SnapshotId, (Arc<View>, Instant)>,
+    /// Unpublished folds by shard, and under `None` the generation of the registered build.
+    pending: BTreeMap<Option<usize>, Arc<IndexView>>,
+    /// Files that a writer sent before their commit, with the time of their arrival.
+    pushed_files: Vec<(Arc<FileSlot>, Instant)>,
+}
+
+impl TableState {
+    pub fn new(handle: Table) -> Self {
+        Self {
+            handle,
+            head: ArcSwapOption::empty(),
+            retained: Mutex::default(),
+            shard_owners: ShardOwners::default(),
+            is_repair_in_progress: AtomicBool::new(false),
+        }
+    }
+
+    pub fn get_view(&self, cache: &Cache, snapshot: &Snapshot) -> Arc<View> {
+        let id = snapshot.get_id();
+        if let Some(head) = &*self.head.load()
+            && head.snapshot.get_id() == id
+        {
+            return head.clone();
+        }
+        let now = Instant::now();
+        let mut retained = self.retained.lock();
+        let (view, used_at) = retained.views.entry(id).or_insert_with(|| {
+            let store = cache.loader.get_store().clone();
+            let view = View {
+                snapshot: snapshot.clone(),
+                reader: Reader::new(
+                    cache.resources.environment.clone(),
+                    store,
+                    snapshot.get_settings(),
+                ),
+                index: snapshot.get_generation().map(|generation| {
+                    Arc::new(IndexView::new(cache, snapshot, generation.clone(), false))
+                }),
+                loader: cache.loader.clone(),
+                uncovered_files: OnceCell::new(),
+            };
+            (Arc::new(view), now)
+        });
+        *used_at = now;
+        let view = view.clone();
+        if self.head.load().as_ref().is_none_or(|head| head.snapshot.get_id() < id)
+            && let Some(previous) = self.head.swap(Some(view.clone()))
+        {
+            retained.views.insert(previous.snapshot.get_id(), (previous, now));
+        }
+        view
+    }
+
+    /// For a peer's request. Waits for the store only if this node has not seen the snapshot yet.
+    pub async fn load_view(&self, cache: &Cache, id: SnapshotId) -> Result<Arc<View>> {
+        if let Some(head) = self.head.load_full().filter(|head| head.snapshot.get_id() == id) {
+            return Ok(head);
+        }
+        Ok(self.get_view(cache, &Box::pin(self.handle.get_snapshot(id)).await?))
+    }
+
+    /// Returns `None` while the table is dropped.
+    pub fn get_head_view(&self, cache: &Cache) -> Option<Arc<View>> {
+        Some(self.get_view(cache, &self.handle.get_cached_head().ok()?))
+    }
+
+    /// `shard` names the folded shard, and is `None` for a new generation.
+    pub fn retain_pending_index(&self, shard: Option<usize>, index: Arc<IndexView>) {
+        self.retained.lock().pending.insert(shard, index);
+    }
+
+    pub fn retain_pushed_file(&self, slot: Arc<FileSlot>) {
+        self.retained.lock().pushed_files.push((slot, Instant::now()));
+    }
+
+    /// Never a pending fold, which has the model of a published generation but other base runs.
+    pub fn get_pending_generation(&self) -> Option<Arc<IndexView>> {
+        self.retained.lock().pending.get(&None).cloned()
+    }
+
+    pub fn list_pending_indexes(&self) -> Vec<Arc<IndexView>> {
+        self.retained.lock().pending.values().cloned().collect()
+    }
+
+    pub fn list_indexes(&self) -> Vec<Arc<IndexView>> {
+        let retained = self.retained.lock();
+        let published = retained.views.values().filter_map(|(view, _)| view.index.as_ref());
+        published.chain(retained.pending.values()).cloned().collect()
+    }
+
+    /// Drops the views that have gone unused, and the pending changes that were published or can
+    /// no longer be.
+    fn release_unused(&self, cache: &Arc<Cache>) {
+        let delay = cache.resources.options.release_delay;
+        // Read under the lock: an older head could predate the build of a pending generation.
+        let mut retained = self.retained.lock();
+        let Some(head) = self.head.load_full() else { return };
+        let head = &head.snapshot;
+        let is_unused = |id: &SnapshotId, (_, used_at): &mut (_, Instant)| {
+            *id != head.get_id() && used_at.elapsed() >= delay
+        };
+        let views: Vec<_> = retained.views.extract_if(.., is_unused).collect();
+        retained.pushed_files.retain(|(_, pushed_at)| pushed_at.elapsed() < delay);
+        retained.pending.retain(|shard, index| match *shard {
+            None => head.get_build().map(|build| build.id) == index.get_build_id(),
+            Some(shard) => head.get_generation().is_some_and(|current| {
+                current.model == index.generation.model
+                    && current.fold_round == index.generation.fold_round
+                    && current.bases[shard] != index.generation.bases[shard]
+            }),
+        });
+        drop(retained);
+        // Freeing a generation takes long, so it must not hold the lock or an I/O thread.
+        let is_replaced = |view: &View| {
+            view.snapshot.get_generation().map(|generation| &generation.bases)
+                != head.get_generation().map(|generation| &generation.bases)
+        };
+        if views.iter().any(|(_, (view, _))| is_replaced(view)) {
+            let task_cache = cache.clone();
+            cache.resources.spawn_background(async move {
+                task_cache
+                    .resources
+                    .environment
+                    .get_compute()
+                    .run(Priority::Background, || drop(views))
+                    .await;
+                task_cache.planner.request_plan();
+            });
+        }
+    }
+
+    /// Loads what a commit has added: uncovered files, and the deltas of the held shards.
+    pub async fn load_head(self: &Arc<Self>, cache: &Arc<Cache>) {
+        let Some(view) = self.get_head_view(cache).filter(|_| cache.peers.is_query_node) else {
+            return;
+        };
+        let context = Context::new(&cache.resources, Priority::Foreground);
+        let load_overlays = async {
+            if let Some(index) = &view.index
+                && let Err(error) = index.load_held_shards(&context, None).await
+            {
+                tracing::warn!(table = self.handle.get_name(), %error, "could not load deltas");
+                self.report_index_error(&cache.resources, index, &error);
+            }
+        };
+        let (files, ()) =
+            future::join(uncovered_files::load_held_files(cache, &context, &view), load_overlays)
+                .await;
+        if let Err(error) = files {
+            tracing::warn!(table = self.handle.get_name(), %error, "could not load uncovered files");
+        }
+    }
+
+    /// Requests a rebuild from the data files if `error` means that the current index is damaged.
+    pub fn report_index_error(
+        self: &Arc<Self>,
+        resources: &Resources,
+        index: &Arc<IndexView>,
+        error: &Error,
+    ) {
+        if !error.is_damage() || self.is_repair_in_progress.swap(true, Ordering::AcqRel) {
+            return;
+        }
+        let (table, index, error) = (self.clone(), index.clone(), error.clone());
+        resources.spawn_background(async move {
+            if let Err(error) = table.request_repair(&index, error).await {
+                tracing::warn!(table = table.handle.get_name(), %error, "could not request a repair");
+            }
+            table.is_repair_in_progress.store(false, Ordering::Release);
+        });
+    }
+
+    async fn request_repair(&self, index: &IndexView, error: Error) -> Result<()> {
+        let error = self.handle.explain_read_error(&index.snapshot, error).await;
+        let head = self.handle.get_fresh_head().await?;
+        let is_current =
+            head.get_generation().is_some_and(|current| current.model == index.generation.model);
+        let is_rebuilding = head.is_rebuild_requested() || head.get_build().is_some();
+        if error.is_damage() && is_current && !is_rebuilding {
+            tracing::error!(table = head.get_table_name(), %error, "rebuilding a damaged index");
+            metrics::counter!("vlake_query_index_repairs_total").increment(1);
+            self.handle.commit(&head, Operation::RequestRebuild).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Runs until the table is dropped.
+pub(crate) async fn follow_head(cache: Arc<Cache>, table: Arc<TableState>) {
+    let mut heads = table.handle.watch_head();
+    let mut planned_generation = None;
+    let first_head = heads.borrow().clone().filter(|_| cache.peers.is_query_node);
+    // After a failure, queries read the paths that they need.
+    let _prefetch = first_head.map(|head| {
+        cache
+            .resources
+            .environment
+            .spawn_scoped(async move { head.prefetch_file_paths().await.ok() })
+    });
+    loop {
+        let Some(head) = heads.borrow_and_update().clone() else { break };
+        table.get_view(&cache, &head);
+        let generation = head.get_generation().cloned();
+        if generation != planned_generation {
+            let pending_model =
+                table.get_pending_generation().map(|it| it.generation.model.clone());
+            if generation.as_ref().is_some_and(|it| Some(&it.model) == pending_model.as_ref()) {
+                let task_cache = cache.clone();
+                cache.resources.spawn_background(async move {
+                    sleep(HANDOVER_DELAY).await;
+                    task_cache.planner.request_plan();
+                });
+            } else {
+                cache.planner.request_plan();
+            }
+            planned_generation = generation;
+        }
+        table.load_head(&cache).await;
+        table.release_unused(&cache);
+        match timeout(cache.resources.options.release_delay, heads.changed()).await {
+            Ok(Ok(())) => {}
+            Ok(Err(_closed)) => break,
+            // Released views and abandoned builds leave memory that can be planned again.
+            Err(_idle) => cache.planner.request_plan(),
+        }
+    }
+    cache.close_table(table.handle.get_name());
+    cache.planner.request_plan();
+}

@@ -1,0 +1,373 @@
+//! Scripted owners, in simulated time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use tokio_util::sync::DropGuard;
+use vlake_cluster::{Cluster, ClusterOptions, LocalNetwork, Role};
+use vlake_core::Environment;
+use vlake_storage::MemoryStore;
+
+use super::*;
+use crate::QueryOptions;
+
+const ROUND_COUNT: usize = 3;
+const PROPAGATION_TIME: Duration = Duration::from_millis(2);
+
+struct Coordinator {
+    resources: Arc<Resources>,
+    peers: Peers,
+    _shutdown_guard: DropGuard,
+}
+
+fn start_coordinator() -> Coordinator {
+    let (environment, store) = (Environment::for_test(0), Arc::new(MemoryStore::new()));
+    let transport = LocalNetwork::new().create_transport(&environment, "coordinator");
+    let (roles, options) = ([Role::Ingest], ClusterOptions::default());
+    let cluster =
+        Cluster::new(environment.clone(), store, transport, "coordinator", &roles, options);
+    let (resources, _shutdown_guard) = Resources::start(environment, QueryOptions::default());
+    Coordinator { peers: Peers::new(cluster, &resources.options), resources, _shutdown_guard }
+}
+
+/// Two owners of every item, whose responses share one link.
+struct Owners {
+    addresses: [Address; 2],
+    transmission_time: Mutex<Duration>,
+    idle_at: Mutex<Instant>,
+    call_count: AtomicUsize,
+    store_read_count: AtomicUsize,
+}
+
+impl Owners {
+    fn new(transmission_time: Duration) -> Self {
+        Self {
+            addresses: ["first".into(), "second".into()],
+            transmission_time: Mutex::new(transmission_time),
+            idle_at: Mutex::new(Instant::now()),
+            call_count: AtomicUsize::new(0),
+            store_read_count: AtomicUsize::new(0),
+        }
+    }
+
+    async fn run_round(
+        &self,
+        node: &Coordinator,
+        context: &Context<'_>,
+        work_time: Duration,
+    ) -> Result<()> {
+        distribute_work(&node.peers, context, self, vec![(work_time, &self.addresses[..])])
+            .await
+            .map(drop)
+    }
+
+    async fn run_search(&self, node: &Coordinator) -> Result<()> {
+        let permit = node.resources.admission.admit_query()?;
+        permit.wait_for_turn().await?;
+        let context = Context::new(&node.resources, Priority::Foreground);
+        for _ in 0..ROUND_COUNT {
+            self.run_round(node, &context, Duration::ZERO).await?;
+        }
+        Ok(())
+    }
+
+    /// Starts a search every `interval`. Returns the number of answers.
+    async fn run_searches(&self, node: &Coordinator, count: u32, interval: Duration) -> usize {
+        let search = async |index| {
+            sleep(interval * index).await;
+            let result = self.run_search(node).await;
+            result.inspect_err(|error| assert_eq!(error.kind(), ErrorKind::Overloaded)).is_ok()
+        };
+        future::join_all((0..count).map(search)).await.into_iter().filter(|it| *it).count()
+    }
+
+    fn get_queue_delay(&self) -> Duration {
+        self.idle_at.lock().duration_since(Instant::now())
+    }
+
+    fn get_store_read_count(&self) -> usize {
+        self.store_read_count.load(Ordering::Relaxed)
+    }
+}
+
+impl Work for Owners {
+    /// The time that an owner works on it.
+    type Item = Duration;
+    type Output = ();
+
+    async fn run_locally(&self, _: Vec<Duration>) -> Result<()> {
+        self.store_read_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn run_on_peer(&self, _: &Address, items: Vec<Duration>) -> Result<()> {
+        self.call_count.fetch_add(1, Ordering::Relaxed);
+        sleep(items[0]).await;
+        let sent_at = {
+            let mut idle_at = self.idle_at.lock();
+            *idle_at = Instant::now().max(*idle_at) + *self.transmission_time.lock();
+            *idle_at
+        };
+        sleep_until(sent_at + PROPAGATION_TIME).await;
+        Ok(())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_keeps_the_link_busy_and_its_queue_short() {
+    let (node, owners) = (&start_coordinator(), Owners::new(Duration::from_millis(4)));
+    // The link carries 83 searches a second.
+    let searches = owners.run_searches(node, 5000, Duration::from_millis(4));
+    let measure_queue_delay = async {
+        sleep(Duration::from_secs(5)).await;
+        let mut max_delay = Duration::ZERO;
+        for _ in 0..1000 {
+            sleep(Duration::from_millis(10)).await;
+            max_delay = max_delay.max(owners.get_queue_delay());
+        }
+        max_delay
+    };
+    let (answer_count, queue_delay) = future::join(searches, measure_queue_delay).await;
+    assert!(queue_delay < Duration::from_millis(60), "{queue_delay:?}");
+    assert!(answer_count > 1600, "{answer_count} answers");
+    assert_eq!(owners.get_store_read_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lasting_overload_keeps_the_queue_shorter_than_the_window() {
+    let (node, owners) = (&start_coordinator(), Owners::new(Duration::from_millis(1)));
+    let searches = owners.run_searches(node, 12_000, Duration::from_micros(500));
+    let count_searches = async {
+        sleep(Duration::from_secs(3)).await;
+        let mut max_count = 0;
+        for _ in 0..250 {
+            sleep(Duration::from_millis(10)).await;
+            max_count = max_count.max(node.resources.admission.get_running_count());
+        }
+        max_count
+    };
+    // About 40 rounds fill the link for the target latency.
+    let max_count = future::join(searches, count_searches).await.1;
+    assert!((40..70).contains(&max_count), "{max_count} searches in flight");
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_below_the_capacity_is_neither_refused_nor_hedged() {
+    let (node, owners) = (&start_coordinator(), Owners::new(Duration::from_micros(500)));
+    let interval = Duration::from_millis(3);
+    owners.run_searches(node, 200, interval).await;
+    owners.call_count.store(0, Ordering::Relaxed);
+    let (burst, steady) =
+        (owners.run_searches(node, 80, Duration::ZERO), owners.run_searches(node, 300, interval));
+    assert_eq!(future::join(burst, steady).await, (80, 300));
+    let hedge_count = owners.call_count.load(Ordering::Relaxed) - 380 * ROUND_COUNT;
+    assert!(hedge_count < 10, "{hedge_count} hedges");
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedge_delay_follows_a_growing_queue() {
+    let (node, owners) = (&start_coordinator(), Owners::new(Duration::from_micros(500)));
+    owners.run_searches(node, 200, Duration::from_millis(3)).await;
+    owners.call_count.store(0, Ordering::Relaxed);
+    // These fit in the window, and the last one waits 10 times the median.
+    assert_eq!(owners.run_searches(node, 60, Duration::ZERO).await, 60);
+    assert_eq!(owners.call_count.load(Ordering::Relaxed), 60 * ROUND_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sudden_overload_is_refused_without_a_store_read() {
+    let (node, owners) = (&start_coordinator(), Owners::new(Duration::from_micros(500)));
+    owners.run_searches(node, 200, Duration::from_millis(3)).await;
+    // The 64 rounds of the idle window now take longer than `fallback_delay`.
+    *owners.transmission_time.lock() = Duration::from_millis(20);
+    let answer_count = owners.run_searches(node, 5000, Duration::from_millis(4)).await;
+    assert!(answer_count > 200, "{answer_count} answers");
+    assert_eq!(owners.get_store_read_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn few_searches_on_a_link_that_other_traffic_fills_are_refused_without_a_store_read() {
+    let (node, owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
+    let search = async |(index, queue_delay): (u32, Duration)| {
+        sleep(Duration::from_millis(200) * index).await;
+        let (permit, started_at) =
+            (node.resources.admission.admit_query().unwrap(), Instant::now());
+        let context = Context::new(&node.resources, Priority::Foreground);
+        let run_rounds = async {
+            for _ in 0..8 {
+                owners.run_round(node, &context, queue_delay).await?;
+            }
+            Ok(())
+        };
+        let result = permit.limit_latency(run_rounds).await;
+        assert!(started_at.elapsed() < Duration::from_secs(3), "{:?}", started_at.elapsed());
+        result.err().map(|error| error.kind())
+    };
+    let run_searches = |millis| {
+        future::join_all(
+            (0..100).map(move |index| (index, Duration::from_millis(millis))).map(&search),
+        )
+    };
+    assert_eq!(run_searches(100).await, [None; 100]);
+    assert_eq!(run_searches(400).await, [Some(ErrorKind::Overloaded); 100]);
+    assert_eq!(owners.get_store_read_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_between_rounds_does_not_count_towards_the_fallback_delay() {
+    let (node, owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
+    let context = Context::new(&node.resources, Priority::Foreground);
+    owners.run_round(node, &context, Duration::ZERO).await.unwrap();
+    sleep(2 * node.resources.options.fallback_delay).await;
+    owners.run_round(node, &context, Duration::from_millis(100)).await.unwrap();
+    assert_eq!(owners.get_store_read_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_past_the_fallback_delay_waits_for_a_call_of_the_usual_latency() {
+    let (node, owners) = (&start_coordinator(), Owners::new(Duration::from_millis(35)));
+    owners.run_searches(node, 60, Duration::from_millis(200)).await;
+    let context = Context::new(&node.resources, Priority::Foreground);
+    context.add_fan_out_time(node.resources.options.fallback_delay);
+    owners.run_round(node, &context, Duration::ZERO).await.unwrap();
+    assert_eq!(owners.get_store_read_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn background_round_waits_only_for_an_owner_that_answers_other_calls() {
+    let (node, owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
+    let (context, work_time) =
+        (Context::new(&node.resources, Priority::Background), Duration::from_secs(5));
+    let answer_other_calls = async {
+        for _ in 0..50 {
+            for address in &owners.addresses {
+                node.peers.loads.start_call(address, false).record_answer(Priority::Foreground);
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    future::join(owners.run_round(node, &context, work_time), answer_other_calls).await.0.unwrap();
+    assert_eq!((owners.call_count.load(Ordering::Relaxed), owners.get_store_read_count()), (1, 0));
+
+    owners
+        .run_round(node, &Context::new(&node.resources, Priority::Background), work_time)
+        .await
+        .unwrap();
+    assert_eq!(owners.get_store_read_count(), 1);
+}
+
+/// Nodes that each scan one item at a time.
+struct Scanners {
+    /// With the time that the node takes for an item, and the end of its queue.
+    nodes: Mutex<BTreeMap<Address, (Duration, Instant)>>,
+    scan_counts: Mutex<BTreeMap<Address, usize>>,
+}
+
+impl Scanners {
+    fn new(scan_times: &[(&str, Duration)]) -> Self {
+        let create_node = |&(name, time): &(&str, _)| (name.into(), (time, Instant::now()));
+        let nodes = Mutex::new(scan_times.iter().map(create_node).collect());
+        Self { nodes, scan_counts: Mutex::default() }
+    }
+
+    fn set_scan_time(&self, name: &str, scan_time: Duration) {
+        self.nodes.lock().insert(name.into(), (scan_time, Instant::now()));
+    }
+
+    fn take_scan_count(&self, name: &str) -> usize {
+        self.scan_counts.lock().remove(name).unwrap_or_default()
+    }
+
+    /// Starts a round every `interval`, with an item for each list of owners. Returns the latencies.
+    async fn run_rounds(
+        &self,
+        node: &Coordinator,
+        owners: &[&[&str]],
+        count: u32,
+        interval: Duration,
+    ) -> Vec<Duration> {
+        let owners: Vec<Vec<Address>> =
+            owners.iter().map(|names| names.iter().map(|&name| name.into()).collect()).collect();
+        let run_round = async |index| {
+            sleep(interval * index).await;
+            let (context, started_at) =
+                (Context::new(&node.resources, Priority::Foreground), Instant::now());
+            let items = owners.iter().map(|owners| ((), &owners[..])).collect();
+            distribute_work(&node.peers, &context, self, items).await.unwrap();
+            started_at.elapsed()
+        };
+        future::join_all((0..count).map(run_round)).await
+    }
+}
+
+impl Work for Scanners {
+    type Item = ();
+    type Output = ();
+
+    async fn run_locally(&self, items: Vec<()>) -> Result<()> {
+        self.run_on_peer(&"coordinator".into(), items).await
+    }
+
+    async fn run_on_peer(&self, peer: &Address, items: Vec<()>) -> Result<()> {
+        *self.scan_counts.lock().entry(peer.clone()).or_default() += items.len();
+        let ended_at = {
+            let mut nodes = self.nodes.lock();
+            let (scan_time, idle_at) = nodes.get_mut(peer).unwrap();
+            *idle_at = Instant::now().max(*idle_at) + *scan_time * items.len() as u32;
+            *idle_at
+        };
+        sleep_until(ended_at + PROPAGATION_TIME).await;
+        Ok(())
+    }
+}
+
+const FAST_SCAN_TIME: Duration = Duration::from_micros(100);
+const ROUND_INTERVAL: Duration = Duration::from_millis(1);
+
+#[tokio::test(start_paused = true)]
+async fn owner_of_most_items_gets_no_longer_queue_than_the_others() {
+    let scan_time = Duration::from_micros(400);
+    let scanners = Scanners::new(&["large", "a", "b", "c"].map(|name| (name, scan_time)));
+    let node = &start_coordinator();
+    // One item needs the large owner in any case, so the others cost it no further call.
+    let owners: [&[&str]; 4] = [&["large"], &["large", "a"], &["large", "b"], &["large", "c"]];
+    let latencies = scanners.run_rounds(node, &owners, 4000, ROUND_INTERVAL).await;
+    let max_latency = latencies[3000..].iter().max().unwrap();
+    assert!(*max_latency <= PROPAGATION_TIME + Duration::from_millis(2), "{max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_gets_its_share_again_soon_after_a_short_stall() {
+    let scanners = Scanners::new(&[("first", FAST_SCAN_TIME), ("second", FAST_SCAN_TIME)]);
+    let node = &start_coordinator();
+    let run_rounds =
+        |count| scanners.run_rounds(node, &[&["first", "second"]], count, ROUND_INTERVAL);
+    run_rounds(200).await;
+    scanners.nodes.lock().get_mut("first").unwrap().1 = Instant::now() + Duration::from_millis(15);
+    run_rounds(100).await;
+    scanners.take_scan_count("first");
+    run_rounds(100).await;
+    let scan_count = scanners.take_scan_count("first");
+    assert!(scan_count > 10, "{scan_count} scans");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_scans_the_items_of_a_coordinator_only_while_its_disk_is_slow() {
+    let scanners = Scanners::new(&[("replica", FAST_SCAN_TIME), ("coordinator", FAST_SCAN_TIME)]);
+    let (node, owners) = (&start_coordinator(), [&["replica", "coordinator"][..]]);
+    scanners.run_rounds(node, &owners, 100, ROUND_INTERVAL).await;
+    assert_eq!(scanners.take_scan_count("replica"), 0);
+
+    scanners.set_scan_time("coordinator", Duration::from_millis(200));
+    let latencies = scanners.run_rounds(node, &owners, 1000, ROUND_INTERVAL).await;
+    let max_latency = latencies.iter().max().unwrap();
+    assert!(*max_latency < Duration::from_millis(25), "{max_latency:?}");
+
+    node.peers.cluster.set_degraded(true).await;
+    sleep(node.resources.options.peer_penalty).await;
+    scanners.take_scan_count("coordinator");
+    scanners.run_rounds(node, &owners, 100, ROUND_INTERVAL).await;
+    assert_eq!(scanners.take_scan_count("coordinator"), 0);
+}

@@ -1,0 +1,185 @@
+//! Point reads of data files: exact distances and columns.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+use serde_json::{Map, Value};
+use tokio::time::timeout;
+use vlake_catalog::DataFile;
+use vlake_core::{FileId, Neighbor, Result};
+use vlake_table::{DistanceFunction, Reader};
+
+use crate::admission::Context;
+use crate::cache::{Item, ObjectKey, View};
+
+/// Small files are bound by the latency of the store, so many are read at once.
+const CONCURRENT_FILE_COUNT: usize = 64;
+
+/// Leaves a search 2 s of the promised 3 s: on a congested store its reads take about that long.
+/// See journal/store-pacing.md.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
+
+/// Waits until the read of one file may start. It holds its buffers while it waits for a congested
+/// store, so a long queue fills them, and admission then refuses new searches.
+async fn reserve_read<'a>(
+    context: &Context<'a>,
+    view: &'a View,
+    size_bytes: usize,
+) -> impl Sized + use<'a> {
+    let buffers = context.reserve_read_buffers(size_bytes).await;
+    (buffers, view.loader.point_read_pacer.acquire_permit(false).await)
+}
+
+/// As [`reserve_read`], but refuses a search that has started no point read after [`MAX_QUEUE_DELAY`].
+/// One that has started goes on, or in a standing queue no search would get all its reads.
+async fn admit_read<'a>(
+    context: &Context<'a>,
+    view: &'a View,
+    size_bytes: usize,
+) -> Result<impl Sized + use<'a>> {
+    let mut reservation = pin!(reserve_read(context, view, size_bytes));
+    let reservation = match timeout(MAX_QUEUE_DELAY, &mut reservation).await {
+        Ok(reservation) => reservation,
+        Err(_) if context.has_started_point_read.load(Ordering::Relaxed) => reservation.await,
+        Err(_) => {
+            let message = format!("search waited {MAX_QUEUE_DELAY:?} to read a data file");
+            return Err(context.resources.admission.create_refusal(message));
+        }
+    };
+    context.has_started_point_read.store(true, Ordering::Relaxed);
+    Ok(reservation)
+}
+
+/// Replaces the distances of `neighbors` by exact ones, and sorts them again. The rows' vectors are
+/// cached and concurrent searches share their reads, so that popular queries do not wait for the store.
+pub(crate) async fn rescore_neighbors(
+    context: &Context<'_>,
+    view: &View,
+    vector: &[f32],
+    neighbors: &mut [Neighbor],
+) -> Result<()> {
+    let (snapshot, cache) = (&view.snapshot, &view.loader.sections);
+    let function = DistanceFunction::new(snapshot.get_settings().metric, vector);
+    let paths = neighbors.iter().map(|neighbor| snapshot.get_file_path(neighbor.file_id));
+    let paths = future::try_join_all(paths).await?;
+    let mut missing = Vec::new();
+    for (neighbor, path) in neighbors.iter_mut().zip(paths) {
+        match cache.get::<Vec<f32>>(&create_vector_key(view, path.into(), neighbor.row)) {
+            Some(row_vector) => neighbor.distance = function.compute_distance(&row_vector),
+            None => missing.push(neighbor),
+        }
+    }
+    let positions = missing.iter().map(|neighbor| (neighbor.file_id, neighbor.row)).collect();
+    let read = |file, rows| compute_distances(context, view, &function, file, rows);
+    for (neighbor, distance) in missing.into_iter().zip(read_rows(view, positions, read).await?) {
+        neighbor.distance = distance;
+    }
+    neighbors.sort_by(Neighbor::compare_distance);
+    Ok(())
+}
+
+fn create_vector_key(view: &View, path: Arc<str>, row: u32) -> (ObjectKey, Item) {
+    (ObjectKey { table_uuid: view.snapshot.get_uuid(), path }, Item::Vector(row))
+}
+
+/// Reads those of `rows` that no other search is reading, and waits for the rest.
+async fn compute_distances<'a>(
+    context: &Context<'a>,
+    view: &View,
+    function: &DistanceFunction<'_>,
+    file: DataFile,
+    rows: Vec<u32>,
+) -> Result<Vec<f64>> {
+    let (cache, file) = (&view.loader.sections, &file);
+    let create_key = |row| create_vector_key(view, file.path.clone(), row);
+    let size_bytes = (view.snapshot.get_settings().dimension * size_of::<f32>()) as u64;
+    let mut distances = vec![0.0; rows.len()];
+    // Others wait for a claimed row, so it is claimed only when its read can start.
+    let buffer_bytes = Reader::estimate_vector_read_memory_bytes(file, &rows);
+    let reservation = admit_read(context, view, buffer_bytes).await?;
+    let (mut claimed_rows, mut claims, mut shared) = (Vec::new(), Vec::new(), Vec::new());
+    for (&row, distance) in rows.iter().zip(&mut distances) {
+        if let Some(insert) = cache.claim_load(&create_key(row)) {
+            claimed_rows.push(row);
+            claims.push((distance, insert));
+        } else {
+            shared.push((distance, row));
+        }
+    }
+    if !claims.is_empty() {
+        context.count_reads(1);
+        let row_vectors = view.reader.read_vectors(file, &claimed_rows).await?;
+        for ((distance, insert), row_vector) in claims.into_iter().zip(row_vectors) {
+            *distance = function.compute_distance(&row_vector);
+            insert(row_vector, size_bytes);
+        }
+    }
+    drop(reservation);
+    // Only now, without buffers or a claim in this file, does a search wait for those of others.
+    let mut waits = Vec::new();
+    for (distance, row) in shared {
+        let load = move |context: Arc<Context<'a>>| async move {
+            let buffer_bytes = Reader::estimate_vector_read_memory_bytes(file, &[row]);
+            let _reservation = reserve_read(&context, view, buffer_bytes).await;
+            context.count_reads(1);
+            Ok((view.reader.read_vectors(file, &[row]).await?.remove(0), size_bytes))
+        };
+        let load = cache.get_or_load(context, create_key(row), load);
+        waits.push(async move {
+            *distance = function.compute_distance(&load.await?);
+            Result::<_>::Ok(())
+        });
+    }
+    future::try_join_all(waits).await?;
+    Ok(distances)
+}
+
+pub(crate) async fn read_columns(
+    context: &Context<'_>,
+    view: &View,
+    neighbors: &[Neighbor],
+    columns: &[String],
+) -> Result<Vec<Map<String, Value>>> {
+    let estimate_bytes = match columns.contains(&view.snapshot.get_settings().vector_column) {
+        true => Reader::estimate_read_memory_bytes,
+        false => Reader::estimate_column_read_memory_bytes,
+    };
+    let read = |file, rows: Vec<u32>| async move {
+        let _reservation = admit_read(context, view, estimate_bytes(&file)).await?;
+        context.count_reads(1);
+        view.reader.read_columns(&file, &rows, columns).await
+    };
+    let positions = neighbors.iter().map(|neighbor| (neighbor.file_id, neighbor.row)).collect();
+    read_rows(view, positions, read).await
+}
+
+/// Calls `read` once for each file, and returns its values in the order of `positions`.
+async fn read_rows<T, Read: Future<Output = Result<Vec<T>>>>(
+    view: &View,
+    positions: Vec<(FileId, u32)>,
+    read: impl Fn(DataFile, Vec<u32>) -> Read,
+) -> Result<Vec<T>> {
+    let mut indexes_by_file: BTreeMap<FileId, Vec<usize>> = BTreeMap::new();
+    for (index, &(file_id, _)) in positions.iter().enumerate() {
+        indexes_by_file.entry(file_id).or_default().push(index);
+    }
+    let (read, positions) = (&read, &positions);
+    let mut reads = stream::iter(indexes_by_file)
+        .map(|(file_id, indexes)| async move {
+            let file = view.snapshot.get_file(file_id).await?;
+            let values = read(file, indexes.iter().map(|&index| positions[index].1).collect());
+            let values = values.await?;
+            Result::<_>::Ok(indexes.into_iter().zip(values))
+        })
+        .buffer_unordered(CONCURRENT_FILE_COUNT);
+    let mut values = Vec::with_capacity(positions.len());
+    while let Some(file_values) = reads.try_next().await? {
+        values.extend(file_values);
+    }
+    values.sort_by_key(|(index, _)| *index);
+    Ok(values.into_iter().map(|(_, value)| value).collect())
+}

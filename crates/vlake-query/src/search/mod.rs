@@ -1,0 +1,46 @@
+//! Coordinates queries, and serves the parts of other nodes' queries.
+//!
+//! A query runs on the cached head while a probe checks that the head is fresh (`speculation`).
+//! On that snapshot (`view_search`), the index is searched in rounds (`index_search`), and the files
+//! that it does not cover are scanned exactly (`uncovered_scan`). What this node holds in memory it
+//! scans itself; the rest goes to the owners, and in the last resort is read from the store.
+
+mod cold_scan;
+mod coordinator;
+mod data_files;
+mod index_search;
+mod remote_round;
+mod resident_scan;
+mod sampler;
+mod shared_scan;
+mod speculation;
+mod uncovered_scan;
+mod view_search;
+
+use std::sync::Arc;
+
+pub(crate) use self::coordinator::{search, search_batch};
+pub(crate) use self::index_search::search_index;
+use self::sampler::Sampler;
+use self::shared_scan::SharedScans;
+use crate::admission::Resources;
+use crate::cache::Cache;
+use crate::fan_out::Peers;
+
+pub(crate) struct Searcher {
+    pub resources: Arc<Resources>,
+    pub peers: Arc<Peers>,
+    pub cache: Arc<Cache>,
+    pub shared_scans: SharedScans,
+    pub sampler: Sampler,
+}
+
+impl Searcher {
+    pub fn start(resources: Arc<Resources>, peers: Arc<Peers>, cache: Arc<Cache>) -> Arc<Self> {
+        let (shared_scans, sampler) = (SharedScans::new(), Sampler::default());
+        let searcher = Arc::new(Self { resources, peers, cache, shared_scans, sampler });
+        remote_round::register_service(&searcher);
+        uncovered_scan::register_service(&searcher);
+        searcher
+    }
+}

@@ -1,0 +1,204 @@
+//! Splits a search round among the owners of its shards, and serves other coordinators' rounds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vlake_cluster::{Address, Delivery, Service};
+use vlake_core::{Error, Priority, Result, SnapshotId};
+use vlake_index::{Model, Round, RoundResult, ShardId};
+
+use super::Searcher;
+use super::index_search::scan_round;
+use crate::admission::Context;
+use crate::cache::{IndexView, TableState};
+use crate::fan_out::{Peers, Placement, Work, distribute_work, select_delivery};
+
+const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.scan_round.v4");
+
+/// What every request to an owner names. The owner answers for exactly this snapshot.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct QueryHeader {
+    pub table: Arc<str>,
+    pub snapshot: SnapshotId,
+    /// Little-endian `f32` values.
+    vector: Bytes,
+}
+
+impl QueryHeader {
+    pub fn new(table: &str, snapshot: SnapshotId, vector: &[f32]) -> Self {
+        let bytes: Vec<_> = vector.iter().map(|value| value.to_le_bytes()).collect();
+        Self { table: table.into(), snapshot, vector: bytes.into_flattened().into() }
+    }
+
+    pub fn decode_vector(&self) -> Vec<f32> {
+        self.vector.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes)).collect()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reply<T> {
+    pub output: T,
+    pub read_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RoundRequest {
+    header: QueryHeader,
+    /// Selects an unpublished generation, for its calibration, in place of the snapshot's own.
+    /// The owner uses its last hint of it, which is close enough to measure recall.
+    pending_model: Option<Arc<str>>,
+    is_background: bool,
+    /// The shards that have no other owner. The owner declines others that it has not loaded yet.
+    required_shards: Vec<ShardId>,
+    round: Round,
+}
+
+/// With the shards that the owner has declined.
+type RoundOutput = (RoundResult, Vec<ShardId>);
+
+/// With the CPU time of a background round.
+type RoundReply = (Reply<RoundOutput>, Duration);
+
+pub(crate) async fn distribute_round(
+    peers: &Peers,
+    context: &Context<'_>,
+    table: &TableState,
+    index: &Arc<IndexView>,
+    model: &Model,
+    vector: &[f32],
+    round: Round,
+) -> Result<RoundResult> {
+    let owners = table.shard_owners.get(peers, index.snapshot.get_uuid(), index.slots.len());
+    let mut shards: Vec<ShardId> =
+        round.probes.iter().map(|it| model.get_shard(it.cluster)).collect();
+    shards.sort_unstable();
+    shards.dedup();
+    let has_disk = index.loader.disk.is_some();
+    let locate_shard = |shard: ShardId| {
+        let (slot, placement) = (&index.slots[shard as usize], &owners.placements[shard as usize]);
+        let remote_owners = placement.get_remote_owners();
+        let is_warm_owner = placement.is_owner && slot.is_warm();
+        let is_hedged = has_disk && !remote_owners.is_empty();
+        if slot.is_resident() || is_warm_owner && !is_hedged {
+            (shard, &[][..])
+        } else if is_warm_owner {
+            (shard, &placement.owners[..])
+        } else {
+            (shard, remote_owners)
+        }
+    };
+    let shards = shards.into_iter().map(locate_shard).collect();
+    let delivery = select_delivery(context.resources, &owners);
+    let placements = &owners.placements;
+    let work = RoundWork { peers, delivery, placements, context, index, model, vector, round };
+    let mut results = distribute_work(peers, context, &work, shards).await?.into_iter();
+    let mut merged = results.next().unwrap_or_default();
+    results.for_each(|result| merged.merge(result));
+    Ok(merged)
+}
+
+struct RoundWork<'a> {
+    peers: &'a Peers,
+    context: &'a Context<'a>,
+    index: &'a Arc<IndexView>,
+    model: &'a Model,
+    vector: &'a [f32],
+    placements: &'a [Placement],
+    delivery: Delivery,
+    round: Round,
+}
+
+impl RoundWork<'_> {
+    fn create_round(&self, shards: &[ShardId]) -> Round {
+        self.round.select(|cluster| shards.contains(&self.model.get_shard(cluster)))
+    }
+}
+
+impl Work for RoundWork<'_> {
+    type Item = ShardId;
+    type Output = RoundResult;
+
+    async fn run_locally(&self, shards: Vec<ShardId>) -> Result<RoundResult> {
+        scan_round(self.context, self.index, self.vector, self.create_round(&shards)).await
+    }
+
+    async fn run_on_peer(&self, peer: &Address, shards: Vec<ShardId>) -> Result<RoundResult> {
+        Ok(self.offer_to_peer(peer, shards.clone(), shards).await?.0)
+    }
+
+    async fn offer_to_peer(
+        &self,
+        peer: &Address,
+        shards: Vec<ShardId>,
+        required_shards: Vec<ShardId>,
+    ) -> Result<RoundOutput> {
+        let IndexView { snapshot, generation, is_pending, .. } = &**self.index;
+        let request = RoundRequest {
+            header: QueryHeader::new(snapshot.get_table_name(), snapshot.get_id(), self.vector),
+            pending_model: is_pending.then(|| generation.model.path.clone()),
+            is_background: self.context.priority == Priority::Background,
+            required_shards,
+            round: self.create_round(&shards),
+        };
+        let (reply, cpu_time) = self
+            .peers
+            .cluster
+            .call_with_delivery(peer, &SCAN_ROUND, &request, self.delivery)
+            .await?;
+        self.context.count_reads(reply.read_count);
+        self.context.add_cpu_time(cpu_time);
+        for &shard in &reply.output.1 {
+            self.placements[shard as usize].record_decline(peer);
+        }
+        Ok(reply.output)
+    }
+
+    fn is_cold(&self, peer: &Address, shard: ShardId) -> bool {
+        self.placements[shard as usize].has_declined(peer)
+    }
+}
+
+pub(crate) fn register_service(searcher: &Arc<Searcher>) {
+    searcher.peers.register_handler(&SCAN_ROUND, searcher, serve_round);
+}
+
+async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<RoundReply> {
+    let RoundRequest { header, pending_model, is_background, required_shards, mut round } = request;
+    // A background round delays no search, and a publication may wait for it.
+    if !is_background {
+        searcher.resources.admission.admit_peer_request()?;
+    }
+    let table = searcher.cache.open_table(&header.table).await?;
+    let index = match pending_model {
+        None => table.load_view(&searcher.cache, header.snapshot).await?.index.clone(),
+        Some(path) => {
+            table.get_pending_generation().filter(|index| index.generation.model.path == path)
+        }
+    };
+    let index = index.ok_or_else(|| {
+        Error::unavailable(format!("node has no such generation for snapshot {}", header.snapshot))
+    })?;
+    let priority = if is_background { Priority::Background } else { Priority::Foreground };
+    let context = Context::new(&searcher.resources, priority);
+    let mut declined_shards = Vec::new();
+    let scan = async {
+        let model = index.load_model(&context).await?;
+        round.probes.retain(|probe| {
+            let shard = model.get_shard(probe.cluster);
+            let slot = &index.slots[shard as usize];
+            let is_accepted =
+                slot.is_warm() || slot.is_resident() || required_shards.contains(&shard);
+            declined_shards.extend((!is_accepted).then_some(shard));
+            is_accepted
+        });
+        scan_round(&context, &index, &header.decode_vector(), round).await
+    };
+    let result = scan
+        .await
+        .inspect_err(|error| table.report_index_error(&searcher.resources, &index, error))?;
+    metrics::counter!("vlake_query_peer_scans_total").increment(1);
+    let reply = Reply { output: (result, declined_shards), read_count: context.get_read_count() };
+    Ok((reply, context.get_cpu_time()))
+}

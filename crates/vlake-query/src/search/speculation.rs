@@ -1,0 +1,110 @@
+//! Hides the freshness probe behind a search's other work: its wait in the start queue, and the
+//! search of the cached head. See journal/catalog-freshness.md.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::{FutureExt, future};
+use vlake_catalog::{Generation, Snapshot, Table};
+use vlake_core::Result;
+
+use super::Searcher;
+use super::index_search::Answer;
+use super::uncovered_scan::scan_uncovered_files;
+use super::view_search::search_view;
+use crate::admission::{Context, Permit};
+use crate::cache::{TableState, View};
+
+/// Searches a snapshot that includes every commit that returned before the call. The outer error is
+/// the probe's, and the inner one belongs to the view.
+pub(crate) async fn search_fresh_head(
+    searcher: &Arc<Searcher>,
+    context: &Context<'_>,
+    permit: &Permit<'_>,
+    table: &Arc<TableState>,
+    vector: &[f32],
+    k: usize,
+) -> Result<(Arc<View>, Result<Answer>)> {
+    let mut refresh = pin!(table.handle.refresh_head());
+    // The first poll requests the probe.
+    let immediate_result = refresh.as_mut().now_or_never();
+    permit.wait_for_turn().await?;
+    let mut probe = pin!(async {
+        match immediate_result {
+            Some(result) => result?,
+            None => refresh.await?,
+        }
+        table.handle.get_cached_head()
+    });
+
+    // One restart only: otherwise a node whose probes hang repeats all searches after each commit.
+    let mut may_restart = true;
+    let (view, reusable) = loop {
+        let Some(cached) = table.get_head_view(&searcher.cache) else {
+            break (table.get_view(&searcher.cache, &probe.await?), None);
+        };
+        // It is dropped with this iteration: it may hold locks that the next search needs.
+        let mut speculation =
+            pin!(future::maybe_done(search_view(searcher, context, table, &cached, vector, k)));
+        let head = tokio::select! {
+            biased;
+            head = &mut probe => head?,
+            () = wait_until_outdated(&table.handle, &cached.snapshot), if may_restart => {
+                may_restart = false;
+                continue;
+            }
+            head = speculation.as_mut().then(|()| future::pending()) => head,
+        };
+        let view = match cached.snapshot.get_id() == head.get_id() {
+            true => cached.clone(),
+            false => table.get_view(&searcher.cache, &head),
+        };
+        if !differs_by_appends(&cached.snapshot, &head) {
+            break (view, None);
+        }
+        speculation.as_mut().await;
+        break (view, speculation.take_output().map(|answer| (cached.clone(), answer)));
+    };
+    let answer = match reusable {
+        Some((scanned, Ok(mut answer))) => {
+            let new_files = scanned.snapshot.get_next_file_id()..view.snapshot.get_next_file_id();
+            let scan = scan_uncovered_files(
+                searcher,
+                context,
+                &view,
+                new_files,
+                vector,
+                k,
+                &mut answer.neighbors,
+            );
+            scan.await.map(|()| answer)
+        }
+        Some((scanned, Err(error))) if Arc::ptr_eq(&scanned, &view) => Err(error),
+        // An error on an older snapshot may mean only that it has expired.
+        _ => Box::pin(search_view(searcher, context, table, &view, vector, k)).await,
+    };
+    Ok((view, answer))
+}
+
+/// Returns when the cached head has changed so that an answer on `snapshot` cannot be reused.
+async fn wait_until_outdated(table: &Table, snapshot: &Snapshot) {
+    while let Ok(head) = table.get_cached_head()
+        && differs_by_appends(snapshot, &head)
+    {
+        table.wait_for_newer_head(head.get_id()).await;
+    }
+}
+
+/// Whether the answer on `newer` is the answer on `older`, merged with a scan of the new files.
+fn differs_by_appends(older: &Snapshot, newer: &Snapshot) -> bool {
+    // A merge of deltas changes none of these.
+    fn describe_index(snapshot: &Snapshot) -> Option<impl PartialEq> {
+        let Generation { model, search_effort, bases, .. } = &**snapshot.get_generation()?;
+        Some((model, search_effort, bases, snapshot.get_covered_end()))
+    }
+    older.get_id() == newer.get_id()
+        || older.get_id() < newer.get_id()
+            && older.get_uuid() == newer.get_uuid()
+            && older.get_last_delete_snapshot() == newer.get_last_delete_snapshot()
+            && describe_index(older) == describe_index(newer)
+}

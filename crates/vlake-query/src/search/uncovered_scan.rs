@@ -1,0 +1,261 @@
+//! Scans the uncovered files on this node and on their owners.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::future;
+use serde::{Deserialize, Serialize};
+use vlake_catalog::Snapshot;
+use vlake_cluster::{Address, Delivery, Service};
+use vlake_core::{Error, FileId, Neighbor, Priority, Result};
+use vlake_table::{ExactResult, ExactSearch, merge_neighbors};
+
+use super::Searcher;
+use super::data_files::rescore_neighbors;
+use super::remote_round::{QueryHeader, Reply};
+use super::shared_scan::{search_file_range, search_files};
+use crate::admission::{Context, Resources, ScanPermit};
+use crate::cache::uncovered_files::{
+    UncoveredFile, compute_file_key, count_uncovered_values, is_broadcast, list_files, load_files,
+};
+use crate::cache::{View, split_by_size};
+use crate::fan_out::{Work, distribute_work, select_remote_owners};
+
+const SCAN_FILES: Service<FilesRequest, Reply<Vec<Neighbor>>> = Service::new("query.scan_files.v1");
+
+/// An 8-bit code costs this many times as much to scan as the index's 1-bit code, and the index
+/// skips most cells of a cluster.
+const SCAN_COST_FACTOR: u64 = 32;
+
+/// The amount of work, in vector components, that one job of the compute pool takes.
+const JOB_VALUE_COUNT: u64 = 64 << 20;
+
+/// Admits `search_count` concurrent scans of the uncovered files of `snapshot`. Short ones need no
+/// permit. The coordinator counts the peers' parts too, as they count its parts of their searches.
+pub(crate) fn admit_scans<'a>(
+    resources: &'a Resources,
+    snapshot: &Snapshot,
+    search_count: usize,
+) -> Result<Option<ScanPermit<'a>>> {
+    let (row_count, value_count) =
+        (snapshot.get_uncovered_row_count(), count_uncovered_values(snapshot));
+    if value_count * SCAN_COST_FACTOR <= resources.options.max_inline_value_count {
+        return Ok(None);
+    }
+    resources.admission.admit_scan(row_count, value_count * search_count as u64).map(Some)
+}
+
+/// Merges the rows of the uncovered files `file_ids` into `neighbors`, the `k` nearest so far.
+pub(crate) async fn scan_uncovered_files(
+    searcher: &Arc<Searcher>,
+    context: &Context<'_>,
+    view: &Arc<View>,
+    file_ids: Range<FileId>,
+    vector: &[f32],
+    k: usize,
+    neighbors: &mut Vec<Neighbor>,
+) -> Result<()> {
+    if file_ids.is_empty() {
+        return Ok(());
+    }
+    let files = list_files(&searcher.cache, view).await?;
+    let listed_end = view.snapshot.get_covered_end() + files.len() as FileId;
+    let files = &files[files.partition_point(|file| file.id < file_ids.start)..];
+    let max_distance = neighbors.get(k - 1).map_or(f64::INFINITY, |last| last.distance);
+    let work = FileWork { searcher, context, view, vector, k, max_distance };
+    match work.try_scan_inline(files.iter()) {
+        Some(others) => merge_neighbors(neighbors, others, k),
+        None => merge_neighbors(neighbors, Box::pin(work.distribute_files(files)).await?, k),
+    }
+    if listed_end < file_ids.end {
+        let unlisted_ids = file_ids.start.max(listed_end)..file_ids.end;
+        let vectors = Arc::new(vec![vector.to_vec()]);
+        let results =
+            Box::pin(search_file_range(searcher, context, view, unlisted_ids, &vectors, k));
+        merge_neighbors(neighbors, results.await?.remove(0), k);
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy)]
+struct FileWork<'a> {
+    searcher: &'a Arc<Searcher>,
+    context: &'a Context<'a>,
+    view: &'a Arc<View>,
+    vector: &'a [f32],
+    k: usize,
+    /// Farther rows cannot enter the result.
+    max_distance: f64,
+}
+
+impl FileWork<'_> {
+    fn count_values(&self, file: &UncoveredFile) -> u64 {
+        u64::from(file.record.row_count) * self.vector.len() as u64
+    }
+
+    /// The warm path. Returns `None` unless the scan is short and needs nothing but memory.
+    fn try_scan_inline<'a>(
+        &self,
+        files: impl Iterator<Item = &'a UncoveredFile> + Clone,
+    ) -> Option<Vec<Neighbor>> {
+        let mut value_count = 0;
+        for file in files.clone() {
+            value_count += file.slot.get().map(|_| self.count_values(file))?;
+            if !self.context.is_inline(value_count * SCAN_COST_FACTOR) {
+                return None;
+            }
+        }
+        let result = scan_loaded(self.view, files, self.vector, self.k, self.max_distance);
+        result.unscored.is_empty().then_some(result.neighbors)
+    }
+
+    async fn distribute_files(&self, files: &[UncoveredFile]) -> Result<Vec<Neighbor>> {
+        let (searcher, members) = (self.searcher, self.searcher.peers.cluster.get_view());
+        let holds_all = searcher.peers.is_query_node
+            && is_broadcast(&searcher.cache, &members, &self.view.snapshot);
+        let select_owners = |file: &UncoveredFile| match holds_all || file.slot.get().is_some() {
+            true => Vec::new(),
+            false => {
+                select_remote_owners(&searcher.peers, &members, compute_file_key(&file.record))
+            }
+        };
+        let owners: Vec<_> = files.iter().map(select_owners).collect();
+        let items =
+            files.iter().zip(&owners).map(|(file, owners)| (file.id, &owners[..])).collect();
+        let mut neighbors = Vec::new();
+        for others in distribute_work(&searcher.peers, self.context, self, items).await? {
+            merge_neighbors(&mut neighbors, others, self.k);
+        }
+        Ok(neighbors)
+    }
+
+    async fn scan_on_pool(&self, files: &[&UncoveredFile]) -> Result<Vec<Neighbor>> {
+        let Self { context, view, k, max_distance, .. } = *self;
+        let (vector, covered_end) =
+            (Arc::<[f32]>::from(self.vector), view.snapshot.get_covered_end());
+        let mut jobs = Vec::new();
+        for group in split_by_size(files, JOB_VALUE_COUNT, |file| self.count_values(file)) {
+            let indexes: Vec<_> =
+                group.iter().map(|file| (file.id - covered_end) as usize).collect();
+            let (view, vector) = (view.clone(), vector.clone());
+            jobs.push(context.compute(move || {
+                let files = view.uncovered_files.get().expect("the files are listed");
+                scan_loaded(
+                    &view,
+                    indexes.iter().map(|&index| &files[index]),
+                    &vector,
+                    k,
+                    max_distance,
+                )
+            }));
+        }
+        let (mut neighbors, mut unscored) = (Vec::new(), Vec::new());
+        for result in future::join_all(jobs).await {
+            merge_neighbors(&mut neighbors, result.neighbors, k);
+            unscored.extend(result.unscored);
+        }
+        // Each exact distance costs a read, so the rows with the lowest bounds go first. They
+        // lower the k-th distance, which then excludes most of the others.
+        unscored.sort_by(Neighbor::compare_distance);
+        for candidates in unscored.chunks_mut(2 * k) {
+            if neighbors.get(k - 1).is_some_and(|last| last.distance < candidates[0].distance) {
+                break;
+            }
+            rescore_neighbors(context, view, self.vector, candidates).await?;
+            merge_neighbors(&mut neighbors, candidates.to_vec(), k);
+        }
+        Ok(neighbors)
+    }
+}
+
+impl Work for FileWork<'_> {
+    type Item = FileId;
+    type Output = Vec<Neighbor>;
+
+    async fn run_locally(&self, file_ids: Vec<FileId>) -> Result<Vec<Neighbor>> {
+        let Self { searcher, context, view, k, .. } = *self;
+        let listed_files = list_files(&searcher.cache, view).await?;
+        let find_file = |id: FileId| {
+            let index = id.checked_sub(view.snapshot.get_covered_end());
+            let file = index.and_then(|index| listed_files.get(index as usize));
+            file.ok_or_else(|| Error::unavailable(format!("node does not list file_id {id}")))
+        };
+        let files = file_ids.into_iter().map(find_file).collect::<Result<Vec<_>>>()?;
+        load_files(context, view, files.clone()).await?;
+        if let Some(neighbors) = self.try_scan_inline(files.iter().copied()) {
+            return Ok(neighbors);
+        }
+        let (loaded, absent): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(|file| file.slot.get().is_some());
+        let absent = absent.iter().map(|file| (file.id, file.record.clone())).collect();
+        let vectors = Arc::new(vec![self.vector.to_vec()]);
+        let streamed = search_files(searcher, context, view, absent, &vectors, k);
+        let (mut neighbors, mut others) =
+            future::try_join(self.scan_on_pool(&loaded), streamed).await?;
+        merge_neighbors(&mut neighbors, others.remove(0), k);
+        Ok(neighbors)
+    }
+
+    async fn run_on_peer(&self, peer: &Address, file_ids: Vec<FileId>) -> Result<Vec<Neighbor>> {
+        let Self { searcher, context, view, vector, k, max_distance } = *self;
+        let header =
+            QueryHeader::new(view.snapshot.get_table_name(), view.snapshot.get_id(), vector);
+        let request = FilesRequest { header, k, max_distance, file_ids };
+        let cluster = &searcher.peers.cluster;
+        let reply =
+            cluster.call_with_delivery(peer, &SCAN_FILES, &request, Delivery::Immediate).await?;
+        context.count_reads(reply.read_count);
+        Ok(reply.output)
+    }
+}
+
+fn scan_loaded<'a>(
+    view: &View,
+    files: impl Iterator<Item = &'a UncoveredFile>,
+    vector: &[f32],
+    k: usize,
+    max_distance: f64,
+) -> ExactResult {
+    let snapshot = &view.snapshot;
+    let mut search = ExactSearch::new(snapshot.get_settings().metric, vector, k, max_distance);
+    for file in files {
+        let loaded = file.slot.get().expect("the file is loaded");
+        search.scan_file(file.id, loaded, |id, _| snapshot.is_hidden(id, file.id));
+    }
+    search.finish()
+}
+
+#[derive(Serialize, Deserialize)]
+struct FilesRequest {
+    header: QueryHeader,
+    k: usize,
+    max_distance: f64,
+    file_ids: Vec<FileId>,
+}
+
+pub(crate) fn register_service(searcher: &Arc<Searcher>) {
+    searcher.peers.register_handler(&SCAN_FILES, searcher, serve_files);
+}
+
+async fn serve_files(
+    searcher: Arc<Searcher>,
+    request: FilesRequest,
+) -> Result<Reply<Vec<Neighbor>>> {
+    let FilesRequest { header, k, max_distance, file_ids } = request;
+    searcher.resources.admission.admit_peer_request()?;
+    let table = searcher.cache.open_table(&header.table).await?;
+    let view = table.load_view(&searcher.cache, header.snapshot).await?;
+    let (context, vector) =
+        (Context::new(&searcher.resources, Priority::Foreground), header.decode_vector());
+    let work = FileWork {
+        searcher: &searcher,
+        context: &context,
+        view: &view,
+        vector: &vector,
+        k,
+        max_distance,
+    };
+    let output = work.run_locally(file_ids).await?;
+    metrics::counter!("vlake_query_peer_scans_total").increment(1);
+    Ok(Reply { output, read_count: context.get_read_count() })
+}
