@@ -98,6 +98,9 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             append_files(state, files)?;
         }
         Operation::Delete { ids } => add_tombstones(state, ids),
+        Operation::RecordColumns { file_ids, columns } => {
+            state.columns.record_files(file_ids, columns)?;
+        }
         Operation::PublishDelta { generation, delta } => {
             let next_file_id = state.next_file_id;
             let generation = get_generation(state, *generation)?;
@@ -173,12 +176,19 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
 }
 
 fn append_files(state: &mut State, files: &[DataFile]) -> Result<()> {
-    let file_count = u64::from(state.next_file_id) + files.len() as u64;
+    let first_file_id = state.next_file_id;
+    let file_count = u64::from(first_file_id) + files.len() as u64;
     state.next_file_id = FileId::try_from(file_count).map_err(|_| {
         Error::new(ErrorKind::TooLarge, format!("file_count {file_count} exceeds {}", FileId::MAX))
     })?;
     state.row_count += files.iter().map(|file| u64::from(file.row_count)).sum::<u64>();
     state.tail_files.extend(files.iter().cloned());
+    for (file_id, file) in (first_file_id..state.next_file_id).zip(files) {
+        state.columns.add_file(file_id, file);
+        if file.skipped_row_count > 0 {
+            Arc::make_mut(&mut state.files_with_skipped_rows).insert(file_id);
+        }
+    }
     Ok(())
 }
 

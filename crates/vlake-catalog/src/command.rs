@@ -76,6 +76,7 @@ impl Command {
                 | Operation::Upsert { .. }
                 | Operation::RegisterFiles { .. }
                 | Operation::Delete { .. }
+                | Operation::RecordColumns { .. }
                 | Operation::BeginFold { .. }
                 | Operation::SetSearchEffort { .. }
                 | Operation::RequestRebuild

@@ -35,7 +35,7 @@ pub(crate) struct DataFile {
 
 impl From<DataFile> for crate::DataFile {
     fn from(DataFile { path, size_bytes, row_count, layout, index }: DataFile) -> Self {
-        Self { path, size_bytes, row_count, layout, index }
+        Self { path, size_bytes, row_count, skipped_row_count: 0, layout, index, new_columns: None }
     }
 }
 
@@ -283,6 +283,8 @@ impl From<State> for state::State {
             next_file_id: state.next_file_id,
             row_count: state.row_count,
             file_index_start: state.file_index_start,
+            columns: crate::ColumnSet::with_unrecorded_files(state.next_file_id),
+            files_with_skipped_rows: Arc::default(),
             tombstones: state.tombstones,
             last_delete_snapshot: state.last_delete_snapshot,
             retired_file_id_end: state.retired_file_id_end,

@@ -6,7 +6,7 @@
 //!
 //! | Concern | Modules |
 //! | --- | --- |
-//! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones` |
+//! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones`, `columns` |
 //! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `objects`, `format_v1` |
 //! | Reading | `head`, `probe`, `snapshot` |
 //! | Writing | `submit`, `committer`, `lifecycle`, `peers` |
@@ -18,6 +18,7 @@ mod age;
 mod apply;
 mod catalog;
 mod checkpoint;
+mod columns;
 mod command;
 mod committer;
 mod files;
@@ -47,6 +48,7 @@ mod unit_tests;
 mod verify;
 
 pub use catalog::Catalog;
+pub use columns::{Column, ColumnSet};
 pub use files::DeletionVectors;
 pub use gc::GcReport;
 pub use operation::{IdempotencyKey, Operation, Receipt};

@@ -1,12 +1,13 @@
 //! The changes that a commit can make, each with the rule that admits it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId, SnapshotId};
 
-use crate::{BuildOutput, DataFile, DeltaRun, ObjectRef, RunObject};
+use crate::{BuildOutput, Column, DataFile, DeltaRun, ObjectRef, RunObject};
 
 /// A change to a table.
 ///
@@ -27,6 +28,10 @@ pub enum Operation {
 
     /// Hides all earlier rows with one of `ids`.
     Delete { ids: Arc<[RowId]> },
+
+    /// Adds the columns of files of format version 1. `file_ids` is not empty, and ends where the
+    /// unrecorded files end.
+    RecordColumns { file_ids: Range<FileId>, columns: Vec<Column> },
 
     /// Extends the coverage. `delta.file_ids` starts at `covered_end` and is not empty.
     PublishDelta { generation: u64, delta: DeltaRun },
@@ -77,6 +82,7 @@ impl Operation {
             Self::Upsert { .. } => "upsert",
             Self::RegisterFiles { .. } => "register_files",
             Self::Delete { .. } => "delete",
+            Self::RecordColumns { .. } => "record_columns",
             Self::PublishDelta { .. } => "publish_delta",
             Self::MergeDeltas { .. } => "merge_deltas",
             Self::BeginFold { .. } => "begin_fold",

@@ -8,7 +8,7 @@ use vlake_core::{FileId, Result, RowIdRef, SnapshotId};
 
 use crate::objects::Objects;
 use crate::state::State;
-use crate::{Build, DataFile, DeletionVectors, Generation, ObjectKind, ObjectRef};
+use crate::{Build, ColumnSet, DataFile, DeletionVectors, Generation, ObjectKind, ObjectRef};
 use crate::{TableSettings, files};
 
 /// The immutable state of a table after one log entry. Cheap to clone.
@@ -78,6 +78,15 @@ impl Snapshot {
     /// The rows of all files, deleted or not.
     pub fn get_row_count(&self) -> u64 {
         self.get_state().row_count
+    }
+
+    pub fn get_columns(&self) -> &ColumnSet {
+        &self.get_state().columns
+    }
+
+    /// Whether the file's rows have other numbers in the table than positions in the file.
+    pub fn has_skipped_rows(&self, file_id: FileId) -> bool {
+        self.get_state().files_with_skipped_rows.contains(file_id)
     }
 
     pub fn get_uncovered_row_count(&self) -> u64 {

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, SnapshotId};
 
@@ -12,7 +13,7 @@ use crate::files::FileChunk;
 use crate::keys::{Key, KeyRecord, KeyRun};
 use crate::paths::Namespace;
 use crate::tombstones::Tombstones;
-use crate::{Build, DataFile, Generation, ObjectRef, TableSettings};
+use crate::{Build, ColumnSet, DataFile, Generation, ObjectRef, TableSettings};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -56,6 +57,8 @@ pub(crate) struct State {
     pub row_count: u64,
     /// The file indexes of lower file ids have left the state. It only rises.
     pub file_index_start: FileId,
+    pub columns: ColumnSet,
+    pub files_with_skipped_rows: Arc<RoaringBitmap>,
 
     pub tombstones: Tombstones,
     pub last_delete_snapshot: SnapshotId,
@@ -87,6 +90,8 @@ impl State {
             next_file_id: 0,
             row_count: 0,
             file_index_start: 0,
+            columns: ColumnSet::default(),
+            files_with_skipped_rows: Arc::default(),
             tombstones: Tombstones::default(),
             last_delete_snapshot: id,
             retired_file_id_end: 0,

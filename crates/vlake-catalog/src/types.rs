@@ -7,6 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_core::{Error, FileId, IdType, MAX_DIMENSION, Metric, Result, SnapshotId};
 
+use crate::Column;
+
 /// Fixed when the table is created.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSettings {
@@ -54,15 +56,20 @@ pub struct ObjectRef {
     pub size_bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DataFile {
     pub path: Arc<str>,
     pub size_bytes: u64,
+    /// Without the skipped rows. Indexes and deletion vectors number only these rows.
     pub row_count: u32,
+    /// The rows with a null vector, which are not part of the table. `layout` has their positions.
+    pub skipped_row_count: u32,
     /// Checksums and page positions, in an encoding that the catalog does not interpret.
     pub layout: Bytes,
     /// The file index. A snapshot reports `None` for files below its file index watermark.
     pub index: Option<ObjectRef>,
+    /// Its columns that the writer's snapshot lacked. `None` for a file of format version 1.
+    pub new_columns: Option<Vec<Column>>,
 }
 
 /// An object of index entries that ends with a directory.

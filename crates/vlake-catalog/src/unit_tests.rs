@@ -108,8 +108,13 @@ async fn create_sample_store() -> Arc<MemoryStore> {
     for id_count in (0..=u8::MAX).step_by(12) {
         let head = table.get_cached_head().unwrap();
         let path = head.create_staged_path(ObjectKind::DataFile);
-        let file =
-            DataFile { path, size_bytes: 9, row_count: 3, layout: "map".into(), index: None };
+        let file = DataFile {
+            path,
+            size_bytes: 9,
+            row_count: 3,
+            layout: "map".into(),
+            ..Default::default()
+        };
         let ids = (0..id_count).map(create_id).collect();
         table.commit(&head, Operation::Upsert { ids, files: vec![file] }).await.unwrap();
     }

@@ -57,7 +57,7 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
         let head = table.get_cached_head()?;
         let create_file = |_| {
             let path = head.create_staged_path(ObjectKind::DataFile);
-            DataFile { path, size_bytes: 0, row_count: 0, layout: Default::default(), index: None }
+            DataFile { path, ..Default::default() }
         };
         commit(Operation::Append { files: (0..10).map(create_file).collect() }).await
     };

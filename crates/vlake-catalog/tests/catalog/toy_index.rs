@@ -56,7 +56,7 @@ impl ToyIndex {
     pub async fn write_file(&self, path: Arc<str>, ids: &[i64]) -> Result<DataFile> {
         let ObjectRef { path, size_bytes } = self.write(path, ids).await?;
         let row_count = ids.len() as u32;
-        Ok(DataFile { path, size_bytes, row_count, layout: "layout".into(), index: None })
+        Ok(DataFile { path, size_bytes, row_count, layout: "layout".into(), ..Default::default() })
     }
 
     pub async fn stage_file(&self, seen: &Snapshot, ids: &[i64]) -> Result<DataFile> {

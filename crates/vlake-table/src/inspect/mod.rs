@@ -242,6 +242,6 @@ impl Inspector {
             vectors: self.vectors.layout,
             page_maps: self.page_maps.finish(),
         });
-        DataFile { path, size_bytes, row_count: self.row_count, layout, index: None }
+        DataFile { path, size_bytes, row_count: self.row_count, layout, ..Default::default() }
     }
 }

@@ -1,0 +1,142 @@
+//! The names of a table's columns: the union over its files, so that a search can check a name
+//! without reading any of them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vlake_core::{Error, FileId, Result};
+
+use crate::DataFile;
+
+/// Bounds the share of the names in a checkpoint root.
+const MAX_NAMES_SIZE_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Column {
+    pub name: Arc<str>,
+    /// Whether a path gives this Hive partition column a value that is not an integer.
+    pub is_text_partition: bool,
+}
+
+/// Only grows, so a writer may leave out of its operation what any earlier snapshot has recorded.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ColumnSet {
+    /// The value is [`Column::is_text_partition`].
+    columns: imbl::OrdMap<Arc<str>, bool>,
+    names_size_bytes: usize,
+    /// The columns of the files below this id are not recorded yet.
+    unrecorded_file_end: FileId,
+}
+
+impl ColumnSet {
+    pub(crate) fn with_unrecorded_files(unrecorded_file_end: FileId) -> Self {
+        Self { unrecorded_file_end, ..Self::default() }
+    }
+
+    /// Whether no file has a column that the set lacks.
+    pub fn is_complete(&self) -> bool {
+        self.unrecorded_file_end == 0 && !self.is_full()
+    }
+
+    /// The files of format version 1 that `Operation::RecordColumns` has not reached.
+    pub fn get_unrecorded_file_ids(&self) -> Range<FileId> {
+        0..self.unrecorded_file_end
+    }
+
+    pub fn has_column(&self, name: &str) -> bool {
+        self.columns.contains_key(name)
+    }
+
+    pub fn is_text_partition(&self, name: &str) -> bool {
+        self.columns.get(name) == Some(&true)
+    }
+
+    /// In ascending order.
+    pub fn iterate_names(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.columns.keys().map(|name| &**name)
+    }
+
+    /// Returns whether `column` changed the set.
+    pub fn insert(&mut self, column: &Column) -> bool {
+        match self.columns.get(&column.name) {
+            Some(&is_text_partition) if is_text_partition >= column.is_text_partition => {
+                return false;
+            }
+            Some(_) => {}
+            None if self.is_full() => return false,
+            None => self.names_size_bytes += column.name.len() + size_of::<Column>(),
+        }
+        self.columns.insert(column.name.clone(), column.is_text_partition);
+        true
+    }
+
+    pub(crate) fn add_file(&mut self, file_id: FileId, file: &DataFile) {
+        match &file.new_columns {
+            Some(columns) => self.insert_all(columns),
+            None => self.unrecorded_file_end = file_id + 1,
+        }
+    }
+
+    pub(crate) fn record_files(
+        &mut self,
+        file_ids: &Range<FileId>,
+        columns: &[Column],
+    ) -> Result<()> {
+        let end = self.unrecorded_file_end;
+        if file_ids.is_empty() || file_ids.end != end {
+            return Err(Error::conflict(format!("file_ids {file_ids:?} does not end at {end}")));
+        }
+        self.insert_all(columns);
+        self.unrecorded_file_end = file_ids.start;
+        Ok(())
+    }
+
+    fn insert_all(&mut self, columns: &[Column]) {
+        for column in columns {
+            self.insert(column);
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.names_size_bytes > MAX_NAMES_SIZE_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_column(name: &str, is_text_partition: bool) -> Column {
+        Column { name: name.into(), is_text_partition }
+    }
+
+    #[test]
+    fn partition_column_stays_text_after_one_text_value() {
+        let mut set = ColumnSet::default();
+        let changes = [false, false, true, false, true]
+            .map(|is_text_partition| set.insert(&create_column("month", is_text_partition)));
+        assert_eq!(changes, [true, false, true, false, false]);
+        assert!(set.is_text_partition("month") && set.is_complete());
+    }
+
+    #[test]
+    fn set_is_incomplete_until_all_version_1_files_are_recorded() {
+        let mut set = ColumnSet::with_unrecorded_files(5);
+        assert!(set.record_files(&(0..3), &[]).is_err());
+        set.record_files(&(3..5), &[create_column("title", false)]).unwrap();
+        assert!(set.has_column("title") && !set.is_complete());
+        set.record_files(&(0..3), &[]).unwrap();
+        assert!(set.is_complete());
+    }
+
+    #[test]
+    fn set_stops_growing_at_its_size_limit_and_is_then_incomplete() {
+        let mut set = ColumnSet::default();
+        for index in 0..2000 {
+            set.insert(&create_column(&format!("{index:01000}"), false));
+        }
+        assert!(!set.is_complete());
+        assert_eq!(set.iterate_names().len(), 1025);
+    }
+}
