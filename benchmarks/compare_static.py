@@ -26,7 +26,7 @@ from typing import Any
 import numpy as np
 import tomllib
 
-from ground_truth import compute_recall, compute_thresholds
+from ground_truth import Distances, compute_recall, compute_tie_limits
 from peers import BUILDERS, Vectors
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -72,9 +72,9 @@ class Peer:
 
     instance: "Peer"
 
-    def __init__(self, directory: Path, thresholds: Vectors, parameters: dict[str, Any]) -> None:
+    def __init__(self, directory: Path, tie_limits: Distances, parameters: dict[str, Any]) -> None:
         self.base, self.queries = load_vectors(directory)
-        self.thresholds = thresholds
+        self.tie_limits = tie_limits
         self.refine_factors: list[int] = parameters.get("refine_factors", [1])
         self.recalls: dict[tuple[int, int], float] = {}
         start = time.monotonic()
@@ -84,7 +84,7 @@ class Peer:
     def measure_recall(self, effort: int, refine_factor: int) -> float:
         if (effort, refine_factor) not in self.recalls:
             results = self.search(self.queries, effort, refine_factor, len(CORES))
-            recall = compute_recall(self.base, self.queries, self.thresholds, results)
+            recall = compute_recall(self.base, self.queries, self.tie_limits, results)
             self.recalls[effort, refine_factor] = recall
         return self.recalls[effort, refine_factor]
 
@@ -122,9 +122,9 @@ class Peer:
 
 
 def tune_peer(
-    directory: Path, thresholds: Vectors, parameters: dict[str, Any], target_recalls: list[float]
+    directory: Path, tie_limits: Distances, parameters: dict[str, Any], target_recalls: list[float]
 ) -> Result:
-    peer = Peer.instance = Peer(directory, thresholds, parameters)
+    peer = Peer.instance = Peer(directory, tie_limits, parameters)
     points = [point for recall in target_recalls if (point := peer.find_fastest_point(recall))]
     return Result(parameters["name"], parameters, round(peer.build_seconds, 1), points)
 
@@ -143,11 +143,11 @@ def run_vlake(command: list[str], thread_count: int, *flags: str) -> dict[str, A
     return report
 
 
-def build_vlake(command: list[str], directory: Path, thresholds: Vectors) -> Result:
+def build_vlake(command: list[str], directory: Path, tie_limits: Distances) -> Result:
     """Compute vlake's recall from its result ids, with the code that judges the peers."""
     with tempfile.NamedTemporaryFile(suffix=".npy") as file:
         report = run_vlake(command, len(CORES), "--results", file.name)
-        recall = compute_recall(*load_vectors(directory), thresholds, np.load(file.name))
+        recall = compute_recall(*load_vectors(directory), tie_limits, np.load(file.name))
     return Result("vlake", report, round(report["build_seconds"], 1), [Point(recall, recall)])
 
 
@@ -168,16 +168,16 @@ def print_result(result: Result) -> None:
 
 
 def compare_indexes(options: argparse.Namespace, stack: ExitStack) -> list[Result]:
-    thresholds = compute_thresholds(*load_vectors(options.data))
+    tie_limits = compute_tie_limits(*load_vectors(options.data))
     store = stack.enter_context(tempfile.TemporaryDirectory())
     command = [str(options.vlake_bench), "static", "--data", str(options.data), "--store", store]
-    vlake = build_vlake(command, options.data, thresholds) if options.vlake_bench else None
+    vlake = build_vlake(command, options.data, tie_limits) if options.vlake_bench else None
     target_recalls = sorted([*TARGET_RECALLS, *([vlake.points[0].recall] if vlake else [])])
 
     workers, results = [], []
     for parameters in tomllib.loads(options.peers.read_text())[options.data.name]:
         worker = stack.enter_context(ProcessPoolExecutor(1, multiprocessing.get_context("spawn")))
-        arguments = (options.data, thresholds, parameters, target_recalls)
+        arguments = (options.data, tie_limits, parameters, target_recalls)
         workers.append(worker)
         results.append(worker.submit(tune_peer, *arguments).result())
     for _ in range(options.rounds):

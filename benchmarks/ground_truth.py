@@ -1,29 +1,48 @@
-"""Recall@10 for unit vectors, with the definition of docs/api.md."""
+"""Recall@10 for unit vectors under cosine, with the definition of docs/guarantees.md."""
 
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peers import K, Vectors
 
-TIE_TOLERANCE = 1e-6
-BLOCK_ROW_COUNT = 8192
+Distances = NDArray[np.float64]
+
+EPSILON = float(np.finfo(np.float32).eps)
+# Bounds the error of a cosine that is computed in float32.
+FILTER_MARGIN = 1e-4
+QUERY_BLOCK_SIZE = 64
 
 
-def compute_thresholds(base: Vectors, queries: Vectors) -> Vectors:
-    """Return the lowest cosine that a correct result of each query can have."""
-    best = np.sort(queries @ base[:BLOCK_ROW_COUNT].T, axis=1)[:, -K:]
-    for start in range(BLOCK_ROW_COUNT, len(base), BLOCK_ROW_COUNT):
-        scores = queries @ base[start : start + BLOCK_ROW_COUNT].T
-        for row in np.flatnonzero(scores.max(axis=1) > best[:, 0]):
-            candidates = scores[row][scores[row] > best[row, 0]]
-            best[row] = np.sort(np.concatenate([best[row], candidates]))[-K:]
-    return np.asarray(best[:, 0] - TIE_TOLERANCE, dtype=np.float32)
+def compute_distances(rows: Vectors, query: Vectors) -> Distances:
+    """Return the cosine distances in float64, in a form that does not cancel for small angles."""
+    points = np.vstack([query, rows]).astype(np.float64)
+    points /= np.linalg.norm(points, axis=1, keepdims=True)
+    return np.asarray(((points[1:] - points[0]) ** 2).sum(axis=1) / 2)
 
 
-def compute_recall(base: Vectors, queries: Vectors, thresholds: Vectors, results: Any) -> float:
+def compute_tie_limit(base: Vectors, query: Vectors, cosines: Vectors) -> float:
+    """Return the largest distance of a correct result. cosines are -inf for invisible rows."""
+    candidates = base[cosines >= np.partition(cosines, -K)[-K] - FILTER_MARGIN]
+    distance = np.sort(compute_distances(candidates, query))[K - 1]
+    return float(distance * (1 + EPSILON) + EPSILON**2 / 4)
+
+
+def compute_tie_limits(base: Vectors, queries: Vectors) -> Distances:
+    limits = []
+    for start in range(0, len(queries), QUERY_BLOCK_SIZE):
+        block = queries[start : start + QUERY_BLOCK_SIZE]
+        pairs = zip(block, block @ base.T, strict=True)
+        limits += [compute_tie_limit(base, query, cosines) for query, cosines in pairs]
+    return np.array(limits)
+
+
+def compute_recall(base: Vectors, queries: Vectors, tie_limits: Distances, results: Any) -> float:
     """Count each valid id of a query's results once."""
-    ids = np.sort(np.asarray(results, dtype=np.int64), axis=1)
-    is_valid = (ids >= 0) & (ids < len(base)) & (np.diff(ids, axis=1, prepend=-1) != 0)
-    scores = np.einsum("qd,qkd->qk", queries, base[np.where(is_valid, ids, 0)])
-    return float(np.mean(is_valid & (scores >= thresholds[:, None])))
+    hit_count = 0
+    for query, tie_limit, row_ids in zip(queries, tie_limits, results, strict=True):
+        ids = np.unique(np.asarray(row_ids, dtype=np.int64))
+        rows = base[ids[(ids >= 0) & (ids < len(base))]]
+        hit_count += int(np.sum(compute_distances(rows, query) <= tie_limit))
+    return hit_count / (K * len(queries))

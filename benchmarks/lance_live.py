@@ -23,7 +23,7 @@ import lance
 import numpy as np
 import pyarrow as pa
 
-from ground_truth import TIE_TOLERANCE
+from ground_truth import compute_recall, compute_tie_limit
 from peers import K, Vectors, get_core_count
 
 FILE_ROW_COUNT = 1000
@@ -150,8 +150,8 @@ def measure_recall(job: Job, answers: list[Answer], commits: list[Commit]) -> fl
         scores = base @ (answer.vector / np.linalg.norm(answer.vector))
         scores[visible[-1].row_count if visible else job.options.rows :] = -np.inf
         scores[[row_id for commit in visible for row_id in commit.deleted_ids]] = -np.inf
-        threshold = np.partition(scores, -K)[-K] - TIE_TOLERANCE
-        recalls.append(np.sum(scores[list(set(answer.ids))] >= threshold) / K)
+        tie_limits = np.array([compute_tie_limit(base, answer.vector, scores)])
+        recalls.append(compute_recall(base, answer.vector[None], tie_limits, [answer.ids]))
     return float(np.mean(recalls)) if recalls else None
 
 

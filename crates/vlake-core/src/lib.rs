@@ -8,6 +8,7 @@ mod environment;
 mod error;
 mod memory;
 mod read_mode;
+mod recall;
 mod standing_delay;
 mod types;
 

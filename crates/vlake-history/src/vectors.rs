@@ -119,6 +119,18 @@ impl Metric {
         }
     }
 
+    /// In `f64`, from vectors that need no [`Metric::prepare_vector`].
+    pub fn compute_exact_distance(self, query: &[f32], row: &[f32]) -> f64 {
+        let dot = |left: &[f32], right: &[f32]| -> f64 {
+            left.iter().zip(right).map(|(&a, &b)| f64::from(a) * f64::from(b)).sum()
+        };
+        match self {
+            Self::Cosine => 1.0 - dot(query, row) / (dot(query, query) * dot(row, row)).sqrt(),
+            Self::L2 => dot(query, query) + dot(row, row) - 2.0 * dot(query, row),
+            Self::Dot => -dot(query, row),
+        }
+    }
+
     /// Returns the magnitude that errors of distances to `query` are relative to.
     pub fn get_distance_scale(self, query: &[f32]) -> f32 {
         let topic_variance: f32 = TOPIC_LEVELS.iter().map(|(_, scale)| scale * scale).sum();

@@ -111,7 +111,7 @@ impl<'a> Model<'a> {
             nearer_distances.extend(is_nearer.then_some(distance));
         }
         if !is_complete && !request.exact {
-            record_recall(returned.into_values().collect(), nearer_distances);
+            record_recall(self.metric, returned.into_values().collect(), nearer_distances);
         }
         Ok(())
     }
@@ -141,11 +141,11 @@ fn compute_dot(left: &[f32], right: &[f32]) -> f64 {
     left.iter().zip(right).map(|(left, right)| f64::from(*left) * f64::from(*right)).sum()
 }
 
-fn record_recall(returned_distances: Vec<f64>, mut distances: Vec<f64>) {
+fn record_recall(metric: Metric, returned_distances: Vec<f64>, mut distances: Vec<f64>) {
     distances.extend(&returned_distances);
     distances.sort_by(f64::total_cmp);
-    let threshold = distances[returned_distances.len() - 1];
-    let hit_count = returned_distances.iter().filter(|distance| **distance <= threshold).count();
-    metrics::counter!("recall_hits").increment(hit_count as u64);
-    metrics::counter!("recall_results").increment(returned_distances.len() as u64);
+    let k = returned_distances.len();
+    let recall = metric.compute_recall(k, distances, returned_distances);
+    metrics::counter!("recall_hits").increment((recall * k as f64).round() as u64);
+    metrics::counter!("recall_results").increment(k as u64);
 }

@@ -1,8 +1,7 @@
 //! Brute-force neighbors and recall.
 //!
-//! A result is correct if its true distance is at most the true k-th distance plus a tolerance for
-//! ties: 1e-6 for cosine, and otherwise 1e-6 times the sum of the query's squared norm and the
-//! rows' mean squared norm.
+//! A result is correct if its true distance is at most the true k-th distance, or ties with it by
+//! [`Metric::compute_tie_limit`].
 
 use ndarray::{ArrayView1, Axis};
 use rayon::prelude::*;
@@ -10,8 +9,6 @@ use vlake_core::Metric;
 
 use crate::{CHUNK_ROW_COUNT, RowSource, Vectors};
 
-/// Distances this close, relative to the vectors' squared norms, are ties.
-pub const TIE_TOLERANCE: f64 = 1e-6;
 /// Bounds the error of a cosine computed in `f32`.
 const FILTER_MARGIN: f64 = 1e-4;
 /// The number of queries in one matrix product, whose output then fits in the L2 cache.
@@ -19,21 +16,21 @@ const QUERY_BLOCK_SIZE: usize = 128;
 
 /// The correct results of each query.
 pub struct GroundTruth {
+    metric: Metric,
     k: usize,
     candidates: Vec<Candidates>,
 }
 
-/// The rows within `tolerance` of the k-th distance so far. The first `k` are the nearest, in order.
+/// The rows that reach or tie with the k-th distance so far. The first `k` are the nearest, in order.
 /// The others are not sorted, because a whole table may tie.
 #[derive(Clone)]
 struct Candidates {
     rows: Vec<(f64, i64)>,
-    tolerance: f64,
     max_distance: f64,
 }
 
 impl Candidates {
-    fn insert_row(&mut self, k: usize, row: (f64, i64)) {
+    fn insert_row(&mut self, metric: Metric, k: usize, row: (f64, i64)) {
         if row.0 > self.max_distance {
             return;
         }
@@ -43,7 +40,7 @@ impl Candidates {
         }
         self.rows.insert(index, row);
         if let Some((kth_distance, _)) = self.rows.get(k - 1) {
-            self.max_distance = kth_distance + self.tolerance;
+            self.max_distance = metric.compute_tie_limit(*kth_distance);
             self.rows.retain(|row| row.0 <= self.max_distance);
         }
     }
@@ -62,17 +59,8 @@ impl GroundTruth {
         let row_count = rows.get_row_count();
         let read_chunk =
             |start: usize| rows.read_rows(start..row_count.min(start + CHUNK_ROW_COUNT));
-        // The first chunk estimates the mean, which only scales the tolerance.
-        let norms = compute_squared_norms(&read_chunk(0));
-        let mean_squared_norm = norms.iter().sum::<f64>() / norms.len().max(1) as f64;
-        let create_candidates = |squared_norm: f64| {
-            let scale =
-                if metric == Metric::Cosine { 1.0 } else { squared_norm + mean_squared_norm };
-            let tolerance = TIE_TOLERANCE * scale;
-            Candidates { rows: Vec::new(), tolerance, max_distance: f64::INFINITY }
-        };
-        let initial: Vec<_> =
-            compute_squared_norms(queries).into_iter().map(create_candidates).collect();
+        let initial =
+            vec![Candidates { rows: Vec::new(), max_distance: f64::INFINITY }; queries.nrows()];
 
         let scan = Scan { queries, filter_queries: scale_rows(queries).0, metric, k, is_visible };
         let thread_count = rayon::current_num_threads();
@@ -88,10 +76,10 @@ impl GroundTruth {
         let mut candidates = initial;
         for stripe in stripes {
             for (merged, partial) in candidates.iter_mut().zip(stripe) {
-                partial.rows.into_iter().for_each(|row| merged.insert_row(k, row));
+                partial.rows.into_iter().for_each(|row| merged.insert_row(metric, k, row));
             }
         }
-        Self { k, candidates }
+        Self { metric, k, candidates }
     }
 
     /// The `k` nearest ids, nearest first; fewer if fewer rows are visible.
@@ -107,8 +95,8 @@ impl GroundTruth {
     ) -> f64 {
         let rows = &self.candidates[query_index].rows;
         let result_ids: Vec<i64> = result_ids.into_iter().take(self.k).collect();
-        let correct_count = rows.iter().filter(|(_, id)| result_ids.contains(id)).count();
-        if rows.is_empty() { 1.0 } else { correct_count as f64 / rows.len().min(self.k) as f64 }
+        let results = rows.iter().filter(|(_, id)| result_ids.contains(id));
+        self.metric.compute_recall(self.k, rows.iter().map(|row| row.0), results.map(|row| row.0))
     }
 
     /// `results` holds the result ids of each query, in order.
@@ -161,7 +149,7 @@ impl<F: Fn(usize, i64) -> bool> Scan<'_, F> {
                         continue;
                     }
                     let distance = compute_distance(self.metric, query, rows.row(index));
-                    candidates.insert_row(self.k, (distance, id));
+                    candidates.insert_row(self.metric, self.k, (distance, id));
                     min_cosine = compute_min_cosine(candidates.max_distance);
                 }
             }
@@ -171,7 +159,7 @@ impl<F: Fn(usize, i64) -> bool> Scan<'_, F> {
 
 /// Returns the rows scaled to unit norm, whose products cannot overflow, and their norms.
 fn scale_rows(rows: &Vectors) -> (Vectors, Vec<f64>) {
-    let norms: Vec<f64> = compute_squared_norms(rows).into_iter().map(f64::sqrt).collect();
+    let norms: Vec<f64> = rows.outer_iter().map(|row| compute_dot(row, row).sqrt()).collect();
     let mut scaled = rows.clone();
     for (mut row, norm) in scaled.outer_iter_mut().zip(&norms) {
         let scale = 1.0 / norm;
@@ -180,19 +168,18 @@ fn scale_rows(rows: &Vectors) -> (Vectors, Vec<f64>) {
     (scaled, norms)
 }
 
-fn compute_squared_norms(rows: &Vectors) -> Vec<f64> {
-    rows.outer_iter().map(|row| compute_dot(row, row)).collect()
-}
-
 fn compute_dot(left: ArrayView1<f32>, right: ArrayView1<f32>) -> f64 {
     left.iter().zip(right).map(|(&x, &y)| f64::from(x) * f64::from(y)).sum()
 }
 
 pub fn compute_distance(metric: Metric, query: ArrayView1<f32>, row: ArrayView1<f32>) -> f64 {
     match metric {
+        // Half the squared distance of the unit vectors, because `1 - cos` cancels for small angles.
         Metric::Cosine => {
-            1.0 - compute_dot(query, row)
-                / (compute_dot(query, query) * compute_dot(row, row)).sqrt()
+            let query_factor = compute_dot(query, query).sqrt().recip();
+            let row_factor = compute_dot(row, row).sqrt().recip();
+            let subtract = |(&x, &y)| f64::from(x) * query_factor - f64::from(y) * row_factor;
+            query.iter().zip(row).map(|pair| subtract(pair).powi(2)).sum::<f64>() / 2.0
         }
         Metric::L2 => {
             query.iter().zip(row).map(|(&x, &y)| (f64::from(x) - f64::from(y)).powi(2)).sum()

@@ -23,7 +23,7 @@ pub mod npy;
 
 pub use dataset::{Dataset, QueryClass, RowSource};
 pub use generator::{CHUNK_ROW_COUNT, Generator, Stream};
-pub use ground_truth::{GroundTruth, TIE_TOLERANCE, compute_distance};
+pub use ground_truth::{GroundTruth, compute_distance};
 pub use ndarray;
 
 /// One vector in each row, in row-major order: `as_slice` always succeeds.

@@ -15,7 +15,6 @@ const MINIMUM_RECALL: f64 = 0.95;
 /// The mean of fewer queries is reported but too noisy to be judged.
 const MINIMUM_RECALL_QUERY_COUNT: usize = 100;
 // The tolerances are relative to `Metric::get_distance_scale`.
-const TIE_TOLERANCE: f32 = 1e-6;
 const EXACT_DISTANCE_TOLERANCE: f32 = 1e-5;
 const ESTIMATED_DISTANCE_TOLERANCE: f32 = 1e-2;
 
@@ -224,7 +223,7 @@ fn check_recall(
                 Query::Popular { is_cross_modal: false, .. } => "popular",
                 Query::Popular { is_cross_modal: true, .. } => "popular cross-modal",
             };
-            recalls_by_class.entry(class).or_default().push(compute_recall(model, answer));
+            recalls_by_class.entry(class).or_default().push(compute_recall(table, model, answer));
         }
     }
     for (class, recalls) in recalls_by_class {
@@ -237,15 +236,20 @@ fn check_recall(
     }
 }
 
-fn compute_recall(model: &Model, answer: &ScoredAnswer) -> f64 {
-    let returned = || answer.results.iter().flatten().map(|&(_, distance)| distance);
+/// Scores the rows within the answer's radius again in `f64`, because `f32` distances cannot tell ties.
+fn compute_recall(table: &TableHistory, model: &Model, answer: &ScoredAnswer) -> f64 {
+    let query = table.table.generate_query_vector(answer.search.query);
+    let score_row = |&(row, _): &(usize, f32)| {
+        let vector = table.table.generate_row_vector(model.rows[row].row.serial);
+        table.table.metric.compute_exact_distance(&query, &vector)
+    };
+    let returned: Vec<f64> = answer.results.iter().flatten().map(score_row).collect();
     let omitted = (answer.omitted_rows.iter())
-        .filter(|&&(row, _)| model.get_visibility(row, answer.answer.snapshot) == Visibility::Live)
-        .map(|&(_, distance)| distance);
-    let mut distances: Vec<f32> = returned().chain(omitted).collect();
-    distances.sort_by(f32::total_cmp);
+        .filter(|&&(row, _)| model.get_visibility(row, answer.answer.snapshot) == Visibility::Live);
+    let mut distances: Vec<f64> = omitted.map(score_row).chain(returned.clone()).collect();
+    distances.sort_by(f64::total_cmp);
     let k = answer.search.k;
-    let threshold =
-        distances.get(k - 1).unwrap_or(&answer.radius) + TIE_TOLERANCE * answer.distance_scale;
-    returned().filter(|&distance| distance <= threshold).count() as f64 / k as f64
+    let max_distance = distances.get(k - 1).copied().unwrap_or(answer.radius.into());
+    let tie_limit = max_distance + max_distance.abs() * f64::from(f32::EPSILON);
+    returned.iter().filter(|&&distance| distance <= tie_limit).count() as f64 / k as f64
 }

@@ -101,14 +101,6 @@ impl TestTable {
         self.deleted_ids.extend(ids);
     }
 
-    /// Brute force forgets these rows, which stay in the table.
-    pub fn exclude_from_truth(&mut self, ids: impl Iterator<Item = usize>) {
-        for id in ids {
-            self.rows.row_mut(id).fill(0.0);
-            self.deleted_ids.insert(id as i64);
-        }
-    }
-
     pub async fn rebuild(&self) {
         self.node.request_rebuild("t", None).await.unwrap();
         self.wait_until(|status| status.rebuild.is_none() && status.uncovered_row_count == 0).await;

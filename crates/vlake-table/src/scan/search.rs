@@ -27,6 +27,8 @@ const F32_TOLERANCE: f32 = 2e-6;
 const UNDERFLOW_TOLERANCE: f32 = 1e-30;
 /// Bounds the relative rounding error of an `f64` sum over the largest dimension.
 const F64_TOLERANCE: f64 = 1e-12;
+/// Below this, `1 - cos` in `f64` has fewer correct digits than an `f32`.
+const MIN_SUBTRACTED_COSINE_DISTANCE: f64 = 1e-6;
 
 /// Keeps the `k` nearest of both lists, nearest first.
 pub fn merge_neighbors(neighbors: &mut Vec<Neighbor>, others: Vec<Neighbor>, k: usize) {
@@ -55,8 +57,15 @@ impl<'a> DistanceFunction<'a> {
             // Unlike a negation, the subtraction never gives -0.
             Metric::Dot => 0.0 - compute_dot_f64(self.query, vector),
             Metric::Cosine => {
-                let norms = self.query_norm * compute_dot_f64(vector, vector).sqrt();
-                (1.0 - compute_dot_f64(self.query, vector) / norms).clamp(0.0, 2.0)
+                let norm = compute_dot_f64(vector, vector).sqrt();
+                let distance = 1.0 - compute_dot_f64(self.query, vector) / (self.query_norm * norm);
+                if distance >= MIN_SUBTRACTED_COSINE_DISTANCE {
+                    return distance.min(2.0);
+                }
+                // Half the squared distance of the unit vectors is equal, and does not cancel.
+                let (query_factor, factor) = (self.query_norm.recip(), norm.recip());
+                let subtract = |(&x, &y)| f64::from(x) * query_factor - f64::from(y) * factor;
+                self.query.iter().zip(vector).map(|pair| subtract(pair).powi(2)).sum::<f64>() / 2.0
             }
         }
     }

@@ -19,7 +19,9 @@ fn compute_distance(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
     let dot = |left, right| sum(left, right, |left, right| left * right);
     match metric {
         Metric::Cosine => {
-            1.0 - dot(left, right) / (dot(left, left).sqrt() * dot(right, right).sqrt())
+            let [left_norm, right_norm] = [left, right].map(|vector| dot(vector, vector).sqrt());
+            let subtract = |(&x, &y)| f64::from(x) / left_norm - f64::from(y) / right_norm;
+            left.iter().zip(right).map(|pair| subtract(pair).powi(2)).sum::<f64>() / 2.0
         }
         Metric::L2 => sum(left, right, |left, right| (left - right).powi(2)),
         Metric::Dot => -dot(left, right),
@@ -108,6 +110,7 @@ impl Case {
                 vectors[neighbor.file_id as usize * FILE_ROW_COUNT + neighbor.row as usize];
             let tolerance = 1e-13
                 * match self.metric {
+                    Metric::Cosine if expected < 1e-7 => expected.sqrt() + 1e-15,
                     Metric::Cosine => 1.0,
                     Metric::L2 => expected,
                     Metric::Dot => (compute_distance(Metric::Dot, query, query)

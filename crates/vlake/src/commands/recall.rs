@@ -6,9 +6,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
 use vlake_client::{
-    BatchSearchRequest, Client, MAX_K, Metric, SampleRequest, SampledRow, SearchResult, TableStatus,
+    BatchSearchRequest, Client, MAX_K, SampleRequest, SampledRow, SearchResult, TableStatus,
 };
-use vlake_workload::{TIE_TOLERANCE, compute_distance};
+use vlake_workload::compute_distance;
 
 use super::Command;
 use super::output::Output;
@@ -56,13 +56,14 @@ impl Command for Recall {
             k < MAX_K || self.queries.is_some(),
             "-k {k} needs --queries: a stored row finds itself, and a search returns at most {MAX_K} rows"
         );
-        let limit = self.queries.is_none().then_some(self.sample_size);
-        let sample =
-            client.sample_rows(&self.table, &SampleRequest { snapshot, limit }).await?.rows;
-        ensure!(!sample.is_empty(), "table {} has no rows", self.table);
         let (queries, own_rows) = match &self.queries {
-            Some(path) => (InputFile::open(path)?.read_vectors(&table.vector_column)?, &[][..]),
-            None => (sample.iter().map(|row| row.vector.values.clone()).collect(), &sample[..]),
+            Some(path) => (InputFile::open(path)?.read_vectors(&table.vector_column)?, Vec::new()),
+            None => {
+                let request = SampleRequest { snapshot, limit: Some(self.sample_size) };
+                let rows = client.sample_rows(&self.table, &request).await?.rows;
+                ensure!(!rows.is_empty(), "table {} has no live rows", self.table);
+                (rows.iter().map(|row| row.vector.values.clone()).collect(), rows)
+            }
         };
 
         let request = BatchSearchRequest {
@@ -74,23 +75,18 @@ impl Command for Recall {
             columns: Vec::new(),
         };
         let expected = search_all(client, &self.table, &queries, &request).await?;
+        ensure!(!expected.results[0].is_empty(), "table {} has no live rows", self.table);
         // A result that brute force did not return can still tie, so its vector is needed.
         let columns = vec![table.vector_column.clone()];
         let request = BatchSearchRequest { exact: false, columns, ..request };
         let actual = search_all(client, &self.table, &queries, &request).await?;
 
-        let squared_norms = sample.iter().map(|row| compute_squared_norm(&row.vector.values));
-        let mean_squared_norm = squared_norms.sum::<f64>() / sample.len() as f64;
         let mut recall_sum = 0.0;
         for (index, query) in queries.iter().enumerate() {
             let [expected, actual] = [&expected, &actual].map(|response| {
                 select_other_rows(&response.results[index], own_rows.get(index), k)
             });
-            let tolerance = match table.metric {
-                Metric::Cosine => TIE_TOLERANCE,
-                _ => TIE_TOLERANCE * (compute_squared_norm(query) + mean_squared_norm),
-            };
-            recall_sum += compute_recall(&table, query, &expected, &actual, tolerance)?;
+            recall_sum += compute_recall(&table, query, &expected, &actual)?;
         }
         let report = RecallReport {
             snapshot: actual.snapshot,
@@ -131,20 +127,14 @@ fn compute_recall(
     query: &[f32],
     expected: &[&SearchResult],
     actual: &[&SearchResult],
-    tolerance: f64,
 ) -> Result<f64> {
-    let Some(farthest) = expected.last() else { return Ok(1.0) };
-    let mut hit_count = 0;
-    for result in actual {
+    let compute_exact_distance = |result: &&SearchResult| {
         let value = result.columns.as_ref().and_then(|columns| columns.get(&table.vector_column));
         let vector: Vec<f32> =
             serde::Deserialize::deserialize(value.context("a vector is missing")?)?;
-        let distance = compute_distance(table.metric, query.into(), (&vector).into());
-        hit_count += usize::from(distance <= farthest.distance + tolerance);
-    }
-    Ok(hit_count as f64 / expected.len() as f64)
-}
-
-fn compute_squared_norm(vector: &[f32]) -> f64 {
-    vector.iter().map(|value| f64::from(*value).powi(2)).sum()
+        Ok(compute_distance(table.metric, query.into(), (&vector).into()))
+    };
+    let distances = actual.iter().map(compute_exact_distance).collect::<Result<Vec<_>>>()?;
+    let expected_distances = expected.iter().map(|result| result.distance);
+    Ok(table.metric.compute_recall(expected.len(), expected_distances, distances))
 }
