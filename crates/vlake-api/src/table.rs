@@ -185,7 +185,7 @@ pub struct SampleRequest {
     pub limit: Option<usize>,
 }
 
-/// Random rows of the data files, drawn with replacement. Deleted rows are drawn too.
+/// Random live rows, drawn with replacement. Empty if the snapshot has none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Sample {
     pub snapshot: u64,

@@ -1,13 +1,12 @@
-//! Lists a snapshot's data files and the store's Parquet files, and samples rows.
+//! Lists a snapshot's data files and the store's Parquet files.
 
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rand::RngExt;
-use rand::seq::IndexedRandom;
+use roaring::RoaringBitmap;
 use vlake_api::{
-    FileInfo, FileList, ListFilesRequest, ListStoreFilesRequest, MAX_BATCH_VECTOR_COUNT,
-    MAX_PAGE_SIZE, MAX_PATH_COUNT, Sample, SampleRequest, SampledRow, StoreFile, StoreFileList,
+    FileInfo, FileList, ListFilesRequest, ListStoreFilesRequest, MAX_PAGE_SIZE, MAX_PATH_COUNT,
+    StoreFile, StoreFileList,
 };
 use vlake_catalog::{DataFile, Snapshot, is_managed_path};
 use vlake_core::{Error, FileId, Priority, Result};
@@ -15,13 +14,9 @@ use vlake_core::{Error, FileId, Priority, Result};
 use crate::{Node, explain_expiry, resolve_limit};
 
 pub(crate) const READ_CONCURRENCY: usize = 4;
-/// Each sampled file's record may be in another chunk of the checkpoint.
-const RECORD_READ_CONCURRENCY: usize = 32;
-const READ_BATCH_SIZE_BYTES: usize = 1 << 20;
+pub(crate) const READ_BATCH_SIZE_BYTES: usize = 1 << 20;
 /// A page of files ends early once it lists this many deleted rows.
 const MAX_PAGE_DELETED_ROW_COUNT: usize = 500_000;
-/// Rows are sampled from this many random files, which are weighted by their row counts.
-const SAMPLED_FILE_COUNT: usize = 1_000;
 
 impl Node {
     pub async fn list_files(&self, table: &str, request: ListFilesRequest) -> Result<FileList> {
@@ -32,18 +27,6 @@ impl Node {
                 Err(explain_expiry(table.explain_read_error(&snapshot, error).await, pinned))
             }
             list => list,
-        }
-    }
-
-    pub async fn sample_rows(&self, table: &str, request: SampleRequest) -> Result<Sample> {
-        let limit = resolve_limit(request.limit, 100, MAX_BATCH_VECTOR_COUNT)?;
-        let (table, snapshot) = self.open_snapshot(table, request.snapshot).await?;
-        match self.sample_snapshot_rows(&snapshot, limit).await {
-            Ok(rows) => Ok(Sample { snapshot: snapshot.get_id(), rows }),
-            Err(error) => {
-                let error = table.explain_read_error(&snapshot, error).await;
-                Err(explain_expiry(error, request.snapshot))
-            }
         }
     }
 
@@ -90,7 +73,7 @@ impl Node {
         let descriptions = stream::iter(files).map(|(file_id, file)| async move {
             let deleted_rows = match request.omit_deleted_rows {
                 true => Vec::new(),
-                false => self.find_deleted_rows(snapshot, file_id, &file).await?,
+                false => self.find_deleted_rows(snapshot, file_id, &file).await?.iter().collect(),
             };
             let (path, row_count) = (file.path.to_string(), file.row_count.into());
             Ok::<_, Error>(FileInfo { path, size_bytes: file.size_bytes, row_count, deleted_rows })
@@ -109,12 +92,12 @@ impl Node {
     }
 
     /// A tombstone names an id, so only the file tells which positions it hides.
-    async fn find_deleted_rows(
+    pub(crate) async fn find_deleted_rows(
         &self,
         snapshot: &Snapshot,
         file_id: FileId,
         file: &DataFile,
-    ) -> Result<Vec<u32>> {
+    ) -> Result<RoaringBitmap> {
         let mut deletion_vectors = snapshot.get_deletion_vectors(file_id..file_id + 1).await?;
         let mut deleted_rows = deletion_vectors.remove(&file_id).unwrap_or_default();
         if snapshot.get_tombstone_count() > 0 {
@@ -131,36 +114,7 @@ impl Node {
                 deleted_rows.extend(compute.run(Priority::Foreground, find_hidden_rows).await?);
             }
         }
-        Ok(deleted_rows.iter().collect())
-    }
-
-    async fn sample_snapshot_rows(
-        &self,
-        snapshot: &Snapshot,
-        count: usize,
-    ) -> Result<Vec<SampledRow>> {
-        let mut rng = self.shared.environment.create_rng();
-        let file_count = snapshot.get_next_file_id() as usize;
-        let file_ids =
-            rand::seq::index::sample(&mut rng, file_count, file_count.min(SAMPLED_FILE_COUNT));
-        let files = stream::iter(file_ids).map(|file_id| snapshot.get_file(file_id as FileId));
-        let files: Vec<DataFile> = files.buffered(RECORD_READ_CONCURRENCY).try_collect().await?;
-        let positions = std::iter::from_fn(|| {
-            let file = files.choose_weighted(&mut rng, |file| u64::from(file.row_count)).ok()?;
-            Some((file.clone(), rng.random_range(0..file.row_count)))
-        });
-        let positions: Vec<(DataFile, u32)> = positions.take(count).collect();
-        let rows = stream::iter(positions).map(|(file, row)| self.read_row(snapshot, file, row));
-        rows.buffered(READ_CONCURRENCY).try_collect().await
-    }
-
-    async fn read_row(&self, snapshot: &Snapshot, file: DataFile, row: u32) -> Result<SampledRow> {
-        let mut rows =
-            self.create_reader(snapshot).stream_rows(&file, row..row + 1, READ_BATCH_SIZE_BYTES)?;
-        let batch = rows.fetch_next().await?.expect("the range has a row");
-        let compute = self.shared.environment.get_compute();
-        let batch = compute.run(Priority::Foreground, move || batch.decode()).await?;
-        Ok(SampledRow { file: file.path.to_string(), row, vector: batch.get_vectors().into() })
+        Ok(deleted_rows)
     }
 }
 

@@ -7,6 +7,7 @@ mod files;
 mod hints;
 mod maintenance;
 mod options;
+mod sample;
 mod search;
 mod tables;
 mod writes;

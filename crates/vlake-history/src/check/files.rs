@@ -51,7 +51,7 @@ fn invert_paths<'a>(paths: &Paths<'a>) -> FxHashMap<&'a str, (usize, usize)> {
     paths.iter().map(|(&file, &path)| (path, file)).collect()
 }
 
-/// Checks that a sampled row is in the snapshot, and has the bytes of the vector that was written.
+/// Checks that a sampled row is live in the snapshot, and has the bytes of the vector that was written.
 fn check_samples(table: &TableHistory, model: &Model, paths: &Paths, report: &mut Report) {
     let files_by_path = invert_paths(paths);
     for call in &table.calls {
@@ -59,8 +59,11 @@ fn check_samples(table: &TableHistory, model: &Model, paths: &Paths, report: &mu
         for sampled in &sample.rows {
             let Some(&(write, file)) = files_by_path.get(sampled.file.as_str()) else { continue };
             report.add_count("sampled rows", 1);
-            if model.writes[write].is_in_snapshot(sample.snapshot) == Some(false) {
-                let problem = format!("{sampled:?} is not in the snapshot");
+            let file_rows = model.writes[write].rows.clone();
+            let row = file_rows.filter(|&row| model.rows[row].file == file).nth(sampled.row);
+            let visibility = row.map(|row| model.get_visibility(row, sample.snapshot));
+            if let Some(Visibility::Uncommitted | Visibility::HiddenBy(_)) = visibility {
+                let problem = format!("{sampled:?} is not live in the snapshot: {visibility:?}");
                 report.add_call_violation(Guarantee::SnapshotIsolation, call, problem);
             }
             let row = table.writes[write].write.files[file].rows.get(sampled.row);

@@ -373,6 +373,10 @@ fn wrong_sampled_row_is_detected() {
         add_sample(script, "table/data/1", 0, 100);
         add_second_file(script);
     });
+    assert_detects(Guarantee::SnapshotIsolation, &script, |script| {
+        script.add_write(WriteKind::Delete, &[7]);
+        add_sample(script, "table/data/0", 7, 7);
+    });
 }
 
 #[test]

@@ -7,5 +7,6 @@ mod cli;
 mod documentation;
 mod lifecycle;
 mod live_checks;
+mod recall;
 mod security;
 mod support;
