@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::{Stream, TryStreamExt};
 use vlake_core::{Environment, MemoryBudget, Priority, Reservation, Result};
-use vlake_storage::Store;
+use vlake_storage::{Store, Upload};
 
 /// Below this size, without its upload, a task's reads and spills are too small to be efficient.
 const MIN_TASK_SIZE_BYTES: usize = 56 << 20;
@@ -108,7 +108,7 @@ impl ResourcePool {
         let useful_count = (capacity_bytes / MIN_OVERLAPPED_TASK_SIZE_BYTES)
             .min(UPLOADS_PER_THREAD * thread_count)
             .max(2 + thread_count / 4);
-        let min_size_bytes = MIN_TASK_SIZE_BYTES + self.store.get_upload_buffer_size_bytes();
+        let min_size_bytes = MIN_TASK_SIZE_BYTES + get_upload_buffer_size_bytes(&*self.store);
         (capacity_bytes / min_size_bytes).clamp(1, useful_count)
     }
 
@@ -157,7 +157,7 @@ impl ResourcePool {
 
     /// A small task writes too little to fill the upload's buffer.
     fn subtract_upload(&self, size_bytes: usize) -> TaskMemory {
-        let upload_size_bytes = self.store.get_upload_buffer_size_bytes().min(size_bytes / 3);
+        let upload_size_bytes = get_upload_buffer_size_bytes(&*self.store).min(size_bytes / 3);
         TaskMemory { size_bytes: size_bytes - upload_size_bytes }
     }
 
@@ -183,6 +183,11 @@ impl ResourcePool {
             memory: self.subtract_upload(size_bytes.min(self.get_usable_task_size_bytes())),
         })
     }
+}
+
+/// Two parts in flight, and one that is being filled.
+fn get_upload_buffer_size_bytes(store: &dyn Store) -> usize {
+    3 * store.get_min_part_size_bytes()
 }
 
 pub type SpillReservation = [Reservation; 2];
@@ -216,6 +221,10 @@ pub struct Job<F> {
 }
 
 impl Resources {
+    pub fn create_upload(&self, store: &Arc<dyn Store>, path: &str) -> Upload {
+        Upload::new(&self.environment, store.clone(), path, get_upload_buffer_size_bytes(&**store))
+    }
+
     /// For a job of milliseconds. Background work yields to every other thread of the machine.
     pub async fn compute<T: Send + 'static>(
         self: &Arc<Self>,

@@ -6,20 +6,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
 use vlake_core::{Environment, Error, ErrorKind, Result};
 
 use crate::request::{Outcome, RequestMeter};
+use crate::store::LIST_PAGE_SIZE;
 use crate::{
-    Fault, LatencyProfile, ObjectMetadata, PutOutcome, Request, RequestKind, RequestTotals, Store,
-    Upload,
+    Fault, LatencyProfile, Listing, Multipart, ObjectMetadata, Part, PutOutcome, Request,
+    RequestKind, RequestTotals, Store,
 };
 
-/// As on S3.
-const LIST_PAGE_SIZE: usize = 1000;
 /// How long a request takes to fail during an outage.
 const OUTAGE_DELAY: Duration = Duration::from_millis(100);
 
@@ -217,13 +215,13 @@ impl Store for InstrumentedStore {
         self.run_write(RequestKind::PutIfAbsent, path, Some(content)).await
     }
 
-    async fn start_upload(&self, path: &str) -> Result<Box<dyn Upload>> {
-        let inner = self.shared.inner.start_upload(path).await?;
-        Ok(Box::new(InstrumentedUpload { store: self.clone(), path: path.to_owned(), inner }))
+    async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>> {
+        let inner = self.shared.inner.start_multipart(path).await?;
+        Ok(Arc::new(InstrumentedMultipart { store: self.clone(), path: path.to_owned(), inner }))
     }
 
-    fn get_upload_buffer_size_bytes(&self) -> usize {
-        self.shared.inner.get_upload_buffer_size_bytes()
+    fn get_min_part_size_bytes(&self) -> usize {
+        self.shared.inner.get_min_part_size_bytes()
     }
 
     fn has_blocking_reads(&self) -> bool {
@@ -240,15 +238,21 @@ impl Store for InstrumentedStore {
     }
 
     /// Each page is one request.
-    fn list<'a>(&'a self, prefix: &'a str) -> BoxStream<'a, Result<ObjectMetadata>> {
-        let objects = stream::once(async { self.shared.inner.list(prefix) }).flatten().boxed();
-        let pages = stream::try_unfold(Some(objects), move |objects| async move {
-            let Some(mut objects) = objects else { return Ok::<_, Error>(None) };
-            let read_page = objects.by_ref().take(LIST_PAGE_SIZE).try_collect::<Vec<_>>();
-            let page =
-                self.run_plain(RequestKind::List, prefix, read_page, |_| transfer(0)).await?;
-            let remainder = (page.len() == LIST_PAGE_SIZE).then_some(objects);
-            Ok(Some((stream::iter(page).map(Ok), remainder)))
+    fn list_after(&self, prefix: &str, after: Option<&str>) -> Listing {
+        let (inner, prefix) = (self.shared.inner.clone(), Arc::<str>::from(prefix));
+        let (store, listed_prefix, after) = (self.clone(), prefix.clone(), after.map(String::from));
+        // The listing starts when its first request arrives.
+        let objects = async move { inner.list_after(&listed_prefix, after.as_deref()) };
+        let pages = stream::try_unfold(Some(objects.flatten_stream().boxed()), move |objects| {
+            let (store, prefix) = (store.clone(), prefix.clone());
+            async move {
+                let Some(mut objects) = objects else { return Ok::<_, Error>(None) };
+                let read_page = objects.by_ref().take(LIST_PAGE_SIZE).try_collect::<Vec<_>>();
+                let page =
+                    store.run_plain(RequestKind::List, &prefix, read_page, |_| transfer(0)).await?;
+                let remainder = (page.len() == LIST_PAGE_SIZE).then_some(objects);
+                Ok(Some((stream::iter(page).map(Ok), remainder)))
+            }
         });
         pages.try_flatten().boxed()
     }
@@ -259,24 +263,25 @@ impl Store for InstrumentedStore {
     }
 }
 
-struct InstrumentedUpload {
+struct InstrumentedMultipart {
     store: InstrumentedStore,
     path: String,
-    inner: Box<dyn Upload>,
+    inner: Arc<dyn Multipart>,
 }
 
 #[async_trait]
-impl Upload for InstrumentedUpload {
-    async fn write(&mut self, content: Bytes) -> Result<()> {
+impl Multipart for InstrumentedMultipart {
+    async fn put_part(&self, part: Part) -> Result<()> {
+        let content = part.content.clone();
         let request =
             Request { kind: RequestKind::UploadPiece, path: &self.path, content: Some(&content) };
-        let operation = self.inner.write(content.clone());
-        self.store.run(request, operation, |()| transfer(content.len()), |_| None).await
+        self.store
+            .run(request, self.inner.put_part(part), |()| transfer(content.len()), |_| None)
+            .await
     }
 
-    async fn finish(self: Box<Self>) -> Result<()> {
-        self.store
-            .run_plain(RequestKind::Put, &self.path, self.inner.finish(), |()| transfer(0))
-            .await
+    async fn complete(&self) -> Result<()> {
+        let operation = self.inner.complete();
+        self.store.run_plain(RequestKind::Put, &self.path, operation, |()| transfer(0)).await
     }
 }

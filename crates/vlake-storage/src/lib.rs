@@ -15,6 +15,7 @@ mod pacer;
 mod request;
 mod s3;
 mod store;
+mod upload;
 
 pub use disk_cache::{CacheKey, CacheReader, DiskCache};
 pub use fault::{Fault, Latency, LatencyProfile};
@@ -25,7 +26,8 @@ pub use paced::PacedStore;
 pub use pacer::{Pacer, PacerPermit, Pacing, run_pacers};
 pub use request::{Request, RequestKind, RequestTotals};
 pub use s3::S3Options;
-pub use store::{ObjectMetadata, PutOutcome, Store, Upload, validate_path};
+pub use store::{Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, validate_path};
+pub use upload::Upload;
 
 /// Runs file I/O off the runtime's threads. The job completes even if the future is dropped.
 async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {

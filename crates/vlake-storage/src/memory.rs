@@ -1,21 +1,20 @@
 //! A store in memory, for tests and the simulator.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::stream::{self, BoxStream};
+use futures::stream;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use vlake_core::Result;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::store::{create_not_found_error, create_range_error, validate_prefix};
-use crate::{ObjectMetadata, PutOutcome, Store, Upload, validate_path};
+use crate::store::{create_not_found_error, create_range_error, format_directory, validate_prefix};
+use crate::{Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, validate_path};
 
 /// The Unix time of a new store's clock.
 const INITIAL_TIME: Duration = Duration::from_secs(1_800_000_000);
@@ -85,17 +84,6 @@ impl MemoryStore {
         objects.insert(path.to_owned(), object);
         PutOutcome::Created
     }
-
-    fn list_sorted(&self, prefix: &str) -> Result<Vec<ObjectMetadata>> {
-        validate_prefix(prefix)?;
-        let directory = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
-        let objects = self.objects.lock();
-        Ok(objects
-            .range(directory.clone()..)
-            .take_while(|(path, _)| path.starts_with(&directory))
-            .map(|(path, object)| object.get_metadata(path))
-            .collect())
-    }
 }
 
 #[async_trait]
@@ -130,9 +118,10 @@ impl Store for MemoryStore {
         Ok(self.insert_if_absent(path, content, true))
     }
 
-    async fn start_upload(&self, path: &str) -> Result<Box<dyn Upload>> {
+    async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>> {
         validate_path(path)?;
-        Ok(Box::new(MemoryUpload { store: self.clone(), path: path.to_owned(), content: vec![] }))
+        let (store, path) = (self.clone(), path.to_owned());
+        Ok(Arc::new(MemoryMultipart { store, path, parts: Mutex::default() }))
     }
 
     async fn sync(&self, path: &str) -> Result<()> {
@@ -148,20 +137,23 @@ impl Store for MemoryStore {
         Ok(())
     }
 
-    fn list<'a>(&'a self, prefix: &'a str) -> BoxStream<'a, Result<ObjectMetadata>> {
-        match self.list_sorted(prefix) {
-            Ok(mut objects) => {
-                // A repeatable disorder, which exposes callers that assume a sorted listing.
-                objects.sort_by_cached_key(|object| xxh3_64(object.path.as_bytes()));
-                stream::iter(objects).map(Ok).boxed()
-            }
-            Err(error) => stream::iter([Err(error)]).boxed(),
+    fn list_after(&self, prefix: &str, after: Option<&str>) -> Listing {
+        if let Err(error) = validate_prefix(prefix) {
+            return stream::iter([Err(error)]).boxed();
         }
+        let (directory, objects) = (format_directory(prefix), self.objects.lock());
+        let start = Bound::Excluded(after.unwrap_or_default().max(&directory));
+        let objects: Vec<_> = objects
+            .range::<str, _>((start, Bound::Unbounded))
+            .take_while(|(path, _)| path.starts_with(&directory))
+            .map(|(path, object)| Ok(object.get_metadata(path)))
+            .collect();
+        stream::iter(objects).boxed()
     }
 
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
         validate_prefix(prefix)?;
-        let parent = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
+        let parent = format_directory(prefix);
         let (objects, mut names, mut start) = (self.objects.lock(), Vec::new(), parent.clone());
         while let Some((path, _)) = objects.range(start..).next()
             && let Some(relative_path) = path.strip_prefix(&parent)
@@ -179,20 +171,21 @@ impl Store for MemoryStore {
     }
 }
 
-struct MemoryUpload {
+struct MemoryMultipart {
     store: MemoryStore,
     path: String,
-    content: Vec<u8>,
+    parts: Mutex<BTreeMap<usize, Bytes>>,
 }
 
 #[async_trait]
-impl Upload for MemoryUpload {
-    async fn write(&mut self, content: Bytes) -> Result<()> {
-        self.content.extend_from_slice(&content);
+impl Multipart for MemoryMultipart {
+    async fn put_part(&self, part: Part) -> Result<()> {
+        self.parts.lock().insert(part.index, part.content);
         Ok(())
     }
 
-    async fn finish(self: Box<Self>) -> Result<()> {
-        self.store.put(&self.path, self.content.into()).await
+    async fn complete(&self) -> Result<()> {
+        let parts: Vec<Bytes> = self.parts.lock().values().cloned().collect();
+        self.store.put(&self.path, parts.concat().into()).await
     }
 }

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::RemoteHandle;
-use futures::stream::BoxStream;
 use vlake_core::{Environment, Result};
 
-use crate::{ObjectMetadata, Pacer, Pacing, PutOutcome, Store, Upload, run_pacers};
+use crate::{
+    Listing, Multipart, ObjectMetadata, Pacer, Pacing, Part, PutOutcome, Store, run_pacers,
+};
 
 /// A transfer counts as one request for each of these, so that the limit also bounds the bytes.
 const REQUEST_SIZE_BYTES: u64 = 1 << 20;
@@ -79,17 +80,13 @@ impl Store for PacedStore {
         self.inner.put_if_absent(path, content).await
     }
 
-    async fn start_upload(&self, path: &str) -> Result<Box<dyn Upload>> {
-        Ok(Box::new(PacedUpload {
-            inner: Some(self.inner.start_upload(path).await?),
-            transfers: self.transfers.clone(),
-            size_bytes: 0,
-            buffer_size_bytes: self.get_upload_buffer_size_bytes() as u64,
-        }))
+    async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>> {
+        let inner = self.inner.start_multipart(path).await?;
+        Ok(Arc::new(PacedMultipart { inner, transfers: self.transfers.clone() }))
     }
 
-    fn get_upload_buffer_size_bytes(&self) -> usize {
-        self.inner.get_upload_buffer_size_bytes()
+    fn get_min_part_size_bytes(&self) -> usize {
+        self.inner.get_min_part_size_bytes()
     }
 
     fn has_blocking_reads(&self) -> bool {
@@ -104,8 +101,8 @@ impl Store for PacedStore {
         self.inner.delete(path).await
     }
 
-    fn list<'a>(&'a self, prefix: &'a str) -> BoxStream<'a, Result<ObjectMetadata>> {
-        self.inner.list(prefix)
+    fn list_after(&self, prefix: &str, after: Option<&str>) -> Listing {
+        self.inner.list_after(prefix, after)
     }
 
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
@@ -113,36 +110,19 @@ impl Store for PacedStore {
     }
 }
 
-struct PacedUpload {
-    /// `None` while a write is in flight, and after one was cancelled.
-    inner: Option<Box<dyn Upload>>,
+struct PacedMultipart {
+    inner: Arc<dyn Multipart>,
     transfers: Transfers,
-    size_bytes: u64,
-    buffer_size_bytes: u64,
-}
-
-impl PacedUpload {
-    /// A write waits only when the buffers are full, so it stands for the transfer of all of them.
-    fn take_inner(&mut self, added_bytes: usize) -> (Box<dyn Upload>, u64) {
-        let upload = self.inner.take().expect("an upload is dropped with its cancelled write");
-        let buffered_bytes = self.size_bytes.min(self.buffer_size_bytes);
-        self.size_bytes += added_bytes as u64;
-        (upload, buffered_bytes + added_bytes as u64)
-    }
 }
 
 #[async_trait]
-impl Upload for PacedUpload {
-    async fn write(&mut self, content: Bytes) -> Result<()> {
-        let (mut upload, size_bytes) = self.take_inner(content.len());
-        let write = async move { (upload.write(content).await, upload) };
-        let (result, upload) = self.transfers.spawn(size_bytes, write).await;
-        self.inner = Some(upload);
-        result
+impl Multipart for PacedMultipart {
+    async fn put_part(&self, part: Part) -> Result<()> {
+        let (inner, size_bytes) = (self.inner.clone(), part.content.len() as u64);
+        self.transfers.spawn(size_bytes, async move { inner.put_part(part).await }).await
     }
 
-    async fn finish(mut self: Box<Self>) -> Result<()> {
-        let (upload, size_bytes) = self.take_inner(0);
-        self.transfers.spawn(size_bytes, upload.finish()).await
+    async fn complete(&self) -> Result<()> {
+        self.inner.complete().await
     }
 }

@@ -14,10 +14,10 @@ pub enum RequestKind {
     /// Of a whole object or a range.
     Get,
     Head,
-    /// Includes the `finish` of an upload.
+    /// Includes the completion of a multipart upload.
     Put,
     PutIfAbsent,
-    /// One `write` of an upload.
+    /// One part of a multipart upload.
     UploadPiece,
     Sync,
     Delete,

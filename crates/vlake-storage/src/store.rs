@@ -1,6 +1,7 @@
 //! The contract between vlake and an object store.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -9,6 +10,8 @@ use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use vlake_core::{Error, ErrorKind, Result};
 
+/// As on S3.
+pub(crate) const LIST_PAGE_SIZE: usize = 1000;
 /// The longest key that S3 accepts.
 const MAX_PATH_SIZE_BYTES: usize = 1024;
 
@@ -37,7 +40,10 @@ pub enum PutOutcome {
 ///
 /// Objects appear atomically. A read that starts after a write has returned observes that write.
 /// A write that returns [`ErrorKind::Unavailable`], or whose future is dropped, may have been
-/// applied or may be applied at any later time.
+/// applied or may be applied at any later time. So may a repeat of a write that succeeded.
+///
+/// An object is absent only if the store itself says so. A missing bucket, a missing root directory
+/// and the error page of a proxy are [`ErrorKind::Unavailable`].
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
     /// Reads a whole object. A miss is as cheap as the store allows, so this serves as a probe.
@@ -57,11 +63,11 @@ pub trait Store: Send + Sync + 'static {
     /// content.
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome>;
 
-    /// Starts a put of an object that is too large to hold in memory.
-    async fn start_upload(&self, path: &str) -> Result<Box<dyn Upload>>;
+    /// Starts a put in several parts. Callers use it through [`Upload`](crate::Upload).
+    async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>>;
 
-    /// The most memory that an [`Upload`] holds.
-    fn get_upload_buffer_size_bytes(&self) -> usize {
+    /// The size that each [`Part`] but the last must have. Zero if any size will do.
+    fn get_min_part_size_bytes(&self) -> usize {
         0
     }
 
@@ -77,8 +83,9 @@ pub trait Store: Send + Sync + 'static {
     /// Succeeds if the object is absent, too. A power failure may undo a deletion.
     async fn delete(&self, path: &str) -> Result<()>;
 
-    /// Lists the objects below `prefix` at any depth, in no particular order.
-    fn list<'a>(&'a self, prefix: &'a str) -> BoxStream<'a, Result<ObjectMetadata>>;
+    /// Lists the objects below `prefix` at any depth whose paths are greater than `after`, in
+    /// ascending byte order. Skips directory markers and names that fail [`validate_path`].
+    fn list_after(&self, prefix: &str, after: Option<&str>) -> Listing;
 
     /// Lists the names of the directories directly below `prefix`, in no particular order. A
     /// listed directory may hold no object.
@@ -89,21 +96,35 @@ pub trait Store: Send + Sync + 'static {
         self.get_if_present(path).await?.ok_or_else(|| create_not_found_error(path))
     }
 
+    /// Lists all objects below `prefix`.
+    fn list(&self, prefix: &str) -> Listing {
+        self.list_after(prefix, None)
+    }
+
     /// Collects [`Store::list`].
     async fn list_all(&self, prefix: &str) -> Result<Vec<ObjectMetadata>> {
         self.list(prefix).try_collect().await
     }
 }
 
-/// An object that is written in pieces. It is invisible until [`Upload::finish`], and dropping the
-/// upload discards it.
-#[async_trait]
-pub trait Upload: Send {
-    /// Appends `content`, of any size.
-    async fn write(&mut self, content: Bytes) -> Result<()>;
+pub type Listing = BoxStream<'static, Result<ObjectMetadata>>;
 
-    /// Creates or replaces the object, durably.
-    async fn finish(self: Box<Self>) -> Result<()>;
+#[derive(Clone, Debug)]
+pub struct Part {
+    /// Parts are numbered from zero, in the order of their offsets.
+    pub index: usize,
+    pub offset: u64,
+    pub content: Bytes,
+}
+
+/// An object that is written in parts, in any order. It is invisible until [`Multipart::complete`],
+/// and dropping it discards the parts. Both calls may be repeated, also concurrently.
+#[async_trait]
+pub trait Multipart: Send + Sync + 'static {
+    async fn put_part(&self, part: Part) -> Result<()>;
+
+    /// Creates or replaces the object, durably. Every part must have been put.
+    async fn complete(&self) -> Result<()>;
 }
 
 /// Accepts segments joined by `/` that cannot name anything outside the store's root.
@@ -122,6 +143,11 @@ pub fn validate_path(path: &str) -> Result<()> {
 
 pub(crate) fn validate_prefix(prefix: &str) -> Result<()> {
     if prefix.is_empty() { Ok(()) } else { validate_path(prefix) }
+}
+
+/// What the paths below `prefix` start with.
+pub(crate) fn format_directory(prefix: &str) -> String {
+    if prefix.is_empty() { String::new() } else { format!("{prefix}/") }
 }
 
 pub(crate) fn create_not_found_error(path: &str) -> Error {

@@ -5,28 +5,29 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::{
-    InstrumentedStore, MemoryStore, PutOutcome, S3Options, Store, check_put_if_absent, open_store,
+    InstrumentedStore, MemoryStore, Part, PutOutcome, S3Options, Store, Upload,
+    check_put_if_absent, open_store,
 };
 
 #[tokio::test]
 async fn memory_store_keeps_the_contract() {
-    check_contract(&MemoryStore::new()).await;
+    check_contract(Arc::new(MemoryStore::new())).await;
 }
 
 #[tokio::test]
 async fn instrumented_store_keeps_the_contract() {
-    check_contract(&InstrumentedStore::new(Arc::new(MemoryStore::new()), Environment::for_test(0)))
-        .await;
+    let store = InstrumentedStore::new(Arc::new(MemoryStore::new()), Environment::for_test(0));
+    check_contract(Arc::new(store)).await;
 }
 
 #[tokio::test]
 async fn directory_store_keeps_the_contract() {
     let directory = tempfile::tempdir().unwrap();
     let location = directory.path().join("new/store");
-    check_contract(&*open_store(location.to_str().unwrap(), &S3Options::default()).unwrap()).await;
+    check_contract(open_store(location.to_str().unwrap(), &S3Options::default()).unwrap()).await;
 }
 
 #[tokio::test]
@@ -35,25 +36,24 @@ async fn minio_keeps_the_contract() {
     let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").expect("VLAKE_TEST_S3_ENDPOINT is set");
     let location = format!("s3://lake/contract/{:x}/", Environment::for_system(1).generate_id());
     let options = S3Options::for_endpoint(&endpoint, "testkey", "testsecret");
-    check_contract(&*open_store(&location, &options).unwrap()).await;
+    check_contract(open_store(&location, &options).unwrap()).await;
 }
 
-async fn check_contract(store: &dyn Store) {
+async fn check_contract(shared_store: Arc<dyn Store>) {
+    let store = &*shared_store;
     check_put_if_absent(store, &Environment::for_test(1)).await.unwrap();
     assert_eq!(list_paths(store, "").await, [""; 0]);
     check_listings(store).await;
     check_reads_and_deletes(store).await;
     check_ranges(store).await;
     check_racing_puts(store).await;
-    check_uploads(store).await;
+    check_uploads(&shared_store).await;
     check_paths(store).await;
 }
 
 async fn list_paths(store: &dyn Store, prefix: &str) -> Vec<String> {
     let objects = store.list_all(prefix).await.unwrap();
-    let mut paths: Vec<String> = objects.into_iter().map(|object| object.path).collect();
-    paths.sort();
-    paths
+    objects.into_iter().map(|object| object.path).collect()
 }
 
 async fn check_listings(store: &dyn Store) {
@@ -74,6 +74,17 @@ async fn check_listings(store: &dyn Store) {
     let puts = stream::iter(&more_than_a_page);
     puts.for_each_concurrent(64, async |path| store.put(path, Bytes::new()).await.unwrap()).await;
     assert_eq!(list_paths(store, "many").await, more_than_a_page);
+
+    // `-` sorts before `/`, and `0` after it.
+    let sorted_paths = ["order/a-b", "order/a/b/c", "order/a/d ", "order/a0", "order/b"];
+    for path in sorted_paths {
+        store.put(path, Bytes::new()).await.unwrap();
+    }
+    for after in sorted_paths.into_iter().chain(["", "a", "order", "order/a", "order/a/c", "z"]) {
+        let paths = store.list_after("order", Some(after)).map_ok(|object| object.path);
+        let expected: Vec<&str> = sorted_paths.into_iter().filter(|path| *path > after).collect();
+        assert_eq!(paths.try_collect::<Vec<_>>().await.unwrap(), expected, "after {after:?}");
+    }
 }
 
 async fn check_reads_and_deletes(store: &dyn Store) {
@@ -136,11 +147,13 @@ async fn check_racing_puts(store: &dyn Store) {
     }
 }
 
-async fn check_uploads(store: &dyn Store) {
+async fn check_uploads(store: &Arc<dyn Store>) {
+    let create_upload =
+        |path: &str| Upload::new(&Environment::for_test(0), store.clone(), path, 24 << 20);
     for size_bytes in [0, 5, 8 << 20, (17 << 20) + 1] {
         let content: Bytes = (0..size_bytes).map(|index: u32| (index % 251) as u8).collect();
         let path = format!("uploads/{size_bytes}");
-        let mut upload = store.start_upload(&path).await.unwrap();
+        let mut upload = create_upload(&path);
         for piece in content.chunks(3_000_001) {
             upload.write(content.slice_ref(piece)).await.unwrap();
         }
@@ -151,10 +164,25 @@ async fn check_uploads(store: &dyn Store) {
         assert!(store.get(&path).await.unwrap() == content);
         store.delete(&path).await.unwrap();
     }
-    let mut abandoned = store.start_upload("uploads/abandoned").await.unwrap();
+    // Parts may arrive in any order, and every request may be repeated.
+    let multipart = store.start_multipart("repeated").await.unwrap();
+    let content = Bytes::from_iter((0..(8 << 20) + 1).map(|index: u32| (index % 251) as u8));
+    let parts = [(1, 8 << 20..content.len()), (0, 0..8 << 20)].map(|(index, range)| Part {
+        index,
+        offset: range.start as u64,
+        content: content.slice(range),
+    });
+    for part in parts.iter().chain(&parts) {
+        multipart.put_part(part.clone()).await.unwrap();
+    }
+    multipart.complete().await.unwrap();
+    multipart.complete().await.unwrap();
+    assert!(store.get("repeated").await.unwrap() == content);
+
+    let mut abandoned = create_upload("uploads/abandoned");
     abandoned.write(vec![0; 9 << 20].into()).await.unwrap();
     drop(abandoned);
-    assert_eq!(list_paths(store, "uploads").await, [""; 0]);
+    assert_eq!(list_paths(&**store, "uploads").await, [""; 0]);
 }
 
 async fn check_paths(store: &dyn Store) {
@@ -173,7 +201,7 @@ async fn check_paths(store: &dyn Store) {
             store.head(path).await.err(),
             store.put(path, Bytes::new()).await.err(),
             store.put_if_absent(path, Bytes::new()).await.err(),
-            store.start_upload(path).await.err(),
+            store.start_multipart(path).await.err(),
             store.sync(path).await.err(),
             store.delete(path).await.err(),
             store.list_all(path).await.err(),

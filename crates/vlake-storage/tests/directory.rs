@@ -1,14 +1,15 @@
 //! What is particular to a store on a directory.
 
 use std::fs::{self, File};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use tempfile::TempDir;
-use vlake_core::ErrorKind;
-use vlake_storage::{S3Options, Store, open_store};
+use vlake_core::{Environment, ErrorKind};
+use vlake_storage::{S3Options, Store, Upload, open_store};
 
 fn open_directory(directory: &TempDir) -> Arc<dyn Store> {
     open_store(directory.path().to_str().unwrap(), &S3Options::default()).unwrap()
@@ -18,7 +19,7 @@ fn open_directory(directory: &TempDir) -> Arc<dyn Store> {
 async fn staging_file_of_a_crashed_writer_is_removed_and_a_live_one_is_kept() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_directory(&directory);
-    let mut live_upload = store.start_upload("live").await.unwrap();
+    let mut live_upload = Upload::new(&Environment::for_test(0), store.clone(), "live", 0);
     live_upload.write("content".into()).await.unwrap();
     let crashed_path = directory.path().join("_staging/crashed");
     let crashed_file = File::create(&crashed_path).unwrap();
@@ -49,11 +50,52 @@ async fn puts_succeed_while_deletes_remove_their_empty_directories() {
 }
 
 #[tokio::test]
-async fn put_fails_when_the_root_is_gone() {
+async fn nothing_is_absent_or_stored_once_the_root_is_gone() {
+    let remove: fn(&Path) = |root| fs::remove_dir_all(root).unwrap();
+    // The mount point that an unmount leaves.
+    let empty: fn(&Path) = |root| {
+        fs::rename(root, root.with_extension("unmounted")).unwrap();
+        fs::create_dir(root).unwrap();
+    };
+    let replace: fn(&Path) = |root| {
+        fs::remove_dir_all(root).unwrap();
+        open_store(root.to_str().unwrap(), &S3Options::default()).unwrap();
+    };
+    for change_root in [remove, empty, replace] {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path().join("store");
+        let store = open_store(root.to_str().unwrap(), &S3Options::default()).unwrap();
+        store.put("log/1", Bytes::new()).await.unwrap();
+        change_root(&root);
+        // The second round finds the names in the kernel's cache.
+        for _ in 0..2 {
+            let errors = [
+                store.get_if_present("log/2").await.err(),
+                store.get_range("log/1", 0..0).await.err(),
+                store.head("log/2").await.err(),
+                store.sync("log/1").await.err(),
+                store.list_all("log").await.err(),
+                store.list_directories("").await.err(),
+                store.put_if_absent("log/2", Bytes::new()).await.err(),
+                store.delete("log/1").await.err(),
+            ];
+            let kinds = errors.map(|error| error.map(|error| error.kind()));
+            assert_eq!(kinds, [Some(ErrorKind::Unavailable); 8]);
+        }
+        assert!(!root.join("log").exists());
+    }
+}
+
+#[tokio::test]
+async fn listing_follows_links_except_to_an_ancestor() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_directory(&directory);
-    directory.close().unwrap();
-    assert_eq!(store.put("a/b", Bytes::new()).await.unwrap_err().kind(), ErrorKind::Unavailable);
+    store.put("a/file", Bytes::new()).await.unwrap();
+    for (target, link) in [("a", "b"), ("..", "a/parent"), ("absent", "broken")] {
+        std::os::unix::fs::symlink(target, directory.path().join(link)).unwrap();
+    }
+    let objects = store.list_all("").await.unwrap();
+    assert_eq!(Vec::from_iter(objects.iter().map(|object| &object.path)), ["a/file", "b/file"]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::{
     Fault, InstrumentedStore, LatencyProfile, MemoryStore, PutOutcome, RequestKind, RequestTotals,
-    Store,
+    Store, Upload,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -112,4 +112,27 @@ async fn power_failure_loses_only_objects_that_nobody_synced() {
     memory.sync("synced").await.unwrap();
     assert_eq!(memory.lose_unsynced_objects(), ["lost"]);
     assert_eq!(memory.list_all("").await.unwrap().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_sends_as_many_parts_at_once_as_its_buffer_holds() {
+    const PART_SIZE_BYTES: usize = 1000;
+    let environment = Environment::for_test(0);
+    let store = InstrumentedStore::new(Arc::new(MemoryStore::new()), environment.clone());
+    store.set_fault_hook(|request| {
+        let pause = Box::pin(tokio::time::sleep(Duration::from_secs(1)));
+        (request.kind == RequestKind::UploadPiece).then(|| Fault::PauseBefore(pause))
+    });
+    // The part that is being written is in flight beside those of the buffer.
+    for (buffered_part_count, expected_seconds) in [(0, 12), (3, 3), (11, 1)] {
+        let (started_at, size_bytes) = (Instant::now(), buffered_part_count * PART_SIZE_BYTES);
+        let mut upload = Upload::new(&environment, Arc::new(store.clone()), "object", size_bytes);
+        for index in 0..12 {
+            upload.write(vec![index; PART_SIZE_BYTES].into()).await.unwrap();
+        }
+        upload.finish().await.unwrap();
+        assert_eq!(started_at.elapsed().as_secs(), expected_seconds);
+        let expected: Vec<u8> = (0..12).flat_map(|index| [index; PART_SIZE_BYTES]).collect();
+        assert!(store.get("object").await.unwrap() == expected);
+    }
 }

@@ -1,14 +1,17 @@
 //! The S3 store against a scripted server, for the responses that a healthy server does not give.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::{Method, StatusCode, Uri};
 use bytes::Bytes;
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 use vlake_core::{Environment, ErrorKind};
-use vlake_storage::{PutOutcome, S3Options, Store, check_put_if_absent, open_store};
+use vlake_storage::{PutOutcome, S3Options, Store, Upload, check_put_if_absent, open_store};
 
 const UPLOAD_STARTED: &str =
     "<InitiateMultipartUploadResult><UploadId>7</UploadId></InitiateMultipartUploadResult>";
@@ -69,10 +72,13 @@ async fn dropped_multipart_upload_is_aborted() {
         (200, UPLOAD_STARTED.into())
     })
     .await;
-    let mut upload = store.start_upload("large").await.unwrap();
+    let mut upload = Upload::new(&Environment::for_test(0), store, "large", 0);
     upload.write(vec![0; 9 << 20].into()).await.unwrap();
     drop(upload);
-    while requests.recv().await.unwrap() != "DELETE /bucket/prefix/large?uploadId=7" {}
+    let wait_for_abort = async {
+        while requests.recv().await.unwrap() != "DELETE /bucket/prefix/large?uploadId=7" {}
+    };
+    timeout(Duration::from_secs(60), wait_for_abort).await.expect("the upload is aborted");
 }
 
 #[tokio::test]
@@ -88,4 +94,73 @@ async fn store_that_ignores_the_condition_of_a_put_is_refused() {
     let error = check_put_if_absent(&*store, &Environment::for_test(0)).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::InvalidArgument);
     assert!(error.to_string().contains("If-None-Match"), "{error}");
+}
+
+#[tokio::test]
+async fn only_no_such_key_means_absent() {
+    let bodies = [
+        ("<Error><Code>NoSuchKey</Code></Error>", true),
+        ("<Error><Code>NoSuchBucket</Code></Error>", false),
+        ("<html>404 page not found</html>", false),
+        ("", false),
+    ];
+    for (body, is_absent) in bodies {
+        let store = open_scripted_store(move |_, _, _| (404, body.into())).await;
+        let errors = [
+            store.get_if_present("entry").await.err(),
+            store.head("entry").await.err(),
+            store.delete("entry").await.err(),
+            store.get_range("entry", 0..1).await.err(),
+            store.list_all("log").await.err(),
+        ];
+        let unavailable = Some(ErrorKind::Unavailable);
+        let expected = match is_absent {
+            true => [None, None, None, Some(ErrorKind::ObjectNotFound), unavailable],
+            false => [unavailable; 5],
+        };
+        assert_eq!(errors.map(|error| error.map(|error| error.kind())), expected, "{body}");
+    }
+}
+
+#[tokio::test]
+async fn page_of_a_proxy_is_no_empty_listing() {
+    let store = open_scripted_store(|_, _, _| (200, "<html><p>Welcome</p></html>".into())).await;
+    assert_eq!(store.list_all("log").await.unwrap_err().kind(), ErrorKind::Unavailable);
+}
+
+#[tokio::test]
+async fn listing_skips_invalid_keys_and_markers_and_starts_at_its_offset() {
+    let store = open_scripted_store(|_, uri, _| {
+        let query = uri.query().unwrap();
+        let (keys, end): (&[&str], _) = if query.contains("continuation-token=next") {
+            (
+                &["b/../c", "b/bell&#7;", "b/day.parquet/", "b/day.parquet/0 &amp; 1"],
+                "false</IsTruncated>",
+            )
+        } else {
+            assert!(
+                query.contains("start-after=prefix%2Fa") || query.contains("delimiter"),
+                "{query}"
+            );
+            (
+                &["b/", "b//notes.txt"],
+                "true</IsTruncated><NextContinuationToken>next</NextContinuationToken>",
+            )
+        };
+        let mut body = format!("<ListBucketResult><IsTruncated>{end}");
+        for key in keys {
+            body += &format!(
+                "<Contents><Key>prefix/{key}</Key><Size>0</Size>\
+                 <LastModified>2027-01-01T00:00:00.000Z</LastModified></Contents>"
+            );
+        }
+        for name in if keys.len() == 2 { ["", "."] } else { ["..", "b"] } {
+            body += &format!("<CommonPrefixes><Prefix>prefix/{name}/</Prefix></CommonPrefixes>");
+        }
+        (200, (body + "</ListBucketResult>").into())
+    })
+    .await;
+    let paths = store.list_after("", Some("a")).map_ok(|object| object.path);
+    assert_eq!(paths.try_collect::<Vec<_>>().await.unwrap(), ["b/day.parquet/0 & 1"]);
+    assert_eq!(store.list_directories("").await.unwrap(), ["b"]);
 }

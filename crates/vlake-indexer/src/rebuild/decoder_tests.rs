@@ -130,7 +130,9 @@ fn markers_of_training_and_of_runs_are_decoded_or_rejected() {
 #[tokio::test]
 async fn sample_and_its_marker_are_decoded_or_rejected() {
     let (store, path) = (MemoryStore::new(), Arc::<str>::from("sample"));
-    let sample = Sample::write(&store, path.clone(), vec![generate_values(12)]).await.unwrap();
+    let environment = vlake_core::Environment::for_test(0);
+    let upload = vlake_storage::Upload::new(&environment, Arc::new(store.clone()), &path, 0);
+    let sample = Sample::write(upload, vec![generate_values(12)]).await.unwrap();
     check_marker(&sample, |sample| {
         for section in 0..sample.get_section_count().max(2) {
             let result = block_on(sample.read_section(&store, section));

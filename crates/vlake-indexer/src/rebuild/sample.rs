@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use vlake_catalog::Snapshot;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result};
-use vlake_storage::Store;
+use vlake_storage::{Store, Upload};
 
 use super::plan::Plan;
 use super::tasks::Step;
@@ -33,8 +33,8 @@ pub(super) struct Sample {
 }
 
 impl Sample {
-    pub async fn write(store: &dyn Store, path: Arc<str>, vectors: Vec<Vec<f32>>) -> Result<Self> {
-        let mut upload = store.start_upload(&path).await?;
+    pub async fn write(mut upload: Upload, vectors: Vec<Vec<f32>>) -> Result<Self> {
+        let path = upload.get_path().into();
         let mut sections: Vec<Range<u64>> = Vec::new();
         for values in vectors {
             let bytes = SECTION_FORMAT.seal(bytemuck::cast_slice(&values).to_vec());
@@ -128,7 +128,8 @@ impl Rebuild {
         if sections[ROOT_SECTION].is_empty() {
             sections[ROOT_SECTION] = first_vector.unwrap_or_default();
         }
-        Sample::write(&*resources.spill_store, self.create_scratch_path("sample"), sections).await
+        let path = self.create_scratch_path("sample");
+        Sample::write(resources.create_upload(&resources.spill_store, &path), sections).await
     }
 
     fn sample_batch(&self, head: &Snapshot, batch: &[FileRows]) -> SampledBatch {

@@ -224,7 +224,8 @@ impl Rebuild {
                 sections[branch as usize].extend_from_slice(point);
             }
         }
-        Sample::write(&*resources.spill_store, self.create_scratch_path("points"), sections).await
+        let path = self.create_scratch_path("points");
+        Sample::write(resources.create_upload(&resources.spill_store, &path), sections).await
     }
 
     /// Branches without sampled points are left out.

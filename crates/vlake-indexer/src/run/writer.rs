@@ -9,7 +9,7 @@ use futures::{Stream, TryStreamExt};
 use vlake_catalog::{DeletionVectors, RunObject, Snapshot};
 use vlake_core::{FileId, Result};
 use vlake_index::{BlockWriter, Entries, Model, Segment, SegmentDirectory};
-use vlake_storage::{Store, Upload};
+use vlake_storage::Upload;
 
 use super::{Merger, Slice};
 use crate::resources::{Job, Resources};
@@ -23,7 +23,7 @@ const WRITE_SIZE_BYTES: usize = 1 << 20;
 const PREFETCH_DISTANCE: usize = 8;
 
 struct RunUpload {
-    upload: Box<dyn Upload>,
+    upload: Upload,
     path: Arc<str>,
     size_bytes: u64,
     /// Follows the first `size_bytes` of the object.
@@ -31,13 +31,8 @@ struct RunUpload {
 }
 
 impl RunUpload {
-    async fn start(store: &dyn Store, path: Arc<str>) -> Result<Self> {
-        Ok(Self {
-            upload: store.start_upload(&path).await?,
-            path,
-            size_bytes: 0,
-            buffer: Vec::new(),
-        })
+    fn new(upload: Upload) -> Self {
+        Self { path: upload.get_path().into(), upload, size_bytes: 0, buffer: Vec::new() }
     }
 
     async fn write(&mut self, content: Bytes) -> Result<()> {
@@ -83,7 +78,7 @@ pub(super) async fn write_block_run(
     path: Arc<str>,
     block_size_bytes: usize,
 ) -> Result<RunObject> {
-    let mut upload = RunUpload::start(&*resources.spill_store, path).await?;
+    let mut upload = RunUpload::new(resources.create_upload(&resources.spill_store, &path));
     let mut writer = BlockWriter::new(block_size_bytes);
     let mut batches = pin!(batches);
     let mut content = Bytes::new();
@@ -156,7 +151,7 @@ pub async fn write_base_run(
     });
     let mut outputs = pin!(resources.run_jobs(capacity_bytes, jobs));
 
-    let mut upload = RunUpload::start(&*resources.store, path).await?;
+    let mut upload = RunUpload::new(resources.create_upload(&resources.store, &path));
     let mut directory = SegmentDirectory::default();
     let (mut row_count, mut hidden_rows) = (0, DeletionVectors::new());
     while let Some(((segments, positions), _reservation)) = outputs.try_next().await? {

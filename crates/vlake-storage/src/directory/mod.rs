@@ -1,27 +1,28 @@
 //! A store on a POSIX directory that several processes share.
 
+mod listing;
 mod root;
 
 use std::fs;
 use std::io::{self, ErrorKind as IoErrorKind, Write};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::RwLock;
 use tempfile::NamedTempFile;
 use tokio::sync::Mutex;
 use vlake_core::{Error, Result};
-use walkdir::WalkDir;
 
 use self::root::{Root, describe_object, ignore_absence, open_file, read_range};
-use crate::store::{create_not_found_error, create_range_error, validate_prefix};
-use crate::{ObjectMetadata, PutOutcome, Store, Upload, run_blocking, validate_path};
-
-const LIST_BATCH_SIZE: usize = 1000;
+use crate::store::{LIST_PAGE_SIZE, create_not_found_error, create_range_error, validate_prefix};
+use crate::{
+    Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, run_blocking, validate_path,
+};
 
 #[derive(Clone)]
 pub struct DirectoryStore {
@@ -46,10 +47,22 @@ impl DirectoryStore {
         job: impl FnOnce(&Root, &Path) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         validate_path(path)?;
-        let (root, file_path) = (self.root.clone(), self.root.path.join(path));
-        run_blocking(move || job(&root, &file_path))
-            .await
-            .map_err(|error| convert_error(path, error))
+        self.run_below(path, job).await
+    }
+
+    /// The result of `job` counts only if the root is still in place afterwards.
+    async fn run_below<T: Send + 'static>(
+        &self,
+        prefix: &str,
+        job: impl FnOnce(&Root, &Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        validate_prefix(prefix)?;
+        let (root, file_path) = (self.root.clone(), self.root.path.join(prefix));
+        let result = run_blocking(move || {
+            let result = job(&root, &file_path);
+            root.check_identity().and(result)
+        });
+        result.await.map_err(|error| convert_error(prefix, error))
     }
 
     async fn write(&self, path: &str, content: Bytes, may_replace: bool) -> Result<PutOutcome> {
@@ -104,10 +117,10 @@ impl Store for DirectoryStore {
         self.write(path, content, false).await
     }
 
-    async fn start_upload(&self, path: &str) -> Result<Box<dyn Upload>> {
+    async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>> {
         let file = self.run(path, |root, _| root.create_staging_file()).await?;
-        let store = self.clone();
-        Ok(Box::new(DirectoryUpload { store, path: path.to_owned(), file: Some(file) }))
+        let state = Arc::new(RwLock::new(MultipartState::Staging(file)));
+        Ok(Arc::new(DirectoryMultipart { store: self.clone(), path: path.to_owned(), state }))
     }
 
     async fn sync(&self, path: &str) -> Result<()> {
@@ -120,56 +133,69 @@ impl Store for DirectoryStore {
         self.run(path, Root::remove).await
     }
 
-    fn list<'a>(&'a self, prefix: &'a str) -> BoxStream<'a, Result<ObjectMetadata>> {
-        let walker = WalkDir::new(self.root.path.join(prefix)).min_depth(1).follow_links(true);
-        let batches = stream::try_unfold(walker.into_iter(), move |mut walker| async move {
-            validate_prefix(prefix)?;
-            let root = self.root.clone();
-            let batch = run_blocking(move || {
-                let entries =
-                    walker.by_ref().filter_map(|entry| root.describe_entry(entry).transpose());
-                let batch: Vec<_> = entries.take(LIST_BATCH_SIZE).collect::<io::Result<_>>()?;
-                Ok((!batch.is_empty()).then(|| (stream::iter(batch).map(Ok), walker)))
-            });
-            batch.await.map_err(|error| convert_error(prefix, error))
+    fn list_after(&self, prefix: &str, after: Option<&str>) -> Listing {
+        let (store, prefix) = (self.clone(), Arc::<str>::from(prefix));
+        let objects = listing::walk_objects(&self.root.path, &prefix, after);
+        let pages = stream::try_unfold(Some(objects), move |objects| {
+            let (store, prefix) = (store.clone(), prefix.clone());
+            async move {
+                let Some(mut objects) = objects else { return Ok(None) };
+                let read_page = store.run_below(&prefix, move |_, _| {
+                    let page: Vec<_> =
+                        objects.by_ref().take(LIST_PAGE_SIZE).collect::<io::Result<_>>()?;
+                    let remainder = (page.len() == LIST_PAGE_SIZE).then_some(objects);
+                    Ok(Some((stream::iter(page).map(Ok), remainder)))
+                });
+                read_page.await
+            }
         });
-        batches.try_flatten().boxed()
+        pages.try_flatten().boxed()
     }
 
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
-        validate_prefix(prefix)?;
-        let (root, directory) = (self.root.clone(), self.root.path.join(prefix));
-        let names = run_blocking(move || root.list_directories(&directory));
-        names.await.map_err(|error| convert_error(prefix, error))
+        self.run_below(prefix, |root, directory| listing::list_directories(&root.path, directory))
+            .await
     }
 }
 
-struct DirectoryUpload {
+struct DirectoryMultipart {
     store: DirectoryStore,
     path: String,
-    /// `None` after a write that failed or was cancelled.
-    file: Option<NamedTempFile>,
+    state: Arc<RwLock<MultipartState>>,
 }
 
-impl DirectoryUpload {
-    fn take_file(&mut self) -> Result<NamedTempFile> {
-        let create_error = || Error::unavailable(format!("upload of {:?} has failed", self.path));
-        self.file.take().ok_or_else(create_error)
-    }
+enum MultipartState {
+    Staging(NamedTempFile),
+    Published,
+    Failed,
 }
 
 #[async_trait]
-impl Upload for DirectoryUpload {
-    async fn write(&mut self, content: Bytes) -> Result<()> {
-        let mut file = self.take_file()?;
-        let write = self.store.run(&self.path, move |_, _| file.write_all(&content).map(|()| file));
-        self.file = Some(write.await?);
-        Ok(())
+impl Multipart for DirectoryMultipart {
+    async fn put_part(&self, part: Part) -> Result<()> {
+        let state = self.state.clone();
+        let write = self.store.run(&self.path, move |_, _| match &*state.read() {
+            MultipartState::Staging(file) => {
+                file.as_file().write_all_at(&part.content, part.offset)
+            }
+            _ => Err(io::Error::other("the upload has ended")),
+        });
+        write.await
     }
 
-    async fn finish(mut self: Box<Self>) -> Result<()> {
-        let file = self.take_file()?;
-        self.store.run(&self.path, |root, path| root.publish(file, path, true)).await.map(drop)
+    async fn complete(&self) -> Result<()> {
+        let state = self.state.clone();
+        let publish = self.store.run(&self.path, move |root, path| {
+            let mut state = state.write();
+            match std::mem::replace(&mut *state, MultipartState::Failed) {
+                MultipartState::Staging(file) => root.publish(file, path, true).map(drop)?,
+                MultipartState::Published => {}
+                MultipartState::Failed => return Err(io::Error::other("the upload has failed")),
+            }
+            *state = MultipartState::Published;
+            Ok(())
+        });
+        publish.await
     }
 }
 

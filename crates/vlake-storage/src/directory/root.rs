@@ -3,6 +3,9 @@
 //! A put writes a file in `_staging`, syncs it, moves it to its path (without replacing, for a
 //! put-if-absent), and syncs the directories above it. So a visible object is always complete, and
 //! only its name can be undurable.
+//!
+//! `_staging` also identifies the store. If its path leads nowhere or to another directory, the root
+//! was removed, emptied, replaced or unmounted, and a missing file proves nothing.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind as IoErrorKind};
@@ -20,9 +23,9 @@ use rustix::buffer::spare_capacity;
 use rustix::fs::{Mode, OFlags};
 use tempfile::NamedTempFile;
 
-use crate::{ObjectMetadata, PutOutcome, validate_path};
+use crate::{ObjectMetadata, PutOutcome};
 
-const STAGING_DIRECTORY: &str = "_staging";
+pub const STAGING_DIRECTORY: &str = "_staging";
 /// A staging file without a write for this long is removed. A live writer then fails, so any
 /// value is safe.
 const ABANDONED_FILE_AGE: Duration = Duration::from_secs(3600);
@@ -35,6 +38,11 @@ const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
 pub struct Root {
     pub path: PathBuf,
+    staging_path: PathBuf,
+    /// The device and the inode of `staging_path` when the store was opened.
+    identity: (u64, u64),
+    /// Keeps the file system from reusing that inode.
+    _staging_handle: File,
     /// On tmpfs, which never blocks and does not cache absent names.
     #[cfg(target_os = "linux")]
     is_in_memory: bool,
@@ -53,7 +61,12 @@ impl Root {
         for ancestor in path.ancestors().skip(1) {
             File::open(ancestor).and_then(|directory| sync_file(&directory)).ok();
         }
+        let staging_path = path.join(STAGING_DIRECTORY);
+        let staging_handle = File::open(&staging_path)?;
         Ok(Self {
+            staging_path,
+            identity: get_identity(&staging_handle.metadata()?),
+            _staging_handle: staging_handle,
             #[cfg(target_os = "linux")]
             is_in_memory: rustix::fs::statfs(&path)?.f_type == TMPFS_MAGIC,
             path,
@@ -62,15 +75,32 @@ impl Root {
         })
     }
 
+    pub fn check_identity(&self) -> io::Result<()> {
+        let metadata = ignore_absence(fs::metadata(&self.staging_path))?;
+        if metadata.as_ref().map(get_identity) == Some(self.identity) {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "{:?} was removed, replaced or unmounted since this process opened it",
+            self.staging_path
+        )))
+    }
+
     /// True if the kernel's name cache proves that `path` is absent. This never waits for a disk
     /// or a server, so the freshness probe of a query needs no thread handoff.
     #[cfg(target_os = "linux")]
     pub fn is_cached_as_absent(&self, path: &str) -> bool {
-        use rustix::fs::{CWD, ResolveFlags, openat2};
-        let (path, flags) = (self.path.join(path), OFlags::PATH | OFlags::CLOEXEC);
+        use rustix::fs::{AtFlags, CWD, ResolveFlags, StatxFlags, makedev, openat2, statx};
         let resolve = if self.is_in_memory { ResolveFlags::empty() } else { ResolveFlags::CACHED };
-        let result = openat2(CWD, path, flags, Mode::empty(), resolve);
-        matches!(result, Err(rustix::io::Errno::NOENT))
+        let open = |path: &Path| {
+            openat2(CWD, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), resolve)
+        };
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        matches!(open(&self.path.join(path)), Err(rustix::io::Errno::NOENT))
+            && open(&self.staging_path)
+                .and_then(|handle| statx(handle, "", flags, StatxFlags::INO))
+                .map(|status| (makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
+                == Ok(self.identity)
     }
 
     #[cfg(not(target_os = "linux"))]
@@ -79,10 +109,11 @@ impl Root {
     }
 
     pub fn create_staging_file(&self) -> io::Result<NamedTempFile> {
+        self.check_identity()?;
         let file = tempfile::Builder::new()
             .rand_bytes(16)
             .permissions(fs::Permissions::from_mode(0o666))
-            .tempfile_in(self.path.join(STAGING_DIRECTORY))?;
+            .tempfile_in(&self.staging_path)?;
         let now = get_modification_time(&file.as_file().metadata()?);
         let mut cleaned_at = self.cleaned_at.lock();
         if now.abs_diff(*cleaned_at) >= CLEANUP_INTERVAL {
@@ -94,7 +125,7 @@ impl Root {
     }
 
     fn remove_abandoned_files(&self, now: Duration) -> io::Result<()> {
-        for entry in fs::read_dir(self.path.join(STAGING_DIRECTORY))?.flatten() {
+        for entry in fs::read_dir(&self.staging_path)?.flatten() {
             let modified_at = entry.metadata().map(|metadata| get_modification_time(&metadata));
             if modified_at.is_ok_and(|modified_at| modified_at + ABANDONED_FILE_AGE < now) {
                 // Another process may remove it first.
@@ -164,10 +195,10 @@ impl Root {
     }
 
     pub fn remove(&self, path: &Path) -> io::Result<()> {
+        self.check_identity()?;
         ignore_absence(fs::remove_file(path))?;
-        let staging_directory = self.path.join(STAGING_DIRECTORY);
         for directory in path.ancestors().skip(1) {
-            if [&*self.path, &staging_directory].contains(&directory)
+            if [&*self.path, &self.staging_path].contains(&directory)
                 || fs::remove_dir(directory).is_err()
             {
                 break;
@@ -175,33 +206,10 @@ impl Root {
         }
         Ok(())
     }
+}
 
-    pub fn list_directories(&self, directory: &Path) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for entry in ignore_absence(fs::read_dir(directory))?.into_iter().flatten() {
-            let entry = entry?;
-            if entry.path().is_dir() && entry.path() != self.path.join(STAGING_DIRECTORY) {
-                names.extend(entry.file_name().into_string());
-            }
-        }
-        Ok(names)
-    }
-
-    /// Skips what is no object: directories, staging files, names that are not valid paths, and
-    /// files that were deleted meanwhile.
-    pub fn describe_entry(
-        &self,
-        entry: walkdir::Result<walkdir::DirEntry>,
-    ) -> io::Result<Option<ObjectMetadata>> {
-        let described = entry.and_then(|entry| Ok((entry.metadata()?, entry.into_path())));
-        let Some((metadata, path)) = ignore_absence(described.map_err(io::Error::from))? else {
-            return Ok(None);
-        };
-        let path = path.strip_prefix(&self.path).expect("a listing stays below the root");
-        let is_object = metadata.is_file() && !path.starts_with(STAGING_DIRECTORY);
-        let path = path.to_str().filter(|path| is_object && validate_path(path).is_ok());
-        Ok(path.map(|path| describe_object(path, &metadata)))
-    }
+fn get_identity(metadata: &fs::Metadata) -> (u64, u64) {
+    (metadata.dev(), metadata.ino())
 }
 
 fn sync_file(file: &File) -> io::Result<()> {

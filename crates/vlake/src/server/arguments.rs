@@ -93,11 +93,11 @@ pub struct NodeArguments {
     /// The format of the log on standard error
     #[arg(long, env = "VLAKE_LOG_FORMAT", default_value = "text")]
     pub log_format: LogFormat,
-    /// s3 adds latency like Amazon S3's to every store call
+    /// s3 adds latency like Amazon S3's to every store call. Needs --allow-fault-injection
     #[arg(long, env = "VLAKE_STORE_LATENCY", default_value = "none", help_heading = "Testing")]
     #[arg(value_parser = parse_variant::<LatencyProfile>)]
     pub store_latency: LatencyProfile,
-    /// Accept PUT /v1/node/faults
+    /// Accept --store-latency, PUT /v1/node/latency and PUT /v1/node/faults
     #[arg(long, env = "VLAKE_ALLOW_FAULT_INJECTION", help_heading = "Testing")]
     #[arg(value_parser = BoolishValueParser::new())]
     pub allow_fault_injection: bool,

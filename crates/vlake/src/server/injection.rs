@@ -40,16 +40,23 @@ pub struct Injector {
 }
 
 impl Injector {
-    pub fn set_store_latency(&self, profile: LatencyProfile) {
+    pub fn set_store_latency(&self, profile: LatencyProfile) -> Result<()> {
+        self.check_permission()?;
         tracing::info!(?profile, "store latency set");
         self.store.set_latency(get_latency(profile));
+        Ok(())
+    }
+
+    fn check_permission(&self) -> Result<()> {
+        if self.allows_faults {
+            return Ok(());
+        }
+        let message = "the node runs without --allow-fault-injection";
+        Err(Error::new(ErrorKind::PermissionDenied, message))
     }
 
     pub fn set_faults(&self, faults: &Faults) -> Result<()> {
-        if !self.allows_faults {
-            let message = "the node runs without --allow-fault-injection";
-            return Err(Error::new(ErrorKind::PermissionDenied, message));
-        }
+        self.check_permission()?;
         let error_rate = faults.store_error_rate;
         if !(0.0..=1.0).contains(&error_rate) {
             let message = format!("store_error_rate {error_rate} is not between 0 and 1");

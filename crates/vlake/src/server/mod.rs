@@ -39,6 +39,10 @@ pub const READY_PREFIX: &str = "ready ";
 const REQUEST_COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn run_server(arguments: ServeArguments) -> Result<()> {
+    ensure!(
+        arguments.node.allow_fault_injection || get_latency(arguments.node.store_latency).is_none(),
+        "--store-latency needs --allow-fault-injection"
+    );
     let limits = Limits::new(&arguments.node)?;
     limits.configure_process();
     telemetry::install_logger(arguments.node.log_level, arguments.node.log_format);

@@ -44,14 +44,21 @@ fn tokens_decide_access_and_stay_out_of_the_log() {
     }
     send("read-secret", Method::DELETE, "/v1/tables/t", "").expect_status(403);
     send("new-secret", Method::DELETE, "/v1/tables/t", "").expect_status(200);
-    send("new-secret", Method::PUT, "/v1/node/faults", "{}").expect_error(
-        403,
-        "permission_denied",
-        "--allow-fault-injection",
-    );
+    for (path, body) in [("/v1/node/faults", "{}"), ("/v1/node/latency", r#"{"profile": "s3"}"#)] {
+        let response = send("new-secret", Method::PUT, path, body);
+        response.expect_error(403, "permission_denied", "--allow-fault-injection");
+    }
 
     let log = std::fs::read_to_string(log_path).unwrap();
     assert!(log.contains("listening") && !log.contains("-secret"), "{log}");
+}
+
+#[test]
+fn store_latency_needs_the_flag_for_fault_injection() {
+    let directory = TempDir::new().unwrap();
+    let flags = ["serve", "--store", "store", "--store-latency", "s3", "--exit-on-stdin-close"];
+    let output = create_command(&flags).current_dir(&directory).output().unwrap();
+    expect_failure(output, 1, &["--allow-fault-injection"]);
 }
 
 #[test]

@@ -361,7 +361,7 @@ async fn get_cluster_status(services: Context) -> Json<ClusterStatus> {
     Json(services.node.get_cluster_status())
 }
 
-/// Sets the latency that this node adds to its store calls.
+/// Sets the latency that this node adds to its store calls. Needs `--allow-fault-injection`.
 #[utoipa::path(
     put, path = "/v1/node/latency",
     request_body = StoreLatency,
@@ -371,7 +371,7 @@ async fn set_store_latency(
     services: Context,
     JsonBody(request): JsonBody<StoreLatency>,
 ) -> ApiResult<Json<StoreLatency>> {
-    services.injector.set_store_latency(request.profile);
+    services.injector.set_store_latency(request.profile)?;
     Ok(Json(request))
 }
 

@@ -1,0 +1,250 @@
+//! A store on a prefix of an S3 bucket.
+//!
+//! The client retries statuses 408, 429 and 5xx, failed connections, and 409 on a put-if-absent. A
+//! retry can collide with its own first attempt, which is why [`PutOutcome::Rejected`] proves
+//! nothing.
+
+mod errors;
+mod listing;
+mod multipart;
+mod options;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::list::PaginatedListOptions;
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
+use vlake_core::{Error, Result};
+
+use self::errors::{convert_error, get_status, ignore_absence};
+use self::listing::{ListingConnector, Page, read_page};
+use self::multipart::S3Multipart;
+pub use self::options::S3Options;
+use crate::store::{create_not_found_error, create_range_error, format_directory, validate_prefix};
+use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, Store, validate_path};
+
+/// S3 requires at least 5 MiB.
+const MIN_PART_SIZE_BYTES: usize = 8 << 20;
+const RANGE_NOT_SATISFIABLE: u16 = 416;
+
+#[derive(Clone)]
+pub struct S3Store {
+    client: AmazonS3,
+    /// Empty, or ends with a slash.
+    key_prefix: Arc<str>,
+    has_blocking_reads: bool,
+    /// Such a bucket lists its keys in any order, and cannot start after one.
+    is_directory_bucket: bool,
+}
+
+impl S3Store {
+    pub fn open(bucket_and_prefix: &str, options: &S3Options) -> Result<Self> {
+        let location = bucket_and_prefix.trim_end_matches('/');
+        validate_path(location).map_err(|error| error.with_context("S3 bucket and prefix"))?;
+        let (bucket, key_prefix) = match location.split_once('/') {
+            Some((bucket, prefix)) => (bucket, format!("{prefix}/")),
+            None => (location, String::new()),
+        };
+        let builder = options.create_builder()?;
+        let has_blocking_reads = !is_amazon_s3(&builder);
+        let is_directory_bucket = bucket.ends_with("--x-s3");
+        let builder = builder.with_bucket_name(bucket).with_http_connector(ListingConnector);
+        let client = builder.build().map_err(|error| {
+            Error::invalid_argument(format!("cannot use s3://{location} as a store"))
+                .with_source(error)
+        })?;
+        Ok(Self { client, key_prefix: key_prefix.into(), has_blocking_reads, is_directory_bucket })
+    }
+
+    fn get_key(&self, path: &str) -> Result<Path> {
+        validate_path(path)?;
+        Path::parse(format!("{}{path}", self.key_prefix)).map_err(|error| {
+            Error::invalid_argument(format!("path {path:?} is not an S3 key")).with_source(error)
+        })
+    }
+
+    fn list_pages(
+        &self,
+        prefix: &str,
+        options: PaginatedListOptions,
+    ) -> impl Stream<Item = Result<Page>> + use<> {
+        let (store, prefix) = (self.clone(), Arc::<str>::from(prefix));
+        stream::try_unfold(Some(options), move |options| {
+            let (store, prefix) = (store.clone(), prefix.clone());
+            async move {
+                validate_prefix(&prefix)?;
+                let Some(options) = options else { return Ok(None) };
+                let key_prefix = format!("{}{}", store.key_prefix, format_directory(&prefix));
+                let page = read_page(&store.client, &key_prefix, options).await;
+                page.map(Some).map_err(|error| convert_error(&prefix, error))
+            }
+        })
+    }
+
+    /// MinIO can keep the lock of a cancelled request for a minute, which blocks every write to that
+    /// key. So on such a store a request continues when its future is dropped.
+    async fn run_to_completion<T: Send + 'static>(
+        &self,
+        request: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        if !self.has_blocking_reads {
+            return request.await;
+        }
+        crate::join_task(tokio::runtime::Handle::current().spawn(request)).await
+    }
+}
+
+#[async_trait]
+impl Store for S3Store {
+    async fn get_if_present(&self, path: &str) -> Result<Option<Bytes>> {
+        let (client, key) = (self.client.clone(), self.get_key(path)?);
+        let get = async move { client.get(&key).await?.bytes().await };
+        ignore_absence(path, self.run_to_completion(get).await)
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        // HTTP cannot express an empty range.
+        if range.is_empty() {
+            let object = self.head(path).await?.ok_or_else(|| create_not_found_error(path))?;
+            let is_valid = range.start == range.end && range.end <= object.size_bytes;
+            return is_valid.then(Bytes::new).ok_or_else(|| create_range_error(path, &range));
+        }
+        match self.client.get_range(&self.get_key(path)?, range.clone()).await {
+            Ok(content) if content.len() as u64 != range.end - range.start => {
+                Err(create_range_error(path, &range))
+            }
+            Err(error) if get_status(&error) == Some(RANGE_NOT_SATISFIABLE) => {
+                Err(create_range_error(path, &range))
+            }
+            result => ignore_absence(path, result)?.ok_or_else(|| create_not_found_error(path)),
+        }
+    }
+
+    /// Reads the first byte, because the response to a HEAD request has no error code.
+    async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>> {
+        let (client, key) = (self.client.clone(), self.get_key(path)?);
+        let head = async move {
+            match client.get_opts(&key, GetOptions::new().with_range(Some(0..1))).await {
+                Ok(response) => {
+                    let object = response.meta.clone();
+                    response.bytes().await.map(|_| object)
+                }
+                // The object is empty.
+                Err(error) if get_status(&error) == Some(RANGE_NOT_SATISFIABLE) => {
+                    client.get(&key).await.map(|response| response.meta)
+                }
+                Err(error) => Err(error),
+            }
+        };
+        let object = ignore_absence(path, self.run_to_completion(head).await)?;
+        Ok(object.map(|object| describe_object(path, object.size, object.last_modified)))
+    }
+
+    async fn put(&self, path: &str, content: Bytes) -> Result<()> {
+        let result = self.client.put(&self.get_key(path)?, content.into()).await;
+        result.map(drop).map_err(|error| convert_error(path, error))
+    }
+
+    async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
+        let key = self.get_key(path)?;
+        let put = || {
+            let (client, key, content) = (self.client.clone(), key.clone(), content.clone());
+            self.run_to_completion(async move {
+                client.put_opts(&key, content.into(), PutMode::Create.into()).await
+            })
+        };
+        let result = match put().await {
+            // MinIO closes the connection after a rejection, which fails the next request on it.
+            Err(error @ object_store::Error::Generic { .. }) if get_status(&error).is_none() => {
+                put().await
+            }
+            result => result,
+        };
+        match result {
+            Ok(_) => Ok(PutOutcome::Created),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(PutOutcome::Rejected),
+            Err(error) => Err(convert_error(path, error)),
+        }
+    }
+
+    async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>> {
+        Ok(Arc::new(S3Multipart::start(self.clone(), path).await?))
+    }
+
+    fn get_min_part_size_bytes(&self) -> usize {
+        MIN_PART_SIZE_BYTES
+    }
+
+    /// MinIO locks a key for each read. Other servers may, and Amazon S3 does not.
+    fn has_blocking_reads(&self) -> bool {
+        self.has_blocking_reads
+    }
+
+    async fn sync(&self, path: &str) -> Result<()> {
+        validate_path(path)
+    }
+
+    async fn delete(&self, path: &str) -> Result<()> {
+        ignore_absence(path, self.client.delete(&self.get_key(path)?).await).map(drop)
+    }
+
+    fn list_after(&self, prefix: &str, after: Option<&str>) -> Listing {
+        let key_prefix = self.key_prefix.clone();
+        // MinIO rejects an offset outside the prefix.
+        let offset = after
+            .filter(|after| {
+                !self.is_directory_bucket && after.starts_with(&format_directory(prefix))
+            })
+            .map(|after| format!("{key_prefix}{after}"));
+        let after = after.unwrap_or_default().to_owned();
+        let objects = self
+            .list_pages(prefix, PaginatedListOptions { offset, ..Default::default() })
+            .map_ok(|page| stream::iter(page.contents).map(Ok))
+            .try_flatten()
+            .try_filter_map(move |object| {
+                let path = object.key.strip_prefix(&*key_prefix);
+                let path = path.filter(|&path| *path > *after && validate_path(path).is_ok());
+                future::ok(
+                    path.map(|path| describe_object(path, object.size, object.last_modified)),
+                )
+            });
+        if !self.is_directory_bucket {
+            return objects.boxed();
+        }
+        let sort_objects = |mut objects: Vec<ObjectMetadata>| {
+            objects.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+            stream::iter(objects).map(Ok)
+        };
+        objects.try_collect().map_ok(sort_objects).try_flatten_stream().boxed()
+    }
+
+    async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
+        let options = PaginatedListOptions { delimiter: Some("/".into()), ..Default::default() };
+        let pages: Vec<Page> = self.list_pages(prefix, options).try_collect().await?;
+        let parent = format!("{}{}", self.key_prefix, format_directory(prefix));
+        let names = pages
+            .iter()
+            .flat_map(|page| &page.common_prefixes)
+            .filter_map(|directory| directory.prefix.strip_prefix(&parent)?.strip_suffix('/'));
+        Ok(names.filter(|name| validate_path(name).is_ok()).map(String::from).collect())
+    }
+}
+
+fn describe_object(path: &str, size_bytes: u64, modified_at: DateTime<Utc>) -> ObjectMetadata {
+    // A listing has milliseconds and a response header has not. Both must give one value.
+    let modified_at = Duration::from_secs(modified_at.timestamp().max(0) as u64);
+    ObjectMetadata { path: path.to_owned(), size_bytes, modified_at }
+}
+
+fn is_amazon_s3(builder: &AmazonS3Builder) -> bool {
+    let keys = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
+    let mut endpoints = keys.iter().filter_map(|key| builder.get_config_value(key));
+    endpoints.all(|endpoint| endpoint.contains(".amazonaws.com"))
+}

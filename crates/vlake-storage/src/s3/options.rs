@@ -1,0 +1,106 @@
+//! The settings of the S3 client.
+
+use std::fmt;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::{BackoffConfig, ClientOptions, RetryConfig};
+use vlake_core::{Error, Result};
+
+#[derive(Clone, Default)]
+pub struct S3Options {
+    /// Pairs such as `("AWS_ENDPOINT_URL", "http://127.0.0.1:9000")`, named like the environment
+    /// variables of the AWS SDKs. Unknown names are ignored.
+    pub settings: Vec<(String, String)>,
+    /// Allows requests to the EC2 instance metadata service if `settings` names no credentials.
+    pub use_instance_credentials: bool,
+}
+
+impl S3Options {
+    /// Takes the `AWS_*` variables of the process.
+    pub fn from_env(use_instance_credentials: bool) -> Self {
+        let settings = std::env::vars_os()
+            .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)))
+            .filter(|(name, value)| name.starts_with("AWS_") && !value.is_empty())
+            .collect();
+        Self { settings, use_instance_credentials }
+    }
+
+    pub fn for_endpoint(endpoint: &str, access_key_id: &str, secret_access_key: &str) -> Self {
+        let settings = [
+            ("AWS_ENDPOINT_URL", endpoint),
+            ("AWS_ACCESS_KEY_ID", access_key_id),
+            ("AWS_SECRET_ACCESS_KEY", secret_access_key),
+        ];
+        let settings = settings.map(|(name, value)| (name.to_owned(), value.to_owned())).to_vec();
+        Self { settings, use_instance_credentials: false }
+    }
+
+    /// Sends no request.
+    pub(super) fn create_builder(&self) -> Result<AmazonS3Builder> {
+        use AmazonS3ConfigKey as Key;
+        // A limit on silence, not on the whole request, so that a large read can finish.
+        let client_options = ClientOptions::new()
+            .with_timeout_disabled()
+            .with_read_timeout(Duration::from_secs(30))
+            .with_connect_timeout(Duration::from_secs(2))
+            .with_allow_http(true);
+        let backoff = BackoffConfig {
+            init_backoff: Duration::from_millis(25),
+            max_backoff: Duration::from_secs(1),
+            base: 3.0,
+        };
+        let retry = RetryConfig { backoff, max_retries: 6, retry_timeout: Duration::from_secs(60) };
+        let mut builder = AmazonS3Builder::new()
+            .with_client_options(client_options)
+            .with_retry(retry)
+            .with_disable_bulk_delete(true);
+        for (name, value) in &self.settings {
+            if let Ok(key) = name.to_ascii_lowercase().parse() {
+                builder = builder.with_config(key, value);
+            }
+        }
+        let credential_sources: [&[Key]; 4] = [
+            &[Key::AccessKeyId, Key::SecretAccessKey],
+            &[Key::WebIdentityTokenFile, Key::RoleArn],
+            &[Key::ContainerCredentialsRelativeUri],
+            &[Key::ContainerCredentialsFullUri, Key::ContainerAuthorizationTokenFile],
+        ];
+        let is_set = |key| builder.get_config_value(key).is_some();
+        if self.use_instance_credentials
+            || credential_sources.iter().any(|keys| keys.iter().all(is_set))
+        {
+            return Ok(builder);
+        }
+        Err(Error::invalid_argument(
+            "S3 needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or enable \
+             instance credentials",
+        ))
+    }
+}
+
+/// Omits the values, which include secrets.
+impl fmt::Debug for S3Options {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.settings.iter().map(|(name, _)| name)).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No client is built here, so nothing can be contacted.
+    #[test]
+    fn settings_without_complete_credentials_are_refused() {
+        let complete = S3Options::for_endpoint("http://127.0.0.1:1", "key", "secret");
+        assert!(complete.create_builder().is_ok());
+        assert!(!format!("{complete:?}").contains("secret"));
+        for setting_count in 0..complete.settings.len() {
+            let settings = complete.settings[..setting_count].to_vec();
+            let error =
+                S3Options { settings, ..S3Options::default() }.create_builder().unwrap_err();
+            assert!(error.to_string().contains("AWS_ACCESS_KEY_ID"), "{error}");
+        }
+    }
+}
