@@ -1,17 +1,17 @@
-//! A node's handle on the cluster: calls, the view, and the tasks that keep the view current.
+//! A node's handle on the cluster: calls, and the view.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use futures::future::{self, BoxFuture, RemoteHandle};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use vlake_core::{Environment, Error, Result};
 use vlake_storage::Store;
 
@@ -21,7 +21,8 @@ use crate::{
     Address, Delivery, Member, MemberState, Role, Service, Transport, View, Zone, heartbeat,
 };
 
-const PING: Service<Announcement, Announcement> = Service::new("cluster.ping.v3");
+/// In a request, stands for whichever process listens at the address.
+pub(crate) const ANY_INCARNATION: u64 = 0;
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -65,17 +66,18 @@ pub struct Partition {
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Cluster {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
 }
 
-struct Shared {
-    environment: Environment,
-    store: Arc<dyn Store>,
+pub(crate) struct Shared {
+    pub environment: Environment,
+    pub store: Arc<dyn Store>,
     transport: Arc<dyn Transport>,
-    options: ClusterOptions,
+    pub options: ClusterOptions,
     address: Address,
+    pub incarnation: u64,
     registry: Registry,
-    peers: Mutex<Peers>,
+    pub peers: Mutex<Peers>,
     view: watch::Sender<Arc<View>>,
     is_incoming_blocked: AtomicBool,
     is_outgoing_blocked: AtomicBool,
@@ -101,6 +103,7 @@ impl Cluster {
         roles: &[Role],
         options: ClusterOptions,
     ) -> Self {
+        let incarnation = environment.generate_u64().max(ANY_INCARNATION + 1);
         let peers = Peers::new(Announcement {
             address: address.into(),
             roles: roles.to_vec(),
@@ -109,7 +112,7 @@ impl Cluster {
             is_degraded: false,
             has_heartbeat: false,
             has_left: false,
-            incarnation: environment.generate_u64(),
+            incarnation,
             sequence: 0,
         });
         let view = View { version: 0, members: peers.list_members() };
@@ -119,6 +122,7 @@ impl Cluster {
             transport,
             options,
             address: address.into(),
+            incarnation,
             registry: Registry::default(),
             peers: Mutex::new(peers),
             view: watch::Sender::new(Arc::new(view)),
@@ -137,14 +141,10 @@ impl Cluster {
             Some(shared) => Self { shared }.handle_request(request),
             None => future::pending().boxed(),
         }));
-        let cluster = self.clone();
-        self.register(&PING, move |announcement| {
-            cluster.update_peers(|peers| peers.record_announcement(announcement));
-            future::ready(Ok(cluster.shared.peers.lock().local.clone()))
-        });
+        self.register_membership_services();
         let guard = HandlerGuard(self.clone());
         self.update_announcement(|local| local.state = state);
-        self.exchange_heartbeats().await;
+        self.contact_all_peers().await;
         let task = self.shared.environment.spawn_scoped(async move {
             let guard = guard;
             future::join(guard.0.run_heartbeats(), guard.0.run_failure_detector()).await;
@@ -244,8 +244,20 @@ impl Cluster {
         request: &Request,
         delivery: Delivery,
     ) -> Result<Response> {
-        let response = self.exchange_messages(address, service.encode_request(request), delivery);
-        service.decode_response(&response.await?)
+        if address == &*self.shared.address {
+            let request = service.encode_request(self.shared.incarnation, request);
+            return service.decode_response(&self.dispatch_request(request).await);
+        }
+        let Some(incarnation) = self.shared.peers.lock().record_call(address) else {
+            return Err(Error::unavailable(format!("{address} is not a member of the cluster")));
+        };
+        let request = service.encode_request(incarnation, request);
+        let response = self.exchange_messages(address, request, delivery).await;
+        self.update_peers(|peers| match response {
+            Ok(_) => peers.record_response(address),
+            Err(_) => peers.record_failure(address),
+        });
+        service.decode_response(&response?)
     }
 
     /// The fault hook of black-box tests. `Partition::default()` heals the network.
@@ -254,100 +266,56 @@ impl Cluster {
         self.shared.is_outgoing_blocked.store(partition.blocks_outgoing, Ordering::Relaxed);
     }
 
+    /// Calls the process `incarnation` at `address`, which need not be a member.
+    pub(crate) async fn call_incarnation<Request: Serialize, Response: DeserializeOwned>(
+        &self,
+        address: &str,
+        incarnation: u64,
+        service: &Service<Request, Response>,
+        request: &Request,
+    ) -> Result<Response> {
+        let request = service.encode_request(incarnation, request);
+        service.decode_response(&self.exchange_messages(address, request, Delivery::Control).await?)
+    }
+
     async fn exchange_messages(
         &self,
         address: &str,
         request: Bytes,
         delivery: Delivery,
     ) -> Result<Bytes> {
-        if address == &*self.shared.address {
-            return Ok(self.shared.registry.dispatch(request).await);
-        }
-        self.shared.peers.lock().record_call(address);
         hang_if_blocked(&self.shared.is_outgoing_blocked).await;
         let response = self.shared.transport.call(address, request, delivery).await;
         hang_if_blocked(&self.shared.is_incoming_blocked).await;
-        self.update_peers(|peers| match response {
-            Ok(_) => peers.record_response(address),
-            Err(_) => peers.record_failure(address),
-        });
-        response
+        match response? {
+            response if response.is_empty() => {
+                Err(Error::unavailable(format!("another process now listens at {address}")))
+            }
+            response => Ok(response),
+        }
     }
 
     fn handle_request(self, request: Bytes) -> BoxFuture<'static, Bytes> {
         async move {
             hang_if_blocked(&self.shared.is_incoming_blocked).await;
-            let response = self.shared.registry.dispatch(request).await;
+            let response = self.dispatch_request(request).await;
             hang_if_blocked(&self.shared.is_outgoing_blocked).await;
             response
         }
         .boxed()
     }
 
-    async fn run_heartbeats(&self) {
-        loop {
-            sleep(self.shared.options.heartbeat_interval).await;
-            self.exchange_heartbeats().await;
-        }
-    }
-
-    async fn exchange_heartbeats(&self) {
-        let Shared { store, address, options, .. } = &*self.shared;
-        let started_at = Instant::now();
-        let exchange = heartbeat::exchange_heartbeats(&**store, address, options.heartbeat_timeout);
-        let listing = timeout(options.heartbeat_interval, exchange)
-            .await
-            .unwrap_or_else(|_| Err(Error::unavailable("store did not answer")));
-        let has_heartbeat = listing.is_ok();
-        match listing {
-            Ok(addresses) => self.update_peers(|peers| {
-                peers.record_listing(addresses, started_at);
-                true
-            }),
-            Err(error) => tracing::warn!(%error, "heartbeat failed"),
-        }
-        if self.shared.peers.lock().local.has_heartbeat != has_heartbeat {
-            self.update_announcement(|local| local.has_heartbeat = has_heartbeat);
-            self.announce_state().await;
-        }
-    }
-
-    async fn run_failure_detector(&self) {
-        let options = &self.shared.options;
-        loop {
-            sleep(options.detection_interval).await;
-            self.update_peers(|peers| peers.remove_unreachable(options));
-            let targets = self.shared.peers.lock().select_ping_targets(options);
-            for address in targets {
-                let cluster = self.clone();
-                self.shared.environment.spawn(async move { cluster.ping(&address).await });
+    /// The response to a request for another incarnation is empty.
+    async fn dispatch_request(&self, mut request: Bytes) -> Bytes {
+        match request.try_get_u64_le() {
+            Ok(target) if target == self.shared.incarnation || target == ANY_INCARNATION => {
+                self.shared.registry.dispatch(request).await
             }
+            _ => Bytes::new(),
         }
     }
 
-    async fn announce_state(&self) {
-        let addresses = self.shared.peers.lock().list_addresses();
-        future::join_all(addresses.iter().map(|address| self.ping(address))).await;
-    }
-
-    async fn ping(&self, address: &str) {
-        let local = {
-            let mut peers = self.shared.peers.lock();
-            peers.record_call(address);
-            peers.local.clone()
-        };
-        let started_at = Instant::now();
-        let response = self.call(address, &PING, &local, self.shared.options.ping_timeout).await;
-        self.update_peers(|peers| {
-            let is_changed = match response {
-                Ok(announcement) => peers.record_announcement(announcement),
-                Err(_) => false,
-            };
-            is_changed | peers.record_ping_end(address, started_at)
-        });
-    }
-
-    fn update_announcement(&self, update: impl FnOnce(&mut Announcement)) {
+    pub(crate) fn update_announcement(&self, update: impl FnOnce(&mut Announcement)) {
         self.update_peers(|peers| {
             update(&mut peers.local);
             peers.local.sequence += 1;
@@ -356,7 +324,7 @@ impl Cluster {
     }
 
     /// Publishes a new view if `update` returns true and the members differ.
-    fn update_peers(&self, update: impl FnOnce(&mut Peers) -> bool) {
+    pub(crate) fn update_peers(&self, update: impl FnOnce(&mut Peers) -> bool) {
         let mut peers = self.shared.peers.lock();
         if !update(&mut peers) {
             return;

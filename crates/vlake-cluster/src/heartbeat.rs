@@ -9,12 +9,14 @@ use vlake_core::Result;
 use vlake_core::envelope::Format;
 use vlake_storage::Store;
 
-use crate::Address;
+use crate::{Address, proof};
 
+const CLUSTER_DIRECTORY: &str = "_cluster";
 const PREFIX: &str = "_cluster/nodes";
 const FORMAT: Format = Format { name: "heartbeat", magic: *b"VLHB", version: 1 };
 
-/// A heartbeat is deleted at this multiple of the timeout. A live node writes it again.
+/// A heartbeat or a challenge is deleted at this multiple of the timeout. A live node writes its
+/// heartbeat again.
 const DELETION_AGE_FACTOR: u32 = 10;
 
 /// Writes the heartbeat of `address`, and returns the other addresses whose heartbeat is younger
@@ -26,16 +28,18 @@ pub async fn exchange_heartbeats(
 ) -> Result<Vec<Address>> {
     write(store, address).await?;
     let own_path = get_path(address);
-    let heartbeats = store.list_all(PREFIX).await?;
-    let own_heartbeat = heartbeats.iter().find(|heartbeat| heartbeat.path == own_path);
+    let objects = store.list_all(CLUSTER_DIRECTORY).await?;
+    let own_heartbeat = objects.iter().find(|object| object.path == own_path);
     let now = own_heartbeat.map_or(Duration::ZERO, |heartbeat| heartbeat.modified_at);
     let mut addresses = Vec::new();
-    for heartbeat in heartbeats.iter().filter(|heartbeat| heartbeat.path != own_path) {
-        let age = now.saturating_sub(heartbeat.modified_at);
-        if age <= timeout {
-            addresses.push(heartbeat.path[PREFIX.len() + 1..].into());
-        } else if age > timeout * DELETION_AGE_FACTOR {
-            store.delete(&heartbeat.path).await?;
+    for object in objects.iter().filter(|object| object.path != own_path) {
+        let age = now.saturating_sub(object.modified_at);
+        match object.path.rsplit_once('/') {
+            Some((PREFIX, address)) if age <= timeout => addresses.push(address.into()),
+            Some((PREFIX | proof::PREFIX, _)) if age > timeout * DELETION_AGE_FACTOR => {
+                store.delete(&object.path).await?;
+            }
+            _ => {}
         }
     }
     Ok(addresses)

@@ -2,12 +2,15 @@
 //!
 //! A node creates one [`Cluster`], registers a handler for each [`Service`] that it offers, and
 //! joins. The [`View`] says which nodes exist and which of them own a key. Views differ between
-//! nodes and may be stale: they decide who does work, never whether a result is correct.
+//! nodes and may be stale: they decide who does work, never whether a result is correct. A call is
+//! served only by a process that has proved to use the caller's store.
 
 mod cluster;
 mod heartbeat;
 mod local;
+mod membership;
 mod peers;
+mod proof;
 mod secret;
 mod service;
 mod tcp;

@@ -39,7 +39,7 @@ impl Announcement {
 
 #[derive(Default)]
 struct Peer {
-    /// `None` until the first contact.
+    /// `None` until a process at the address has passed the proof.
     announcement: Option<Announcement>,
     /// The last evidence of a live heartbeat: a listing or the peer's own word.
     confirmed_at: Option<Instant>,
@@ -94,10 +94,22 @@ impl Peers {
         true
     }
 
-    pub fn record_call(&mut self, address: &str) {
-        if let Some(peer) = self.peers.get_mut(address) {
-            peer.unanswered_since.get_or_insert_with(Instant::now);
-        }
+    /// Forgets a peer until a listing has it again.
+    pub fn remove(&mut self, address: &str) -> bool {
+        self.peers.remove(address).is_some()
+    }
+
+    /// The process at `address` that has passed the proof.
+    pub fn find_incarnation(&self, address: &str) -> Option<u64> {
+        Some(self.peers.get(address)?.announcement.as_ref()?.incarnation)
+    }
+
+    /// Returns the incarnation to call.
+    pub fn record_call(&mut self, address: &str) -> Option<u64> {
+        let peer = self.peers.get_mut(address)?;
+        let incarnation = peer.announcement.as_ref()?.incarnation;
+        peer.unanswered_since.get_or_insert_with(Instant::now);
+        Some(incarnation)
     }
 
     pub fn record_response(&mut self, address: &str) -> bool {
@@ -116,9 +128,15 @@ impl Peers {
     /// A ping that timed out is no failure if another call was answered meanwhile.
     pub fn record_ping_end(&mut self, address: &str, started_at: Instant) -> bool {
         let Some(peer) = self.peers.get_mut(address) else { return false };
-        peer.is_ping_in_flight = false;
         peer.unanswered_since.is_some_and(|since| since <= started_at)
             && self.record_failure(address)
+    }
+
+    /// Lets [`Self::select_ping_targets`] choose the peer again.
+    pub fn record_check_end(&mut self, address: &str) {
+        if let Some(peer) = self.peers.get_mut(address) {
+            peer.is_ping_in_flight = false;
+        }
     }
 
     pub fn remove_unreachable(&mut self, options: &ClusterOptions) -> bool {

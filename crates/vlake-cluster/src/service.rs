@@ -1,7 +1,7 @@
 //! Typed calls over a byte transport.
 //!
-//! A request is the service's name followed by the argument, and a response is a `Result`, all in
-//! postcard encoding.
+//! A request is the callee's incarnation in 8 bytes, the service's name and the argument. A response
+//! is a `Result`. All is in postcard encoding.
 
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -34,8 +34,8 @@ impl<Request, Response> Service<Request, Response> {
 }
 
 impl<Request: Serialize, Response: DeserializeOwned> Service<Request, Response> {
-    pub(crate) fn encode_request(&self, request: &Request) -> Bytes {
-        encode(&(self.name, request))
+    pub(crate) fn encode_request(&self, incarnation: u64, request: &Request) -> Bytes {
+        encode(&(incarnation.to_le_bytes(), self.name, request))
     }
 
     pub(crate) fn decode_response(&self, response: &[u8]) -> Result<Response> {

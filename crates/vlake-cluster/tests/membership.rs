@@ -36,6 +36,14 @@ impl Fixture {
         }
     }
 
+    /// A fixture on the same network whose store is a copy of this one's.
+    async fn create_copy(&self) -> Self {
+        let (environment, network) = (self.environment.clone(), self.network.clone());
+        let copy = Self { environment, network, store: MemoryStore::new() };
+        copy_objects(&self.store, &copy.store).await;
+        copy
+    }
+
     async fn start_node(&self, index: usize) -> Node {
         let (environment, address) = (&self.environment, format!("host:{index:03}"));
         let store = InstrumentedStore::new(Arc::new(self.store.clone()), environment.clone());
@@ -59,6 +67,14 @@ impl Fixture {
 
     async fn start_nodes(&self, node_count: usize) -> Vec<Node> {
         join_all((0..node_count).map(|index| self.start_node(index))).await
+    }
+}
+
+async fn copy_objects(source: &MemoryStore, target: &MemoryStore) {
+    for object in source.list_all("").await.unwrap() {
+        if let Some(content) = source.get_if_present(&object.path).await.unwrap() {
+            target.put(&object.path, content).await.unwrap();
+        }
     }
 }
 
@@ -101,6 +117,7 @@ async fn join_state_change_and_leave_are_known_when_they_return() {
     );
     joined.cluster.leave().await;
     assert!(nodes.iter().all(|node| node.is_reachable(&joined).is_none()));
+    sleep(SECOND / 100).await;
     assert_eq!(fixture.store.list_all("").await.unwrap().len(), 3);
 
     let restarted = fixture.start_node(3).await;
@@ -148,6 +165,51 @@ async fn peer_without_the_store_is_avoided_and_its_heartbeat_expires() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nodes_on_a_copy_of_the_store_form_their_own_cluster() {
+    // Whether a sync runs from the live store to the copy, and in the other direction.
+    for directions in [[false, false], [true, false], [false, true]] {
+        let live = Fixture::new();
+        // Slower than the sync, so that it copies every challenge and response in time.
+        live.network.set_link_hook(|_, _| Some(SECOND / 20));
+        let live_nodes = live.start_nodes(2).await;
+        let copy = live.create_copy().await;
+        let stores = [live.store.clone(), copy.store.clone()];
+        let _sync = live.environment.spawn_scoped(async move {
+            while let Some(source) = directions.iter().position(|is_enabled| *is_enabled) {
+                copy_objects(&stores[source], &stores[1 - source]).await;
+                sleep(SECOND / 50).await;
+            }
+        });
+        let copy_nodes = [copy.start_node(2).await, copy.start_node(3).await];
+        for _ in 0..300 {
+            for (node, stranger) in live_nodes.iter().zip(&copy_nodes) {
+                assert_eq!(
+                    (node.is_reachable(stranger), stranger.is_reachable(node)),
+                    (None, None)
+                );
+            }
+            sleep(SECOND / 10).await;
+        }
+        for nodes in [&live_nodes[..], &copy_nodes] {
+            assert_eq!(nodes[0].is_reachable(&nodes[1]), Some(true));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_that_restarts_on_a_copy_of_the_store_serves_no_call_of_its_old_peers() {
+    let live = Fixture::new();
+    let nodes = live.start_nodes(2).await;
+    nodes[1].cluster.stop();
+    let restarted = live.create_copy().await.start_node(1).await;
+    for (caller, callee) in [(&nodes[0], &restarted), (&restarted, &nodes[0])] {
+        assert_eq!(caller.call(callee, 2).await.unwrap_err().kind(), ErrorKind::Unavailable);
+    }
+    sleep(SECOND).await;
+    assert_eq!(nodes[0].is_reachable(&restarted), None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn outage_of_the_whole_store_moves_no_key() {
     let nodes = Fixture::new().start_nodes(3).await;
     nodes.iter().for_each(|node| node.store.set_outage(true));
@@ -165,6 +227,9 @@ async fn idle_traffic_of_a_node_is_bounded_in_a_cluster_of_200() {
     let fixture = Fixture::new();
     let nodes = fixture.start_nodes(200).await;
     assert!(nodes.iter().all(|node| node.cluster.get_view().members.len() == 200));
+    let kinds = [RequestKind::Put, RequestKind::List, RequestKind::Get];
+    let count_requests = || kinds.map(|kind| nodes[0].store.get_totals(kind).request_count);
+    let [put_count, list_count, get_count] = count_requests();
     let message_count = Arc::new(AtomicUsize::new(0));
     let counter = message_count.clone();
     fixture.network.set_link_hook(move |_, _| {
@@ -174,11 +239,7 @@ async fn idle_traffic_of_a_node_is_bounded_in_a_cluster_of_200() {
     sleep(10 * SECOND + SECOND / 20).await;
     let pings_per_node_second = message_count.load(Ordering::Relaxed) / 2 / 200 / 10;
     assert_eq!(pings_per_node_second, 20);
-    let get_request_count = |kind| nodes[0].store.get_totals(kind).request_count;
-    assert_eq!(
-        [RequestKind::Put, RequestKind::List, RequestKind::Get].map(get_request_count),
-        [3, 3, 0]
-    );
+    assert_eq!(count_requests(), [put_count + 2, list_count + 2, get_count]);
 }
 
 fn create_view(states: &[MemberState]) -> View {
