@@ -37,7 +37,19 @@ fn damage_to_any_object_gives_a_cold_node_an_error_or_the_right_answer() {
         sleep(8 * SECOND).await;
         let (reader, store) = (simulation.get_machine(0), simulation.get_store());
         simulation.get_machine(1).crash();
-        reader.write_once(Write::Upsert(simulation.generate_rows(45..60))).await?;
+        // A cold node reads a change object only if no checkpoint has followed it.
+        let count_checkpoints = async || {
+            let objects = store.list_all(TABLE).await.unwrap();
+            objects.iter().filter(|object| object.path.ends_with(".checkpoint")).count()
+        };
+        loop {
+            let checkpoint_count = count_checkpoints().await;
+            reader.write_once(Write::Upsert(simulation.generate_rows(45..60))).await?;
+            sleep(SECOND).await;
+            if count_checkpoints().await == checkpoint_count {
+                break;
+            }
+        }
         simulation.permit_damage_reports(3600 * SECOND);
 
         let mut detected_kinds = BTreeSet::new();
