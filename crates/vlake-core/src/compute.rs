@@ -40,6 +40,13 @@ struct Pools {
     fallback_end: Mutex<Option<Instant>>,
 }
 
+impl Pools {
+    fn extend_fallback(&self, duration: Duration) {
+        let mut end = self.fallback_end.lock();
+        *end = (*end).max(Some(Instant::now() + duration));
+    }
+}
+
 impl Compute {
     /// Runs all work in the calling task, which keeps a simulation deterministic.
     pub fn inline() -> Self {
@@ -98,6 +105,12 @@ impl Compute {
         }
     }
 
+    /// Keeps new jobs off the idle threads for a while. A job cannot leave such a thread, which gets
+    /// 0.3% of a saturated core. See journal/busy-rebuild.md.
+    pub fn report_saturation(&self) {
+        self.pools.as_ref().inspect(|pools| pools.extend_fallback(STARVATION_INTERVAL));
+    }
+
     /// Runs a job of milliseconds on a core that no other thread of any process needs. If there is
     /// none, it runs at background priority. See journal/build-priority.md.
     pub async fn run_when_idle<T: Send + 'static>(
@@ -126,7 +139,7 @@ impl Compute {
                 return unwrap_outcome(outcome);
             }
             if pools.idle_completed_count.load(Ordering::Relaxed) < min_count {
-                *pools.fallback_end.lock() = Some(Instant::now() + FALLBACK_DURATION);
+                pools.extend_fallback(FALLBACK_DURATION);
                 // A starved thread that holds the lock is taking the job.
                 if let Some(job) = slot.try_lock().and_then(|mut slot| slot.take()) {
                     pools.background.spawn_fifo(job);

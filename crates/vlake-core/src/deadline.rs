@@ -19,7 +19,7 @@ impl Deadline {
 
     /// The timeout of a call whose work is small. The rest of the promised 3 s is for the transfer
     /// of the request and the response.
-    pub const CALL_TIMEOUT: Duration = Duration::from_millis(2700);
+    pub const CALL_TIMEOUT: Duration = Duration::from_millis(2900);
 
     /// The deadline of a client's call that arrives now.
     pub fn start_call() -> Self {

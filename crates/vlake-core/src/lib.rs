@@ -1,6 +1,7 @@
 //! What every vlake crate shares: the error type, identifiers, the envelope of stored objects, and
 //! the [`Environment`] through which a node gets time, randomness, tasks and CPU.
 
+mod call_timer;
 mod compute;
 mod deadline;
 pub mod envelope;
@@ -12,6 +13,7 @@ mod recall;
 mod standing_delay;
 mod types;
 
+pub use call_timer::CallTimer;
 pub use compute::{Compute, Priority};
 pub use deadline::Deadline;
 pub use environment::{Environment, Host};

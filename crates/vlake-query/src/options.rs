@@ -1,5 +1,7 @@
 use std::time::Duration;
 
+use vlake_core::{Deadline, StandingDelay};
+
 #[derive(Clone, Debug)]
 pub struct QueryOptions {
     /// Bounds the caches and read buffers of all tables together.
@@ -36,8 +38,12 @@ pub struct QueryOptions {
     pub retry_interval: Duration,
     /// The interval at which a query node looks for tables that it does not follow yet.
     pub table_discovery_interval: Duration,
-    /// Under overload, new queries are refused while work waits longer than this for a thread.
+    /// The target delay of the CPU queue. In an overload, no new query waits longer.
     pub max_queue_delay: Duration,
+    /// That queue is overloaded when its delay has stayed above the target for this long.
+    pub overload_interval: Duration,
+    /// The time from a query's arrival to its deadline, unless its work is larger by itself.
+    pub call_timeout: Duration,
     pub max_concurrent_query_count: usize,
     /// Searches with a long scan of uncovered files are refused while those in flight scan this many
     /// vector components for each thread, which take about a second. See journal/shared-scan.md.
@@ -70,7 +76,9 @@ impl Default for QueryOptions {
             peer_penalty: Duration::from_millis(500),
             retry_interval: Duration::from_secs(1),
             table_discovery_interval: Duration::from_secs(10),
-            max_queue_delay: Duration::from_millis(25),
+            max_queue_delay: Duration::from_millis(40),
+            overload_interval: Duration::from_millis(200),
+            call_timeout: Deadline::CALL_TIMEOUT,
             max_concurrent_query_count: 16_384,
             max_scanned_value_count: 1 << 33,
             max_calibration_read_count: 1024,
@@ -94,6 +102,10 @@ impl QueryOptions {
             monitor_window_size: 64,
             ..self
         }
+    }
+
+    pub(crate) fn create_delay_detector(&self) -> StandingDelay {
+        StandingDelay::new(self.max_queue_delay, self.overload_interval)
     }
 
     pub(crate) fn get_read_size_bytes(&self) -> u64 {

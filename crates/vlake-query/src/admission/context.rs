@@ -1,49 +1,113 @@
-//! The priority, counters and compute pool of one query or background task.
+//! The priority, deadline, counters and compute pool of one query or background task.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use vlake_core::Priority;
+use vlake_core::{CallTimer, Deadline, Priority, Result};
 
 use super::Resources;
+use super::cpu_queue::CostPermit;
+use super::read_budget::ReadTurn;
+
+/// What a search's own work may take before it counts as larger by itself: the 99th percentile of a
+/// read from S3, and the rate of one such read. Streamed vectors have 4 bytes a component.
+const TIME_PER_READ: Duration = Duration::from_millis(100);
+const READ_BYTES_PER_SECOND: f64 = 64e6;
 
 /// One query's, or one background task's, access to the node's resources.
 pub(crate) struct Context<'a> {
     pub resources: &'a Arc<Resources>,
     pub priority: Priority,
-    pub has_started_point_read: AtomicBool,
-    /// Held while one of the query's reads waits for buffers.
-    read_turn: tokio::sync::Mutex<()>,
+    timer: CallTimer,
+    /// Whether a queue may refuse the query. False for work that has started elsewhere.
+    may_shed: bool,
+    is_long_scan: AtomicBool,
+    read_turn: ReadTurn,
     read_count: AtomicU64,
     cpu_nanos: AtomicU64,
     fan_out_time: Mutex<Option<Duration>>,
 }
 
 impl<'a> Context<'a> {
+    /// For work that has no deadline, and that no queue refuses.
     pub fn new(resources: &'a Arc<Resources>, priority: Priority) -> Self {
-        let (has_started_point_read, read_turn, read_count, cpu_nanos, fan_out_time) =
-            Default::default();
+        let (is_long_scan, read_count, cpu_nanos, fan_out_time) = Default::default();
         Self {
             resources,
             priority,
-            has_started_point_read,
-            read_turn,
+            timer: CallTimer::new(Deadline::NONE),
+            may_shed: false,
+            is_long_scan,
+            read_turn: ReadTurn::default(),
             read_count,
             cpu_nanos,
             fan_out_time,
         }
     }
 
+    /// For a client's search, or a part of one.
+    pub fn for_search(resources: &'a Arc<Resources>, deadline: Deadline, may_shed: bool) -> Self {
+        let context = Self::new(resources, Priority::Foreground);
+        Self { timer: CallTimer::new(deadline), may_shed, ..context }
+    }
+
+    pub fn get_deadline(&self) -> Deadline {
+        self.timer.get_deadline()
+    }
+
+    /// Drops `work` at the deadline.
+    pub async fn run_until_deadline<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let result = self.timer.wait_for(work).await;
+        result.unwrap_or_else(|| Err(self.resources.create_timeout_error()))
+    }
+
+    /// Waits behind the work that has started on this node.
+    pub async fn wait_for_turn(&self) -> Result<()> {
+        self.resources.admission.wait_for_turn(self.may_shed).await
+    }
+
+    /// Declares that the query will wait for a transfer of `size_bytes`, which may extend its deadline.
+    pub fn expect_transfer(&self, size_bytes: u64) {
+        self.timer.add_work(Duration::from_secs_f64(size_bytes as f64 / READ_BYTES_PER_SECOND));
+    }
+
+    /// Declares that the query will scan `value_count` vector components without the index. Returns
+    /// whether that is a long scan.
+    pub fn expect_scan(&self, value_count: u64) -> bool {
+        self.expect_transfer(value_count * size_of::<f32>() as u64);
+        let is_long_scan = self.resources.admission.cpu_queue.is_long_scan(value_count);
+        self.is_long_scan.store(is_long_scan, Ordering::Relaxed);
+        is_long_scan
+    }
+
+    /// As [`Self::expect_scan`], and admits `search_count` such scans at once if they are long.
+    pub fn admit_scans(
+        &self,
+        value_count: u64,
+        search_count: usize,
+    ) -> Result<Option<CostPermit<'a>>> {
+        let admit =
+            || self.resources.admission.cpu_queue.admit_cost(value_count * search_count as u64);
+        self.expect_scan(value_count).then(admit).transpose()
+    }
+
     /// The bytes are reserved until the result is dropped.
-    pub async fn reserve_read_buffers(&self, size_bytes: usize) -> impl Sized + use<> {
-        self.resources.read_budget.reserve_in_turn(&self.read_turn, self.priority, size_bytes).await
+    pub async fn reserve_read_buffers(&self, size_bytes: usize) -> Result<impl Sized + use<>> {
+        self.queue_read(self.resources.read_budget.reserve(self.priority, size_bytes)).await
+    }
+
+    /// Runs `reserve`, which waits for what one read needs, in turn with the reads of other queries.
+    pub async fn queue_read<T>(&self, reserve: impl Future<Output = T>) -> Result<T> {
+        let budget = &self.resources.read_budget;
+        budget.queue_read(&self.read_turn, self.priority, self.may_shed, reserve).await
     }
 
     /// Counts store reads that the query waited for, on this node or another.
     pub fn count_reads(&self, read_count: u64) {
         self.read_count.fetch_add(read_count, Ordering::Relaxed);
+        self.timer.add_work(TIME_PER_READ.mul_f64(read_count as f64));
     }
 
     pub fn get_read_count(&self) -> u64 {
@@ -66,17 +130,12 @@ impl<'a> Context<'a> {
     }
 
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let compute = self.resources.environment.get_compute();
         if self.priority == Priority::Foreground {
-            self.resources.admission.record_pool_job();
-            return compute.run(self.priority, job).await;
+            let is_long_scan = self.is_long_scan.load(Ordering::Relaxed);
+            return self.resources.admission.cpu_queue.run_job(is_long_scan, job).await;
         }
-        let (job, has_backlog) = (compute.add_timer(job), self.resources.admission.has_backlog());
-        let (output, cpu_time) =
-            match self.resources.backlog_history.record_observation(has_backlog) {
-                true => compute.run(Priority::Background, job).await,
-                false => compute.run_when_idle(job).await,
-            };
+        let compute = self.resources.environment.get_compute();
+        let (output, cpu_time) = compute.run_when_idle(compute.add_timer(job)).await;
         self.add_cpu_time(cpu_time);
         output
     }

@@ -1,7 +1,8 @@
 //! The lowest layer: decides which work a node accepts, and shares its CPU and read buffers.
 
-mod backlog_history;
+mod backlog;
 mod context;
+mod cpu_queue;
 mod gate;
 mod read_budget;
 mod round_window;
@@ -10,12 +11,10 @@ mod start_queue;
 use std::sync::Arc;
 
 use tokio_util::sync::{CancellationToken, DropGuard};
-use vlake_core::Environment;
+use vlake_core::{Deadline, Environment, Error, Resource};
 
-use self::backlog_history::BacklogHistory;
 pub(crate) use self::context::Context;
 use self::gate::Admission;
-pub(crate) use self::gate::{Permit, ScanPermit};
 use self::read_budget::ReadBudget;
 pub(crate) use self::round_window::RoundPermit;
 use crate::QueryOptions;
@@ -26,7 +25,6 @@ pub(crate) struct Resources {
     pub options: QueryOptions,
     pub admission: Admission,
     pub read_budget: ReadBudget,
-    backlog_history: BacklogHistory,
     shutdown: CancellationToken,
 }
 
@@ -34,20 +32,37 @@ impl Resources {
     /// The background tasks of all layers end when the guard is dropped.
     pub fn start(environment: Environment, options: QueryOptions) -> (Arc<Self>, DropGuard) {
         let resources = Arc::new(Self {
-            admission: Admission::new(&options, environment.get_compute().get_thread_count()),
+            admission: Admission::new(environment.get_compute().clone(), &options),
             read_budget: ReadBudget::new(options.split_memory().read_buffer_bytes),
-            backlog_history: BacklogHistory::default(),
             shutdown: CancellationToken::new(),
             environment,
             options,
         });
-        resources.spawn_background(gate::run_delay_probes(resources.clone()));
         let shutdown_guard = resources.shutdown.clone().drop_guard();
         (resources, shutdown_guard)
     }
 
     pub fn get_thread_count(&self) -> usize {
         self.environment.get_compute().get_thread_count()
+    }
+
+    /// The deadline of a search that arrives now.
+    pub fn start_call(&self) -> Deadline {
+        Deadline::expire_after(self.options.call_timeout)
+    }
+
+    /// The error of a search that has missed its deadline: 429 if a resource is short, and else 503.
+    fn create_timeout_error(&self) -> Error {
+        const MESSAGE: &str = "search did not complete before its deadline";
+        let shortages = [
+            (Resource::Store, self.read_budget.has_backlog()),
+            (Resource::Peers, self.admission.are_peers_overloaded()),
+            (Resource::Cpu, !self.admission.cpu_queue.is_empty()),
+        ];
+        match shortages.into_iter().find(|(_, is_short)| *is_short) {
+            Some((resource, _)) => Error::overloaded(resource, MESSAGE),
+            None => Error::unavailable(MESSAGE),
+        }
     }
 
     pub fn spawn_background(&self, task: impl Future<Output = ()> + Send + 'static) {

@@ -1,7 +1,21 @@
-//! The memory for the buffers of cold reads.
+//! The memory for the buffers of cold reads, and the queue of the searches that need them.
+
+use std::time::Duration;
 
 use tokio::sync::Mutex;
-use vlake_core::{MemoryBudget, Priority, Reservation};
+use vlake_core::{MemoryBudget, Priority, Reservation, Resource, Result, StandingDelay};
+
+use super::backlog::Backlog;
+use super::start_queue::StartQueue;
+
+/// The first read of a search waits while this many others wait for a read. They take turns, so each
+/// then takes at most about this many times as long as it would alone.
+const MAX_WAITING_SEARCH_COUNT: usize = 4;
+/// The target delay and the interval of that queue. A cold search takes several reads of the store.
+const QUEUE_DELAY: Duration = Duration::from_millis(400);
+
+/// Held while one of a query's reads waits. Its value tells whether the query has passed the queue.
+pub(crate) type ReadTurn = Mutex<bool>;
 
 /// Background work can be starved of CPU while it holds buffers. It therefore gets at most half of
 /// the budget, and no request counts as more than the other half, so that a search never has to
@@ -10,6 +24,8 @@ pub(crate) struct ReadBudget {
     total: MemoryBudget,
     background_share: MemoryBudget,
     background_turn: Mutex<()>,
+    waiting_searches: Backlog,
+    new_searches: StartQueue,
 }
 
 impl ReadBudget {
@@ -20,6 +36,12 @@ impl ReadBudget {
             total: MemoryBudget::new(2 * half_bytes),
             background_share: MemoryBudget::new(half_bytes),
             background_turn: Mutex::default(),
+            waiting_searches: Backlog::new(MAX_WAITING_SEARCH_COUNT),
+            new_searches: StartQueue::new(
+                Resource::Store,
+                1,
+                StandingDelay::new(QUEUE_DELAY, QUEUE_DELAY),
+            ),
         }
     }
 
@@ -27,20 +49,34 @@ impl ReadBudget {
         self.total.get_capacity_bytes()
     }
 
-    /// As [`Self::reserve`], with one read at a time in the queue for each `query_turn`, so that queries
-    /// take turns however many reads each has. All background rounds count as one query: there are
-    /// hundreds, and the shared scan of `exact` searches has only one read in the queue.
-    pub async fn reserve_in_turn(
+    pub fn has_backlog(&self) -> bool {
+        self.waiting_searches.is_full()
+    }
+
+    /// Runs `reserve` with one read at a time in the queue for each `turn`, so that queries take turns
+    /// however many reads each has. All background rounds count as one query: there are hundreds,
+    /// and the shared scan of `exact` searches has only one read in the queue.
+    ///
+    /// Only the first read of a query that `may_shed` fails. If later ones did, no query would get all
+    /// its reads in an overload.
+    pub async fn queue_read<T>(
         &self,
-        query_turn: &Mutex<()>,
+        turn: &ReadTurn,
         priority: Priority,
-        size_bytes: usize,
-    ) -> [Option<Reservation>; 2] {
-        let _turn = match priority {
-            Priority::Foreground => query_turn.lock().await,
-            Priority::Background => self.background_turn.lock().await,
-        };
-        self.reserve(priority, size_bytes).await
+        may_shed: bool,
+        reserve: impl Future<Output = T>,
+    ) -> Result<T> {
+        if priority == Priority::Background {
+            let _turn = self.background_turn.lock().await;
+            return Ok(reserve.await);
+        }
+        let mut has_started = turn.lock().await;
+        if may_shed && !*has_started {
+            self.new_searches.check_capacity()?;
+            self.new_searches.wait_for_turn(true, self.waiting_searches.wait_for_room()).await?;
+            *has_started = true;
+        }
+        Ok(self.waiting_searches.count_work(reserve).await)
     }
 
     /// The bytes are reserved until the result is dropped.
@@ -70,7 +106,8 @@ mod tests {
         let (budget, started_at) = (ReadBudget::new(SIZE_BYTES), Instant::now());
         let run_round = async |_| {
             let turn = Mutex::default();
-            let _buffers = budget.reserve_in_turn(&turn, Priority::Background, SIZE_BYTES).await;
+            let reserve = budget.reserve(Priority::Background, SIZE_BYTES);
+            let _buffers = budget.queue_read(&turn, Priority::Background, false, reserve).await;
             sleep(READ_TIME).await;
         };
         let scan_files = async {

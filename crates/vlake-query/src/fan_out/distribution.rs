@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vlake_cluster::{Address, Delivery};
-use vlake_core::{ErrorKind, Priority, Result};
+use vlake_core::{Error, ErrorKind, Priority, Resource, Result};
 
 use super::Peers;
 use super::peer_loads::Call;
@@ -404,7 +404,9 @@ impl<'a, W: Work> Distribution<'a, W> {
             } else if !(is_queued && admission.are_peers_overloaded()) {
                 return Ok(());
             } else if now >= self.deadline + options.fallback_delay {
-                return Err(admission.create_refusal("owners are busy for too long".into()));
+                let message =
+                    format!("owners have not answered for {:?}", 2 * options.fallback_delay);
+                return Err(Error::overloaded(Resource::Peers, message));
             }
             sleep_until(check_at).await;
         }

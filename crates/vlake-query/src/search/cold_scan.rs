@@ -159,7 +159,7 @@ impl Batch {
         let size_bytes: u64 = self.segments.iter().map(ProbedSegment::get_load_size_bytes).sum();
         let _reservation = match size_bytes {
             0 => None,
-            _ => Some(context.reserve_read_buffers(size_bytes as usize).await),
+            _ => Some(context.reserve_read_buffers(size_bytes as usize).await?),
         };
         self.segments.iter_mut().for_each(|segment| segment.find_cached_sections(&loader.sections));
         // The scan's own job reads the disk cache, which saves a thread handoff for each section.
@@ -278,7 +278,7 @@ impl IndexView {
             let (cluster, deltas) = (round.probes[probe_index].cluster, &deltas);
             overlay_scans.push(async move {
                 let size_bytes = self.estimate_overlay_size_bytes(model);
-                let _reservation = context.reserve_read_buffers(size_bytes).await;
+                let _reservation = context.reserve_read_buffers(size_bytes).await?;
                 let overlay = self.load_cluster_overlay(context, shard, cluster, deltas).await?;
                 create_batch(vec![], vec![(probe_index, overlay)]).load_and_scan(context).await
             });

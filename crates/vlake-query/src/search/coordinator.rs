@@ -1,16 +1,14 @@
 //! One query from its request to its response, on exactly one snapshot.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
-use tokio::time::Instant;
 use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, MAX_BATCH_VECTOR_COUNT, MAX_K, SearchRequest,
     SearchResponse, SearchResult, SearchStats,
 };
 use vlake_catalog::Snapshot;
-use vlake_core::{Error, ErrorKind, Neighbor, Priority, Result, SnapshotId};
+use vlake_core::{Deadline, Error, ErrorKind, Neighbor, Priority, Result, SnapshotId};
 use vlake_table::validate_vector;
 
 use super::Searcher;
@@ -18,9 +16,9 @@ use super::data_files::{read_columns, rescore_neighbors};
 use super::index_search::Answer;
 use super::shared_scan::search_file_range;
 use super::speculation::search_fresh_head;
-use super::uncovered_scan::admit_scans;
 use super::view_search::search_view;
-use crate::admission::{Context, Permit};
+use crate::admission::Context;
+use crate::cache::uncovered_files::count_uncovered_values;
 use crate::cache::{TableState, View};
 
 /// The searches of a batch that run at once, for each thread. Some of them wait for peers.
@@ -28,10 +26,6 @@ const TASKS_PER_THREAD: usize = 4;
 
 /// How often a query starts on the newest snapshot because the one it read has expired under it.
 const MAX_ATTEMPT_COUNT: usize = 3;
-
-/// A pause of the node explains one slow attempt. If the attempts after it are this slow too, the
-/// search is longer than the retention, and further ones would only delay the error.
-const MAX_RETRY_TIME: Duration = Duration::from_secs(3);
 
 /// What the searches of one request have in common.
 struct Parameters {
@@ -51,30 +45,20 @@ pub(crate) async fn search(
 ) -> Result<SearchResponse> {
     let SearchRequest { vector, k, snapshot, exact, rescore, columns } = request;
     let parameters = Parameters { k, snapshot, exact, rescore, columns };
-    let permit = searcher.resources.admission.admit_query()?;
+    let _permit = searcher.resources.admission.admit_query()?;
     validate_k(k)?;
-    let table = searcher.cache.open_table(table_name).await?;
+    let context = Context::for_search(&searcher.resources, searcher.resources.start_call(), true);
     let vector = vector.values;
-    let mut expired_at = None;
     if snapshot.is_none() && !exact {
-        let head = table.handle.get_cached_head().ok();
-        let _scan_permit =
-            head.map(|head| admit_scans(&searcher.resources, &head, 1)).transpose()?;
-        searcher.sampler.sample_query(&table, &vector);
-        let context = Context::new(&searcher.resources, Priority::Foreground);
-        let attempt =
-            search_newest_snapshot(searcher, &context, &permit, &table, &vector, &parameters);
-        match permit.limit_latency(attempt.boxed()).await {
-            Err(error) if error.kind() == ErrorKind::SnapshotExpired => {
-                expired_at = Some(Instant::now());
-            }
+        let attempt = search_newest_snapshot(searcher, &context, table_name, &vector, &parameters);
+        match context.run_until_deadline(attempt.boxed()).await {
+            Err(error) if error.kind() == ErrorKind::SnapshotExpired => {}
             result => return result,
         }
-    } else {
-        permit.wait_for_turn().await?;
     }
+    let deadline = context.get_deadline();
     let BatchSearchResponse { snapshot, generation, mut results, stats } =
-        Box::pin(search_one_snapshot(searcher, &table, vec![vector], parameters, expired_at))
+        Box::pin(search_one_snapshot(searcher, table_name, vec![vector], parameters, deadline))
             .await?;
     Ok(SearchResponse { snapshot, generation, results: results.remove(0), stats })
 }
@@ -82,13 +66,16 @@ pub(crate) async fn search(
 async fn search_newest_snapshot(
     searcher: &Arc<Searcher>,
     context: &Context<'_>,
-    permit: &Permit<'_>,
-    table: &Arc<TableState>,
+    table_name: &str,
     vector: &[f32],
     parameters: &Parameters,
 ) -> Result<SearchResponse> {
-    let (view, answer) =
-        search_fresh_head(searcher, context, permit, table, vector, parameters.k).await?;
+    let table = &searcher.cache.open_table(table_name).await?;
+    let value_count =
+        table.handle.get_cached_head().map_or(0, |head| count_uncovered_values(&head));
+    let _cost_permit = context.admit_scans(value_count, 1)?;
+    searcher.sampler.sample_query(table, vector);
+    let (view, answer) = search_fresh_head(searcher, context, table, vector, parameters.k).await?;
     let outcome = async { complete_answer(context, &view, vector, parameters, answer?).await };
     match outcome.await {
         Ok((results, stats)) => {
@@ -106,7 +93,7 @@ pub(crate) async fn search_batch(
 ) -> Result<BatchSearchResponse> {
     let BatchSearchRequest { vectors, k, snapshot, exact, rescore, columns } = request;
     let parameters = Parameters { k, snapshot, exact, rescore, columns };
-    let permit = searcher.resources.admission.admit_query()?;
+    let _permit = searcher.resources.admission.admit_query()?;
     validate_k(k)?;
     if vectors.len() > MAX_BATCH_VECTOR_COUNT {
         return Err(Error::invalid_argument(format!(
@@ -114,10 +101,9 @@ pub(crate) async fn search_batch(
             vectors.len()
         )));
     }
-    let table = searcher.cache.open_table(table_name).await?;
     let vectors = vectors.into_iter().map(|vector| vector.values).collect();
-    permit.wait_for_turn().await?;
-    search_one_snapshot(searcher, &table, vectors, parameters, None).await
+    search_one_snapshot(searcher, table_name, vectors, parameters, searcher.resources.start_call())
+        .await
 }
 
 fn validate_k(k: usize) -> Result<()> {
@@ -132,31 +118,38 @@ fn describe_snapshot(snapshot: &Snapshot) -> (SnapshotId, Option<u64>) {
 }
 
 /// Waits for the probe first: a batch, a brute-force search or a pinned one gains little from
-/// overlapping it. `expired_at` is when an earlier attempt failed on an expired snapshot.
+/// overlapping it.
 async fn search_one_snapshot(
     searcher: &Arc<Searcher>,
-    table: &Arc<TableState>,
+    table_name: &str,
     vectors: Vec<Vec<f32>>,
     parameters: Parameters,
-    mut expired_at: Option<Instant>,
+    mut deadline: Deadline,
 ) -> Result<BatchSearchResponse> {
     let (vectors, parameters) = (Arc::new(vectors), Arc::new(parameters));
     for _ in 0..MAX_ATTEMPT_COUNT {
-        let mut snapshot = table.handle.get_fresh_head().await?;
-        if let Some(id) = parameters.snapshot {
-            snapshot = table.handle.get_snapshot(id).await?;
-        }
+        let context = Context::for_search(&searcher.resources, deadline, true);
+        let open_snapshot = async {
+            let table = searcher.cache.open_table(table_name).await?;
+            let mut snapshot = table.handle.get_fresh_head().await?;
+            if let Some(id) = parameters.snapshot {
+                snapshot = table.handle.get_snapshot(id).await?;
+            }
+            context.wait_for_turn().await?;
+            Ok((table, snapshot))
+        };
+        let (table, snapshot) = context.run_until_deadline(open_snapshot).await?;
         let view = table.get_view(&searcher.cache, &snapshot);
-        let error = match search_vectors(searcher, table, &view, &vectors, &parameters).await {
+        let search = search_vectors(searcher, &context, &table, &view, &vectors, &parameters);
+        let error = match search.await {
             Ok(response) => return Ok(response),
             Err(error) => table.handle.explain_read_error(&snapshot, error).await,
         };
         if error.kind() != ErrorKind::SnapshotExpired || parameters.snapshot.is_some() {
             return Err(error);
         }
-        if expired_at.get_or_insert_with(Instant::now).elapsed() > MAX_RETRY_TIME {
-            break;
-        }
+        let is_large = parameters.exact || vectors.len() > 1;
+        deadline = if is_large { searcher.resources.start_call() } else { context.get_deadline() };
     }
     Err(Error::unavailable(
         "the newest snapshot expired during each attempt; \
@@ -166,6 +159,7 @@ async fn search_one_snapshot(
 
 async fn search_vectors(
     searcher: &Arc<Searcher>,
+    context: &Context<'_>,
     table: &Arc<TableState>,
     view: &Arc<View>,
     vectors: &Arc<Vec<Vec<f32>>>,
@@ -178,11 +172,11 @@ async fn search_vectors(
             _ => error.with_context(format!("vectors[{index}]")),
         })?;
     }
-    let context = Context::new(&searcher.resources, Priority::Foreground);
     let task_count = TASKS_PER_THREAD * searcher.resources.get_thread_count();
-    let _scan_permit = match parameters.exact {
+    let (deadline, value_count) = (context.get_deadline(), count_uncovered_values(snapshot));
+    let _cost_permit = match parameters.exact {
         true => None,
-        false => admit_scans(&searcher.resources, snapshot, vectors.len().min(task_count))?,
+        false => context.admit_scans(value_count, vectors.len().min(task_count))?,
     };
     let mut exact_results = Vec::new().into_iter();
     if parameters.exact && !vectors.is_empty() {
@@ -195,27 +189,38 @@ async fn search_vectors(
         exact_results = results.into_iter();
     }
 
-    // A task for each vector spreads a batch over the threads, and lets other queries in between.
+    // A task for each vector spreads a batch over the threads. Each vector after the first takes a
+    // turn in the queue, so a batch gets the share of as many searches as it has tasks.
     let tasks = stream::iter(0..vectors.len()).map(|index| {
         let exact_neighbors = exact_results.next();
         let (task_searcher, table, view) = (searcher.clone(), table.clone(), view.clone());
         let (vectors, parameters) = (vectors.clone(), parameters.clone());
+        // A vector that has waited for the request's own work gets a new deadline.
+        let has_waited = parameters.exact || index >= task_count;
+        let deadline = if has_waited { searcher.resources.start_call() } else { deadline };
         searcher.resources.environment.spawn_scoped(async move {
-            let (context, vector) =
-                (Context::new(&task_searcher.resources, Priority::Foreground), &vectors[index]);
-            let answer = match exact_neighbors {
-                Some(neighbors) => Answer { neighbors, ..Answer::default() },
-                None => {
-                    search_view(&task_searcher, &context, &table, &view, vector, parameters.k)
-                        .await?
-                }
+            let context =
+                Context::for_search(&task_searcher.resources, deadline, !has_waited && index == 0);
+            let (vector, k) = (&vectors[index], parameters.k);
+            let search = async {
+                let answer = match exact_neighbors {
+                    Some(neighbors) => Answer { neighbors, ..Answer::default() },
+                    None => {
+                        context.expect_scan(value_count);
+                        if index > 0 {
+                            context.wait_for_turn().await?;
+                        }
+                        search_view(&task_searcher, &context, &table, &view, vector, k).await?
+                    }
+                };
+                complete_answer(&context, &view, vector, &parameters, answer).await
             };
-            complete_answer(&context, &view, vector, &parameters, answer).await
+            context.run_until_deadline(Box::pin(search)).await
         })
     });
     let outcomes: Vec<Outcome> = tasks.buffered(task_count).try_collect().await?;
 
-    let mut stats = create_stats(&context, snapshot);
+    let mut stats = create_stats(context, snapshot);
     for (_, query_stats) in &outcomes {
         stats.probed_cluster_count += query_stats.probed_cluster_count;
         stats.storage_read_count += query_stats.storage_read_count;

@@ -1,14 +1,10 @@
 //! Point reads of data files: exact distances and columns.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde_json::{Map, Value};
-use tokio::time::timeout;
 use vlake_catalog::DataFile;
 use vlake_core::{FileId, Neighbor, Result};
 use vlake_table::{DistanceFunction, Reader};
@@ -19,39 +15,17 @@ use crate::cache::{Item, ObjectKey, View};
 /// Small files are bound by the latency of the store, so many are read at once.
 const CONCURRENT_FILE_COUNT: usize = 64;
 
-/// Leaves a search 2 s of the promised 3 s: on a congested store its reads take about that long.
-/// See journal/store-pacing.md.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
-
-/// Waits until the read of one file may start. It holds its buffers while it waits for a congested
-/// store, so a long queue fills them, and admission then refuses new searches.
+/// Waits until the read of one file may start.
 async fn reserve_read<'a>(
     context: &Context<'a>,
     view: &'a View,
     size_bytes: usize,
-) -> impl Sized + use<'a> {
-    let buffers = context.reserve_read_buffers(size_bytes).await;
-    (buffers, view.loader.point_read_pacer.acquire_permit(false).await)
-}
-
-/// As [`reserve_read`], but refuses a search that has started no point read after [`MAX_QUEUE_DELAY`].
-/// One that has started goes on, or in a standing queue no search would get all its reads.
-async fn admit_read<'a>(
-    context: &Context<'a>,
-    view: &'a View,
-    size_bytes: usize,
 ) -> Result<impl Sized + use<'a>> {
-    let mut reservation = pin!(reserve_read(context, view, size_bytes));
-    let reservation = match timeout(MAX_QUEUE_DELAY, &mut reservation).await {
-        Ok(reservation) => reservation,
-        Err(_) if context.has_started_point_read.load(Ordering::Relaxed) => reservation.await,
-        Err(_) => {
-            let message = format!("search waited {MAX_QUEUE_DELAY:?} to read a data file");
-            return Err(context.resources.admission.create_refusal(message));
-        }
+    let reserve = async {
+        let buffers = context.resources.read_budget.reserve(context.priority, size_bytes).await;
+        (buffers, view.loader.point_read_pacer.acquire_permit(false).await)
     };
-    context.has_started_point_read.store(true, Ordering::Relaxed);
-    Ok(reservation)
+    context.queue_read(reserve).await
 }
 
 /// Replaces the distances of `neighbors` by exact ones, and sorts them again. The rows' vectors are
@@ -100,7 +74,7 @@ async fn compute_distances<'a>(
     let mut distances = vec![0.0; rows.len()];
     // Others wait for a claimed row, so it is claimed only when its read can start.
     let buffer_bytes = Reader::estimate_vector_read_memory_bytes(file, &rows);
-    let reservation = admit_read(context, view, buffer_bytes).await?;
+    let reservation = reserve_read(context, view, buffer_bytes).await?;
     let (mut claimed_rows, mut claims, mut shared) = (Vec::new(), Vec::new(), Vec::new());
     for (&row, distance) in rows.iter().zip(&mut distances) {
         if let Some(insert) = cache.claim_load(&create_key(row)) {
@@ -124,7 +98,7 @@ async fn compute_distances<'a>(
     for (distance, row) in shared {
         let load = move |context: Arc<Context<'a>>| async move {
             let buffer_bytes = Reader::estimate_vector_read_memory_bytes(file, &[row]);
-            let _reservation = reserve_read(&context, view, buffer_bytes).await;
+            let _reservation = reserve_read(&context, view, buffer_bytes).await?;
             context.count_reads(1);
             Ok((view.reader.read_vectors(file, &[row]).await?.remove(0), size_bytes))
         };
@@ -149,7 +123,7 @@ pub(crate) async fn read_columns(
         false => Reader::estimate_column_read_memory_bytes,
     };
     let read = |file, rows: Vec<u32>| async move {
-        let _reservation = admit_read(context, view, estimate_bytes(&file)).await?;
+        let _reservation = reserve_read(context, view, estimate_bytes(&file)).await?;
         context.count_reads(1);
         view.reader.read_columns(&file, &rows, columns).await
     };

@@ -166,9 +166,8 @@ pub(crate) fn register_service(searcher: &Arc<Searcher>) {
 
 async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<RoundReply> {
     let RoundRequest { header, pending_model, is_background, required_shards, mut round } = request;
-    // A background round delays no search, and a publication may wait for it.
     if !is_background {
-        searcher.resources.admission.admit_peer_request()?;
+        searcher.resources.admission.record_arrival();
     }
     let table = searcher.cache.open_table(&header.table).await?;
     let index = match pending_model {

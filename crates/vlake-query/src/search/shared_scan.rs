@@ -26,10 +26,6 @@ use crate::cache::{View, WeakMap};
 /// The number of files that a search has in the queue at once.
 const LISTED_FILE_COUNT: FileId = 1 << 14;
 
-/// A scan of more than one part in this many of `max_scanned_value_count` is a bulk backlog. It must
-/// leave the CPU and the read buffers to other searches, and to the load of the generation that ends it.
-const BACKLOG_DIVISOR: u64 = 64;
-
 /// Apart for each priority: a foreground search must not wait for a pass over the whole table.
 pub(crate) struct SharedScans {
     foreground: Scans,
@@ -110,8 +106,9 @@ pub(crate) async fn search_files(
     let file_count = files.len();
     let row_count: u64 = files.iter().map(|(_, file)| u64::from(file.row_count)).sum();
     let value_count = row_count * view.snapshot.get_settings().dimension as u64;
-    let is_backlog =
-        value_count > searcher.resources.options.max_scanned_value_count / BACKLOG_DIVISOR;
+    // A bulk backlog must leave the CPU and the read buffers to other searches, and to the load of
+    // the generation that ends it.
+    let is_backlog = searcher.resources.admission.cpu_queue.is_long_scan(value_count);
     let priority = if is_backlog { Priority::Background } else { context.priority };
     let deletion_vectors = view.snapshot.get_deletion_vectors(first_id..last_id + 1).await?;
     let (sender, mut receiver) = mpsc::unbounded_channel();
@@ -125,6 +122,7 @@ pub(crate) async fn search_files(
         searcher.resources.spawn_background(scan);
     }
     context.count_reads(file_count as u64);
+    context.expect_scan(value_count);
     for _ in 0..file_count {
         let file_results = searcher.resources.run_until_shutdown(receiver.recv()).await.flatten();
         let file_results = file_results.ok_or_else(|| Error::unavailable("node is shutting down"));

@@ -12,7 +12,7 @@ use super::Searcher;
 use super::index_search::Answer;
 use super::uncovered_scan::scan_uncovered_files;
 use super::view_search::search_view;
-use crate::admission::{Context, Permit};
+use crate::admission::Context;
 use crate::cache::{TableState, View};
 
 /// Searches a snapshot that includes every commit that returned before the call. The outer error is
@@ -20,7 +20,6 @@ use crate::cache::{TableState, View};
 pub(crate) async fn search_fresh_head(
     searcher: &Arc<Searcher>,
     context: &Context<'_>,
-    permit: &Permit<'_>,
     table: &Arc<TableState>,
     vector: &[f32],
     k: usize,
@@ -28,7 +27,7 @@ pub(crate) async fn search_fresh_head(
     let mut refresh = pin!(table.handle.refresh_head());
     // The first poll requests the probe.
     let immediate_result = refresh.as_mut().now_or_never();
-    permit.wait_for_turn().await?;
+    context.wait_for_turn().await?;
     let mut probe = pin!(async {
         match immediate_result {
             Some(result) => result?,

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use futures::future;
 use serde::{Deserialize, Serialize};
-use vlake_catalog::Snapshot;
 use vlake_cluster::{Address, Delivery, Service};
 use vlake_core::{Error, FileId, Neighbor, Priority, Result};
 use vlake_table::{ExactResult, ExactSearch, merge_neighbors};
@@ -14,9 +13,9 @@ use super::Searcher;
 use super::data_files::rescore_neighbors;
 use super::remote_round::{QueryHeader, Reply};
 use super::shared_scan::{search_file_range, search_files};
-use crate::admission::{Context, Resources, ScanPermit};
+use crate::admission::Context;
 use crate::cache::uncovered_files::{
-    UncoveredFile, compute_file_key, count_uncovered_values, is_broadcast, list_files, load_files,
+    UncoveredFile, compute_file_key, is_broadcast, list_files, load_files,
 };
 use crate::cache::{View, split_by_size};
 use crate::fan_out::{Work, distribute_work, select_remote_owners};
@@ -29,21 +28,6 @@ const SCAN_COST_FACTOR: u64 = 32;
 
 /// The amount of work, in vector components, that one job of the compute pool takes.
 const JOB_VALUE_COUNT: u64 = 64 << 20;
-
-/// Admits `search_count` concurrent scans of the uncovered files of `snapshot`. Short ones need no
-/// permit. The coordinator counts the peers' parts too, as they count its parts of their searches.
-pub(crate) fn admit_scans<'a>(
-    resources: &'a Resources,
-    snapshot: &Snapshot,
-    search_count: usize,
-) -> Result<Option<ScanPermit<'a>>> {
-    let (row_count, value_count) =
-        (snapshot.get_uncovered_row_count(), count_uncovered_values(snapshot));
-    if value_count * SCAN_COST_FACTOR <= resources.options.max_inline_value_count {
-        return Ok(None);
-    }
-    resources.admission.admit_scan(row_count, value_count * search_count as u64).map(Some)
-}
 
 /// Merges the rows of the uncovered files `file_ids` into `neighbors`, the `k` nearest so far.
 pub(crate) async fn scan_uncovered_files(
@@ -242,7 +226,7 @@ async fn serve_files(
     request: FilesRequest,
 ) -> Result<Reply<Vec<Neighbor>>> {
     let FilesRequest { header, k, max_distance, file_ids } = request;
-    searcher.resources.admission.admit_peer_request()?;
+    searcher.resources.admission.record_arrival();
     let table = searcher.cache.open_table(&header.table).await?;
     let view = table.load_view(&searcher.cache, header.snapshot).await?;
     let (context, vector) =

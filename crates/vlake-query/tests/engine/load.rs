@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::future;
 use parking_lot::Mutex;
-use tokio::task::yield_now;
 use tokio::time::{Instant, advance, sleep};
 use vlake_api::SearchRequest;
 use vlake_catalog::{Operation, Snapshot};
@@ -106,9 +105,8 @@ async fn owners_that_refuse_searches_still_serve_a_calibration() {
                 environment.spawn(async move { drop(node.search(TABLE, request).await) });
             }
             for _ in 0..8 {
-                yield_now().await;
+                advance(Duration::from_millis(25)).await;
             }
-            advance(Duration::from_millis(200)).await;
         }
     };
     tokio::select! {
@@ -224,7 +222,10 @@ async fn late_search_is_refused_only_while_the_links_are_overloaded() {
     });
     let request = SearchRequest::new(cluster.queries[0].clone(), K);
     let slow_request = SearchRequest { columns: vec!["title".into()], ..request.clone() };
-    coordinator.node.search(TABLE, slow_request.clone()).await.unwrap();
+    let started_at = Instant::now();
+    let error = coordinator.node.search(TABLE, slow_request.clone()).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Unavailable);
+    assert!(started_at.elapsed() < Duration::from_secs(3), "{:?}", started_at.elapsed());
 
     let search = async |index: u32| {
         sleep(Duration::from_millis(1) * index).await;

@@ -197,7 +197,7 @@ async fn table_that_was_created_again_shares_nothing_with_the_dropped_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn search_that_is_longer_than_the_retention_fails_after_two_attempts() {
+async fn search_that_is_longer_than_the_retention_fails_at_its_deadline() {
     const READ_TIME: Duration = Duration::from_secs(30);
     let mut cluster = TestCluster::create_empty(1).await;
     cluster.append_rows(0..BASE_ROW_COUNT).await;
@@ -218,5 +218,5 @@ async fn search_that_is_longer_than_the_retention_fails_after_two_attempts() {
         () = rebuild_repeatedly => unreachable!(),
     };
     assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
-    assert_eq!(started_at.elapsed().as_secs() / READ_TIME.as_secs(), 2);
+    assert!(started_at.elapsed() < Duration::from_secs(3), "{:?}", started_at.elapsed());
 }

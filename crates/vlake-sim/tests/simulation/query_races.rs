@@ -111,6 +111,8 @@ async fn search_while_snapshot_expires(
 fn shorten_retention(config: &mut Config) {
     separate_owner_from_coordinator(config);
     config.table.retention_seconds = 1;
+    // The search must outlast a rebuild and the collection of its run.
+    config.options.query.call_timeout = config.client_timeout;
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::{Either, RemoteHandle, select};
 use tokio::time::{Instant, sleep_until};
-use vlake_core::{Environment, Error, ErrorKind, Result};
+use vlake_core::{Environment, Error, Resource, Result};
 use vlake_storage::{Pacer, PacerPermit, Pacing, Store, run_pacers};
 
 /// Leaves a write 2 s of the promised 3 s for its staging and its commit.
@@ -78,12 +78,11 @@ impl Admission {
             pacer.wait_for_congestion().await;
         };
         let Either::Left((permit, _)) = select(pin!(permit), pin!(wait_for_overload)).await else {
-            metrics::counter!("vlake_write_refusals_total").increment(1);
             let message = format!(
                 "a write of {size_bytes} bytes waited {:.1?} for earlier writes to reach the store",
                 received_at.elapsed()
             );
-            return Err(Error::new(ErrorKind::Overloaded, message));
+            return Err(Error::overloaded(Resource::Store, message));
         };
         Ok(AdmittedWrite { pacer, permit, transfer_time })
     }

@@ -20,7 +20,7 @@ const DURATION_BUCKETS: [f64; 20] = [
 ];
 const COUNT_BUCKETS: [f64; 9] = [0.0, 1.0, 2.0, 4.0, 16.0, 64.0, 256.0, 1024.0, 16_384.0];
 /// Counters of rare events start at zero, or an alert on their increase would miss the first one.
-const RARE_EVENT_COUNTERS: [&str; 9] = [
+const RARE_EVENT_COUNTERS: [&str; 7] = [
     "vlake_catalog_checkpoint_failures_total",
     "vlake_catalog_commit_retries_total",
     "vlake_gc_failures_total",
@@ -28,8 +28,6 @@ const RARE_EVENT_COUNTERS: [&str; 9] = [
     "vlake_indexer_repairs_total",
     "vlake_query_failovers_total",
     "vlake_query_hedges_total",
-    "vlake_query_refusals_total",
-    "vlake_write_refusals_total",
 ];
 /// Histogram samples stay in memory until they are sorted into buckets.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);

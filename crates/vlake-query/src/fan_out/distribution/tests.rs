@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use tokio_util::sync::DropGuard;
 use vlake_cluster::{Cluster, ClusterOptions, LocalNetwork, Role};
-use vlake_core::Environment;
+use vlake_core::{Deadline, Environment};
 use vlake_storage::MemoryStore;
 
 use super::*;
@@ -64,9 +64,9 @@ impl Owners {
     }
 
     async fn run_search(&self, node: &Coordinator) -> Result<()> {
-        let permit = node.resources.admission.admit_query()?;
-        permit.wait_for_turn().await?;
-        let context = Context::new(&node.resources, Priority::Foreground);
+        let _permit = node.resources.admission.admit_query()?;
+        let context = Context::for_search(&node.resources, Deadline::start_call(), true);
+        context.wait_for_turn().await?;
         for _ in 0..ROUND_COUNT {
             self.run_round(node, &context, Duration::ZERO).await?;
         }
@@ -192,16 +192,16 @@ async fn few_searches_on_a_link_that_other_traffic_fills_are_refused_without_a_s
     let (node, owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
     let search = async |(index, queue_delay): (u32, Duration)| {
         sleep(Duration::from_millis(200) * index).await;
-        let (permit, started_at) =
+        let (_permit, started_at) =
             (node.resources.admission.admit_query().unwrap(), Instant::now());
-        let context = Context::new(&node.resources, Priority::Foreground);
+        let context = Context::for_search(&node.resources, Deadline::start_call(), true);
         let run_rounds = async {
             for _ in 0..8 {
                 owners.run_round(node, &context, queue_delay).await?;
             }
             Ok(())
         };
-        let result = permit.limit_latency(run_rounds).await;
+        let result = context.run_until_deadline(run_rounds).await;
         assert!(started_at.elapsed() < Duration::from_secs(3), "{:?}", started_at.elapsed());
         result.err().map(|error| error.kind())
     };

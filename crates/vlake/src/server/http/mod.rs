@@ -20,11 +20,11 @@ use axum::http::{Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use hyper::body::Incoming;
-use metrics::Histogram;
+use metrics::{Counter, Histogram};
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::time::Instant;
 use tower::ServiceExt;
-use vlake_core::{Compute, Error, MemoryBudget, Result};
+use vlake_core::{Compute, Error, MemoryBudget, Resource, Result};
 use vlake_node::Node;
 
 pub use self::authorization::Tokens;
@@ -41,12 +41,17 @@ pub struct Services {
     pub metrics: PrometheusHandle,
 }
 
+/// One for each [`Resource`].
+type RefusalCounters = [Counter; Resource::ALL.len()];
+
 pub struct Api {
     services: Arc<Services>,
     router: Router,
     tokens: Tokens,
     body_budget: MemoryBudget,
     search_latency: Histogram,
+    search_refusals: RefusalCounters,
+    write_refusals: RefusalCounters,
 }
 
 impl Api {
@@ -54,7 +59,17 @@ impl Api {
         let services = Arc::new(services);
         let router = routes::create_router(services.clone());
         let search_latency = register_latency(search::ROUTE.to_owned(), StatusCode::OK);
-        Self { services, router, tokens, body_budget, search_latency }
+        let [search_refusals, write_refusals] =
+            ["vlake_query_refusals_total", "vlake_write_refusals_total"].map(register_refusals);
+        Self {
+            services,
+            router,
+            tokens,
+            body_budget,
+            search_latency,
+            search_refusals,
+            write_refusals,
+        }
     }
 
     async fn handle_request(&self, request: Request<Incoming>) -> Response {
@@ -65,6 +80,11 @@ impl Api {
             result.unwrap_or_else(|_| Err(Error::internal("the request handler panicked")));
         let response = result.map_err(ApiError::from).into_response();
 
+        if let Some(resource) = response.extensions().get::<Resource>() {
+            let counters =
+                if is_search(&parts) { &self.search_refusals } else { &self.write_refusals };
+            counters[*resource as usize].increment(1);
+        }
         // Labels hold route templates, never text of the request, so their number is bounded.
         let status = response.status();
         let latency = match response.extensions().get::<MatchedPath>() {
@@ -111,6 +131,10 @@ fn is_search(parts: &Parts) -> bool {
     let table_and_call = parts.uri.path().strip_prefix("/v1/tables/");
     let call = table_and_call.and_then(|path| path.split_once('/')).map(|(_, call)| call);
     parts.method == Method::POST && matches!(call, Some("search" | "search-batch"))
+}
+
+fn register_refusals(name: &'static str) -> RefusalCounters {
+    Resource::ALL.map(|resource| metrics::counter!(name, "reason" => resource.get_label()))
 }
 
 fn register_latency(route: String, status: StatusCode) -> Histogram {

@@ -107,12 +107,12 @@ async fn check_and_label_route(path: MatchedPath, request: Request, next: Next) 
 
 async fn reject_path(uri: Uri) -> ApiError {
     let message = format!("no call has the path {}", uri.path());
-    ApiError(ErrorBody { code: ErrorCode::RouteNotFound, message })
+    ApiError::new(ErrorCode::RouteNotFound, message)
 }
 
 async fn reject_method(method: Method, uri: Uri) -> ApiError {
     let message = format!("method {method} is not allowed on {}", uri.path());
-    ApiError(ErrorBody { code: ErrorCode::MethodNotAllowed, message })
+    ApiError::new(ErrorCode::MethodNotAllowed, message)
 }
 
 /// Creates a table.
