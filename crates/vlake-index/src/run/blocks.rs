@@ -1,25 +1,14 @@
 //! Delta and spill objects: blocks of sorted entries, each within one shard, then their directory.
 
 use std::mem;
-use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result};
 
-use crate::{ClusterId, Entries, Entry, Model};
+use crate::{BlockDirectory, BlockInfo, ClusterId, Entries, Entry, Model};
 
 const BLOCK_FORMAT: Format = Format { name: "entry block", magic: *b"VLEB", version: 1 };
-const DIRECTORY_FORMAT: Format = Format { name: "block directory", magic: *b"VLBD", version: 1 };
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BlockInfo {
-    pub first_cluster: ClusterId,
-    pub last_cluster: ClusterId,
-    pub row_count: u32,
-    pub range: Range<u64>,
-}
 
 pub struct BlockWriter {
     block_size_bytes: usize,
@@ -65,7 +54,7 @@ impl BlockWriter {
     /// Returns the rest of the object, and the size of the directory at its end.
     pub fn finish(mut self) -> (Bytes, u64) {
         let last_block = self.seal_block().unwrap_or_default();
-        let directory = DIRECTORY_FORMAT.encode(&self.blocks);
+        let directory = BlockDirectory::encode(&self.blocks);
         ([&last_block[..], &directory[..]].concat().into(), directory.len() as u64)
     }
 
@@ -74,30 +63,6 @@ impl BlockWriter {
         let sealed = BLOCK_FORMAT.seal(mem::take(&mut self.payload));
         block.range.end += sealed.len() as u64;
         Some(sealed)
-    }
-}
-
-pub struct BlockDirectory {
-    blocks: Vec<BlockInfo>,
-}
-
-impl BlockDirectory {
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let blocks: Vec<BlockInfo> = DIRECTORY_FORMAT.decode(bytes)?;
-        let is_ordered = blocks.iter().all(|block| block.range.start < block.range.end)
-            && blocks.array_windows().all(|[block, next]| block.range.end == next.range.start);
-        if !is_ordered {
-            return Err(Error::corrupt("block directory has byte ranges that are not adjacent"));
-        }
-        Ok(Self { blocks })
-    }
-
-    /// The blocks that may hold entries of `clusters`; they are adjacent in the object. For a
-    /// shard's clusters, they hold no others.
-    pub fn get_blocks(&self, clusters: Range<ClusterId>) -> &[BlockInfo] {
-        let blocks = &self.blocks
-            [self.blocks.partition_point(|block| block.last_cluster < clusters.start)..];
-        &blocks[..blocks.partition_point(|block| block.first_cluster < clusters.end)]
     }
 }
 

@@ -1,6 +1,7 @@
 //! The forms that entries take: a buffer, blocks of a delta or spill object, segments of a base
 //! run, and the in-memory overlay. docs/format/index.md specifies the stored ones.
 
+mod block_directory;
 mod blocks;
 mod cells;
 mod directory;
@@ -15,7 +16,8 @@ mod segment;
 use bytes::Bytes;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 
-pub use self::blocks::{BlockDirectory, BlockInfo, BlockWriter};
+pub use self::block_directory::{BlockDirectory, BlockInfo};
+pub use self::blocks::BlockWriter;
 pub(crate) use self::cells::{MAX_CELL_ROW_COUNT, get_centroid_share};
 pub use self::directory::{SegmentDirectory, SegmentInfo};
 pub use self::entry::{Entries, Entry};

@@ -16,9 +16,6 @@ use vlake_storage::Store;
 use super::Slice;
 use crate::resources::{READS_PER_SOURCE, Resources};
 
-/// A directory's variable-length integers take this many times longer to parse than entries.
-const DIRECTORY_COST_FACTOR: usize = 16;
-
 /// Yields the entries of one store read at a time. Each slice lies within one cluster.
 pub(super) type Source = BoxStream<'static, Result<Vec<Slice>>>;
 
@@ -37,13 +34,12 @@ pub async fn read_segment_directory(
     store: &dyn Store,
     run: &RunObject,
 ) -> Result<SegmentDirectory> {
-    let bytes = read_directory(store, run).await?;
+    let bytes = store.get_range(&run.path, get_directory_range(run)).await?;
     SegmentDirectory::decode(&bytes).map_err(|error| error.with_context(&run.path))
 }
 
-async fn read_directory(store: &dyn Store, run: &RunObject) -> Result<Bytes> {
-    let start = run.size_bytes.saturating_sub(run.directory_size_bytes);
-    store.get_range(&run.path, start..run.size_bytes).await
+fn get_directory_range(run: &RunObject) -> Range<u64> {
+    run.size_bytes.saturating_sub(run.directory_size_bytes)..run.size_bytes
 }
 
 /// Opens the entries of `clusters`, which are those of whole shards, in a delta or spill.
@@ -55,18 +51,12 @@ pub(super) async fn open_block_run(
     read_size_bytes: usize,
 ) -> Result<Source> {
     let store = resources.spill_store.clone();
-    let bytes = read_directory(&*store, &run).await?;
-    let size_bytes = bytes.len();
-    let list_blocks = move || -> Result<_> {
-        let directory = BlockDirectory::decode(&bytes)?;
-        Ok(directory.get_blocks(clusters).iter().map(|block| (block.range.clone(), ())).collect())
-    };
-    let blocks = resources
-        .compute_unless_small(DIRECTORY_COST_FACTOR * size_bytes, list_blocks)
-        .await
-        .map_err(|error| error.with_context(&run.path));
+    let read_range = |range| store.get_range(&run.path, range);
+    let directory = BlockDirectory::read(get_directory_range(&run), clusters.clone(), read_range);
+    let directory = directory.await.map_err(|error| error.with_context(&run.path))?;
+    let blocks = directory.get_blocks(clusters).iter().map(|block| (block.range.clone(), ()));
     let decode = move |(): &(), bytes| Entries::decode_block(&model, bytes);
-    Ok(stream_sections(resources, store, run, blocks?, read_size_bytes, decode))
+    Ok(stream_sections(resources, store, run, blocks.collect(), read_size_bytes, decode))
 }
 
 pub(super) async fn open_base_run(
