@@ -8,12 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::sleep;
-use vlake_core::envelope::Format;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result, SnapshotId};
-use vlake_storage::ObjectMetadata;
+use vlake_storage::{ObjectMetadata, Store};
 
-use crate::{Table, paths};
+use crate::Table;
+use crate::paths::{self, CLOCK_PATH};
 
 /// Markers and the clock object have no content: only their timestamps matter.
 const MARKER_FORMAT: Format = Format { name: "marker", magic: *b"VLMK", version: 1 };
@@ -28,11 +30,35 @@ const RETENTION_PER_MARKER_DELAY: u32 = 400;
 pub(crate) struct Ages {
     now: Duration,
     head: SnapshotId,
-    pub markers: Vec<(SnapshotId, ObjectMetadata)>,
+    markers: Vec<(SnapshotId, ObjectMetadata)>,
 }
 
 fn create_marker_content() -> Bytes {
     MARKER_FORMAT.seal(Vec::new())
+}
+
+/// The store's clock. The tables of a node share its readings.
+#[derive(Default)]
+pub(crate) struct StoreClock {
+    /// The start of the last reading, and its result.
+    last_reading: Mutex<Option<(Instant, ObjectMetadata)>>,
+}
+
+impl StoreClock {
+    /// Returns an object that was written after the call began.
+    async fn read(&self, store: &dyn Store) -> Result<ObjectMetadata> {
+        let requested_at = Instant::now();
+        let mut last_reading = self.last_reading.lock().await;
+        if let Some((_, clock)) = last_reading.as_ref().filter(|(at, _)| *at >= requested_at) {
+            return Ok(clock.clone());
+        }
+        let started_at = Instant::now();
+        store.put(CLOCK_PATH, create_marker_content()).await?;
+        let clock = store.head(CLOCK_PATH).await?;
+        let clock = clock.ok_or_else(|| Error::unavailable(format!("{CLOCK_PATH} is missing")))?;
+        *last_reading = Some((started_at, clock.clone()));
+        Ok(clock)
+    }
 }
 
 impl Table {
@@ -53,22 +79,42 @@ impl Table {
     }
 
     async fn write_marker(&self, id: SnapshotId) -> Result<()> {
-        let path = format!("{}/{id}", paths::format_marker_directory(self.get_name()));
+        let path = paths::format_marker_path(self.get_name(), id);
         let store = &self.inner.log.objects.store;
         store.put_if_absent(&path, create_marker_content()).await.map(drop)
+    }
+
+    /// Whether vlake wrote the object. A marker's name, a number, does not prove that.
+    async fn is_own_marker(&self, path: &str) -> Result<bool> {
+        let content = self.inner.log.objects.store.get_if_present(path).await?;
+        Ok(content == Some(create_marker_content()))
+    }
+
+    /// The paths of the markers up to `oldest_snapshot`.
+    pub(crate) async fn list_expired_markers(
+        &self,
+        ages: &Ages,
+        oldest_snapshot: SnapshotId,
+    ) -> Result<Vec<String>> {
+        let mut paths = Vec::new();
+        for (id, marker) in &ages.markers {
+            if *id <= oldest_snapshot && self.is_own_marker(&marker.path).await? {
+                paths.push(marker.path.clone());
+            }
+        }
+        Ok(paths)
     }
 
     /// Reads the store's time and the markers, and marks `head` if it has no marker.
     pub(crate) async fn read_ages(&self, head: SnapshotId) -> Result<Ages> {
         let store = &self.inner.log.objects.store;
-        let clock_path = paths::format_clock_path(self.get_name());
-        store.put(&clock_path, create_marker_content()).await?;
-        let clock = store.head(&clock_path).await?;
-        let clock = clock.ok_or_else(|| Error::unavailable(format!("{clock_path} is missing")))?;
+        let clock = self.inner.log.objects.clock.read(&**store).await?;
 
         let directory = paths::format_marker_directory(self.get_name());
         let parse_marker = |object: ObjectMetadata| {
-            Some((object.path.strip_prefix(&directory)?.strip_prefix('/')?.parse().ok()?, object))
+            let format_path = |id| paths::format_marker_path(self.get_name(), id);
+            let id = paths::parse_snapshot(&object.path, format_path)?;
+            (object.size_bytes == TRAILER_SIZE_BYTES as u64).then_some((id, object))
         };
         let markers = store.list_all(&directory).await?.into_iter().filter_map(parse_marker);
         let markers: Vec<(SnapshotId, _)> = markers.filter(|(id, _)| *id <= head).collect();
@@ -90,7 +136,10 @@ impl Table {
             return Ok(floor);
         };
         let old_markers = ages.markers.iter().filter(|(_, marker)| marker.modified_at <= cutoff);
-        let mut found = old_markers.map(|(id, _)| *id).fold(floor, SnapshotId::max);
+        let mut found = match old_markers.max_by_key(|(id, _)| *id) {
+            Some((id, marker)) if *id > floor && self.is_own_marker(&marker.path).await? => *id,
+            _ => floor,
+        };
         let mut end = ages.head;
         // Most searches end with their first request: nothing has become old enough.
         let mut candidate = found + 1;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::RemoteHandle;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::time::sleep;
@@ -13,8 +13,9 @@ use vlake_core::{Environment, Error, ErrorKind, Result};
 use vlake_storage::Store;
 
 use crate::head::create_table_not_found_error;
+use crate::log::decode_entry;
 use crate::objects::{Objects, REQUEST_CONCURRENCY};
-use crate::{CatalogOptions, IdempotencyKey, Table, TableSettings, paths, peers};
+use crate::{CatalogOptions, IdempotencyKey, Snapshot, Table, TableSettings, paths, peers};
 
 /// The tables of one store. Cheap to clone.
 #[derive(Clone)]
@@ -61,18 +62,52 @@ impl Catalog {
         self.inner.objects.get_cache_size_bytes()
     }
 
-    /// Validates `name` and `settings`. Fails with `TableExists`.
+    /// As [`Self::commit_creation`], but returns the handle of the table.
     pub async fn create_table(
         &self,
         name: &str,
         settings: TableSettings,
         key: Option<&IdempotencyKey>,
     ) -> Result<Table> {
+        self.commit_creation(name, settings, key).await?;
+        Ok(self.insert_table(name))
+    }
+
+    /// Validates `name` and `settings`, and returns the table's first snapshot. A repeat of `key`
+    /// returns the same one, even if that table has been dropped. Fails with `TableExists`.
+    pub async fn commit_creation(
+        &self,
+        name: &str,
+        settings: TableSettings,
+        key: Option<&IdempotencyKey>,
+    ) -> Result<Snapshot> {
         paths::validate_table_name(name)?;
         settings.validate()?;
-        let table = self.insert_table(name);
-        table.commit_creation(settings, key).await?;
-        Ok(table)
+        self.check_foreign_objects(name).await?;
+        self.insert_table(name).commit_creation(settings, key).await
+    }
+
+    /// Fails if the paths that a new table `name` would manage hold an object, but no log.
+    async fn check_foreign_objects(&self, name: &str) -> Result<()> {
+        let store = &self.inner.objects.store;
+        let find_object = async |path: String| {
+            let mut listing = store.list(&path);
+            let (below, at) = future::try_join(listing.try_next(), store.head(&path)).await?;
+            Ok::<_, Error>(below.or(at))
+        };
+        let objects =
+            future::try_join_all(paths::list_managed_paths(name).map(find_object)).await?;
+        let Some(object) = objects.into_iter().flatten().next() else { return Ok(()) };
+        // Read last: a table's first object is its first entry, so a concurrent creation passes.
+        let first_entry = store.get_if_present(&paths::format_entry_path(name, 1)).await?;
+        if first_entry.is_some_and(|content| decode_entry(1, &content).is_ok()) {
+            return Ok(());
+        }
+        Err(Error::invalid_argument(format!(
+            "table {name:?} cannot be created: the store has the object {:?} at a path that the \
+             table would manage",
+            object.path
+        )))
     }
 
     pub async fn drop_table(&self, name: &str, key: Option<&IdempotencyKey>) -> Result<()> {
@@ -92,8 +127,8 @@ impl Catalog {
         self.inner.tables.read().get(name).cloned()
     }
 
-    /// Also opens a dropped table. The handle may not have read its head yet.
-    pub(crate) async fn open_log(&self, name: &str) -> Result<Table> {
+    /// Also opens a dropped table, or one whose log is damaged. The handle may not have read its head.
+    pub async fn open_log(&self, name: &str) -> Result<Table> {
         if let Some(table) = self.find_open_table(name) {
             return Ok(table);
         }

@@ -147,13 +147,13 @@ struct Plan {
     entry: Option<(Entry, State)>,
 }
 
-fn plan_batch(table: &str, head: &Head, submissions: &[Submission]) -> Plan {
+fn plan_batch(table: &Table, head: &Head, submissions: &[Submission]) -> Plan {
     let id = head.id + 1;
     let mut state = head.snapshot.as_ref().map(|it| State { id, ..it.get_state().clone() });
     let mut commands: Vec<StoredCommand> = Vec::new();
     let mut admit = |submission: &Submission| {
         let state = state.as_mut().filter(|state| state.identity.uuid == submission.table_uuid);
-        let state = state.ok_or_else(|| create_table_not_found_error(table))?;
+        let state = state.ok_or_else(|| create_table_not_found_error(table.get_name()))?;
         let command = &submission.command;
         let record = state.recent_keys.get(&command.key.key);
         if let Some(receipt) = command.key.get_receipt(record, state)? {
@@ -174,7 +174,9 @@ fn plan_batch(table: &str, head: &Head, submissions: &[Submission]) -> Plan {
         submissions.iter().map(|it| admit(it).unwrap_or_else(Outcome::Rejected)).collect();
     let entry = state.filter(|_| !commands.is_empty()).map(|state| {
         let body = Body::Commands { checkpoint: state.checkpoint.clone(), commands };
-        (Entry { snapshot: id, body }, state)
+        let entry = head.create_entry(table.get_environment(), body);
+        let state = State { entry_nonce: entry.nonce, ..state };
+        (entry, state)
     });
     Plan { outcomes, entry }
 }
@@ -262,7 +264,7 @@ impl Table {
             let commands = batch.iter().map(|submission| &submission.command);
             let is_large =
                 head.snapshot.as_ref().is_some_and(|it| is_large_batch(it.get_state(), commands));
-            let job = move || plan_batch(table.get_name(), &head, &batch);
+            let job = move || plan_batch(&table, &head, &batch);
             let Plan { outcomes, entry } = self.inner.log.objects.run_job(is_large, job).await;
             match entry {
                 Some((entry, state)) => {

@@ -245,7 +245,7 @@ impl From<Entry> for log::Entry {
                 log::Body::Commands { checkpoint, commands: upgrade_all(commands) }
             }
         };
-        Self { snapshot, body }
+        Self { snapshot, nonce: 0, parent_nonce: 0, body }
     }
 }
 
@@ -275,6 +275,7 @@ impl From<State> for state::State {
     fn from(state: State) -> Self {
         Self {
             id: state.id,
+            entry_nonce: 0,
             identity: state.identity,
             watermarks: state.watermarks,
             checkpoint: state.checkpoint,

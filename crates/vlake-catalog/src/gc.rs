@@ -105,8 +105,8 @@ impl Table {
             let head = self.raise_watermarks(head, &ages).await?;
             deleted_count += self.sweep_with_retries(head.clone(), swept_fence).await?;
             collector.swept_fence = Some(head.get_fence());
-            let expired = ages.markers.iter().filter(|(id, _)| *id <= head.get_oldest_snapshot());
-            self.delete_objects(expired.map(|(_, marker)| marker.path.clone()).collect()).await?;
+            let markers = self.list_expired_markers(&ages, head.get_oldest_snapshot()).await?;
+            self.delete_objects(markers).await?;
         }
         deleted_count += self.empty_dropped_tables(&mut collector, &ages).await?;
         metrics::counter!("vlake_gc_rounds_total").increment(1);

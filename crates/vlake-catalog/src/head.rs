@@ -6,9 +6,9 @@ use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt, future};
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, watch};
-use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{Environment, Error, ErrorKind, Result, SnapshotId};
 
-use crate::log::{Entry, LoadedEntry, Log};
+use crate::log::{Body, Entry, LoadedEntry, Log};
 use crate::state::State;
 use crate::{Snapshot, files};
 
@@ -24,6 +24,14 @@ pub(crate) struct Head {
     pub id: SnapshotId,
     /// `None` while no table exists.
     pub snapshot: Option<Snapshot>,
+}
+
+impl Head {
+    /// The entry that follows this head.
+    pub fn create_entry(&self, environment: &Environment, body: Body) -> Entry {
+        let parent_nonce = self.snapshot.as_ref().map_or(0, |it| it.get_state().entry_nonce);
+        Entry { snapshot: self.id + 1, nonce: environment.generate_u64(), parent_nonce, body }
+    }
 }
 
 #[derive(Default)]

@@ -1,18 +1,22 @@
 //! Creating and dropping a table. Each takes a log entry of its own, and these entries form a chain:
 //! a drop names the entry that created the table, and a creation directly follows a drop.
+//!
+//! Their keys outlive the tables, so each gets a pointer object that names its entry. Whoever extends
+//! the chain first writes the missing pointers, oldest first. A lookup thus takes a few requests,
+//! however long the chain is.
 
 use std::time::Duration;
 
+use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
 use crate::committer::Backoff;
 use crate::head::{Head, create_table_not_found_error};
 use crate::keys::CommitKey;
-use crate::log::{Body, Entry, LoadedEntry};
-use crate::{IdempotencyKey, Table, TableSettings};
+use crate::log::{Body, LoadedEntry};
+use crate::{IdempotencyKey, Snapshot, Table, TableSettings, paths};
 
-/// The number of the latest creations and drops of a name whose idempotency keys are remembered.
-const REMEMBERED_KEY_COUNT: usize = 32;
+const POINTER_FORMAT: Format = Format { name: "key pointer", magic: *b"VLKP", version: 1 };
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct DroppedTable {
@@ -29,11 +33,12 @@ impl Head {
 }
 
 impl Table {
+    /// Returns the table's first snapshot. For a repeat of `key`, that table may be dropped by now.
     pub(crate) async fn commit_creation(
         &self,
         settings: TableSettings,
         key: Option<&IdempotencyKey>,
-    ) -> Result<()> {
+    ) -> Result<Snapshot> {
         let uuid = self.get_environment().generate_id();
         let create_body = |head: &Head, key| match head.snapshot {
             None => Ok(Body::CreateTable { key, uuid, settings: settings.clone() }),
@@ -42,7 +47,12 @@ impl Table {
                 Err(Error::new(ErrorKind::TableExists, message))
             }
         };
-        self.commit_lifecycle_entry(key, create_body).await
+        let id = self.commit_lifecycle_entry(key, create_body).await?;
+        if let Some(snapshot) = self.inner.head.find_recent(id) {
+            return Ok(snapshot);
+        }
+        let log = &self.inner.log;
+        Ok(Snapshot::new(log.load_state(id, None).await?, log.objects.clone()))
     }
 
     pub(crate) async fn commit_drop(&self, key: Option<&IdempotencyKey>) -> Result<()> {
@@ -53,54 +63,83 @@ impl Table {
             let created_snapshot = head.get_lifecycle_snapshot();
             Ok(Body::DropTable { key, created_snapshot, retention_seconds })
         };
-        self.commit_lifecycle_entry(key, create_body).await
+        self.commit_lifecycle_entry(key, create_body).await.map(drop)
     }
 
+    /// Returns the entry that holds the key.
     async fn commit_lifecycle_entry(
         &self,
         client_key: Option<&IdempotencyKey>,
         create_body: impl Fn(&Head, CommitKey) -> Result<Body>,
-    ) -> Result<()> {
+    ) -> Result<SnapshotId> {
         let key = CommitKey::new(self.get_environment(), client_key);
         let mut streak = self.inner.committer.streak.lock().await;
         let mut backoff = Backoff::default();
         self.refresh_head().await?;
-        let mut searched_snapshot =
-            if client_key.is_some() { 0 } else { self.inner.head.get().get_lifecycle_snapshot() };
+        let mut searched_snapshot = 0;
         loop {
             let head = self.inner.head.get();
             let last = head.get_lifecycle_snapshot();
-            if self.find_lifecycle_key(&key, last, searched_snapshot).await? {
-                return Ok(());
+            if last > searched_snapshot {
+                if let Some(id) = self.find_lifecycle_key(&key, last).await? {
+                    return Ok(id);
+                }
+                searched_snapshot = last;
             }
-            searched_snapshot = last;
-            let entry = Entry { snapshot: head.id + 1, body: create_body(&head, key)? };
+            let entry = head.create_entry(self.get_environment(), create_body(&head, key)?);
             let loaded = LoadedEntry { entry, commands: Vec::new() };
             let state = self.inner.log.apply_entry(None, &loaded).await?;
             if self.put_entry(loaded.entry, state, &mut streak, &mut backoff).await? {
-                return Ok(());
+                return Ok(head.id + 1);
             }
         }
     }
 
-    /// Searches the chain from entry `id` back to, but without, entry `searched`.
+    /// The entry with `key` in the chain that ends at entry `last`.
     async fn find_lifecycle_key(
         &self,
         key: &CommitKey,
-        mut id: SnapshotId,
-        searched: SnapshotId,
-    ) -> Result<bool> {
-        for _ in 0..REMEMBERED_KEY_COUNT {
-            if id <= searched {
+        last: SnapshotId,
+    ) -> Result<Option<SnapshotId>> {
+        self.write_missing_pointers(last).await?;
+        // In a backup, a pointer can name an entry that was left out, or has been replaced since.
+        let Some(id) = self.read_pointer(key).await?.filter(|id| *id <= last) else {
+            return Ok(None);
+        };
+        match self.inner.log.read(id).await?.body {
+            Body::CreateTable { key: other, .. } | Body::DropTable { key: other, .. }
+                if other.key == key.key =>
+            {
+                key.check_content(other.content_hash).map(|()| Some(id))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    async fn write_missing_pointers(&self, last: SnapshotId) -> Result<()> {
+        let store = &self.inner.log.objects.store;
+        let (mut id, mut missing) = (last, Vec::new());
+        while id > 0 {
+            let (key, previous_id, _) = self.read_lifecycle_entry(id).await?;
+            let path = paths::format_key_pointer_path(self.get_name(), key.key);
+            if self.read_pointer(&key).await? == Some(id) {
+                store.sync(&path).await?;
                 break;
             }
-            let (other, previous_id, _) = self.read_lifecycle_entry(id).await?;
-            if other.key == key.key {
-                return key.check_content(other.content_hash).map(|()| true);
-            }
+            missing.push((path, id));
             id = previous_id;
         }
-        Ok(false)
+        for (path, id) in missing.into_iter().rev() {
+            store.put(&path, POINTER_FORMAT.encode(&id)).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_pointer(&self, key: &CommitKey) -> Result<Option<SnapshotId>> {
+        let path = paths::format_key_pointer_path(self.get_name(), key.key);
+        let content = self.inner.log.objects.store.get_if_present(&path).await?;
+        let decode = |content: bytes::Bytes| POINTER_FORMAT.decode(&content);
+        content.map(decode).transpose().map_err(|error| error.with_context(&path))
     }
 
     /// The entry's key, the id of the previous entry of the chain, and the table that it dropped.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
+use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use vlake_core::envelope::Format;
@@ -44,6 +45,10 @@ impl StoredObject for Change {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub snapshot: SnapshotId,
+    /// Random, so it differs between two copies of a store that have diverged. 0 in version 1.
+    pub nonce: u64,
+    /// The nonce of the entry that the writer had read as the previous one.
+    pub parent_nonce: u64,
     pub body: Body,
 }
 
@@ -110,6 +115,29 @@ impl Log {
         Ok(metadata.ok_or_else(|| self.create_missing_entry_error(id))?.modified_at)
     }
 
+    /// One message for each range of entries that is missing from the log. `known` is an entry that
+    /// has existed.
+    pub async fn describe_gaps(&self, known: SnapshotId) -> Result<Vec<String>> {
+        let directory = paths::format_log_directory(&self.table);
+        let (mut listing, mut ids) = (self.objects.store.list(&directory), RoaringTreemap::new());
+        while let Some(object) = listing.try_next().await? {
+            ids.extend(paths::parse_snapshot(&object.path, |id| self.get_path(id)));
+        }
+        let (mut messages, mut start) = (Vec::new(), 1);
+        for id in ids.iter().chain([known + 1]) {
+            // The listing may have missed the entries that were committed while it ran.
+            while start < id && self.contains(start).await? {
+                start += 1;
+            }
+            if start < id {
+                let (path, last) = (self.get_path(start), id - 1);
+                messages.push(format!("the log has a gap from entry {start} ({path}) to {last}"));
+            }
+            start = start.max(id.saturating_add(1));
+        }
+        Ok(messages)
+    }
+
     fn create_missing_entry_error(&self, id: SnapshotId) -> Error {
         Error::corrupt(format!("log entry {} is missing", self.get_path(id)))
     }
@@ -147,13 +175,10 @@ impl Log {
             (0..SEARCH_FANOUT).map(|exponent| known + 8u64.pow(exponent as u32)).collect();
         while !candidates.is_empty() {
             let presence = future::try_join_all(candidates.iter().map(|id| self.contains(*id)));
-            for (id, is_present) in candidates.iter().zip(presence.await?) {
-                if !is_present {
-                    absent = *id;
-                    break;
-                }
-                known = *id;
-            }
+            // The last entry that is present counts, so that a lost one before it is noticed.
+            let next_index = presence.await?.iter().rposition(|it| *it).map_or(0, |it| it + 1);
+            known = candidates[..next_index].last().copied().unwrap_or(known);
+            absent = candidates.get(next_index).copied().unwrap_or(absent);
             let step = (absent - known).div_ceil(SEARCH_FANOUT);
             candidates = (known + step..absent).step_by(step as usize).collect();
         }
@@ -194,12 +219,11 @@ impl Log {
     ) -> Result<Option<State>> {
         let id = loaded.entry.snapshot;
         match (&loaded.entry.body, state) {
-            (Body::CreateTable { uuid, settings, .. }, _) => Ok(Some(State::new(Identity {
-                name: self.table.to_string(),
-                uuid: *uuid,
-                created_snapshot: id,
-                settings: settings.clone(),
-            }))),
+            (Body::CreateTable { uuid, settings, .. }, _) => {
+                let (name, settings) = (self.table.to_string(), settings.clone());
+                let identity = Identity { name, uuid: *uuid, created_snapshot: id, settings };
+                Ok(Some(State { entry_nonce: loaded.entry.nonce, ..State::new(identity) }))
+            }
             (Body::DropTable { .. }, _) => Ok(None),
             (Body::Commands { .. }, Some(state)) => self.replay(state, loaded).await.map(Some),
             (Body::Commands { .. }, None) => Err(self.create_order_error(id)),
@@ -210,10 +234,18 @@ impl Log {
     pub async fn replay(&self, state: State, loaded: &LoadedEntry) -> Result<State> {
         let (id, commands) = (loaded.entry.snapshot, loaded.commands.clone());
         assert_eq!(id, state.id + 1, "log entries are applied in order");
+        if loaded.entry.parent_nonce != state.entry_nonce {
+            return Err(Error::corrupt(format!(
+                "log entry {} does not follow entry {}: they come from different copies of the store",
+                self.get_path(id),
+                state.id
+            )));
+        }
+        let entry_nonce = loaded.entry.nonce;
         let is_large = is_large_batch(&state, commands.iter());
         let job = move || {
             let apply_command = |state, command| apply(&state, command).map(|(state, _)| state);
-            commands.iter().try_fold(State { id, ..state }, apply_command)
+            commands.iter().try_fold(State { id, entry_nonce, ..state }, apply_command)
         };
         self.objects.run_job(is_large, job).await.map_err(|error| {
             Error::corrupt(format!("log entry {} does not apply: {error}", self.get_path(id)))
@@ -315,7 +347,7 @@ impl Log {
     }
 }
 
-fn decode_entry(id: SnapshotId, content: &Bytes) -> Result<Entry> {
+pub(crate) fn decode_entry(id: SnapshotId, content: &Bytes) -> Result<Entry> {
     let entry: Entry = ENTRY_FORMAT.decode_or_upgrade(content, format_v1::Entry::into)?;
     if entry.snapshot != id {
         return Err(Error::corrupt(format!("log entry holds snapshot {}", entry.snapshot)));

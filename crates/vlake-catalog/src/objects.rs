@@ -14,6 +14,7 @@ use vlake_core::{Environment, Priority, Result};
 use vlake_storage::Store;
 
 use crate::CatalogOptions;
+use crate::age::StoreClock;
 use crate::state::State;
 
 /// The number of store requests that one catalog task has in flight.
@@ -51,6 +52,7 @@ pub(crate) struct Objects {
     pub environment: Environment,
     pub store: Arc<dyn Store>,
     pub options: CatalogOptions,
+    pub clock: StoreClock,
     cache: Cache<Arc<str>, CachedObject, SizeWeighter, FxBuildHasher>,
 }
 
@@ -65,7 +67,7 @@ impl Objects {
             .expect("the capacities are set");
         let lifecycle = DefaultLifecycle::default();
         let cache = Cache::with_options(cache_options, SizeWeighter, FxBuildHasher, lifecycle);
-        Self { environment, store, options, cache }
+        Self { environment, store, options, clock: StoreClock::default(), cache }
     }
 
     /// Runs `job` on a compute thread if `is_large`, and otherwise saves the handoff.

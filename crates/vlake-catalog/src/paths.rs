@@ -3,8 +3,8 @@
 //!
 //! ```text
 //! TABLE/log/MILLIONS/THOUSANDS/SNAPSHOT
+//! TABLE/log/keys/key-HASH
 //! TABLE/markers/SNAPSHOT
-//! TABLE/clock
 //! TABLE/data/CREATED/BUCKET/SEEN-RANDOM.parquet
 //! TABLE/objects/CREATED/staged/SEEN-RANDOM.EXTENSION
 //! TABLE/objects/CREATED/builds/BUILD/RANDOM.EXTENSION
@@ -16,11 +16,15 @@ use std::sync::Arc;
 use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::validate_path;
 
+use crate::keys::Key;
+
 const MAX_NAME_LENGTH: usize = 128;
 
 /// The names directly below a table's directory that vlake manages.
 const MANAGED_NAMES: [&str; 5] = ["log", "markers", "clock", "data", "objects"];
-const CLUSTER_DIRECTORY: &str = "_cluster";
+/// The directories at the store's root in which vlake writes and deletes objects of no table.
+const RESERVED_DIRECTORIES: [&str; 3] = ["_cluster", "_checks", "_staging"];
+pub(crate) const CLOCK_PATH: &str = "_cluster/clock";
 
 /// Data files are grouped by `SEEN`, so that GC lists only those that the fence has just passed.
 pub(crate) const BUCKET_SNAPSHOT_COUNT: u64 = 1024;
@@ -110,35 +114,61 @@ impl Namespace<'_> {
     }
 }
 
+/// Accepts a path only if formatting its parts gives the same path, so that a user's `FILE.bak` or
+/// a tool's `.FILE.crc` beside an object is not taken for one.
 fn parse_managed_path(path: &str) -> Option<(Namespace<'_>, Scope)> {
     let mut segments = path.splitn(5, '/');
     let (table, directory) = (segments.next()?, segments.next()?);
     let namespace = Namespace { table, created_snapshot: segments.next()?.parse().ok()? };
     let (group, name) = (segments.next()?, segments.next()?);
-    let parse_build_id = || name.split_once('/')?.0.parse().ok();
-    let scope = match (directory, group) {
-        ("data", _) | ("objects", "staged") => {
-            let (seen, random) = name.split_once('.')?.0.split_once('-')?;
-            u64::from_str_radix(random, 16).ok().filter(|_| random.len() == 16)?;
-            Scope::Staged(seen.parse().ok()?)
-        }
-        ("objects", "builds") => Scope::Build(parse_build_id()?),
-        ("objects", "scratch") => Scope::Scratch(parse_build_id()?),
-        _ => return None,
+    let (number, rest) = name.split_once(['-', '/'])?;
+    let id: SnapshotId = number.parse().ok()?;
+    if (directory, group) == ("objects", "scratch") {
+        let is_inside = path.strip_prefix(&namespace.get_scratch_directory(id))?.starts_with('/');
+        return is_inside.then_some((namespace, Scope::Scratch(id)));
+    }
+    let (random, extension) = rest.split_once('.')?;
+    let random = u64::from_str_radix(random, 16).ok()?;
+    let (expected, scope) = match (directory, group) {
+        ("data", _) => (namespace.format_data_path(id, random), Scope::Staged(id)),
+        (_, "staged") => (namespace.format_staged_path(id, random, extension), Scope::Staged(id)),
+        _ => (namespace.format_build_path(id, random, extension), Scope::Build(id)),
     };
-    Some((namespace, scope))
+    let is_extension_valid = extension.bytes().all(|it| it.is_ascii_lowercase() || it == b'-');
+    (*expected == *path && is_extension_valid).then_some((namespace, scope))
+}
+
+pub(crate) fn format_log_directory(table: &str) -> String {
+    format!("{table}/log")
 }
 
 pub(crate) fn format_entry_path(table: &str, id: SnapshotId) -> String {
     format!("{table}/log/{}/{:03}/{id}", id / 1_000_000, id / 1000 % 1000)
 }
 
+pub(crate) fn format_key_pointer_path(table: &str, key: Key) -> String {
+    format!("{table}/log/keys/key-{:032x}", u128::from(key))
+}
+
+/// The snapshot for which `format_path` gives exactly `path`.
+pub(crate) fn parse_snapshot(
+    path: &str,
+    format_path: impl FnOnce(SnapshotId) -> String,
+) -> Option<SnapshotId> {
+    path.rsplit_once('/')?.1.parse().ok().filter(|id| format_path(*id) == path)
+}
+
 pub(crate) fn format_marker_directory(table: &str) -> String {
     format!("{table}/markers")
 }
 
-pub(crate) fn format_clock_path(table: &str) -> String {
-    format!("{table}/clock")
+pub(crate) fn format_marker_path(table: &str, id: SnapshotId) -> String {
+    format!("{}/{id}", format_marker_directory(table))
+}
+
+/// The paths at or below which only the table may have objects.
+pub(crate) fn list_managed_paths(table: &str) -> [String; 5] {
+    MANAGED_NAMES.map(|name| format!("{table}/{name}"))
 }
 
 pub(crate) fn validate_table_name(name: &str) -> Result<()> {
@@ -163,7 +193,7 @@ pub(crate) fn canonicalize_registered_path(path: &str) -> Result<String> {
     let segments: Vec<&str> = path.split('/').filter(|name| !matches!(*name, "" | ".")).collect();
     let canonical = segments.join("/");
     validate_path(&canonical)?;
-    if segments[0] == CLUSTER_DIRECTORY || is_managed_path(&canonical) {
+    if RESERVED_DIRECTORIES.contains(&segments[0]) || is_managed_path(&canonical) {
         return Err(create_managed_path_error(path));
     }
     Ok(canonical)

@@ -45,6 +45,8 @@ pub(crate) struct CheckpointRef {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct State {
     pub id: SnapshotId,
+    /// The nonce of log entry `id`.
+    pub entry_nonce: u64,
     pub identity: Arc<Identity>,
     pub watermarks: Watermarks,
     pub checkpoint: CheckpointRef,
@@ -82,6 +84,7 @@ impl State {
         let id = identity.created_snapshot;
         Self {
             id,
+            entry_nonce: 0,
             identity: Arc::new(identity),
             watermarks: Watermarks { oldest_snapshot: id, fence: id, oldest_key_snapshot: id },
             checkpoint: CheckpointRef { snapshot: id, root: None },

@@ -186,7 +186,7 @@ impl Table {
         let reads =
             stream::iter(first_snapshot + 1..=self.inner.head.get_id()).map(|id| log.read(id));
         let mut entries = reads.buffered(REQUEST_CONCURRENCY).boxed();
-        while let Some(Entry { snapshot, body: Body::Commands { commands, .. } }) =
+        while let Some(Entry { snapshot, body: Body::Commands { commands, .. }, .. }) =
             entries.try_next().await?
         {
             if commands.iter().any(|command| command.key.key == key.key) {

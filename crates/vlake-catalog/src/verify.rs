@@ -30,10 +30,20 @@ type Failures = Vec<(ObjectUse, Error)>;
 
 impl Table {
     /// Checks that every object of every retained snapshot exists with its recorded size, and that
-    /// the catalog's own objects decode. Restores damaged chunks of the file list from the log.
+    /// the catalog's own objects decode and the log has no gap. Restores damaged chunks of the file
+    /// list from the log.
     pub async fn verify(&self) -> Result<VerifyReport> {
-        let mut head = self.get_fresh_head().await?;
-        let problems = restore_file_list(&self.inner.log, head.get_state()).await?;
+        let head = self.get_fresh_head().await;
+        let mut problems = self.inner.log.describe_gaps(self.inner.head.get_id()).await?;
+        let mut head = match head {
+            Err(error) if error.is_damage() => {
+                problems.push(error.to_string());
+                let (snapshot, damaged_paths) = (self.inner.head.get_id(), BTreeSet::new());
+                return Ok(VerifyReport { snapshot, object_count: 0, problems, damaged_paths });
+            }
+            head => head?,
+        };
+        problems.extend(restore_file_list(&self.inner.log, head.get_state()).await?);
         let (snapshot, damaged_paths) = (head.get_id(), BTreeSet::new());
         let mut report = VerifyReport { snapshot, object_count: 0, problems, damaged_paths };
         let mut suspects: Option<Failures> = None;

@@ -41,11 +41,18 @@ impl Node {
     }
 
     async fn verify_head(&self, table: &str) -> Result<VerifyResponse> {
-        let (table, head) = self.open_snapshot(table, None).await?;
+        let table = self.shared.catalog.open_log(table).await?;
         let VerifyReport { snapshot, object_count, mut problems, damaged_paths } =
             table.verify().await?;
+        // A damaged log may have no readable snapshot.
+        let head = match table.get_cached_head() {
+            Err(_) if !problems.is_empty() => {
+                return Ok(VerifyResponse { snapshot, checked_object_count: 0, problems });
+            }
+            head => head?,
+        };
         let Shared { environment, store, .. } = &*self.shared;
-        let failures = verify_index(environment, store, &table, &table.get_cached_head()?).await?;
+        let failures = verify_index(environment, store, &table, &head).await?;
         let failures = failures.into_iter().filter(|(path, _)| !damaged_paths.contains(path));
         problems.extend(failures.map(|(_, error)| error.to_string()));
         let checks = stream::iter(0..head.get_next_file_id())

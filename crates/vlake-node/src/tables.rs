@@ -26,13 +26,14 @@ impl Node {
             vector_column: request.vector_column,
             retention_seconds: request.retention_seconds,
         };
-        let table = self.shared.catalog.create_table(&request.name, settings, key.as_ref()).await?;
+        let created =
+            self.shared.catalog.commit_creation(&request.name, settings, key.as_ref()).await?;
         if let Some(indexer) =
             self.shared.tasks.lock().as_ref().and_then(|tasks| tasks.indexer.as_ref())
         {
             indexer.discover_tables();
         }
-        Ok(self.describe_table(&table.get_cached_head()?).await)
+        Ok(self.describe_table(&created).await)
     }
 
     pub async fn list_tables(&self) -> Result<Vec<String>> {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join;
 use tokio::time::sleep;
 use vlake_catalog::{CatalogOptions, ObjectKind, Operation};
@@ -268,6 +269,40 @@ async fn registered_files_and_foreign_objects_are_never_deleted() {
     node.expire_history().await;
     for path in paths {
         assert!(fixture.contains(path).await, "{path}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn foreign_objects_with_names_like_the_tables_own_are_neither_changed_nor_believed() {
+    let fixture = Fixture::new().await;
+    // The content has the size of a marker.
+    let content = Bytes::from("hello world\n");
+    let paths = [
+        "media/clock",
+        "media/markers/3",
+        "media/markers/02",
+        "media/data/1/0/1-0123456789abcdef.parquet.bak",
+        "media/data/1/0/1-0123456789abcdef.csv",
+        "media/data/1/copy/1-0123456789abcdef.parquet",
+        "media/objects/1/staged/1-0123456789abcdef.model.orig",
+        "media/objects/1/builds/1/notes.txt",
+    ];
+    for path in paths {
+        fixture.store.put(path, content.clone()).await.unwrap();
+    }
+    sleep(RETENTION * 2).await;
+    let node = fixture.start_node().await;
+    node.append(&[1]).await;
+    node.append(&[2]).await;
+    assert_eq!(node.table.collect_garbage().await.unwrap().oldest_snapshot, 1);
+    for _ in 0..2 {
+        node.append(&[3]).await;
+        node.expire_history().await;
+        node.catalog.drop_table(TABLE, None).await.unwrap();
+        node.catalog.create_table(TABLE, create_settings(RETENTION), None).await.unwrap();
+    }
+    for path in paths {
+        assert_eq!(fixture.store.get(path).await.unwrap(), content, "{path}");
     }
 }
 

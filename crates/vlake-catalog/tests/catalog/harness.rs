@@ -55,6 +55,12 @@ impl Fixture {
         Self { store, network: LocalNetwork::new(), options, next_seed: (seed << 16 | 1).into() }
     }
 
+    /// A catalog without peers that has opened no table.
+    pub fn create_catalog(&self) -> Catalog {
+        let environment = Environment::for_test(self.next_seed.fetch_add(1, Ordering::Relaxed));
+        Catalog::new(environment, self.store.clone(), None, self.options.clone())
+    }
+
     /// A node without peers.
     pub async fn start_node(&self) -> Node {
         self.start(None).await

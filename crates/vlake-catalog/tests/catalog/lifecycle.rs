@@ -7,7 +7,7 @@ use futures::future::join;
 use tokio::time::sleep;
 use vlake_catalog::{CatalogOptions, Operation, TableSettings};
 use vlake_core::ErrorKind;
-use vlake_storage::{Fault, Store};
+use vlake_storage::{Fault, RequestKind, Store};
 
 use crate::harness::*;
 
@@ -48,6 +48,56 @@ async fn repeated_drop_with_a_key_does_not_drop_the_new_table() {
     let reused = catalog.drop_table(TABLE, Some(&create_key("create", 3))).await;
     assert_eq!(get_error_kind(reused), Some(ErrorKind::IdempotencyKeyReused));
     assert_eq!(catalog.open_table(TABLE).await.unwrap().get_cached_head().unwrap().get_id(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_of_drops_and_creations_outlive_any_number_of_later_tables() {
+    let fixture = Fixture::new().await;
+    let replace_table = async |node: &Node, round: usize| {
+        let (drop_key, creation_key) = (format!("drop-{round}"), format!("create-{round}"));
+        node.catalog.drop_table(TABLE, Some(&create_key(&drop_key, 1))).await.unwrap();
+        let (settings, key) = (TableSettings::new(round), create_key(&creation_key, 2));
+        let created = node.catalog.commit_creation(TABLE, settings, Some(&key)).await.unwrap();
+        (created.get_id(), created.get_uuid(), created.get_settings().dimension)
+    };
+    let (node, mut answers) = (fixture.start_node().await, Vec::new());
+    for round in 1..=100 {
+        answers.push(replace_table(&node, round).await);
+        node.append(&[7]).await;
+    }
+    let head_id = node.get_head().await.get_id();
+    // The second pass is on a log without pointers, as release 0.1.0 wrote it.
+    for _ in 0..2 {
+        let cold = fixture.start_node().await;
+        for (round, expected) in (1..).zip(&answers) {
+            let read_count = cold.store.get_totals(RequestKind::Get).request_count;
+            assert_eq!(replace_table(&cold, round).await, *expected);
+            let read_count = cold.store.get_totals(RequestKind::Get).request_count - read_count;
+            assert!(round == 1 || read_count < 20, "{read_count} reads");
+        }
+        assert_eq!((cold.get_head().await.get_id(), cold.read_ids().await), (head_id, vec![7]));
+        for path in fixture.list_paths("/log/keys/").await {
+            fixture.store.delete(&path).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_is_not_created_over_foreign_objects() {
+    let fixture = Fixture::new().await;
+    let catalog = fixture.start_node().await.catalog;
+    let create = async |name| catalog.create_table(name, TableSettings::new(4), None).await;
+    for name in ["markers/1", "clock", "data/a.parquet", "objects/a/b", "log/0/000/1", "log"] {
+        let path = format!("genome/{name}");
+        fixture.store.put(&path, "foreign".into()).await.unwrap();
+        let error = create("genome").await.err().unwrap();
+        assert_eq!(error.kind(), ErrorKind::InvalidArgument);
+        assert!(error.to_string().contains(&path), "{error}");
+        assert_eq!(fixture.store.list_all("genome").await.unwrap().len(), 1);
+        fixture.store.delete(&path).await.unwrap();
+    }
+    fixture.store.put("genome/raw/a.parquet", "foreign".into()).await.unwrap();
+    create("genome").await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -179,6 +229,7 @@ async fn registered_paths_are_canonical_and_outside_managed_directories() {
     assert_eq!(resolve("media/a.parquet").await.unwrap(), ["media/a.parquet"]);
     let of_future_table = "raw/data/1/0/5-0123456789abcdef.parquet";
     let managed = ["./media//data/a.parquet", "media/log/a", "_cluster/secret", of_future_table];
+    let managed = managed.into_iter().chain(["_staging/a.parquet", "_checks/a.parquet"]);
     for path in ["", ".", "/etc/a", "raw/../a", "s3://lake/a", "a\n"].into_iter().chain(managed) {
         assert_eq!(get_error_kind(resolve(path).await), Some(ErrorKind::InvalidArgument), "{path}");
     }

@@ -5,6 +5,7 @@ mod freshness;
 mod garbage;
 mod harness;
 mod lifecycle;
+mod log_damage;
 mod model;
 mod rules;
 mod snapshots;
