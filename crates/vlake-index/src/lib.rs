@@ -18,7 +18,7 @@ pub use run::{
 };
 pub use search::{
     Calibration, MissingSections, PROMISED_K, Part, Probe, Query, REFERENCE_EFFORT, Refine, Round,
-    RoundResult, Rows, Search, compute_recall,
+    RoundResult, Rows, Search, Selection, StopParameters, WorkCounts, compute_recall,
 };
 
 pub type ClusterId = u32;

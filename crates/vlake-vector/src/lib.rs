@@ -28,7 +28,7 @@ pub use principal::{compute_principal_axes, measure_axis_variances};
 pub use quantize::{QuantizedQuery, find_max_magnitude, quantize_i8, quantize_two_levels};
 pub use rotation::Rotation;
 pub use scan_code::{BLOCK_ROW_COUNT, Bf16, Hits, LookupTables, ScanCodec, ScanJob};
-pub use select::{count_greater_pairs, select_largest, visit_bits};
+pub use select::{count_greater_pairs, select_greater, select_largest, visit_bits};
 
 /// The length of every code is a multiple of this, so that no kernel has a remainder loop.
 pub const DIMENSION_ALIGNMENT: usize = 64;

@@ -60,6 +60,13 @@ pub fn select_largest(values: &[f32], count: usize) -> impl Iterator<Item = u64>
     })
 }
 
+/// Returns a bit mask for each 64 values, of those that exceed `threshold`.
+#[inline]
+pub fn select_greater(values: &[f32], threshold: f32) -> impl Iterator<Item = u64> {
+    let instruction_set = InstructionSet::get_active();
+    values.chunks(64).map(move |chunk| instruction_set.mask_greater(chunk, threshold))
+}
+
 /// Calls `visit` with the index of each set bit, in increasing order.
 #[inline(always)]
 pub fn visit_bits(masks: impl Iterator<Item = u64>, mut visit: impl FnMut(usize)) {

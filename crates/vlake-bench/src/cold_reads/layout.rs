@@ -92,10 +92,10 @@ impl<'a> Layout<'a> {
                     parts.push(Part { probe_index, rows });
                 }
             }
-            let result = query.scan(&round, &parts, &|_, _| false);
+            let result = query.execute(&round, &parts, &|_, _| false);
             search.add_result(result.map_err(|missing| anyhow!("{missing:?}"))?);
         }
-        let ids = search.finish(&query).into_iter().take(K).map(|result| get_int64(result.id));
+        let ids = search.finish(&mut query).into_iter().take(K).map(|result| get_int64(result.id));
         Ok(Answer {
             ids: ids.collect::<Result<_>>()?,
             probed_cluster_count: clusters.len() as u64,

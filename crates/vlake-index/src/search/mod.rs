@@ -1,21 +1,30 @@
-//! Top-k search in rounds.
+//! Top-k search: a seed round on the best shard, then one round on all shards that the query needs.
 //!
-//! The coordinator's [`Search`] decides which clusters to open and which cells to scan. A [`Query`]
-//! executes such a [`Round`], or any part of it, on the node that holds the clusters. Every result
-//! is a function of the set of scanned rows, so an answer does not depend on how rounds were split.
+//! The coordinator's [`Search`] routes the query and plans each [`Round`]. A [`Query`] executes a
+//! round, or any of its shards, on the node that holds them: it opens the clusters, scans their best
+//! cells and refines the best rows. The cells of a shard that a round scans depend only on the round,
+//! and every result is a function of the set of scanned rows. An answer therefore does not depend on
+//! how the shards were split among nodes.
 
+mod ambiguity;
 mod cached_cells;
 mod calibration;
+mod forecast;
 mod frontier;
+mod parameters;
 mod planner;
 mod query;
+mod ranking;
 mod refine;
 mod round;
+mod router;
+mod selection;
 mod stop_rule;
 mod stretch;
-mod wire;
 
 pub use self::calibration::{Calibration, PROMISED_K, REFERENCE_EFFORT, compute_recall};
+pub use self::parameters::StopParameters;
 pub use self::planner::Search;
 pub use self::query::{MissingSections, Part, Query, Refine, Rows};
-pub use self::round::{Probe, Round, RoundResult};
+pub use self::round::{Probe, Round, RoundResult, WorkCounts};
+pub use self::selection::Selection;

@@ -1,18 +1,17 @@
-//! Executes a round: scores the cells of opened clusters, and scans the requested cells.
+//! Executes a round: scans the selected cells and the overlays, and refines the best rows.
 
 use std::cmp::Reverse;
 
 use vlake_core::{FileId, Metric, RowIdRef};
 use vlake_vector::{
-    BLOCK_ROW_COUNT, Bf16, Hits, LookupTables, ScanJob, compute_dot, get_sort_key, prefetch,
-    prefetch_line, vectorize,
+    BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob, compute_dot, get_sort_key, prefetch_line,
 };
 
 use super::cached_cells::scan_cached_cells;
-use super::planner::CHUNK_SIZE;
 use super::refine::{Refiner, Source};
-use super::round::{OpenedSegment, Round, RoundResult};
-use super::stop_rule::compute_overlay_drift;
+use super::round::{Round, RoundResult};
+use super::selection::Selection;
+use super::stop_rule::{compute_drift, compute_ramp};
 use crate::model::DistanceScale;
 use crate::run::{MAX_CELL_ROW_COUNT, get_centroid_share};
 use crate::{Model, Overlay, RefineSection, ScanSection, SegmentReader};
@@ -24,11 +23,13 @@ const OUTSIDE_ERROR_WEIGHT: f32 = 0.2;
 /// A round without a threshold refines its hits after this many of its nearest cells.
 const BATCH_ENDS: [usize; 3] = [4, 40, 1000];
 
-/// The cell scores of this many segments stay in the L1 cache.
-const SCORED_SEGMENT_COUNT: usize = 32;
-
-/// How many parts ahead the starts of the requested cells are being fetched from RAM.
-const PREFETCH_PART_COUNT: usize = 8;
+/// An overlay's drift rises over this range of its rows' largest share outside the scan space. Training
+/// rows have at most 7% there on average, and a row in a random direction at least a third.
+const OVERLAY_DRIFT_START: f32 = 0.15;
+const OVERLAY_DRIFT_END: f32 = 0.3;
+/// Drifted rows vary outside the scan space too, so their bound is this much wider, times the share of
+/// the query that lies there.
+const DRIFT_DEVIATION_COUNT: f32 = 2.4;
 
 /// A segment or overlay of the cluster `round.probes[probe_index]`.
 pub struct Part<'a> {
@@ -74,8 +75,8 @@ pub struct Query<'a> {
     original: (Vec<f32>, DistanceScale),
     /// Of the query's part outside the scan space.
     outside_squared_norm: f32,
-    tables: LookupTables,
-    hits: Hits,
+    pub(super) tables: LookupTables,
+    pub(super) hits: Hits,
 }
 
 /// The cells and overlays that a round scans. Entry `i` of both lists describes the same rows.
@@ -127,26 +128,41 @@ impl<'a> Query<'a> {
         }
     }
 
-    /// Executes `round` on `parts`: the segments and overlays of its clusters, or any subset of
-    /// them if the results of all subsets are merged. After an error, load the sections and call
-    /// again.
-    pub fn scan(
+    /// Executes `round` on `parts`: all segments and overlays of its clusters. After an error, load
+    /// the sections and call again.
+    pub fn execute(
         &mut self,
         round: &Round,
         parts: &[Part<'_>],
         is_hidden: &dyn Fn(RowIdRef<'_>, FileId) -> bool,
     ) -> Result<RoundResult, MissingSections> {
+        let mut selection = Selection::default();
+        self.open(round, parts, &mut selection);
+        let opened = selection.finish(self.model, round);
+        let mut result = self.scan(round, &selection, parts, is_hidden)?;
+        result.merge(opened);
+        Ok(result)
+    }
+
+    /// The second half of [`Self::execute`], for a caller that cannot hold all parts at once. `parts`
+    /// may be any subset, if the results of all subsets and that of `selection` are merged.
+    pub fn scan(
+        &mut self,
+        round: &Round,
+        selection: &Selection,
+        parts: &[Part<'_>],
+        is_hidden: &dyn Fn(RowIdRef<'_>, FileId) -> bool,
+    ) -> Result<RoundResult, MissingSections> {
         self.set_stretch(round.stretch);
         for part in parts {
-            match part.rows {
-                Rows::Segment { scan, .. } => prefetch_line(scan),
-                Rows::Overlay { overlay, .. } => prefetch_line(overlay),
+            if let Rows::Overlay { overlay, .. } = part.rows {
+                prefetch_line(overlay);
             }
         }
+        let ScanPlan { mut jobs, sources, has_cached_cells } =
+            self.plan_scan(round, selection, parts);
         let mut result = RoundResult::default();
-        self.score_cells(round, parts, &mut result);
-        let ScanPlan { mut jobs, sources, has_cached_cells } = self.plan_scan(round, parts);
-        result.scanned_row_count = sources.iter().map(|source| source.rows.len() as u64).sum();
+        result.work.scanned_row_count = sources.iter().map(|source| source.rows.len() as u64).sum();
 
         let mut hits = std::mem::take(&mut self.hits);
         let mut refiner = Refiner::new(self, round, parts, &sources, is_hidden);
@@ -180,6 +196,10 @@ impl<'a> Query<'a> {
         result
     }
 
+    pub(super) fn is_dot(&self) -> bool {
+        self.half_squared_norm.is_none()
+    }
+
     /// A code's error in a score grows with the query's distance from the point that has `score`, or
     /// under dot with the query's norm, which is 1. Returns the square of that factor.
     pub(super) fn get_squared_error_scale(&self, score: f32) -> f32 {
@@ -187,7 +207,7 @@ impl<'a> Query<'a> {
     }
 
     /// The share of the query's squared norm that lies outside the scan space.
-    pub(super) fn get_outside_share(&self) -> f32 {
+    fn get_outside_share(&self) -> f32 {
         let squared_norm = compute_dot(&self.point, &self.point).max(f32::MIN_POSITIVE);
         (self.outside_squared_norm / squared_norm).clamp(0.0, 1.0)
     }
@@ -198,102 +218,56 @@ impl<'a> Query<'a> {
         code_step * (self.get_squared_error_scale(score) / 12.0).sqrt()
     }
 
-    /// Adds the cells of the clusters that the round opens to `result`.
-    fn score_cells(&mut self, round: &Round, parts: &[Part<'_>], result: &mut RoundResult) {
-        let mut opened = Vec::with_capacity(parts.len());
-        for part in parts {
-            let probe = &round.probes[part.probe_index];
-            if let Rows::Segment { scan, .. } = part.rows
-                && probe.opens
-            {
-                opened.push((probe, scan));
-            }
-        }
-        let cell_count = opened.iter().map(|(_, scan)| scan.get_radii().len()).sum();
-        result.cell_score_offsets.reserve(cell_count + CHUNK_SIZE);
-        result.cell_radii.reserve(cell_count + CHUNK_SIZE);
-        result.segments.reserve(opened.len());
-        let mut jobs = Vec::with_capacity(SCORED_SEGMENT_COUNT);
-        for batch in opened.chunks(SCORED_SEGMENT_COUNT) {
-            jobs.clear();
-            for (_, scan) in batch {
-                let blocks = scan.get_centroid_blocks();
-                jobs.push(ScanJob { blocks, first_index: 0, base_score: 0.0, margin: 0.0 });
-                prefetch(bytemuck::cast_slice(scan.get_radii()));
-            }
-            self.hits.clear();
-            self.tables.scan(&jobs, f32::MIN, &mut self.hits);
-            let (bounds, start) = (self.hits.get_bounds(), result.cell_score_offsets.len());
-            result.cell_score_offsets.resize(start + bounds.len(), Bf16::round(0.0));
-            let offsets = result.cell_score_offsets[start..].iter_mut().zip(bounds);
-            vectorize(
-                #[inline(always)]
-                || offsets.for_each(|(offset, bound)| *offset = Bf16::round(*bound)),
-            );
-            for (probe, scan) in batch {
-                result.segments.push(OpenedSegment {
-                    cluster: probe.cluster,
-                    cluster_node: probe.node,
-                    ordinal: scan.ordinal,
-                    first_cell: result.cell_radii.len() as u32,
-                    cell_count: scan.get_radii().len() as u32,
-                });
-                result.cell_radii.extend_from_slice(scan.get_radii());
-            }
-        }
-        // The scan drops a score that is not finite, which no builder writes.
-        result.cell_score_offsets.resize(cell_count, Bf16::round(f32::MIN / 2.0));
-    }
-
-    fn plan_scan<'p>(&self, round: &Round, parts: &[Part<'p>]) -> ScanPlan<'p> {
+    fn plan_scan<'p>(
+        &self,
+        round: &Round,
+        selection: &Selection,
+        parts: &[Part<'p>],
+    ) -> ScanPlan<'p> {
         let codec = self.model.transform.get_scan_codec();
         let block_size = codec.get_block_size_bytes();
         let (code_error, centroid_share) = (codec.get_relative_error(), get_centroid_share(codec));
         // The tables' rounding affects the scores of both the cell and the row.
         let rounding_error = 2.0 * self.tables.get_rounding_error();
-        let capacity = round.cells.len() + round.probes.len();
+        let drift_deviation_count = DRIFT_DEVIATION_COUNT * self.get_outside_share();
+        let capacity = selection.len() + round.probes.len();
         let (mut jobs, mut sources) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
         let mut has_cached_cells = false;
         let mut add_job = |blocks: &'p [u8], base_score: f32, drift: f32, source: Source| {
             let squared_distance = self.get_squared_error_scale(base_score);
             let outside = self.outside_squared_norm.max(0.0).min(squared_distance / 2.0);
             let distance = (squared_distance - (1.0 - OUTSIDE_ERROR_WEIGHT) * outside).sqrt();
-            let deviation_count = round.deviation_count
-                + drift * (round.drifted_deviation_count - round.deviation_count);
+            let deviation_count = round.deviation_count + drift * drift_deviation_count;
             let margin = deviation_count * (code_error * distance + rounding_error);
             let first_index = (jobs.len() * MAX_CELL_ROW_COUNT) as u32;
             jobs.push(ScanJob { blocks, first_index, base_score, margin });
             sources.push(source);
         };
         for (part_index, part) in (0..).zip(parts) {
-            if let Some(Part { probe_index, rows: Rows::Segment { scan, .. } }) =
-                parts.get(part_index as usize + PREFETCH_PART_COUNT)
-                && !round.probes[*probe_index].cells.is_empty()
-            {
-                prefetch(scan.get_starts().as_flattened());
-            }
             let probe = &round.probes[part.probe_index];
-            let cells = round.get_cells(probe);
+            let cluster = probe.centroid;
             match part.rows {
                 Rows::Segment { scan, .. } => {
-                    has_cached_cells |= scan.is_head_only();
-                    for cell in cells.iter().filter(|cell| cell.segment_ordinal == scan.ordinal) {
-                        let (rows, blocks) = scan.get_cell(cell.cell_index as usize, block_size);
-                        let base_score = probe.score + centroid_share * cell.score_offset.widen();
-                        let source = Source { part_index, rows, cell_node: Some(cell.node) };
-                        add_job(blocks, base_score, 0.0, source);
+                    for cell in selection.get_cells(part.probe_index, scan.ordinal) {
+                        has_cached_cells |= scan.is_head_only();
+                        let (rows, blocks) = scan.get_cell(cell.index as usize, block_size);
+                        let base_score =
+                            cluster.score + centroid_share * (cell.node.score - cluster.score);
+                        let drift = compute_drift((cell.node.radius / cluster.radius).powi(2));
+                        let source = Source { part_index, rows, cell: Some(cell.node) };
+                        add_job(blocks, base_score, drift, source);
                     }
                 }
-                Rows::Overlay { overlay, covered_end } if probe.scans_overlay => {
+                Rows::Overlay { overlay, covered_end } if probe.is_new => {
                     let (covered_count, outside_share) = overlay.measure_covered(covered_end);
-                    let drift = compute_overlay_drift(outside_share);
+                    let drift = compute_ramp(outside_share, OVERLAY_DRIFT_START, OVERLAY_DRIFT_END);
                     for first_row in (0..covered_count).step_by(MAX_CELL_ROW_COUNT) {
                         let row_count = MAX_CELL_ROW_COUNT.min(covered_count - first_row);
                         let blocks = &overlay.blocks[first_row / BLOCK_ROW_COUNT * block_size..];
                         let blocks = &blocks[..row_count.div_ceil(BLOCK_ROW_COUNT) * block_size];
                         let rows = first_row as u32..(first_row + row_count) as u32;
-                        let source = Source { part_index, rows, cell_node: None };
-                        add_job(blocks, probe.score, drift, source);
+                        let source = Source { part_index, rows, cell: None };
+                        add_job(blocks, cluster.score, drift, source);
                     }
                 }
                 Rows::Overlay { .. } => {}

@@ -10,6 +10,7 @@ use vlake_vector::{
 };
 
 use super::query::{MissingSections, Part, Query, Refine, Rows};
+use super::ranking::Node;
 use super::round::{Candidate, Round, RoundResult, Sample, select_candidates};
 use crate::Entry;
 use crate::run::{MAX_CELL_ROW_COUNT, RefineLayout};
@@ -27,7 +28,7 @@ const CODE_DEVIATION_COUNT: f32 = 4.0;
 pub(super) struct Source {
     pub part_index: u32,
     pub rows: Range<u32>,
-    pub cell_node: Option<u32>,
+    pub cell: Option<Node>,
 }
 
 pub(super) struct Refiner<'a> {
@@ -46,6 +47,7 @@ pub(super) struct Refiner<'a> {
     /// The hits of the current batch whose entries the disk is reading.
     deferred_hits: Vec<(f32, u32)>,
     decoded_point: Vec<f32>,
+    refined_row_count: u64,
 }
 
 impl<'a> Refiner<'a> {
@@ -69,6 +71,7 @@ impl<'a> Refiner<'a> {
             unreadable_hits: Vec::new(),
             deferred_hits: Vec::new(),
             decoded_point: Vec::new(),
+            refined_row_count: 0,
         }
     }
 
@@ -106,7 +109,7 @@ impl<'a> Refiner<'a> {
         }
     }
 
-    pub fn finish(mut self, result: RoundResult) -> Result<RoundResult, MissingSections> {
+    pub fn finish(mut self, mut result: RoundResult) -> Result<RoundResult, MissingSections> {
         let threshold = self.get_threshold();
         let needed_hits = self.unreadable_hits.iter().filter(|(_, bound)| *bound >= threshold);
         let mut part_indexes: Vec<usize> = needed_hits.map(|(part_index, _)| *part_index).collect();
@@ -118,6 +121,7 @@ impl<'a> Refiner<'a> {
         self.samples.retain(|sample| sample.bound >= threshold);
         select_candidates(&mut self.candidates, self.round.candidate_count, threshold);
         self.hidden_keys.retain(|key| *key >= threshold);
+        result.work.refined_row_count = self.refined_row_count;
         let Self { candidates, samples, hidden_keys, .. } = self;
         Ok(RoundResult { candidates, samples, hidden_keys, ..result })
     }
@@ -188,6 +192,7 @@ impl<'a> Refiner<'a> {
         let Some(entry) = entry else {
             return self.unreadable_hits.push((source.part_index as usize, bound));
         };
+        self.refined_row_count += 1;
         let score = self.compute_score(&entry);
         let key = score.min(bound);
         if (self.is_hidden)(entry.id, entry.file_id) {
@@ -199,7 +204,7 @@ impl<'a> Refiner<'a> {
             bound,
             code_step,
             cluster_node: probe.node,
-            cell_node: source.cell_node,
+            cell: source.cell,
         });
         let deviation = self.query.compute_code_deviation(code_step, score);
         let max_key = bound.min(score + CODE_DEVIATION_COUNT * deviation);

@@ -1,112 +1,134 @@
-//! The messages between a coordinator and the owners of clusters.
+//! The messages between a coordinator and the owners of shards.
 //!
-//! A *node* is an index into one of the coordinator's lists of known clusters or cells. Owners only
-//! echo it.
+//! A `cluster_node` is an index into the coordinator's list of scored clusters. Owners only echo it.
 
-use std::cmp::Ordering;
-use std::ops::Range;
+use std::cmp::{Ordering, Reverse};
+use std::collections::BinaryHeap;
 
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId};
-use vlake_vector::Bf16;
+use vlake_vector::get_sort_key;
 
-use crate::ClusterId;
+use super::forecast::CellMoments;
+use super::ranking::{Node, Ranking};
+use crate::{ClusterId, Model, ShardId};
 
 /// Bounds the candidates beyond [`Round::candidate_count`], and so the rows that are rescored.
 const MAX_AMBIGUOUS_ROW_COUNT: usize = 2000;
 
-/// One step of a search. [`Round::select`] splits it among owners.
+/// One step of a search, in which owners open, scan and refine. [`Round::select`] splits it among them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Round {
-    /// At most one for each cluster.
+    /// Sorted by cluster, and so by shard.
     pub probes: Vec<Probe>,
-    pub(super) cells: Vec<CellProbe>,
+    /// The cells that earlier rounds have scanned, sorted.
+    pub(super) scanned_masks: Vec<CellMask>,
     /// The length of the query, to which all scores refer.
     pub(super) stretch: f32,
+    pub(super) ranking: Ranking,
+    /// The round scans the cells with a higher priority, but only the best `max_shard_cell_count` of
+    /// each shard.
+    pub(super) min_priority: f32,
+    pub(super) max_shard_cell_count: usize,
+    /// The result lists one in this many of the scanned cells. A power of two.
+    pub(super) cell_sample_stride: u32,
+    /// Whether the result has the moments of the cells.
+    pub(super) measures_cells: bool,
     /// The number of candidates to keep.
     pub(super) candidate_count: usize,
+    /// The number of samples that the stop rule reads.
+    pub sample_count: usize,
     /// A row's bound lies this many standard deviations above its estimate.
     pub(super) deviation_count: f32,
-    /// The same for an overlay whose drift is 1.
-    pub(super) drifted_deviation_count: f32,
     /// The keys of the best candidates of earlier rounds, best first.
     pub(super) best_keys: Vec<f32>,
 }
 
-/// What a round does in one cluster.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A cluster that a round opens.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Probe {
     pub cluster: ClusterId,
     pub(super) node: u32,
-    pub(super) score: f32,
-    /// Whether to score the cluster's cells.
-    pub(super) opens: bool,
-    pub scans_overlay: bool,
-    /// The cells to scan, which an earlier round scored: a range of [`Round::cells`].
-    pub(super) cells: Range<u32>,
+    pub(super) centroid: Node,
+    /// Whether no earlier round has opened the cluster. Only then does the round scan its overlay.
+    pub is_new: bool,
 }
 
+/// One bit for each of 64 consecutive cells of a segment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct CellProbe {
-    pub node: u32,
+pub(super) struct CellMask {
+    pub cluster: ClusterId,
     pub segment_ordinal: u32,
-    pub cell_index: u32,
-    /// The cell's score minus its cluster's.
-    pub score_offset: Bf16,
+    pub word_index: u32,
+    pub bits: u64,
 }
 
-impl Probe {
-    /// A probe that does nothing yet.
-    pub(super) fn new(cluster: ClusterId, node: u32, score: f32) -> Self {
-        Self { cluster, node, score, opens: false, scans_overlay: false, cells: 0..0 }
+impl CellMask {
+    pub fn get_key(&self) -> (ClusterId, u32, u32) {
+        (self.cluster, self.segment_ordinal, self.word_index)
     }
 }
 
 impl Round {
-    /// The part of the round that concerns the selected clusters.
-    pub fn select(&self, mut is_selected: impl FnMut(ClusterId) -> bool) -> Self {
-        let mut cells = Vec::new();
-        let copy_probe = |probe: &Probe| {
-            let start = cells.len() as u32;
-            cells.extend_from_slice(self.get_cells(probe));
-            Probe { cells: start..cells.len() as u32, ..*probe }
-        };
-        let probes =
-            self.probes.iter().filter(|probe| is_selected(probe.cluster)).map(copy_probe).collect();
-        Self { probes, cells, best_keys: self.best_keys.clone(), ..*self }
+    /// The part of the round that concerns the selected clusters, which must be whole shards.
+    pub fn select(&self, is_selected: impl Fn(ClusterId) -> bool) -> Self {
+        let probes = self.probes.iter().filter(|probe| is_selected(probe.cluster));
+        let masks = self.scanned_masks.iter().filter(|mask| is_selected(mask.cluster));
+        Self {
+            probes: probes.copied().collect(),
+            scanned_masks: masks.copied().collect(),
+            best_keys: self.best_keys.clone(),
+            ..*self
+        }
     }
 
-    #[inline]
-    pub(super) fn get_cells(&self, probe: &Probe) -> &[CellProbe] {
-        &self.cells[probe.cells.start as usize..probe.cells.end as usize]
+    /// In increasing order.
+    pub fn list_shards(&self, model: &Model) -> impl Iterator<Item = ShardId> {
+        let mut previous = None;
+        let shards = self.probes.iter().map(|probe| model.get_shard(probe.cluster));
+        shards.filter(move |&shard| previous.replace(shard) != Some(shard))
+    }
+
+    pub(super) fn find_scanned_bits(&self, key: (ClusterId, u32, u32)) -> u64 {
+        let start = self.scanned_masks.partition_point(|mask| mask.get_key() < key);
+        let masks = self.scanned_masks[start..].iter().take_while(|mask| mask.get_key() == key);
+        masks.fold(0, |bits, mask| bits | mask.bits)
+    }
+}
+
+/// What a search, or a part of one, has read.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct WorkCounts {
+    /// The cells of the opened clusters.
+    pub opened_cell_count: u64,
+    pub scanned_cell_count: u64,
+    pub scanned_row_count: u64,
+    /// The only count that depends on how the rounds were split.
+    pub refined_row_count: u64,
+}
+
+impl std::ops::AddAssign for WorkCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.opened_cell_count += other.opened_cell_count;
+        self.scanned_cell_count += other.scanned_cell_count;
+        self.scanned_row_count += other.scanned_row_count;
+        self.refined_row_count += other.refined_row_count;
     }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RoundResult {
-    pub(super) segments: Vec<OpenedSegment>,
-    /// For each cell of `segments`, its score minus its cluster's, and its radius. These are most of
-    /// the bytes that a search sends between nodes.
-    #[serde(with = "super::wire::raw")]
-    pub(super) cell_score_offsets: Vec<Bf16>,
-    #[serde(with = "super::wire::narrow")]
-    pub(super) cell_radii: Vec<Bf16>,
     /// Includes every live row that belongs among the best `candidate_count`.
     pub(super) candidates: Vec<Candidate>,
-    /// Includes every live row whose bound reaches the key of the last of those.
+    /// Includes the best `sample_count` live rows whose bound reaches the key of the last of those.
     pub(super) samples: Vec<Sample>,
     /// Includes the key of every row with a tombstone that reaches that key.
     pub(super) hidden_keys: Vec<f32>,
-    pub(super) scanned_row_count: u64,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct OpenedSegment {
-    pub cluster: ClusterId,
-    pub cluster_node: u32,
-    pub ordinal: u32,
-    pub first_cell: u32,
-    pub cell_count: u32,
+    pub(super) scanned_masks: Vec<CellMask>,
+    /// See [`Round::cell_sample_stride`].
+    pub(super) sampled_cells: Vec<Node>,
+    pub(super) moments: CellMoments,
+    pub(super) work: WorkCounts,
 }
 
 /// A refined live row, and where it was found.
@@ -120,7 +142,7 @@ pub(super) struct Sample {
     pub code_step: f32,
     pub cluster_node: u32,
     /// `None` for a row of an overlay.
-    pub cell_node: Option<u32>,
+    pub cell: Option<Node>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,14 +187,30 @@ pub(super) fn select_candidates(
 impl RoundResult {
     /// Adds the result of another part of the same round.
     pub fn merge(&mut self, mut other: Self) {
-        let cell_count = self.cell_radii.len() as u32;
-        other.segments.iter_mut().for_each(|segment| segment.first_cell += cell_count);
-        self.segments.append(&mut other.segments);
-        self.cell_score_offsets.append(&mut other.cell_score_offsets);
-        self.cell_radii.append(&mut other.cell_radii);
         self.candidates.append(&mut other.candidates);
         self.samples.append(&mut other.samples);
         self.hidden_keys.append(&mut other.hidden_keys);
-        self.scanned_row_count += other.scanned_row_count;
+        self.scanned_masks.append(&mut other.scanned_masks);
+        self.sampled_cells.append(&mut other.sampled_cells);
+        self.moments.merge(other.moments);
+        self.work += other.work;
+    }
+
+    /// Shortens the result for a reply, without a change of the answer. It drops each sample that has
+    /// `sample_count` others with a higher key and at least its bound.
+    pub fn prune_samples(&mut self, sample_count: usize) {
+        if self.samples.len() <= 2 * sample_count {
+            return;
+        }
+        self.samples.sort_unstable_by_key(|sample| Reverse(get_sort_key(sample.bound)));
+        let mut best_keys = BinaryHeap::from(vec![Reverse(i32::MIN); sample_count]);
+        self.samples.retain(|sample| {
+            let mut lowest = best_keys.peek_mut().expect("sample_count is positive");
+            let is_kept = get_sort_key(sample.key) >= lowest.0;
+            if is_kept {
+                lowest.0 = get_sort_key(sample.key);
+            }
+            is_kept
+        });
     }
 }

@@ -99,7 +99,7 @@ fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>
             });
         }
         match Query::for_round(&index.model, vector, round)
-            .scan(round, &parts, &|id, _| (request.is_hidden)(parse_number(id)))
+            .execute(round, &parts, &|id, _| (request.is_hidden)(parse_number(id)))
         {
             Ok(result) => return result,
             Err(missing) => {
@@ -119,13 +119,18 @@ fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neigh
     while let Some(round) = search.plan_round(&mut query) {
         let mut result = RoundResult::default();
         for owner in (0..request.owner_count).rev() {
-            let part = round.select(|cluster| cluster % request.owner_count == owner);
-            result.merge(scan_round(index, vector, &part, request));
+            let part = round
+                .select(|cluster| index.model.get_shard(cluster) % request.owner_count == owner);
+            let mut reply = scan_round(index, vector, &part, request);
+            if request.owner_count > 1 {
+                reply.prune_samples(round.sample_count);
+            }
+            result.merge(reply);
         }
         search.add_result(result);
     }
-    let scanned_row_count = search.get_scanned_row_count();
-    (search.finish(&query), scanned_row_count)
+    let scanned_row_count = search.get_work().scanned_row_count;
+    (search.finish(&mut query), scanned_row_count)
 }
 
 fn build_index(metric: Metric, rows: &[f32], dimension: usize, base_end: FileId) -> Index {

@@ -155,21 +155,6 @@ impl Loader {
             .await
     }
 
-    /// Blocks. Returns `None` unless the disk cache has the section intact.
-    pub fn read_disk_section<S: Section>(
-        &self,
-        model: &Model,
-        key: &ObjectKey,
-        info: &SegmentInfo,
-    ) -> Option<Arc<S>> {
-        let range = S::get_range(info);
-        let bytes = self.disk.as_ref()?.read_value(&format_disk_key(key, &range))?;
-        let section = Arc::new(S::open(model, info, bytes).ok()?);
-        let cache_key = (key.clone(), Item::Offset(range.start));
-        self.sections.insert(cache_key, section.clone(), get_range_size(&range));
-        Some(section)
-    }
-
     /// Loads adjacent segments with one read, for residency, and leaves them in the disk cache.
     /// The second list is empty unless `keeps_refine` is set.
     pub async fn load_segments(

@@ -67,15 +67,6 @@ impl MemoryCache {
         self.0.get(key)?.value.downcast().ok()
     }
 
-    pub fn insert<T: Any + Send + Sync>(
-        &self,
-        key: (ObjectKey, Item),
-        value: Arc<T>,
-        size_bytes: u64,
-    ) {
-        self.0.insert(key, CacheEntry { value, size_bytes, read_count: 0 });
-    }
-
     /// For a caller that loads many keys with one read. Returns the function that inserts the value
     /// and its size, or `None` if the key is present or being loaded. [`Self::get_or_load`] waits
     /// until that function is called or dropped.

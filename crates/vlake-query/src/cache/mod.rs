@@ -29,7 +29,7 @@ pub(crate) use self::disk_segment::{DiskAccess, DiskSegment};
 use self::index_view::ModelSlot;
 pub(crate) use self::index_view::{IndexView, ResolvedShards};
 pub(crate) use self::loader::{Loader, get_range_size, split_by_size};
-pub(crate) use self::memory_cache::{Item, MemoryCache};
+pub(crate) use self::memory_cache::Item;
 pub use self::memory_usage::MemoryUsage;
 pub(crate) use self::memory_usage::measure_memory;
 pub(crate) use self::residency::Need;

@@ -83,13 +83,6 @@ pub(crate) struct OwnerTable {
     pub placements: Vec<Placement>,
 }
 
-impl OwnerTable {
-    /// Whether another node can scan a shard that this node owns.
-    pub fn has_replicas(&self) -> bool {
-        self.placements.iter().any(|it| it.is_owner && !it.get_remote_owners().is_empty())
-    }
-}
-
 impl ShardOwners {
     pub fn get(&self, peers: &Peers, table_uuid: u128, shard_count: usize) -> Arc<OwnerTable> {
         let (members, tables) = (peers.cluster.get_view(), self.0.load());

@@ -5,12 +5,11 @@
 //! that it does not cover are scanned exactly (`uncovered_scan`). What this node holds in memory it
 //! scans itself; the rest goes to the owners, and in the last resort is read from the store.
 
-mod cold_scan;
 mod coordinator;
 mod data_files;
+mod executor;
 mod index_search;
 mod remote_round;
-mod resident_scan;
 mod sampler;
 mod shared_scan;
 mod speculation;

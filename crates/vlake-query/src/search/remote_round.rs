@@ -7,15 +7,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_cluster::{Address, Delivery, Service};
 use vlake_core::{Error, Priority, Result, SnapshotId};
-use vlake_index::{Model, Round, RoundResult, ShardId};
+use vlake_index::{Round, RoundResult, ShardId};
 
 use super::Searcher;
-use super::index_search::scan_round;
+use super::executor::Executor;
 use crate::admission::Context;
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::{Peers, Placement, Work, distribute_work, select_delivery};
 
-const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.scan_round.v4");
+const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.execute_round.v5");
 
 /// What every request to an owner names. The owner answers for exactly this snapshot.
 #[derive(Clone, Serialize, Deserialize)]
@@ -61,20 +61,15 @@ type RoundOutput = (RoundResult, Vec<ShardId>);
 /// With the CPU time of a background round.
 type RoundReply = (Reply<RoundOutput>, Duration);
 
-pub(crate) async fn distribute_round(
+pub(super) async fn distribute_round(
     peers: &Peers,
     context: &Context<'_>,
     table: &TableState,
-    index: &Arc<IndexView>,
-    model: &Model,
-    vector: &[f32],
+    executor: &Executor,
     round: Round,
 ) -> Result<RoundResult> {
+    let index = &executor.index;
     let owners = table.shard_owners.get(peers, index.snapshot.get_uuid(), index.slots.len());
-    let mut shards: Vec<ShardId> =
-        round.probes.iter().map(|it| model.get_shard(it.cluster)).collect();
-    shards.sort_unstable();
-    shards.dedup();
     let has_disk = index.loader.disk.is_some();
     let locate_shard = |shard: ShardId| {
         let (slot, placement) = (&index.slots[shard as usize], &owners.placements[shard as usize]);
@@ -89,10 +84,10 @@ pub(crate) async fn distribute_round(
             (shard, remote_owners)
         }
     };
-    let shards = shards.into_iter().map(locate_shard).collect();
+    let shards = round.list_shards(&executor.model).map(locate_shard).collect();
     let delivery = select_delivery(context.resources, &owners);
     let placements = &owners.placements;
-    let work = RoundWork { peers, delivery, placements, context, index, model, vector, round };
+    let work = RoundWork { peers, delivery, placements, context, executor, round };
     let mut results = distribute_work(peers, context, &work, shards).await?.into_iter();
     let mut merged = results.next().unwrap_or_default();
     results.for_each(|result| merged.merge(result));
@@ -102,9 +97,7 @@ pub(crate) async fn distribute_round(
 struct RoundWork<'a> {
     peers: &'a Peers,
     context: &'a Context<'a>,
-    index: &'a Arc<IndexView>,
-    model: &'a Model,
-    vector: &'a [f32],
+    executor: &'a Executor,
     placements: &'a [Placement],
     delivery: Delivery,
     round: Round,
@@ -112,7 +105,7 @@ struct RoundWork<'a> {
 
 impl RoundWork<'_> {
     fn create_round(&self, shards: &[ShardId]) -> Round {
-        self.round.select(|cluster| shards.contains(&self.model.get_shard(cluster)))
+        self.round.select(|cluster| shards.contains(&self.executor.model.get_shard(cluster)))
     }
 }
 
@@ -121,7 +114,7 @@ impl Work for RoundWork<'_> {
     type Output = RoundResult;
 
     async fn run_locally(&self, shards: Vec<ShardId>) -> Result<RoundResult> {
-        scan_round(self.context, self.index, self.vector, self.create_round(&shards)).await
+        self.executor.execute_round(self.context, self.create_round(&shards)).await
     }
 
     async fn run_on_peer(&self, peer: &Address, shards: Vec<ShardId>) -> Result<RoundResult> {
@@ -134,9 +127,13 @@ impl Work for RoundWork<'_> {
         shards: Vec<ShardId>,
         required_shards: Vec<ShardId>,
     ) -> Result<RoundOutput> {
-        let IndexView { snapshot, generation, is_pending, .. } = &**self.index;
+        let IndexView { snapshot, generation, is_pending, .. } = &*self.executor.index;
         let request = RoundRequest {
-            header: QueryHeader::new(snapshot.get_table_name(), snapshot.get_id(), self.vector),
+            header: QueryHeader::new(
+                snapshot.get_table_name(),
+                snapshot.get_id(),
+                &self.executor.vector,
+            ),
             pending_model: is_pending.then(|| generation.model.path.clone()),
             is_background: self.context.priority == Priority::Background,
             required_shards,
@@ -183,16 +180,19 @@ async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<R
     let context = Context::new(&searcher.resources, priority);
     let mut declined_shards = Vec::new();
     let scan = async {
-        let model = index.load_model(&context).await?;
+        let executor = Executor::load(&context, &index, &header.decode_vector()).await?;
         round.probes.retain(|probe| {
-            let shard = model.get_shard(probe.cluster);
+            let shard = executor.model.get_shard(probe.cluster);
             let slot = &index.slots[shard as usize];
             let is_accepted =
                 slot.is_warm() || slot.is_resident() || required_shards.contains(&shard);
             declined_shards.extend((!is_accepted).then_some(shard));
             is_accepted
         });
-        scan_round(&context, &index, &header.decode_vector(), round).await
+        let sample_count = round.sample_count;
+        let mut result = executor.execute_round(&context, round).await?;
+        result.prune_samples(sample_count);
+        Ok(result)
     };
     let result = scan
         .await

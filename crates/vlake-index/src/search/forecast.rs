@@ -1,0 +1,153 @@
+//! Predicts the priorities of the cells of clusters that no round has opened yet.
+//!
+//! The stop rule asks for a number of cells, but an owner sees only its own. The coordinator therefore
+//! converts the number to a minimum priority. It assumes that the cells of every cluster are spread
+//! like those of the seed round, in units of the cluster's radius and distance.
+
+use serde::{Deserialize, Serialize};
+use vlake_vector::vectorize;
+
+use super::query::Query;
+use super::ranking::{Node, Ranking, get_variance_weight};
+
+/// Moments are summed as integers with this step, so that their order does not change the sum.
+const FIXED_POINT_STEP: f32 = 1.0 / (1 << 20) as f32;
+/// Bounds the influence of a cell that is unlike its cluster's training rows.
+const MAX_NORMALIZED_VALUE: f32 = 4.0;
+/// A logistic distribution with a scale of 1 has about this standard deviation.
+const LOGISTIC_DEVIATION: f32 = 1.75;
+const BISECTION_COUNT: usize = 12;
+const LANE_COUNT: usize = 16;
+
+/// Sums over cells of two values: `lift`, the mean score of a cell's rows minus that of its
+/// cluster's, and `width`, the cell's radius. Both are normalized by the cluster.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct CellMoments {
+    /// Of 1, `lift`, `width`, `lift²`, `lift * width` and `width²`.
+    sums: [i64; 6],
+}
+
+/// The unit of `lift` for the cells of `cluster`, apart from its radius.
+fn get_lift_scale(query: &Query<'_>, cluster: Node) -> f32 {
+    query.get_squared_error_scale(cluster.score).sqrt()
+}
+
+impl CellMoments {
+    pub fn add_cells(
+        &mut self,
+        query: &Query<'_>,
+        cluster: Node,
+        cells: impl Iterator<Item = Node>,
+    ) {
+        let lift_weight = (cluster.radius * get_lift_scale(query, cluster)).recip();
+        if !lift_weight.is_finite() {
+            return;
+        }
+        let variance_weight = get_variance_weight(query.is_dot());
+        let get_mean = |node: Node| node.score - variance_weight * node.radius * node.radius;
+        let mut sums = [0.0; 6];
+        for cell in cells {
+            let lift = lift_weight * (get_mean(cell) - get_mean(cluster));
+            let lift = lift.clamp(-MAX_NORMALIZED_VALUE, MAX_NORMALIZED_VALUE);
+            let width = MAX_NORMALIZED_VALUE.min(cell.radius / cluster.radius);
+            let terms = [1.0, lift, width, lift * lift, lift * width, width * width];
+            sums = std::array::from_fn(|index| sums[index] + terms[index]);
+        }
+        self.merge(Self { sums: sums.map(|sum| (sum / FIXED_POINT_STEP) as i64) });
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.sums = std::array::from_fn(|index| self.sums[index].wrapping_add(other.sums[index]));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sums[0] == 0
+    }
+}
+
+/// A logistic distribution of the cells' priorities for each of some clusters.
+pub(super) struct Forecast {
+    /// Both are padded to a multiple of [`LANE_COUNT`] with clusters that have no cell above any priority.
+    means: Vec<f32>,
+    inverse_scales: Vec<f32>,
+    cluster_count: usize,
+    cells_per_cluster: f32,
+}
+
+impl Forecast {
+    /// Returns `None` if `moments` are empty.
+    pub fn new(
+        query: &Query<'_>,
+        moments: &CellMoments,
+        cells_per_cluster: f32,
+        ranking: &Ranking,
+        clusters: impl ExactSizeIterator<Item = Node>,
+    ) -> Option<Self> {
+        if moments.is_empty() {
+            return None;
+        }
+        let [_, lift, width, lift_square, product, width_square] =
+            moments.sums.map(|sum| sum as f32 / moments.sums[0] as f32);
+        let lift_variance = lift_square - lift * lift;
+        let (covariance, width_variance) = (product - lift * width, width_square - width * width);
+        let (cluster_count, bonus) = (clusters.len(), ranking.bonus);
+        let padded_count = cluster_count.next_multiple_of(LANE_COUNT);
+        let (mut means, mut inverse_scales) =
+            (vec![f32::NEG_INFINITY; padded_count], vec![1.0; padded_count]);
+        let variance_weight = get_variance_weight(query.is_dot());
+        for (index, cluster) in clusters.enumerate() {
+            let (scale, Node { score, radius }) = (get_lift_scale(query, cluster), cluster);
+            let variance = scale * scale * lift_variance
+                + 2.0 * scale * bonus * covariance
+                + bonus * bonus * width_variance;
+            means[index] =
+                score + radius * (scale * lift + bonus * width - variance_weight * radius);
+            let deviation = radius * variance.max(0.0).sqrt();
+            inverse_scales[index] = LOGISTIC_DEVIATION / deviation.max(1e-20);
+        }
+        Some(Self { means, inverse_scales, cluster_count, cells_per_cluster })
+    }
+
+    /// The expected number of cells with more than `priority`.
+    pub fn count_cells_above(&self, priority: f32) -> f32 {
+        let means = self.means.as_chunks::<LANE_COUNT>().0;
+        let chunks = means.iter().zip(self.inverse_scales.as_chunks::<LANE_COUNT>().0);
+        let shares = vectorize(
+            #[inline(always)]
+            || {
+                let mut shares = [0.0; LANE_COUNT];
+                for (means, inverse_scales) in chunks {
+                    for lane in 0..LANE_COUNT {
+                        // (1 + x / 16) ^ 16 approximates the exponential of x, and vectorizes.
+                        let exponent = (priority - means[lane]) * inverse_scales[lane];
+                        let base = (1.0 + exponent / 16.0).clamp(0.0, 8.0);
+                        let power = (0..4).fold(base, |power, _| power * power);
+                        shares[lane] += 1.0 / (1.0 + power);
+                    }
+                }
+                shares
+            },
+        );
+        self.cells_per_cluster * shares.iter().sum::<f32>()
+    }
+
+    /// The priority that about `cell_count` cells exceed; minus infinity if there are no more than that.
+    pub fn find_priority(&self, cell_count: f32) -> f32 {
+        if cell_count >= self.cells_per_cluster * self.cluster_count as f32 {
+            return f32::NEG_INFINITY;
+        }
+        let (mut low, mut high) = (f32::MAX, f32::MIN);
+        for (mean, inverse_scale) in
+            self.means[..self.cluster_count].iter().zip(&self.inverse_scales)
+        {
+            let spread = 6.0 / inverse_scale;
+            (low, high) = (low.min(mean - spread), high.max(mean + spread));
+        }
+        for _ in 0..BISECTION_COUNT {
+            let middle = low.midpoint(high);
+            *if self.count_cells_above(middle) > cell_count { &mut low } else { &mut high } =
+                middle;
+        }
+        low
+    }
+}

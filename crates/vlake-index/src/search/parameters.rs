@@ -1,0 +1,128 @@
+//! The fitted constants of the stop rule. The example `fit_stop_rule` measures and fits them, and
+//! journal/seed-round.md has its results.
+
+use serde::{Deserialize, Serialize};
+
+/// A constant's value at novelty 0 and at novelty 1.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ByNovelty(pub f32, pub f32);
+
+impl ByNovelty {
+    /// Interpolates geometrically between the two values.
+    pub fn interpolate(self, novelty: f32) -> f32 {
+        self.0 * (self.1 / self.0).powf(novelty)
+    }
+}
+
+/// How many nodes of one level a search visits:
+/// `max(initial * clusters ^ size_exponent, multiplier * rank ^ rank_exponent)`, times
+/// `effort ^ effort_exponent`, `flatness ^ flatness_exponent` and `drift_factor ^ drift`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct LevelRule {
+    pub initial: ByNovelty,
+    /// As a table grows, a novel query's neighbors spread over more nodes than those of others do.
+    pub size_exponent: ByNovelty,
+    pub multiplier: ByNovelty,
+    pub effort_exponent: f32,
+    pub flatness_exponent: f32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StopParameters {
+    pub(super) branch: LevelRule,
+    pub(super) cluster: LevelRule,
+    pub(super) cell: LevelRule,
+    /// Below 1, because rows that are hard to find are worth less effort each.
+    pub(super) rank_exponent: ByNovelty,
+    /// The rows at the end of a scan lie farther above their nodes' means than the best rows do.
+    pub(super) bonus_factor: f32,
+    /// A row's bound lies this many standard deviations above its estimate. A novel query has thousands
+    /// of rows near its threshold, and more cells are a cheaper way to recall than refining them.
+    pub(super) deviation_count: ByNovelty,
+    /// Added to `deviation_count` for each doubling of the effort above 1.
+    pub(super) deviation_count_per_doubling: f32,
+
+    /// The seed round visits this many shards, this many clusters in all, and this many cells of each
+    /// shard.
+    pub(super) seed_shard_count: ByNovelty,
+    pub(super) seed_cluster_count: ByNovelty,
+    pub(super) seed_cell_count: ByNovelty,
+    /// The stop rule reads this many rows of the seed round, for a `k` of 10. They come from a part of
+    /// the index, so they reach as far down as more rows of a whole search do.
+    pub(super) seed_sample_count: f32,
+    /// A round after the second runs only if a target exceeds the work so far by this share.
+    pub(super) min_growth: f32,
+
+    /// Novelty rises from 0 to 1 over this range of the best rows' squared distance, in squared radii of
+    /// their cells.
+    pub(super) novelty_range: (f32, f32),
+    /// The constants of a novel query suffice up to this effort, which stored rows need in wide tables.
+    pub(super) novel_base_effort: f32,
+    /// A novel query uses the effort over `novel_base_effort`, to this power.
+    pub(super) novel_effort_exponent: f32,
+
+    /// Flatness is above 1 if the best rows' scores fall by less than this for each e-fold of their rank,
+    /// in units of how far they lie above the means of their clusters. Deleting a query's nearest rows
+    /// does that.
+    pub(super) flat_slope: f32,
+    pub(super) max_flatness: f32,
+    /// A larger `k` takes more of the rows from which the rank comes, so its flatness is at least the
+    /// square root of `k` over the calibrated one, up to this.
+    pub(super) max_flatness_of_k: f32,
+    /// Every novel query is flat, so its constants already allow for most of that.
+    pub(super) novel_flatness_weight: f32,
+    pub(super) drift_factor: f32,
+
+    /// When users delete what searches return, the rows that those missed stay behind as the nearest. So
+    /// the effort grows by itself for each of this many deleted rows that are nearer than the k-th, per k.
+    pub(super) hidden_rows_per_effort: f32,
+    pub(super) max_hidden_factor: f32,
+}
+
+impl StopParameters {
+    /// An effort means the same only under one version. Raise it with each new fit.
+    pub const VERSION: u32 = 2;
+
+    pub const FITTED: Self = Self {
+        branch: LevelRule {
+            initial: ByNovelty(8.0, 31.0),
+            size_exponent: ByNovelty(0.1, 0.1),
+            multiplier: ByNovelty(8.0, 39.0),
+            effort_exponent: 0.5,
+            flatness_exponent: 0.2,
+        },
+        cluster: LevelRule {
+            initial: ByNovelty(13.0, 38.0),
+            size_exponent: ByNovelty(0.175, 0.3),
+            multiplier: ByNovelty(15.0, 17.0),
+            effort_exponent: 0.5,
+            flatness_exponent: 0.65,
+        },
+        cell: LevelRule {
+            initial: ByNovelty(48.0, 95.0),
+            size_exponent: ByNovelty(0.2, 0.35),
+            multiplier: ByNovelty(26.0, 30.0),
+            effort_exponent: 1.0,
+            flatness_exponent: 0.75,
+        },
+        rank_exponent: ByNovelty(0.7, 0.85),
+        bonus_factor: 1.35,
+        deviation_count: ByNovelty(2.3, 1.85),
+        deviation_count_per_doubling: 0.2,
+        seed_shard_count: ByNovelty(1.0, 3.0),
+        seed_cluster_count: ByNovelty(16.0, 48.0),
+        seed_cell_count: ByNovelty(64.0, 96.0),
+        seed_sample_count: 32.0,
+        min_growth: 1.0,
+        novelty_range: (1.45, 2.6),
+        novel_base_effort: 1.3,
+        novel_effort_exponent: 0.8,
+        flat_slope: 0.145,
+        max_flatness: 4.5,
+        max_flatness_of_k: 2.4,
+        novel_flatness_weight: 0.22,
+        drift_factor: 2.5,
+        hidden_rows_per_effort: 6.0,
+        max_hidden_factor: 4.0,
+    };
+}
