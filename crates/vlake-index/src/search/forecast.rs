@@ -9,6 +9,7 @@ use vlake_vector::vectorize;
 
 use super::query::Query;
 use super::ranking::{Node, Ranking, get_variance_weight};
+use crate::IndexOptions;
 
 /// Moments are summed as integers with this step, so that their order does not change the sum.
 const FIXED_POINT_STEP: f32 = 1.0 / (1 << 20) as f32;
@@ -16,6 +17,9 @@ const FIXED_POINT_STEP: f32 = 1.0 / (1 << 20) as f32;
 const MAX_NORMALIZED_VALUE: f32 = 4.0;
 /// A logistic distribution with a scale of 1 has about this standard deviation.
 const LOGISTIC_DEVIATION: f32 = 1.75;
+/// An opened cluster of duplicates may have any size, but the others have at most this times the
+/// target size on average.
+const MAX_CLUSTER_GROWTH: f32 = 2.0;
 const BISECTION_COUNT: usize = 12;
 const LANE_COUNT: usize = 16;
 
@@ -100,11 +104,14 @@ impl Forecast {
             let variance = scale * scale * lift_variance
                 + 2.0 * scale * bonus * covariance
                 + bonus * bonus * width_variance;
-            means[index] =
-                score + radius * (scale * lift + bonus * width - variance_weight * radius);
+            // The mean of the cells is that of their cluster, whatever their lift was in the seed round.
+            means[index] = score + radius * (bonus * width - variance_weight * radius);
             let deviation = radius * variance.max(0.0).sqrt();
             inverse_scales[index] = LOGISTIC_DEVIATION / deviation.max(1e-20);
         }
+        let IndexOptions { cluster_row_count, cell_row_count } = query.model.options;
+        let max_cell_count = MAX_CLUSTER_GROWTH * cluster_row_count as f32 / cell_row_count as f32;
+        let cells_per_cluster = cells_per_cluster.min(max_cell_count);
         Some(Self { means, inverse_scales, cluster_count, cells_per_cluster })
     }
 

@@ -50,6 +50,8 @@ pub struct StopParameters {
     /// The stop rule reads this many rows of the seed round, for a `k` of 10. They come from a part of
     /// the index, so they reach as far down as more rows of a whole search do.
     pub(super) seed_sample_count: f32,
+    /// Added to `deviation_count` in the seed round, whose few cells hold many of the results.
+    pub(super) seed_deviation_count: f32,
     /// A round after the second runs only if a target exceeds the work so far by this share.
     pub(super) min_growth: f32,
 
@@ -113,7 +115,8 @@ impl StopParameters {
         seed_cluster_count: ByNovelty(16.0, 48.0),
         seed_cell_count: ByNovelty(64.0, 96.0),
         seed_sample_count: 32.0,
-        min_growth: 1.0,
+        seed_deviation_count: 0.4,
+        min_growth: 0.6,
         novelty_range: (1.45, 2.6),
         novel_base_effort: 1.3,
         novel_effort_exponent: 0.8,
@@ -122,7 +125,7 @@ impl StopParameters {
         max_flatness_of_k: 2.4,
         novel_flatness_weight: 0.22,
         drift_factor: 2.5,
-        hidden_rows_per_effort: 6.0,
-        max_hidden_factor: 4.0,
+        hidden_rows_per_effort: 4.0,
+        max_hidden_factor: 5.0,
     };
 }

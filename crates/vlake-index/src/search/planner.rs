@@ -237,7 +237,9 @@ impl<'a> Search<'a> {
         let cell_count = get_count(rule.parameters.seed_cell_count) as f32
             * (rule.k as f32 / PROMISED_K as f32).sqrt();
         let ranking = rule.measure_ranking(&[], f32::MIN);
-        self.create_round(query, &nodes, ranking, f32::NEG_INFINITY, cell_count)
+        let mut round = self.create_round(query, &nodes, ranking, f32::NEG_INFINITY, cell_count);
+        round.deviation_count += self.rule.parameters.seed_deviation_count;
+        round
     }
 
     /// Applies the stop rule. Returns `None` if no target exceeds the work so far by `min_growth`.
@@ -277,7 +279,7 @@ impl<'a> Search<'a> {
         let min_priority =
             forecast.map_or(f32::NEG_INFINITY, |forecast| forecast.find_priority(requested_count));
         self.requested_cell_count = requested_count;
-        let max_cell_count = MAX_SHARD_OVERSHOOT * target_count;
+        let max_cell_count = MAX_SHARD_OVERSHOOT * target_count - scanned_count.min(target_count);
         Some(self.create_round(query, &new_nodes, ranking, min_priority, max_cell_count))
     }
 
