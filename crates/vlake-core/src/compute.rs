@@ -5,10 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
+
+use crate::measure_cpu_work;
 
 /// The niceness of background threads: they get about a tenth of a contended core.
 const BACKGROUND_NICENESS: i32 = 10;
@@ -29,7 +32,11 @@ pub enum Priority {
 #[derive(Clone)]
 pub struct Compute {
     pools: Option<Arc<Pools>>,
+    job_delay: Option<Arc<JobDelay>>,
 }
+
+/// Takes the simulated time of a job that has recorded this much work.
+type JobDelay = dyn Fn(Priority, u64) -> BoxFuture<'static, ()> + Send + Sync;
 
 struct Pools {
     foreground: ThreadPool,
@@ -50,7 +57,15 @@ impl Pools {
 impl Compute {
     /// Runs all work in the calling task, which keeps a simulation deterministic.
     pub fn inline() -> Self {
-        Self { pools: None }
+        Self { pools: None, job_delay: None }
+    }
+
+    /// As [`Self::inline`], but a job returns only after `job_delay`, which gets its priority and
+    /// what it has passed to [`crate::record_cpu_work`].
+    pub fn simulated(
+        job_delay: impl Fn(Priority, u64) -> BoxFuture<'static, ()> + Send + Sync + 'static,
+    ) -> Self {
+        Self { pools: None, job_delay: Some(Arc::new(job_delay)) }
     }
 
     pub fn with_threads(thread_count: usize) -> Self {
@@ -68,7 +83,7 @@ impl Compute {
             .expect("threads can be created");
         let (idle_completed_count, fallback_end) = Default::default();
         let pools = Pools { foreground, background, idle, idle_completed_count, fallback_end };
-        Self { pools: Some(Arc::new(pools)) }
+        Self { pools: Some(Arc::new(pools)), job_delay: None }
     }
 
     /// The number of jobs of one priority that run at once.
@@ -82,7 +97,12 @@ impl Compute {
         priority: Priority,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let Some(pools) = &self.pools else { return job() };
+        let Some(pools) = &self.pools else {
+            let Some(job_delay) = &self.job_delay else { return job() };
+            let (output, value_count) = measure_cpu_work(job);
+            job_delay(priority, value_count).await;
+            return output;
+        };
         let pool = match priority {
             Priority::Foreground => &pools.foreground,
             Priority::Background => &pools.background,

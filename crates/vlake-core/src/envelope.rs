@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Error, Result};
+use crate::{Error, Result, record_cpu_work};
 
 pub const TRAILER_SIZE_BYTES: usize = 12;
 
@@ -50,6 +50,7 @@ impl Format {
         };
         let fields = trailer.as_chunks::<4>().0;
         let (magic, version, checksum) = (fields[0], fields[1], fields[2]);
+        record_cpu_work(sealed.len() as u64);
         // A fuzzer cannot guess checksums, and would never get past this check.
         let is_intact =
             crc32fast::hash(&sealed[..sealed.len() - 4]) == u32::from_le_bytes(checksum);

@@ -3,6 +3,7 @@
 
 mod call_timer;
 mod compute;
+mod cpu_work;
 mod deadline;
 pub mod envelope;
 mod environment;
@@ -15,6 +16,7 @@ mod types;
 
 pub use call_timer::CallTimer;
 pub use compute::{Compute, Priority};
+pub use cpu_work::{measure_cpu_work, record_cpu_work};
 pub use deadline::Deadline;
 pub use environment::{Environment, Host};
 pub use error::{Error, ErrorKind, Resource, Result};

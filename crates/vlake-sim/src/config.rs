@@ -11,7 +11,7 @@ use vlake_index::ShardMap;
 use vlake_node::NodeOptions;
 use vlake_storage::{Latency, LatencyProfile};
 
-use crate::TABLE;
+use crate::{Bandwidth, CpuCosts, TABLE};
 
 /// The thresholds are made for a table of about this many rows.
 const TABLE_ROW_COUNT: u64 = 256;
@@ -42,6 +42,10 @@ pub struct Config {
     pub zone_count: usize,
     pub table: CreateTableRequest,
     pub latency: LatencyProfile,
+    /// Without these, work takes no time. With them, each machine has one core.
+    pub cpu_costs: Option<CpuCosts>,
+    /// Without it, the network has no limit.
+    pub bandwidth: Option<Bandwidth>,
     pub client_timeout: Duration,
     /// Caches of a few KiB on S3 latency stand for a table that is far too large for its nodes. A
     /// search is then a long chain of reads, which gets a longer time limit.
@@ -65,6 +69,8 @@ impl Config {
                 ..CreateTableRequest::new(TABLE, dimension)
             },
             latency: FAST_OBJECT_STORE_LATENCY,
+            cpu_costs: None,
+            bandwidth: None,
             client_timeout: Duration::from_secs(6),
             is_search_cold: false,
             options: create_small_options(dimension),

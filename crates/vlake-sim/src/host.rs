@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use vlake_core::Host;
 use vlake_storage::MemoryStore;
 
+use crate::cpu::Cpu;
 use crate::scheduler::Scheduler;
 
 /// Clones are equal, and control the same process.
@@ -18,6 +19,8 @@ pub struct SimulatedHost {
     scheduler: Arc<Scheduler>,
     /// Its clock is the true time.
     store: MemoryStore,
+    /// Without one, tasks take no time.
+    pub cpu: Option<Arc<Cpu>>,
     state: Arc<Mutex<State>>,
 }
 
@@ -40,7 +43,7 @@ impl SimulatedHost {
         scheduler: Arc<Scheduler>,
         store: MemoryStore,
     ) -> Self {
-        Self { machine_index, scheduler, store, state: Arc::default() }
+        Self { machine_index, scheduler, store, cpu: None, state: Arc::default() }
     }
 
     pub fn get_machine_index(&self) -> Option<usize> {

@@ -7,13 +7,16 @@
 //! | Concern | Modules |
 //! | --- | --- |
 //! | The simulated world | `simulation`, `config`, `machine`, `host`, `scheduler`, `trace` |
+//! | The time that work and transfers take | `cpu`, `bandwidth` |
 //! | Clients, and the check of their answers | `client`, `write`, `history`, `model` |
 //! | A random run | `random`, `workload`, `faults`, `progress` |
 //!
 //! [`simulate`] runs any scenario, and [`run_random_scenario`] is the one that the seeds vary.
 
+mod bandwidth;
 mod client;
 mod config;
+mod cpu;
 mod faults;
 mod history;
 mod host;
@@ -27,8 +30,10 @@ mod trace;
 mod workload;
 mod write;
 
+pub use bandwidth::Bandwidth;
 pub use client::Query;
 pub use config::Config;
+pub use cpu::CpuCosts;
 pub use faults::CrashMode;
 pub use machine::{Machine, StoreCondition};
 pub use random::{CrashPoint, run_crash_scenario, run_random_scenario};

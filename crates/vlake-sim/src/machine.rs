@@ -7,10 +7,13 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::time::{Instant, sleep};
+use vlake_cluster::Transport;
 use vlake_core::{Compute, Environment};
 use vlake_node::{Node, NodeOptions};
 use vlake_storage::{Fault, InstrumentedStore, Latency, LatencyProfile, Request, RequestKind};
 
+use crate::bandwidth::{Endpoint, LimitedTransport};
+use crate::cpu::Cpu;
 use crate::host::SimulatedHost;
 use crate::{Simulation, trace};
 
@@ -64,13 +67,16 @@ impl Machine {
         }
         tracing::info!(machine = self.index, "start");
         let world = &self.simulation.world;
-        let host =
+        let mut host =
             SimulatedHost::new(Some(self.index), world.scheduler.clone(), world.store.clone());
-        let environment = Environment::new(
-            Arc::new(host.clone()),
-            world.environment.generate_u64(),
-            Compute::inline(),
-        );
+        host.cpu = world.config.cpu_costs.map(Cpu::new);
+        if let Some(cpu) = host.cpu.clone() {
+            let scheduler = world.scheduler.clone();
+            world.environment.spawn(async move { cpu.run(|id| scheduler.poll_task(id)).await });
+        }
+        let compute = host.cpu.clone().map_or_else(Compute::inline, Cpu::create_compute);
+        let environment =
+            Environment::new(Arc::new(host.clone()), world.environment.generate_u64(), compute);
         // With the world's environment, a late write survives a crash of its sender.
         let store =
             InstrumentedStore::new(Arc::new(world.store.clone()), world.environment.clone());
@@ -85,6 +91,7 @@ impl Machine {
         let zone_index = self.index.checked_rem(world.config.zone_count);
         options.cluster.zone = zone_index.map(|index| format!("zone-{index}").into());
         let transport = world.network.create_transport(&environment, &options.address);
+        let transport = self.limit_bandwidth(&store, transport);
         let start = Node::start(environment.clone(), Arc::new(store.clone()), transport, options);
         let node = Arc::new(OnceLock::new());
         let (machine, started_node) = (self.clone(), node.clone());
@@ -166,6 +173,26 @@ impl Machine {
     pub fn record_disturbance(&self, duration: Duration) {
         let mut state = self.lock_state();
         state.disturbed_until = state.disturbed_until.max(Some(Instant::now() + duration));
+    }
+
+    fn limit_bandwidth(
+        &self,
+        store: &InstrumentedStore,
+        transport: Arc<dyn Transport>,
+    ) -> Arc<dyn Transport> {
+        let Some(interfaces) = self.simulation.world.interfaces.clone() else { return transport };
+        let (store_interfaces, machine) = (interfaces.clone(), Endpoint::Machine(self.index));
+        store.set_transfer_hook(move |kind, size_bytes| {
+            let is_read = matches!(kind, RequestKind::Get | RequestKind::List);
+            let (sent_bytes, received_bytes) =
+                if is_read { (0, size_bytes) } else { (size_bytes, 0) };
+            let interfaces = store_interfaces.clone();
+            Box::pin(async move {
+                interfaces.transfer(machine, Endpoint::Store, sent_bytes).await;
+                interfaces.transfer(Endpoint::Store, machine, received_bytes).await;
+            })
+        });
+        Arc::new(LimitedTransport { inner: transport, interfaces, machine_index: self.index })
     }
 
     fn lock_state(&self) -> parking_lot::MutexGuard<'_, State> {

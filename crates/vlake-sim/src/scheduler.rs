@@ -95,7 +95,7 @@ impl Scheduler {
                 ids.shuffle(&mut rng);
                 for id in ids {
                     if id != MAIN_TASK_ID {
-                        self.poll_task(id);
+                        self.dispatch_task(id);
                     } else if let output @ Poll::Ready(_) =
                         main.as_mut().poll(&mut Context::from_waker(&main_waker))
                     {
@@ -121,7 +121,16 @@ impl Scheduler {
         waker
     }
 
-    fn poll_task(&self, id: u64) {
+    /// Polls the task now, unless it must wait for the CPU of its machine.
+    fn dispatch_task(&self, id: u64) {
+        let cpu = self.state.lock().tasks.get(&id).and_then(|task| task.host.cpu.clone());
+        match cpu {
+            Some(cpu) => cpu.enqueue_task(id),
+            None => self.poll_task(id),
+        }
+    }
+
+    pub fn poll_task(&self, id: u64) {
         let Some(mut task) = self.state.lock().tasks.remove(&id) else { return };
         let mut is_pending = true;
         if task.host.is_running() {

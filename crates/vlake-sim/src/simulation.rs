@@ -17,6 +17,7 @@ use vlake_cluster::LocalNetwork;
 use vlake_core::{Compute, Environment};
 use vlake_storage::{Fault, MemoryStore, Request, RequestKind, Store};
 
+use crate::bandwidth::Interfaces;
 use crate::history::History;
 use crate::host::SimulatedHost;
 use crate::machine::{MachineState, Process};
@@ -88,6 +89,7 @@ pub(crate) struct World {
     pub store: MemoryStore,
     pub network: LocalNetwork,
     pub links: Arc<Mutex<Links>>,
+    pub interfaces: Option<Arc<Interfaces>>,
     pub machines: Vec<MachineState>,
     pub history: Mutex<History>,
     traps: Mutex<Vec<TrapHook>>,
@@ -147,6 +149,9 @@ impl Simulation {
         );
         let world = World {
             machines: config.roles.iter().map(|_| MachineState::default()).collect(),
+            interfaces: config
+                .bandwidth
+                .map(|rates| Arc::new(Interfaces::new(rates, config.roles.len()))),
             history: Mutex::default(),
             traps: Mutex::default(),
             recent_deletions: Mutex::default(),
@@ -356,6 +361,6 @@ impl Links {
     }
 }
 
-fn parse_machine_index(address: &str) -> usize {
+pub(crate) fn parse_machine_index(address: &str) -> usize {
     address["machine:".len()..].parse().expect("the simulator names all addresses")
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -22,6 +23,7 @@ use crate::{
 const OUTAGE_DELAY: Duration = Duration::from_millis(100);
 
 type FaultHook = Arc<dyn Fn(Request<'_>) -> Option<Fault> + Send + Sync>;
+type TransferHook = Arc<dyn Fn(RequestKind, usize) -> BoxFuture<'static, ()> + Send + Sync>;
 
 /// Counts and times each request, and injects latency and faults, which are off at first and can
 /// change at any time. Clones share all of these.
@@ -43,6 +45,7 @@ struct Injection {
     is_outage: bool,
     has_blocking_reads: bool,
     hook: Option<FaultHook>,
+    transfer_hook: Option<TransferHook>,
 }
 
 impl InstrumentedStore {
@@ -80,6 +83,14 @@ impl InstrumentedStore {
         self.shared.injection.write().hook = Some(Arc::new(hook));
     }
 
+    /// Each response waits for `hook(kind, size_bytes)`, which stands for a link of limited capacity.
+    pub fn set_transfer_hook(
+        &self,
+        hook: impl Fn(RequestKind, usize) -> BoxFuture<'static, ()> + Send + Sync + 'static,
+    ) {
+        self.shared.injection.write().transfer_hook = Some(Arc::new(hook));
+    }
+
     pub fn clear_fault_hook(&self) {
         self.shared.injection.write().hook = None;
     }
@@ -94,7 +105,8 @@ impl InstrumentedStore {
         divert: impl FnOnce(Fault) -> Option<T>,
     ) -> Result<T> {
         let started_at = Instant::now();
-        let Injection { latency, is_outage, hook, .. } = self.shared.injection.read().clone();
+        let Injection { latency, is_outage, hook, transfer_hook, .. } =
+            self.shared.injection.read().clone();
         let latency = latency
             .map(|profile| profile.sample(request.kind, &mut self.shared.environment.create_rng()));
         let fault = if is_outage {
@@ -128,6 +140,11 @@ impl InstrumentedStore {
             Err(error) if error.kind() == ErrorKind::ObjectNotFound => Outcome::Missed,
             Err(_) => Outcome::Failed,
         };
+        if let Some(hook) = transfer_hook {
+            let size_bytes =
+                if let Outcome::Transferred { size_bytes } = outcome { size_bytes } else { 0 };
+            hook(request.kind, size_bytes).await;
+        }
         if let Some(latency) = &latency {
             wait_until(started_at + latency.get_duration(outcome)).await;
         }

@@ -169,6 +169,7 @@ impl<'a> ExactSearch<'a> {
         let (function, direction) = self.prepare_block(block);
         let dimension = block.center.len();
         let code_size_bytes = get_code_size_bytes(dimension);
+        vlake_core::record_cpu_work((block.codes.len() / code_size_bytes * dimension) as u64);
         let mut max_score = function.convert_distance(self.threshold);
         let (mut products, mut lower_scores) = ([0; TILE_ROW_COUNT], [0.0; TILE_ROW_COUNT]);
         let tiles = bytemuck::cast_slice(&block.codes).chunks(TILE_ROW_COUNT * code_size_bytes);

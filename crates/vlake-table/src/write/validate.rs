@@ -124,6 +124,7 @@ impl Validation<'_> {
             let job_input = if is_input_needed { std::mem::take(&mut input) } else { Bytes::new() };
             let missing_size_bytes = input_size_bytes.saturating_sub(job_input.len());
             let job = self.compute.run(self.priority, move || {
+                vlake_core::record_cpu_work(job_input.len() as u64);
                 let demand =
                     catch_decoder_panic(|| inspector.inspect(job_input, page_memory_bytes))?;
                 Ok((inspector, demand))
