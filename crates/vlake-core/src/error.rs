@@ -119,6 +119,11 @@ impl Error {
         self.kind
     }
 
+    /// What [`Self::with_source`] kept, if it is a `T`.
+    pub fn get_source<T: std::error::Error + 'static>(&self) -> Option<&T> {
+        self.source.as_deref()?.downcast_ref()
+    }
+
     /// The reason of a refusal.
     pub fn get_exhausted_resource(&self) -> Option<Resource> {
         self.exhausted_resource

@@ -12,6 +12,7 @@ mod memory;
 mod open;
 mod paced;
 mod pacer;
+mod progress;
 mod request;
 mod s3;
 mod store;

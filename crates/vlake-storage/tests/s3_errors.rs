@@ -47,11 +47,12 @@ async fn put_if_absent_retries_throttling_and_conflicts() {
 }
 
 #[tokio::test]
-async fn put_if_absent_is_rejected_when_it_may_have_collided_with_itself_or_with_nothing() {
-    for statuses in [&[500, 412][..], &[409]] {
-        let store = open_store_with_statuses(statuses).await;
-        assert_eq!(store.put_if_absent("entry", Bytes::new()).await.unwrap(), PutOutcome::Rejected);
-    }
+async fn put_if_absent_that_may_have_collided_with_itself_or_with_nothing_is_not_created() {
+    let store = open_store_with_statuses(&[500, 412]).await;
+    assert_eq!(store.put_if_absent("entry", Bytes::new()).await.unwrap(), PutOutcome::Rejected);
+    let store = open_store_with_statuses(&[409]).await;
+    let error = store.put_if_absent("entry", Bytes::new()).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Unavailable);
 }
 
 #[tokio::test]

@@ -1,18 +1,13 @@
 //! Listings that survive any legal key.
 //!
 //! `object_store` fails a whole page on one key with an empty segment, and reports the directory
-//! marker `a/` as the object `a`. So it signs and sends the request, and [`ListingConnector`] parses
+//! marker `a/` as the object `a`. So it signs and sends the request, and [`super::http`] parses
 //! the response before it does.
 
-use async_trait::async_trait;
 use chrono::{DateTime, Utc};
+use object_store::Result;
 use object_store::aws::AmazonS3;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
-};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
-use object_store::{ClientOptions, Result};
 use serde::Deserialize;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -43,9 +38,9 @@ pub struct CommonPrefix {
 
 /// Marks a request whose response is a [`Page`].
 #[derive(Clone)]
-struct PageRequest;
+pub struct PageRequest;
 
-/// Returns a page, and the options that read the next one. `client` needs the [`ListingConnector`].
+/// Returns a page, and the options that read the next one.
 pub async fn read_page(
     client: &AmazonS3,
     key_prefix: &str,
@@ -58,32 +53,4 @@ pub async fn read_page(
     options.page_token = page.next_continuation_token.take().filter(|token| !token.is_empty());
     let has_next_page = page.is_truncated && options.page_token.is_some();
     Ok((page, has_next_page.then_some(options)))
-}
-
-#[derive(Debug)]
-pub struct ListingConnector;
-
-impl HttpConnector for ListingConnector {
-    fn connect(&self, options: &ClientOptions) -> Result<HttpClient> {
-        Ok(HttpClient::new(ListingService(ReqwestConnector::default().connect(options)?)))
-    }
-}
-
-#[derive(Debug)]
-struct ListingService(HttpClient);
-
-#[async_trait]
-impl HttpService for ListingService {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let is_page_request = request.extensions().get::<PageRequest>().is_some();
-        let response = self.0.execute(request).await?;
-        if !is_page_request || !response.status().is_success() {
-            return Ok(response);
-        }
-        let (mut head, body) = response.into_parts();
-        let page: Page = quick_xml::de::from_reader(&body.bytes().await?[..])
-            .map_err(|error| HttpError::new(HttpErrorKind::Decode, error))?;
-        head.extensions.insert(page);
-        Ok(HttpResponse::from_parts(head, String::from("<ListBucketResult/>").into()))
-    }
 }

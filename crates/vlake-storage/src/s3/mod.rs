@@ -4,7 +4,9 @@
 //! retry can collide with its own first attempt, which is why [`PutOutcome::Rejected`] proves
 //! nothing.
 
+mod credentials;
 mod errors;
+mod http;
 mod listing;
 mod multipart;
 mod options;
@@ -23,10 +25,12 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
 use vlake_core::{Error, Result};
 
+use self::credentials::BackgroundCredentials;
 use self::errors::{convert_error, get_status, ignore_absence};
-use self::listing::{ListingConnector, Page, read_page};
+use self::listing::{Page, read_page};
 use self::multipart::S3Multipart;
 pub use self::options::S3Options;
+use crate::progress::Progress;
 use crate::store::{create_not_found_error, create_range_error, format_directory, validate_prefix};
 use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, Store, validate_path};
 
@@ -55,8 +59,13 @@ impl S3Store {
         let builder = options.create_builder()?;
         let has_blocking_reads = !is_amazon_s3(&builder);
         let is_directory_bucket = bucket.ends_with("--x-s3");
-        let builder = builder.with_bucket_name(bucket).with_http_connector(ListingConnector);
-        let client = builder.build().map_err(|error| {
+        let builder = builder.with_bucket_name(bucket);
+        // Only a finished client exposes the provider that the settings select.
+        let client = builder.clone().build().and_then(|client| {
+            let credentials = BackgroundCredentials::new(client.credentials().clone());
+            builder.with_credentials(Arc::new(credentials)).build()
+        });
+        let client = client.map_err(|error| {
             Error::invalid_argument(format!("cannot use s3://{location} as a store"))
                 .with_source(error)
         })?;
@@ -97,6 +106,7 @@ impl S3Store {
         if !self.has_blocking_reads {
             return request.await;
         }
+        let request = Progress::get_current().attach(request);
         crate::join_task(tokio::runtime::Handle::current().spawn(request)).await
     }
 }
@@ -169,7 +179,12 @@ impl Store for S3Store {
         };
         match result {
             Ok(_) => Ok(PutOutcome::Created),
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(PutOutcome::Rejected),
+            // Status 409 means that another put is in flight, which may yet fail.
+            Err(error @ object_store::Error::AlreadyExists { .. })
+                if get_status(&error) != Some(409) =>
+            {
+                Ok(PutOutcome::Rejected)
+            }
             Err(error) => Err(convert_error(path, error)),
         }
     }

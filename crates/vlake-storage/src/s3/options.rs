@@ -39,10 +39,8 @@ impl S3Options {
     /// Sends no request.
     pub(super) fn create_builder(&self) -> Result<AmazonS3Builder> {
         use AmazonS3ConfigKey as Key;
-        // A limit on silence, not on the whole request, so that a large read can finish.
         let client_options = ClientOptions::new()
             .with_timeout_disabled()
-            .with_read_timeout(Duration::from_secs(30))
             .with_connect_timeout(Duration::from_secs(2))
             .with_allow_http(true);
         let backoff = BackoffConfig {
@@ -53,6 +51,7 @@ impl S3Options {
         let retry = RetryConfig { backoff, max_retries: 6, retry_timeout: Duration::from_secs(60) };
         let mut builder = AmazonS3Builder::new()
             .with_client_options(client_options)
+            .with_http_connector(super::http::Connector)
             .with_retry(retry)
             .with_disable_bulk_delete(true);
         for (name, value) in &self.settings {

@@ -1,0 +1,59 @@
+//! Lets a store tell the hedging above it that a request is slow, not lost.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+tokio::task_local! {
+    static CURRENT: Progress;
+}
+
+#[allow(dead_code)]
+/// Shared by the attempts of one request.
+#[derive(Clone, Default)]
+pub struct Progress(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    recorded_at: Option<Instant>,
+    /// The steps in flight that cannot be lost, such as calls of the local file system.
+    reliable_step_count: usize,
+}
+
+#[allow(dead_code)]
+impl Progress {
+    /// Of the request that the calling task runs, if any.
+    pub fn get_current() -> Self {
+        CURRENT.try_with(Self::clone).unwrap_or_default()
+    }
+
+    /// Makes this the current progress of `attempt`.
+    pub fn attach<F: Future>(&self, attempt: F) -> impl Future<Output = F::Output> + use<F> {
+        CURRENT.scope(self.clone(), attempt)
+    }
+
+    /// Records that bytes have arrived.
+    pub fn record(&self) {
+        self.0.lock().recorded_at = Some(Instant::now());
+    }
+
+    /// Counts the whole duration of `step` as progress.
+    pub async fn run_reliable_step<T>(self, step: impl Future<Output = T>) -> T {
+        struct Step(Progress);
+        impl Drop for Step {
+            fn drop(&mut self) {
+                self.0.record();
+                self.0.0.lock().reliable_step_count -= 1;
+            }
+        }
+        self.0.lock().reliable_step_count += 1;
+        let _step = Step(self);
+        step.await
+    }
+
+    pub fn get_latest_time(&self) -> Option<Instant> {
+        let state = self.0.lock();
+        if state.reliable_step_count > 0 { Some(Instant::now()) } else { state.recorded_at }
+    }
+}
