@@ -15,6 +15,7 @@ use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, Store};
 
 use crate::Table;
+use crate::lease::Leases;
 use crate::paths::{self, CLOCK_PATH};
 
 /// Markers and the clock object have no content: only their timestamps matter.
@@ -31,6 +32,7 @@ pub(crate) struct Ages {
     now: Duration,
     head: SnapshotId,
     markers: Vec<(SnapshotId, ObjectMetadata)>,
+    pub leases: Leases,
 }
 
 fn create_marker_content() -> Bytes {
@@ -116,12 +118,15 @@ impl Table {
             let id = paths::parse_snapshot(&object.path, format_path)?;
             (object.size_bytes == TRAILER_SIZE_BYTES as u64).then_some((id, object))
         };
-        let markers = store.list_all(&directory).await?.into_iter().filter_map(parse_marker);
+        let objects = store.list_all(&directory).await?;
+        let expiry_time = clock.modified_at.saturating_sub(self.get_options().staging_grace);
+        let leases = Leases::from_listing(&objects, expiry_time);
+        let markers = objects.into_iter().filter_map(parse_marker);
         let markers: Vec<(SnapshotId, _)> = markers.filter(|(id, _)| *id <= head).collect();
         if markers.iter().all(|(id, _)| *id < head) {
             self.write_marker(head).await?;
         }
-        Ok(Ages { now: clock.modified_at, head, markers })
+        Ok(Ages { now: clock.modified_at, head, markers, leases })
     }
 
     /// The newest snapshot that was certainly committed at least `age` ago, or `floor` if that is

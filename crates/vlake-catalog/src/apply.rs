@@ -8,11 +8,12 @@ use vlake_core::{Error, ErrorKind, FileId, Result, RowId, SnapshotId};
 
 use crate::command::{Change, Command};
 use crate::keys::{Key, KeyRecord};
+use crate::operation::count_rows;
 use crate::paths::{Scope, find_file_object_kind};
 use crate::state::{State, Watermarks};
 use crate::tombstones::TombstoneBatch;
 use crate::{BaseRun, Build, BuildOutput, DataFile, DeltaRun, FoldRound, Generation};
-use crate::{ObjectKind, Operation, Receipt};
+use crate::{BuildFailure, FileSet, ObjectKind, Operation, PendingWrite, Receipt, WriteRoute};
 
 /// Returns `Conflict` with the formatted message unless the condition holds.
 macro_rules! require {
@@ -39,7 +40,7 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
 
     let receipt = Receipt {
         snapshot: state.id,
-        row_count: next.row_count - state.row_count,
+        row_count: count_rows(command.change.get_files()),
         first_file_id: state.next_file_id,
     };
     let record = KeyRecord::Commit { content_hash: command.key.content_hash, receipt };
@@ -88,26 +89,41 @@ fn check_path(state: &State, path: &str, file_object_kind: Option<ObjectKind>) -
 
 fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
     match operation {
-        Operation::Append { files } => append_files(state, files)?,
-        Operation::Upsert { ids, files } => {
-            add_tombstones(state, ids);
-            append_files(state, files)?;
-        }
+        Operation::Append { files } => write_files(state, files, None)?,
+        Operation::Upsert { ids, files } => write_files(state, files, Some(ids))?,
         Operation::RegisterFiles { files } => {
             register_paths(state, files)?;
-            append_files(state, files)?;
+            write_files(state, files, None)?;
         }
-        Operation::Delete { ids } => add_tombstones(state, ids),
+        Operation::Delete { ids } => write_files(state, &[], Some(ids))?,
+        Operation::GatedWrite { files, replaced_ids, is_registration, limits } => {
+            register_paths(state, if *is_registration { files } else { &[] })?;
+            let row_count = count_rows(files);
+            let route = state.route_write(limits, row_count);
+            require!(route.is_some(), "the index has no room for {row_count} rows");
+            if route == Some(WriteRoute::Direct) {
+                return write_files(state, files, replaced_ids.as_ref());
+            }
+            let (file_ids, replaced_ids) = (append_files(state, files)?, replaced_ids.clone());
+            let is_deferred = route == Some(WriteRoute::Deferred);
+            state.pending.push(PendingWrite { file_ids, row_count, is_deferred, replaced_ids });
+        }
+        Operation::ReleaseWrite { first_file_id, files } => {
+            release_write(state, *first_file_id, files)?;
+        }
         Operation::RecordColumns { file_ids, columns } => {
             state.columns.record_files(file_ids, columns)?;
         }
-        Operation::PublishDelta { generation, delta } => {
-            let next_file_id = state.next_file_id;
+        Operation::PublishDeltas { generation, deltas } => {
+            let start = get_generation(state, *generation)?.get_covered_end();
+            let covered_end = check_deltas(state, deltas, start)?;
             let generation = get_generation(state, *generation)?;
-            check_interval(&delta.file_ids, generation.get_covered_end(), next_file_id)?;
-            generation.added_row_count += delta.row_count;
-            generation.added_squared_error_sum += delta.squared_error_sum;
-            generation.deltas.push(delta.clone());
+            for delta in deltas {
+                generation.added_row_count += delta.row_count;
+                generation.added_squared_error_sum += delta.squared_error_sum;
+                generation.deltas.push(delta.clone());
+            }
+            reveal_writes(state, |write| !write.is_deferred && write.file_ids.end <= covered_end);
         }
         Operation::MergeDeltas { generation, inputs, output } => {
             merge_deltas(get_generation(state, *generation)?, inputs, output)?;
@@ -158,14 +174,16 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
                 id: state.id,
                 generation: current.unwrap_or(0) + 1,
                 file_id_end: state.next_file_id,
-                row_count: state.row_count,
+                row_count: state.row_count + state.pending.get_row_count(),
                 parameters: parameters.clone(),
                 is_requested: std::mem::take(&mut state.is_rebuild_requested),
             });
         }
-        Operation::AbandonBuild { build_id } => {
-            state.is_rebuild_requested |= take_build(state, *build_id)?.is_requested;
-            retire_tombstones(state);
+        Operation::AbandonBuild { build_id } => abandon_build(state, *build_id)?,
+        Operation::RecordBuildFailure { build_id, message } => {
+            require!(state.is_build_registered(*build_id), "build {build_id} is not registered");
+            state.build_failure =
+                Some(BuildFailure { snapshot: state.id, message: message.clone() });
         }
         Operation::PublishGeneration { build_id, output } => {
             publish_generation(state, *build_id, output)?;
@@ -175,13 +193,58 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
     Ok(())
 }
 
-fn append_files(state: &mut State, files: &[DataFile]) -> Result<()> {
+/// Hides the visible rows with one of `replaced_ids`, and then adds `files` as visible files.
+fn write_files(
+    state: &mut State,
+    files: &[DataFile],
+    replaced_ids: Option<&Arc<[RowId]>>,
+) -> Result<()> {
+    add_tombstones(state, replaced_ids, state.pending.get_invisible_files().clone());
+    append_files(state, files)?;
+    state.row_count += count_rows(files);
+    Ok(())
+}
+
+/// Makes the pending writes that satisfy `predicate` take effect, in file order.
+fn reveal_writes(state: &mut State, predicate: impl Fn(&PendingWrite) -> bool) {
+    for (write, invisible_files) in state.pending.remove_writes(predicate) {
+        add_tombstones(state, write.replaced_ids.as_ref(), invisible_files);
+        state.row_count += write.row_count;
+        let first_file_id = write.file_ids.start;
+        let receipt = Receipt { snapshot: state.id, row_count: write.row_count, first_file_id };
+        let record = KeyRecord::Commit { content_hash: 0, receipt };
+        state.recent_keys.insert(Key::for_pending_write(first_file_id), record);
+    }
+}
+
+fn release_write(state: &mut State, first_file_id: FileId, files: &[DataFile]) -> Result<()> {
+    let Some(write) = state.pending.find_write(first_file_id).cloned() else {
+        return Err(Error::conflict(format!("file_id {first_file_id} is not pending")));
+    };
+    reveal_writes(state, |other| other.file_ids == write.file_ids);
+    state.last_delete_snapshot = state.id;
+    if !write.is_deferred {
+        return Ok(());
+    }
+    require!(
+        (files.len(), count_rows(files)) == (write.file_ids.len(), write.row_count),
+        "files are not those of the pending file_ids {:?}",
+        write.file_ids
+    );
+    state.pending.add_void_files(write.file_ids);
+    // GC deletes a file index once its first id is covered.
+    let files: Vec<_> = files.iter().map(|file| DataFile { index: None, ..file.clone() }).collect();
+    append_files(state, &files)?;
+    state.build.as_ref().map(|build| build.id).map_or(Ok(()), |id| abandon_build(state, id))
+}
+
+/// Returns the ids of `files`.
+fn append_files(state: &mut State, files: &[DataFile]) -> Result<Range<FileId>> {
     let first_file_id = state.next_file_id;
     let file_count = u64::from(first_file_id) + files.len() as u64;
     state.next_file_id = FileId::try_from(file_count).map_err(|_| {
         Error::new(ErrorKind::TooLarge, format!("file_count {file_count} exceeds {}", FileId::MAX))
     })?;
-    state.row_count += files.iter().map(|file| u64::from(file.row_count)).sum::<u64>();
     state.tail_files.extend(files.iter().cloned());
     for (file_id, file) in (first_file_id..state.next_file_id).zip(files) {
         state.columns.add_file(file_id, file);
@@ -189,7 +252,7 @@ fn append_files(state: &mut State, files: &[DataFile]) -> Result<()> {
             Arc::make_mut(&mut state.files_with_skipped_rows).insert(file_id);
         }
     }
-    Ok(())
+    Ok(first_file_id..state.next_file_id)
 }
 
 /// Checks only the paths since the checkpoint. The submitter has checked the key index.
@@ -207,10 +270,10 @@ pub(crate) fn create_duplicate_path_error(path: &str) -> Error {
     Error::invalid_argument(format!("path {path:?} is already registered"))
 }
 
-fn add_tombstones(state: &mut State, ids: &Arc<[RowId]>) {
-    if !ids.is_empty() && state.next_file_id > 0 {
+fn add_tombstones(state: &mut State, ids: Option<&Arc<[RowId]>>, invisible_files: FileSet) {
+    if let Some(ids) = ids.filter(|ids| !ids.is_empty() && state.next_file_id > 0).cloned() {
         let (snapshot, file_id_end) = (state.id, state.next_file_id);
-        state.tombstones.push(TombstoneBatch { snapshot, file_id_end, ids: ids.clone() });
+        state.tombstones.push(TombstoneBatch { snapshot, file_id_end, invisible_files, ids });
         state.last_delete_snapshot = snapshot;
     }
 }
@@ -232,12 +295,18 @@ fn get_generation(state: &mut State, number: u64) -> Result<&mut Generation> {
     generation.map(Arc::make_mut).ok_or_else(create_error)
 }
 
-fn check_interval(file_ids: &Range<FileId>, covered_end: FileId, limit: FileId) -> Result<()> {
-    require!(
-        file_ids.start == covered_end && !file_ids.is_empty() && file_ids.end <= limit,
-        "file_ids {file_ids:?} is not a prefix of the uncovered files {covered_end}..{limit}"
-    );
-    Ok(())
+/// Returns the end of `deltas`, which must be contiguous from `covered_end`.
+fn check_deltas(state: &State, deltas: &[DeltaRun], mut covered_end: FileId) -> Result<FileId> {
+    let limit = state.next_file_id;
+    for DeltaRun { file_ids, .. } in deltas {
+        require!(
+            file_ids.start == covered_end && !file_ids.is_empty() && file_ids.end <= limit,
+            "file_ids {file_ids:?} is not a prefix of the uncovered files {covered_end}..{limit}"
+        );
+        covered_end = file_ids.end;
+    }
+    require!(!state.pending.is_split_at(covered_end), "file_id {covered_end} splits a write");
+    Ok(covered_end)
 }
 
 fn check_search_effort(search_effort: f32) -> Result<()> {
@@ -297,20 +366,27 @@ fn take_build(state: &mut State, build_id: SnapshotId) -> Result<Build> {
     build.ok_or_else(|| Error::conflict(format!("build {build_id} is not registered")))
 }
 
+fn abandon_build(state: &mut State, build_id: SnapshotId) -> Result<()> {
+    state.is_rebuild_requested |= take_build(state, build_id)?.is_requested;
+    retire_tombstones(state);
+    Ok(())
+}
+
 fn publish_generation(state: &mut State, build_id: SnapshotId, output: &BuildOutput) -> Result<()> {
     let build = take_build(state, build_id)?;
     check_search_effort(output.search_effort)?;
     require!(!output.bases.is_empty(), "build {build_id} has no base run");
-    let mut covered_end = build.file_id_end.saturating_add(output.extension.file_count);
+    let base_end = build.file_id_end.saturating_add(output.extension.file_count);
     require!(
-        covered_end <= state.next_file_id,
-        "the base runs end at file_id {covered_end}, after next_file_id {}",
+        base_end <= state.next_file_id && !state.pending.is_split_at(base_end),
+        "the base runs end at file_id {base_end}, inside a write or after next_file_id {}",
         state.next_file_id
     );
-    for delta in &output.deltas {
-        check_interval(&delta.file_ids, covered_end, state.next_file_id)?;
-        covered_end = delta.file_ids.end;
-    }
+    let covered_end = check_deltas(state, &output.deltas, base_end)?;
+    reveal_writes(state, |write| {
+        write.file_ids.end <= if write.is_deferred { base_end } else { covered_end }
+    });
+    state.build_failure = None;
     state.generation = Some(Arc::new(build.create_generation(output)));
     state.deletion_vectors.extend(output.deletion_vectors.iter().cloned());
     Ok(())

@@ -12,6 +12,7 @@ use crate::files::{DeletionMerge, FileChunk};
 use crate::keys::{self, KeyRun};
 use crate::objects::{Objects, StoredObject};
 use crate::state::{CheckpointRef, ObjectUse, State};
+use crate::tombstone_chunks::{self, TombstoneChunk};
 use crate::{CatalogOptions, format_v1};
 
 impl StoredObject for State {
@@ -35,6 +36,31 @@ pub(crate) struct Checkpoint {
     deletions: DeletionMerge,
     kept_key_run_count: usize,
     new_key_run: KeyRun,
+    /// All of them, with those of the parent that still have live tombstones.
+    tombstone_chunks: Vec<TombstoneChunk>,
+}
+
+impl From<format_v1::Checkpoint> for Checkpoint {
+    fn from(checkpoint: format_v1::Checkpoint) -> Self {
+        let (
+            parent_snapshot,
+            snapshot,
+            root,
+            new_file_chunks,
+            deletions,
+            (kept_key_run_count, new_key_run),
+        ) = checkpoint;
+        Self {
+            parent_snapshot,
+            snapshot,
+            root,
+            new_file_chunks,
+            deletions,
+            kept_key_run_count,
+            new_key_run,
+            tombstone_chunks: Vec::new(),
+        }
+    }
 }
 
 impl Checkpoint {
@@ -48,6 +74,7 @@ impl Checkpoint {
     pub async fn write(objects: &Objects, state: &State) -> Result<Self> {
         let ((new_file_chunks, deletions), (kept_key_run_count, new_key_run)) =
             future::try_join(write_files(objects, state), keys::write_run(objects, state)).await?;
+        let (tombstone_chunks, tombstones) = tombstone_chunks::write_chunks(objects, state).await?;
         let checkpoint = Self {
             parent_snapshot: state.checkpoint.snapshot,
             snapshot: state.id,
@@ -56,8 +83,9 @@ impl Checkpoint {
             deletions,
             kept_key_run_count,
             new_key_run,
+            tombstone_chunks,
         };
-        let mut root = state.clone();
+        let mut root = State { tombstones, ..state.clone() };
         checkpoint.install(&mut root)?;
         objects.write(&checkpoint.root, Arc::new(root)).await?;
         Ok(checkpoint)
@@ -85,6 +113,7 @@ impl Checkpoint {
         }
         state.deletion_vectors = state.deletion_vectors.skip(self.deletions.merged_count);
         state.deletion_vectors.extend(self.deletions.tail.clone());
+        state.tombstone_chunks = self.tombstone_chunks.as_slice().into();
 
         let key_runs = Arc::make_mut(&mut state.key_runs);
         key_runs.truncate(self.kept_key_run_count);
@@ -98,10 +127,12 @@ impl Checkpoint {
     /// The objects that the checkpoint adds to those of its parent.
     pub fn list_objects(&self) -> impl Iterator<Item = ObjectUse> {
         let deletions = self.deletions.chunks.iter().map(|(_, path)| path);
+        let is_new = |chunk: &&TombstoneChunk| chunk.checkpoint_snapshot == self.snapshot;
         (deletions.chain([&self.root]).map(ObjectUse::from))
             .chain(self.deletions.tail.iter().map(|object| (&object.path).into()))
             .chain(self.new_file_chunks.iter().flat_map(FileChunk::list_objects))
             .chain(self.new_key_run.list_objects())
+            .chain(self.tombstone_chunks.iter().filter(is_new).map(|it| (&it.path).into()))
     }
 }
 

@@ -57,10 +57,10 @@ impl Command {
             Change::Checkpoint(checkpoint) => objects.extend(checkpoint.list_objects()),
             Change::RaiseWatermarks(_) => {}
             Change::Operation(operation) => match operation {
-                Operation::PublishDelta { delta, .. }
-                | Operation::MergeDeltas { output: delta, .. } => {
-                    objects.push((&delta.object).into());
+                Operation::PublishDeltas { deltas, .. } => {
+                    objects.extend(deltas.iter().map(|delta| (&delta.object).into()));
                 }
+                Operation::MergeDeltas { output, .. } => objects.push((&output.object).into()),
                 Operation::FoldShard { object, deletion_vectors, .. } => {
                     objects.push(object.into());
                     objects.extend(deletion_vectors.iter().map(|object| (&object.path).into()));
@@ -76,6 +76,9 @@ impl Command {
                 | Operation::Upsert { .. }
                 | Operation::RegisterFiles { .. }
                 | Operation::Delete { .. }
+                | Operation::GatedWrite { .. }
+                | Operation::ReleaseWrite { .. }
+                | Operation::RecordBuildFailure { .. }
                 | Operation::RecordColumns { .. }
                 | Operation::BeginFold { .. }
                 | Operation::SetSearchEffort { .. }
@@ -100,14 +103,17 @@ impl Change {
     /// The data files that the change adds.
     pub fn get_files(&self) -> &[DataFile] {
         match self {
-            Self::Operation(Operation::Append { files } | Operation::Upsert { files, .. }) => files,
-            _ => self.get_registered_files(),
+            Self::Operation(operation) => operation.get_files(),
+            _ => &[],
         }
     }
 
     pub fn get_registered_files(&self) -> &[DataFile] {
         match self {
-            Self::Operation(Operation::RegisterFiles { files }) => files,
+            Self::Operation(
+                Operation::RegisterFiles { files }
+                | Operation::GatedWrite { files, is_registration: true, .. },
+            ) => files,
             _ => &[],
         }
     }

@@ -12,13 +12,11 @@ use bytes::Bytes;
 use serde::Deserialize;
 use vlake_core::{FileId, RowId, SnapshotId};
 
-use crate::checkpoint::Checkpoint;
-use crate::files::FileChunk;
+use crate::files::{DeletionMerge, FileChunk};
 use crate::keys::{CommitKey, Key, KeyRecord, KeyRun};
 use crate::state::{CheckpointRef, Identity, Watermarks};
-use crate::tombstones::Tombstones;
 use crate::{BaseExtension, BaseRun, FoldRound, ObjectRef, RunObject, TableSettings};
-use crate::{command, log, state};
+use crate::{command, log, state, tombstones};
 
 pub(crate) fn upgrade_all<T: Into<U>, U, C: FromIterator<U>>(values: Vec<T>) -> C {
     values.into_iter().map(Into::into).collect()
@@ -148,7 +146,7 @@ impl From<Operation> for crate::Operation {
             Operation::RegisterFiles(files) => Self::RegisterFiles { files: upgrade_all(files) },
             Operation::Delete(ids) => Self::Delete { ids },
             Operation::PublishDelta(generation, delta) => {
-                Self::PublishDelta { generation, delta: delta.into() }
+                Self::PublishDeltas { generation, deltas: vec![delta.into()] }
             }
             Operation::MergeDeltas(generation, inputs, output) => {
                 Self::MergeDeltas { generation, inputs, output: output.into() }
@@ -186,6 +184,9 @@ impl From<Operation> for crate::Operation {
     }
 }
 
+pub(crate) type Checkpoint =
+    (SnapshotId, SnapshotId, Arc<str>, Vec<FileChunk>, DeletionMerge, (usize, KeyRun));
+
 #[derive(Deserialize)]
 pub(crate) enum Change {
     Operation(Operation),
@@ -198,7 +199,7 @@ impl From<Change> for command::Change {
         match change {
             Change::Operation(operation) => Self::Operation(operation.into()),
             Change::RaiseWatermarks(watermarks) => Self::RaiseWatermarks(watermarks),
-            Change::Checkpoint(checkpoint) => Self::Checkpoint(checkpoint),
+            Change::Checkpoint(checkpoint) => Self::Checkpoint(checkpoint.into()),
         }
     }
 }
@@ -250,6 +251,15 @@ impl From<Entry> for log::Entry {
 }
 
 #[derive(Deserialize)]
+struct TombstoneBatch(SnapshotId, FileId, Arc<[RowId]>);
+
+impl From<TombstoneBatch> for tombstones::TombstoneBatch {
+    fn from(TombstoneBatch(snapshot, file_id_end, ids): TombstoneBatch) -> Self {
+        Self { snapshot, file_id_end, invisible_files: Default::default(), ids }
+    }
+}
+
+#[derive(Deserialize)]
 pub(crate) struct State {
     id: SnapshotId,
     identity: Arc<Identity>,
@@ -260,7 +270,7 @@ pub(crate) struct State {
     next_file_id: FileId,
     row_count: u64,
     file_index_start: FileId,
-    tombstones: Tombstones,
+    tombstones: Vec<TombstoneBatch>,
     last_delete_snapshot: SnapshotId,
     retired_file_id_end: FileId,
     deletion_vectors: imbl::Vector<ObjectRef>,
@@ -286,13 +296,17 @@ impl From<State> for state::State {
             file_index_start: state.file_index_start,
             columns: crate::ColumnSet::with_unrecorded_files(state.next_file_id),
             files_with_skipped_rows: Arc::default(),
-            tombstones: state.tombstones,
+            pending: Default::default(),
+            tombstones: upgrade_all::<_, tombstones::TombstoneBatch, Vec<_>>(state.tombstones)
+                .into(),
+            tombstone_chunks: Arc::default(),
             last_delete_snapshot: state.last_delete_snapshot,
             retired_file_id_end: state.retired_file_id_end,
             deletion_vectors: state.deletion_vectors,
             generation: state.generation.map(|generation| Arc::new(generation.into())),
             build: state.build.map(Into::into),
             is_rebuild_requested: state.is_rebuild_requested,
+            build_failure: None,
             key_runs: state.key_runs,
             recent_keys: state.recent_keys,
         }

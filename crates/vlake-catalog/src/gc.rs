@@ -108,6 +108,7 @@ impl Table {
             let markers = self.list_expired_markers(&ages, head.get_oldest_snapshot()).await?;
             self.delete_objects(markers).await?;
         }
+        self.delete_objects(ages.leases.expired_paths.clone()).await?;
         deleted_count += self.empty_dropped_tables(&mut collector, &ages).await?;
         metrics::counter!("vlake_gc_rounds_total").increment(1);
         metrics::counter!("vlake_gc_deleted_objects_total").increment(deleted_count);
@@ -124,6 +125,7 @@ impl Table {
             self.find_snapshot_older_than(ages, options.key_retention, old.oldest_key_snapshot),
         )
         .await?;
+        let fence = fence.min(ages.leases.max_fence).max(old.fence);
         // This commit is a snapshot that the fence will pass too. If that alone caused another, an
         // idle table would get a commit in every round.
         if oldest_snapshot == old.oldest_snapshot && fence < old.fence + options.checkpoint_interval

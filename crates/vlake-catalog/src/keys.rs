@@ -12,7 +12,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
-use vlake_core::{Environment, Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{Environment, Error, ErrorKind, FileId, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
@@ -28,6 +28,11 @@ pub(crate) struct Key([u8; 16]);
 impl Key {
     pub fn for_path(path: &str) -> Self {
         Self(xxh3_128_with_seed(path.as_bytes(), 1).to_be_bytes())
+    }
+
+    /// Its record has the receipt of the snapshot that made a pending write visible.
+    pub fn for_pending_write(first_file_id: FileId) -> Self {
+        Self(xxh3_128_with_seed(&first_file_id.to_le_bytes(), 2).to_be_bytes())
     }
 }
 

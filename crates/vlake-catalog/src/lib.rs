@@ -6,11 +6,11 @@
 //!
 //! | Concern | Modules |
 //! | --- | --- |
-//! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones`, `columns` |
-//! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `objects`, `format_v1` |
+//! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones`, `pending`, `columns` |
+//! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `tombstone_chunks`, `objects`, `format_v1` |
 //! | Reading | `head`, `probe`, `snapshot` |
 //! | Writing | `submit`, `committer`, `lifecycle`, `peers` |
-//! | Cleanup | `age`, `reachability`, `gc`, `verify`, `restore` |
+//! | Cleanup | `age`, `lease`, `reachability`, `gc`, `verify`, `restore` |
 //!
 //! `docs/format/catalog.md` specifies the objects and the protocol.
 
@@ -26,6 +26,7 @@ mod format_v1;
 mod gc;
 mod head;
 mod keys;
+mod lease;
 mod lifecycle;
 mod log;
 mod objects;
@@ -34,6 +35,7 @@ mod options;
 mod path_table;
 mod paths;
 mod peers;
+mod pending;
 mod probe;
 mod reachability;
 mod restore;
@@ -41,6 +43,7 @@ mod snapshot;
 mod state;
 mod submit;
 mod table;
+mod tombstone_chunks;
 mod tombstones;
 mod types;
 #[cfg(test)]
@@ -51,13 +54,15 @@ pub use catalog::Catalog;
 pub use columns::{Column, ColumnSet};
 pub use files::DeletionVectors;
 pub use gc::GcReport;
+pub use lease::FenceLease;
 pub use operation::{IdempotencyKey, Operation, Receipt};
 pub use options::CatalogOptions;
 pub use paths::{ObjectKind, is_managed_path};
+pub use pending::{BacklogLimits, FileSet, PendingWrite, PendingWrites, WriteRoute};
 pub use snapshot::Snapshot;
 pub use table::{SnapshotSummary, Table};
 pub use types::{
-    BaseExtension, BaseRun, Build, BuildOutput, DataFile, DeltaRun, FoldRound, Generation,
-    ObjectRef, RunObject, TableSettings,
+    BaseExtension, BaseRun, Build, BuildFailure, BuildOutput, DataFile, DeltaRun, FoldRound,
+    Generation, ObjectRef, RunObject, TableSettings,
 };
 pub use verify::VerifyReport;

@@ -314,13 +314,14 @@ impl Log {
 
     async fn read_root(&self, checkpoint: &CheckpointRef) -> Result<State> {
         if let Some(root) = &checkpoint.root {
-            let state: State = self.objects.read(root).await?;
+            let mut state: State = self.objects.read(root).await?;
             if state.id != checkpoint.snapshot || !state.is_consistent() {
                 let id = checkpoint.snapshot;
                 return Err(Error::corrupt(format!(
                     "{root} is not a valid state of snapshot {id}"
                 )));
             }
+            state.tombstones = crate::tombstone_chunks::read_chunks(&self.objects, &state).await?;
             return Ok(state);
         }
         let entry = LoadedEntry { entry: self.read(checkpoint.snapshot).await?, commands: vec![] };

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId, SnapshotId};
 
-use crate::{BuildOutput, Column, DataFile, DeltaRun, ObjectRef, RunObject};
+use crate::{BacklogLimits, BuildOutput, Column, DataFile, DeltaRun, ObjectRef, RunObject};
 
 /// A change to a table.
 ///
@@ -33,8 +33,23 @@ pub enum Operation {
     /// unrecorded files end.
     RecordColumns { file_ids: Range<FileId>, columns: Vec<Column> },
 
-    /// Extends the coverage. `delta.file_ids` starts at `covered_end` and is not empty.
-    PublishDelta { generation: u64, delta: DeltaRun },
+    /// An append, an upsert (with `replaced_ids`) or a registration, which stays pending if searches
+    /// cannot scan its rows within `limits`. It conflicts while the index has no room for them.
+    GatedWrite {
+        files: Vec<DataFile>,
+        replaced_ids: Option<Arc<[RowId]>>,
+        is_registration: bool,
+        limits: BacklogLimits,
+    },
+
+    /// Makes the pending write that begins at `first_file_id` visible without an index. Deltas may
+    /// have skipped a deferred one, so its `files` are appended again, its first ids become void, and
+    /// a registered build is abandoned. For a queued one, `files` is empty.
+    ReleaseWrite { first_file_id: FileId, files: Vec<DataFile> },
+
+    /// Extends the coverage, and makes the queued writes in it visible. The deltas are contiguous from
+    /// `covered_end`, and do not end inside a pending write.
+    PublishDeltas { generation: u64, deltas: Vec<DeltaRun> },
 
     /// Replaces the contiguous deltas with the paths `inputs` by `output`, which has the same files
     /// and row count. It must not cross the cut of a fold round.
@@ -71,7 +86,11 @@ pub enum Operation {
     /// Unregisters the build, which can then never publish. A request that it served is restored.
     AbandonBuild { build_id: SnapshotId },
 
-    /// Swaps generation, runs and `covered_end`. It conflicts only with the build's abandonment.
+    /// Records why the registered build makes no progress, until a generation is published.
+    RecordBuildFailure { build_id: SnapshotId, message: Arc<str> },
+
+    /// Swaps generation, runs and `covered_end`, and makes the pending writes in those runs visible.
+    /// It conflicts only with the build's abandonment.
     PublishGeneration { build_id: SnapshotId, output: BuildOutput },
 }
 
@@ -83,7 +102,11 @@ impl Operation {
             Self::RegisterFiles { .. } => "register_files",
             Self::Delete { .. } => "delete",
             Self::RecordColumns { .. } => "record_columns",
-            Self::PublishDelta { .. } => "publish_delta",
+            Self::GatedWrite { is_registration: true, .. } => "register_files",
+            Self::GatedWrite { replaced_ids: Some(_), .. } => "upsert",
+            Self::GatedWrite { .. } => "append",
+            Self::ReleaseWrite { .. } => "release_write",
+            Self::PublishDeltas { .. } => "publish_delta",
             Self::MergeDeltas { .. } => "merge_deltas",
             Self::BeginFold { .. } => "begin_fold",
             Self::FoldShard { .. } => "fold_shard",
@@ -91,9 +114,40 @@ impl Operation {
             Self::RequestRebuild => "request_rebuild",
             Self::BeginBuild { .. } => "begin_build",
             Self::AbandonBuild { .. } => "abandon_build",
+            Self::RecordBuildFailure { .. } => "record_build_failure",
             Self::PublishGeneration { .. } => "publish_generation",
         }
     }
+
+    /// Turns a write that adds files into a [`Self::GatedWrite`]. Other operations stay as they are.
+    pub fn with_limits(self, limits: BacklogLimits) -> Self {
+        let (files, replaced_ids, is_registration) = match self {
+            Self::Append { files } => (files, None, false),
+            Self::Upsert { ids, files } => (files, Some(ids), false),
+            Self::RegisterFiles { files } => (files, None, true),
+            operation => return operation,
+        };
+        Self::GatedWrite { files, replaced_ids, is_registration, limits }
+    }
+
+    /// The data files that the operation adds to the table.
+    pub fn get_files(&self) -> &[DataFile] {
+        match self {
+            Self::Append { files }
+            | Self::Upsert { files, .. }
+            | Self::RegisterFiles { files }
+            | Self::GatedWrite { files, .. } => files,
+            _ => &[],
+        }
+    }
+
+    pub fn count_rows(&self) -> u64 {
+        count_rows(self.get_files())
+    }
+}
+
+pub(crate) fn count_rows(files: &[DataFile]) -> u64 {
+    files.iter().map(|file| u64::from(file.row_count)).sum()
 }
 
 /// A client's `Idempotency-Key`, with a hash of the request that carried it.
@@ -107,7 +161,7 @@ pub struct IdempotencyKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub snapshot: SnapshotId,
-    /// The number of rows that the operation added.
+    /// The number of rows that the operation added, visible or pending.
     pub row_count: u64,
     /// The id of the first file that it added.
     pub first_file_id: FileId,

@@ -16,6 +16,8 @@ pub struct CatalogOptions {
     pub chunk_file_count: usize,
     /// The number of records in a chunk of the key index.
     pub chunk_key_count: usize,
+    /// A checkpoint moves tombstones out of its root once there are this many.
+    pub chunk_tombstone_count: usize,
     /// A checkpoint merges the new deletion vector objects if there are at least this many.
     pub deletion_merge_count: usize,
     /// A larger operation goes into a side object, because log entries are never deleted.
@@ -64,6 +66,7 @@ impl Default for CatalogOptions {
             checkpoint_interval: 256,
             chunk_file_count: 4096,
             chunk_key_count: 4096,
+            chunk_tombstone_count: 1 << 18,
             deletion_merge_count: 16,
             max_inline_size_bytes: 16 << 10,
             request_timeout: Duration::from_secs(2),
@@ -93,6 +96,7 @@ impl CatalogOptions {
             checkpoint_interval: 16,
             chunk_file_count: 4,
             chunk_key_count: 8,
+            chunk_tombstone_count: 16,
             deletion_merge_count: 2,
             max_inline_size_bytes: 400,
             staging_grace: Duration::from_secs(5),

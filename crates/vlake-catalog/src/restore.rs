@@ -40,8 +40,11 @@ async fn restore_object(log: &Log, head: &State, chunk: &FileChunk, path: &str) 
         return Err(Error::corrupt(format!("{path} is not a staged path")));
     };
     let positions = 0..chunk.file_ids.len();
-    let mut missing: BTreeMap<String, usize> =
-        positions.filter_map(|index| Some((path_table.get_path(index)?, index))).collect();
+    // A deferred file that was released has two positions.
+    let mut missing: BTreeMap<String, Vec<usize>> = BTreeMap::new();
+    for (path, index) in positions.filter_map(|index| Some((path_table.get_path(index)?, index))) {
+        missing.entry(path).or_default().push(index);
+    }
     let mut files = BTreeMap::new();
     let entry_ids = stream::iter((head.identity.created_snapshot..=end).rev());
     let mut entries =
@@ -49,9 +52,11 @@ async fn restore_object(log: &Log, head: &State, chunk: &FileChunk, path: &str) 
     while !missing.is_empty()
         && let Some(added) = entries.try_next().await?
     {
-        files.extend(
-            added.into_iter().filter_map(|file| Some((missing.remove(&*file.path)?, file))),
-        );
+        for mut file in added {
+            for position in missing.remove(&*file.path).unwrap_or_default() {
+                files.insert(position, DataFile { index: file.index.take(), ..file.clone() });
+            }
+        }
     }
     if files.len() < chunk.file_ids.len() {
         return Err(Error::corrupt(format!("the log no longer holds every file of {path}")));

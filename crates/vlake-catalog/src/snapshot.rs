@@ -8,8 +8,8 @@ use vlake_core::{FileId, Result, RowIdRef, SnapshotId};
 
 use crate::objects::Objects;
 use crate::state::State;
+use crate::{BacklogLimits, BuildFailure, PendingWrites, TableSettings, WriteRoute, files};
 use crate::{Build, ColumnSet, DataFile, DeletionVectors, Generation, ObjectKind, ObjectRef};
-use crate::{TableSettings, files};
 
 /// The immutable state of a table after one log entry. Cheap to clone.
 ///
@@ -66,7 +66,7 @@ impl Snapshot {
         self.get_state().watermarks.fence
     }
 
-    /// Also the number of files.
+    /// Files below this id may be invisible: see [`Self::list_visible_ranges`].
     pub fn get_next_file_id(&self) -> FileId {
         self.get_state().next_file_id
     }
@@ -75,7 +75,7 @@ impl Snapshot {
         self.get_state().get_covered_end()
     }
 
-    /// The rows of all files, deleted or not.
+    /// The rows of all visible files, deleted or not.
     pub fn get_row_count(&self) -> u64 {
         self.get_state().row_count
     }
@@ -90,8 +90,45 @@ impl Snapshot {
     }
 
     pub fn get_uncovered_row_count(&self) -> u64 {
-        let covered = self.get_generation().map(|it| it.trained_row_count + it.added_row_count);
-        self.get_row_count().saturating_sub(covered.unwrap_or(0))
+        self.get_state().get_uncovered_row_count()
+    }
+
+    pub fn get_pending_writes(&self) -> &PendingWrites {
+        &self.get_state().pending
+    }
+
+    /// What a `GatedWrite` of `row_count` rows would do on this snapshot. `None` is a conflict.
+    pub fn route_write(&self, limits: &BacklogLimits, row_count: u64) -> Option<WriteRoute> {
+        self.get_state().route_write(limits, row_count)
+    }
+
+    /// The parts of `file_ids` that belong to this snapshot. Only the indexer reads other files.
+    pub fn list_visible_ranges(&self, file_ids: Range<FileId>) -> Vec<Range<FileId>> {
+        self.get_pending_writes().get_invisible_files().list_gaps(file_ids).collect()
+    }
+
+    /// The number of visible files from `start` on.
+    pub fn count_visible_files(&self, start: FileId) -> u64 {
+        let invisible_files = self.get_pending_writes().get_invisible_files();
+        invisible_files.list_gaps(start..self.get_next_file_id()).map(|ids| ids.len() as u64).sum()
+    }
+
+    /// The first `limit` visible files of `file_ids`.
+    pub async fn get_visible_files(
+        &self,
+        file_ids: Range<FileId>,
+        limit: usize,
+    ) -> Result<Vec<(FileId, DataFile)>> {
+        let mut files = Vec::new();
+        for Range { start, end } in self.list_visible_ranges(file_ids) {
+            let count = (limit - files.len()).min((end - start) as usize) as FileId;
+            files.extend((start..).zip(self.get_files(start..start + count).await?));
+        }
+        Ok(files)
+    }
+
+    pub fn get_build_failure(&self) -> Option<&BuildFailure> {
+        self.get_state().build_failure.as_ref()
     }
 
     pub fn get_generation(&self) -> Option<&Arc<Generation>> {
@@ -127,7 +164,8 @@ impl Snapshot {
         self.get_state().tombstones.iterate_batches().next().map(|batch| batch.snapshot)
     }
 
-    /// Two snapshots of a table for which this is equal have the same deleted rows.
+    /// Two snapshots of a table for which this is equal have the same deleted rows, and no
+    /// pending write was released between them.
     pub fn get_last_delete_snapshot(&self) -> SnapshotId {
         self.get_state().last_delete_snapshot
     }

@@ -12,8 +12,12 @@ use vlake_core::{FileId, SnapshotId};
 use crate::files::FileChunk;
 use crate::keys::{Key, KeyRecord, KeyRun};
 use crate::paths::Namespace;
+use crate::tombstone_chunks::TombstoneChunk;
 use crate::tombstones::Tombstones;
-use crate::{Build, ColumnSet, DataFile, Generation, ObjectRef, TableSettings};
+use crate::{
+    BacklogLimits, Build, BuildFailure, ColumnSet, DataFile, Generation, ObjectRef, PendingWrites,
+    TableSettings, WriteRoute,
+};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -56,13 +60,17 @@ pub(crate) struct State {
     /// The files after the chunks, up to `next_file_id`.
     pub tail_files: imbl::Vector<DataFile>,
     pub next_file_id: FileId,
+    /// Of the visible files.
     pub row_count: u64,
     /// The file indexes of lower file ids have left the state. It only rises.
     pub file_index_start: FileId,
     pub columns: ColumnSet,
     pub files_with_skipped_rows: Arc<RoaringBitmap>,
+    pub pending: PendingWrites,
 
+    /// A stored root has only those that are not in `tombstone_chunks`.
     pub tombstones: Tombstones,
+    pub tombstone_chunks: Arc<[TombstoneChunk]>,
     pub last_delete_snapshot: SnapshotId,
     /// No retired tombstone hides a row of a file at or above this id.
     pub retired_file_id_end: FileId,
@@ -72,6 +80,7 @@ pub(crate) struct State {
     pub generation: Option<Arc<Generation>>,
     pub build: Option<Build>,
     pub is_rebuild_requested: bool,
+    pub build_failure: Option<BuildFailure>,
 
     /// The keys up to `checkpoint.snapshot`, oldest run first.
     pub key_runs: Arc<Vec<KeyRun>>,
@@ -95,13 +104,16 @@ impl State {
             file_index_start: 0,
             columns: ColumnSet::default(),
             files_with_skipped_rows: Arc::default(),
+            pending: PendingWrites::default(),
             tombstones: Tombstones::default(),
+            tombstone_chunks: Arc::default(),
             last_delete_snapshot: id,
             retired_file_id_end: 0,
             deletion_vectors: imbl::Vector::new(),
             generation: None,
             build: None,
             is_rebuild_requested: false,
+            build_failure: None,
             key_runs: Arc::default(),
             recent_keys: imbl::OrdMap::new(),
         }
@@ -135,6 +147,33 @@ impl State {
         self.generation.as_ref().map_or(0, |generation| generation.get_covered_end())
     }
 
+    pub fn get_uncovered_row_count(&self) -> u64 {
+        let covered = self.generation.as_ref().map(|it| it.trained_row_count + it.added_row_count);
+        self.row_count.saturating_sub(covered.unwrap_or(0))
+    }
+
+    /// `None` while the index has no room for a write of `row_count` rows. Whether the deltas or the
+    /// queue are full does not depend on `row_count`, so small writes cannot starve a large one.
+    pub fn route_write(&self, limits: &BacklogLimits, row_count: u64) -> Option<WriteRoute> {
+        let (scan_budget, generation) = (limits.max_uncovered_row_count, self.generation.as_ref());
+        let (uncovered, queued) =
+            (self.get_uncovered_row_count(), self.pending.get_queued_row_count());
+        let unfolded = generation.map_or(0, |generation| generation.estimate_unfolded_rows());
+        if row_count == 0 {
+            Some(WriteRoute::Direct)
+        } else if row_count > generation.map_or(0, |_| limits.max_delta_row_count).max(scan_budget)
+        {
+            Some(WriteRoute::Deferred)
+        } else if unfolded + uncovered + queued > limits.max_delta_row_count {
+            None
+        } else if uncovered + row_count <= scan_budget {
+            Some(WriteRoute::Direct)
+        } else {
+            // Later files are covered only after the queued ones, so the queue stays short.
+            (generation.is_some() && queued / 2 <= scan_budget).then_some(WriteRoute::Queued)
+        }
+    }
+
     pub fn is_build_registered(&self, build_id: SnapshotId) -> bool {
         self.build.as_ref().is_some_and(|build| build.id == build_id)
     }
@@ -145,6 +184,7 @@ impl State {
         objects.extend(self.file_chunks.iter().flat_map(FileChunk::list_objects));
         objects.extend(self.key_runs.iter().flat_map(KeyRun::list_objects));
         objects.extend(self.deletion_vectors.iter().map(|object| (&object.path).into()));
+        objects.extend(self.tombstone_chunks.iter().map(|chunk| (&chunk.path).into()));
         if let Some(generation) = &self.generation {
             objects.push((&generation.model).into());
             objects.extend(generation.bases.iter().map(|base| (&base.object).into()));

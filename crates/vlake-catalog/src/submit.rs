@@ -150,6 +150,30 @@ impl Table {
         Ok(self.search_head(seen, &key.into(), &[], 0).await?.1)
     }
 
+    /// Returns `receipt` with the snapshot that made its rows visible, or `None` while they are
+    /// pending in the cached head. `seen` is a snapshot of the table that issued it.
+    pub async fn find_visible_receipt(
+        &self,
+        seen: &Snapshot,
+        receipt: Receipt,
+    ) -> Result<Option<Receipt>> {
+        if receipt.row_count == 0 {
+            return Ok(Some(receipt));
+        }
+        if self
+            .get_head_of(seen)
+            .await?
+            .get_pending_writes()
+            .find_write(receipt.first_file_id)
+            .is_some()
+        {
+            return Ok(None);
+        }
+        let key = CommitKey { key: Key::for_pending_write(receipt.first_file_id), content_hash: 0 };
+        let (_, found) = self.search_head(seen, &key, &[], receipt.snapshot - 1).await?;
+        Ok(Some(found.unwrap_or(receipt)))
+    }
+
     /// Returns the snapshot that it searched, and the receipt if `key` was committed after snapshot
     /// `after`. Otherwise fails if one of `files` is registered already.
     async fn search_head(

@@ -11,14 +11,19 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId, RowIdRef, SnapshotId};
 
-/// Each layer has more than this many times the ids of the next.
-const LAYER_SIZE_RATIO: usize = 16;
+use crate::FileSet;
 
-/// The ids of one delete or upsert. They hide rows in the files below `file_id_end`.
+/// Each layer has more than this many times the ids of the next, unless it is full.
+const LAYER_SIZE_RATIO: usize = 16;
+/// A layer of this size is full and never merged again, which bounds the time of one commit.
+const FULL_LAYER_ID_COUNT: usize = 1 << 21;
+
+/// The ids of one delete or upsert. They hide rows in the files below `file_id_end` that were visible.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TombstoneBatch {
     pub snapshot: SnapshotId,
     pub file_id_end: FileId,
+    pub invisible_files: FileSet,
     pub ids: Arc<[RowId]>,
 }
 
@@ -75,10 +80,11 @@ impl Layer {
         self.positions.get().map_or(0, HashTable::allocation_size)
     }
 
-    fn find_file_id_end(&self, hash: u64, id: RowIdRef<'_>) -> Option<FileId> {
+    /// A file never becomes invisible again, so the last batch hides all that earlier ones do.
+    fn find_last_batch(&self, hash: u64, id: RowIdRef<'_>) -> Option<&TombstoneBatch> {
         let position =
             self.get_positions().find(hash, |other| get_id_at(&self.batches, other) == id)?;
-        Some(self.batches[position.0 as usize].file_id_end)
+        Some(&self.batches[position.0 as usize])
     }
 }
 
@@ -103,8 +109,8 @@ fn hash_id(id: RowIdRef<'_>) -> u64 {
 impl Tombstones {
     pub fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId) -> bool {
         let hash = hash_id(id);
-        let mut layers = self.layers.iter();
-        layers.any(|layer| layer.find_file_id_end(hash, id).is_some_and(|end| file_id < end))
+        let mut batches = self.layers.iter().filter_map(|layer| layer.find_last_batch(hash, id));
+        batches.any(|batch| file_id < batch.file_id_end && !batch.invisible_files.contains(file_id))
     }
 
     pub fn count_ids(&self) -> usize {
@@ -140,10 +146,12 @@ impl Tombstones {
     pub fn push(&mut self, batch: TombstoneBatch) {
         let mut id_count = batch.ids.len();
         let mut kept_count = self.layers.len();
-        while kept_count > 0 && self.layers[kept_count - 1].id_count <= id_count * LAYER_SIZE_RATIO
+        while let Some(layer) = self.layers[..kept_count].last()
+            && layer.id_count <= id_count * LAYER_SIZE_RATIO
+            && layer.id_count < FULL_LAYER_ID_COUNT
         {
             kept_count -= 1;
-            id_count += self.layers[kept_count].id_count;
+            id_count += layer.id_count;
         }
         let merged = self.layers.split_off(kept_count);
         let batches = merged.iter().flat_map(|layer| &layer.batches).cloned().chain([batch]);
@@ -172,8 +180,16 @@ impl Tombstones {
 
 impl From<Vec<TombstoneBatch>> for Tombstones {
     fn from(batches: Vec<TombstoneBatch>) -> Self {
-        let layer = (!batches.is_empty()).then(|| Arc::new(Layer::without_table(batches)));
-        Self { layers: layer.into_iter().collect() }
+        let mut id_count = 0;
+        let is_full_after = |batch: &TombstoneBatch| {
+            let is_full = id_count + batch.ids.len() >= FULL_LAYER_ID_COUNT;
+            id_count = if is_full { 0 } else { id_count + batch.ids.len() };
+            is_full
+        };
+        let groups = batches.split_inclusive(is_full_after);
+        Self {
+            layers: groups.map(|group| Arc::new(Layer::without_table(group.to_vec()))).collect(),
+        }
     }
 }
 

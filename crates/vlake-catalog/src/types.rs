@@ -91,7 +91,8 @@ pub struct BaseRun {
     pub applied_snapshot: SnapshotId,
 }
 
-/// The entries of all shards for every row of the files `file_ids`, deleted or not.
+/// The entries of all shards for every row of the files `file_ids`, deleted or not. It leaves out
+/// those of [`crate::PendingWrites::list_files_without_deltas`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DeltaRun {
     pub object: RunObject,
@@ -148,6 +149,16 @@ impl Generation {
         self.deltas.iter().map(|delta| delta.row_count).sum()
     }
 
+    /// As [`Self::count_delta_rows`], without the share of the shards that the current round has folded.
+    pub fn estimate_unfolded_rows(&self) -> u64 {
+        let count_rows = |deltas: &[DeltaRun]| deltas.iter().map(|it| it.row_count).sum::<u64>();
+        let Some(round) = self.fold_round else { return self.count_delta_rows() };
+        let cut = self.deltas.partition_point(|delta| delta.file_ids.start < round.file_id_end);
+        let unfolded_count = self.bases.iter().filter(|base| !round.is_folded(base)).count();
+        count_rows(&self.deltas[..cut]) * unfolded_count as u64 / self.bases.len() as u64
+            + count_rows(&self.deltas[cut..])
+    }
+
     /// Files below this id are in the index. The others must be scanned.
     pub fn get_covered_end(&self) -> FileId {
         let base_end = self.bases.first().map_or(0, |base| base.file_id_end);
@@ -173,7 +184,7 @@ pub struct Build {
     /// The number that the generation gets if it is published.
     pub generation: u64,
     pub file_id_end: FileId,
-    /// The sum of the row counts of the files below `file_id_end`.
+    /// The sum of the row counts of the files below `file_id_end`, visible or pending.
     pub row_count: u64,
     /// What other index nodes need to join the build. The catalog does not interpret it.
     pub parameters: Bytes,
@@ -205,6 +216,14 @@ impl Build {
                 + deltas.iter().map(|delta| delta.squared_error_sum).sum::<f64>(),
         }
     }
+}
+
+/// Why the latest attempt at a new generation failed. The index nodes keep trying.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuildFailure {
+    /// The snapshot that recorded it.
+    pub snapshot: SnapshotId,
+    pub message: Arc<str>,
 }
 
 /// The files from a build's `file_id_end` on that its base runs also hold.

@@ -43,7 +43,7 @@ proptest! {
             file_id_end += added_file_count;
             let id_count = if snapshot % 16 == 1 { values.len() } else { 1 };
             let ids = values.into_iter().take(id_count).map(create_id).collect();
-            let batch = TombstoneBatch { snapshot, file_id_end, ids };
+            let batch = TombstoneBatch { snapshot, file_id_end, invisible_files: Default::default(), ids };
             tombstones.push(batch.clone());
             expected.push(batch);
             if retirement == 0 {

@@ -13,6 +13,7 @@ use crate::path_table::PathTable;
 use crate::reachability::{Extent, Reachability};
 use crate::restore::restore_file_list;
 use crate::state::{ObjectUse, State};
+use crate::tombstones::TombstoneBatch;
 use crate::{DataFile, DeletionVectors, Snapshot, Table};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -130,6 +131,9 @@ async fn check_object(objects: &Objects, object: &ObjectUse) -> Result<()> {
             KeyChunk::EXTENSION => objects.read::<KeyChunk>(path).await.map(drop),
             PathTable::EXTENSION => objects.read::<PathTable>(path).await.map(drop),
             <Vec<DataFile>>::EXTENSION => objects.read::<Vec<DataFile>>(path).await.map(drop),
+            <Vec<TombstoneBatch>>::EXTENSION => {
+                objects.read::<Vec<TombstoneBatch>>(path).await.map(drop)
+            }
             _ => objects.read::<DeletionVectors>(path).await.map(drop),
         };
     };

@@ -1,10 +1,10 @@
-//! Decides whether uncovered files become deltas or wait for a rebuild.
+//! Bounds what searches carry besides the base runs: uncovered files and deltas.
 //!
-//! A delta's entry takes 7 to 30 times the query nodes' memory of a base run's, and a search scans
-//! all delta entries of a cluster. So a bulk load goes into base runs. See journal/bulk-load.md.
+//! A search scans all uncovered rows, and all delta entries of a cluster. So writes beyond these
+//! limits wait for the index, and a bulk load goes into base runs. See journal/bulk-load.md.
 
 use serde::{Deserialize, Serialize};
-use vlake_catalog::{Snapshot, TableSettings};
+use vlake_catalog::{BacklogLimits, Snapshot, TableSettings};
 use vlake_core::FileId;
 use vlake_vector::DIMENSION_ALIGNMENT;
 
@@ -19,7 +19,7 @@ pub fn estimate_entry_size_bytes(settings: &TableSettings) -> u64 {
     (point_dimension * size_of::<i16>() + ENTRY_OVERHEAD_BYTES) as u64
 }
 
-/// The files below `file_id_end`, and the sum of their row counts.
+/// The files below `file_id_end`, and the rows of them that a build puts into its runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FilePrefix {
     pub file_id_end: FileId,
@@ -27,38 +27,33 @@ pub struct FilePrefix {
 }
 
 impl FilePrefix {
+    /// Visible or pending.
     pub fn from_all_files(head: &Snapshot) -> Self {
-        Self { file_id_end: head.get_next_file_id(), row_count: head.get_row_count() }
-    }
-
-    pub fn from_covered_files(head: &Snapshot) -> Self {
-        let row_count = head.get_row_count() - head.get_uncovered_row_count();
-        Self { file_id_end: head.get_covered_end(), row_count }
+        let row_count = head.get_row_count() + head.get_pending_writes().get_row_count();
+        Self { file_id_end: head.get_next_file_id(), row_count }
     }
 }
 
-/// The rows of a table, by their position in a current or future generation.
-pub struct RowCounts {
-    pub base: u64,
-    pub delta: u64,
-    pub uncovered: u64,
-}
-
-impl RowCounts {
-    /// Deltas alone never make a backlog bulk, so slow folds cannot stop the deltas of small commits.
-    pub fn is_bulk_backlog(&self, options: &IndexerOptions, settings: &TableSettings) -> bool {
-        self.uncovered * estimate_entry_size_bytes(settings) >= options.min_bulk_size_bytes
-            && (self.delta + self.uncovered) as f64 > options.max_delta_ratio * self.base as f64
+pub fn compute_backlog_limits(options: &IndexerOptions, head: &Snapshot) -> BacklogLimits {
+    let base_row_count = head.get_generation().map_or(0, |it| it.count_base_rows());
+    let settings = head.get_settings();
+    BacklogLimits {
+        max_uncovered_row_count: options.max_uncovered_value_count / settings.dimension as u64,
+        max_delta_row_count: compute_max_delta_rows(options, settings, base_row_count),
     }
 }
 
-/// Whether the uncovered files of `head` are too many for deltas.
+pub fn compute_max_delta_rows(
+    options: &IndexerOptions,
+    settings: &TableSettings,
+    base_row_count: u64,
+) -> u64 {
+    let min_row_count = options.min_bulk_size_bytes / estimate_entry_size_bytes(settings);
+    min_row_count.max((options.max_delta_ratio * base_row_count as f64) as u64)
+}
+
+/// Whether the uncovered files of `head` are too many for deltas. Only writes that were committed
+/// while indexing made no progress leave as many.
 pub fn has_bulk_backlog(options: &IndexerOptions, head: &Snapshot) -> bool {
-    let generation = head.get_generation();
-    let row_counts = RowCounts {
-        base: generation.map_or(0, |generation| generation.count_base_rows()),
-        delta: generation.map_or(0, |generation| generation.count_delta_rows()),
-        uncovered: head.get_uncovered_row_count(),
-    };
-    row_counts.is_bulk_backlog(options, head.get_settings())
+    head.get_uncovered_row_count() > compute_backlog_limits(options, head).max_delta_row_count
 }

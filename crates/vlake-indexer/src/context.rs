@@ -1,12 +1,13 @@
 //! What the work on one node, and on one table, shares.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 use vlake_catalog::{ObjectRef, Operation, Snapshot, Table};
-use vlake_cluster::{Cluster, Role, View};
+use vlake_cluster::{Address, Cluster, Role, View};
 use vlake_core::{Environment, Error, ErrorKind, Result};
 use vlake_index::Model;
 use vlake_storage::Store;
@@ -30,6 +31,8 @@ pub struct NodeContext {
     pub foreground: ResourcePool,
     /// Its transfers yield to a congested store.
     pub background: ResourcePool,
+    /// The table uuid and name of each kind of work whose latest attempt failed.
+    pub failing_work: parking_lot::Mutex<BTreeSet<(u128, &'static str)>>,
 }
 
 impl NodeContext {
@@ -56,13 +59,16 @@ pub struct Context {
     pub node: Arc<NodeContext>,
     pub table: Table,
     uuid: u128,
+    /// Held from a rebuild's last catch-up to its publication. A queued write that became visible in
+    /// that time would be uncovered in the new generation.
+    pub swap_lock: Mutex<()>,
     /// The current generation's model, with its path.
     model: Mutex<Option<(Arc<str>, Arc<Model>)>>,
 }
 
 impl Context {
     pub fn new(node: Arc<NodeContext>, table: Table, uuid: u128) -> Self {
-        Self { node, table, uuid, model: Mutex::new(None) }
+        Self { node, table, uuid, swap_lock: Mutex::new(()), model: Mutex::new(None) }
     }
 
     /// The cached head. Fails if the name now belongs to another table.
@@ -110,10 +116,18 @@ impl Context {
 
     fn is_leader_for(&self, seed: u64) -> bool {
         let cluster = &self.node.cluster;
-        let key = xxh3_64_with_seed(&self.uuid.to_le_bytes(), seed);
-        let view = cluster.get_view();
-        view.select_leader(Role::Index, key)
-            .is_none_or(|leader| leader.address == *cluster.get_address())
+        select_leader(cluster, self.uuid, seed)
+            .is_none_or(|leader| leader == *cluster.get_address())
+    }
+
+    pub fn record_failure(&self, work: &'static str, error: &Error) {
+        tracing::warn!(table = self.table.get_name(), work, %error, "indexing work failed");
+        metrics::counter!("vlake_indexer_failures_total", "work" => work).increment(1);
+        self.node.failing_work.lock().insert((self.uuid, work));
+    }
+
+    pub fn record_success(&self, work: &'static str) {
+        self.node.failing_work.lock().remove(&(self.uuid, work));
     }
 
     pub fn watch_changes(&self) -> Changes {
@@ -174,6 +188,12 @@ impl Context {
     }
 }
 
+/// The index node that does a table's work with `seed`: 0 for the whole table, and then each shard.
+pub fn select_leader(cluster: &Cluster, table_uuid: u128, seed: u64) -> Option<Address> {
+    let key = xxh3_64_with_seed(&table_uuid.to_le_bytes(), seed);
+    cluster.get_view().select_leader(Role::Index, key).map(|leader| leader.address.clone())
+}
+
 /// The events that can create work.
 pub struct Changes {
     head: watch::Receiver<Option<Snapshot>>,
@@ -208,15 +228,14 @@ impl<'a> Backoff<'a> {
         let options = &self.context.node.options;
         let Err(error) = outcome else {
             self.delay = options.retry_delay;
-            return;
+            return self.context.record_success(self.work);
         };
         let (table, work) = (self.context.table.get_name(), self.work);
         if matches!(error.kind(), ErrorKind::Conflict | ErrorKind::TableNotFound) {
             tracing::debug!(table, work, %error, "indexing work was superseded");
             return sleep(options.retry_delay).await;
         }
-        tracing::warn!(table, work, %error, "indexing work failed");
-        metrics::counter!("vlake_indexer_failures_total", "work" => work).increment(1);
+        self.context.record_failure(work, &error);
         sleep(self.delay).await;
         self.delay = (2 * self.delay).min(options.max_retry_delay);
     }

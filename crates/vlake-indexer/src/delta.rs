@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep_until};
@@ -13,7 +14,10 @@ use crate::backlog::has_bulk_backlog;
 use crate::context::{Backoff, Context};
 use crate::resources::Resources;
 use crate::rows::{Boundary, Deletes, RowRange, split_rows};
-use crate::run::{encode_rows, merge_block_runs};
+use crate::run::{encode_rows, get_all_clusters, merge_block_runs};
+
+/// A query node that loads a delta more slowly than this gets it after its commit.
+const MIN_WARM_BYTES_PER_SECOND: f64 = 20e6;
 
 /// Names a new delta object, given the head.
 pub trait CreatePath: Fn(&Snapshot) -> Arc<str> + Copy + Send + Sync + 'static {}
@@ -22,8 +26,9 @@ impl<F: Fn(&Snapshot) -> Arc<str> + Copy + Send + Sync + 'static> CreatePath for
 pub async fn run_deltas(context: Arc<Context>) {
     let mut backoff = Backoff::new(&context, "delta");
     let has_work = |head: Snapshot| {
+        let has_queue = head.get_pending_writes().get_queued_row_count() > 0;
         head.get_generation().is_some()
-            && head.get_covered_end() < head.get_next_file_id()
+            && (has_queue || head.count_visible_files(head.get_covered_end()) > 0)
             && !has_bulk_backlog(&context.node.options, &head)
     };
     loop {
@@ -34,23 +39,35 @@ pub async fn run_deltas(context: Arc<Context>) {
     }
 }
 
-/// Publishes deltas for the files that are uncovered now.
+/// Publishes deltas for the files that are uncovered or queued now.
 async fn cover_files(context: &Arc<Context>) -> Result<()> {
     let started_at = Instant::now();
     let head = context.get_head()?;
-    let is_bulk = |head: &Snapshot| has_bulk_backlog(&context.node.options, head);
-    let Some(generation) = head.get_generation().filter(|_| !is_bulk(&head)) else { return Ok(()) };
+    let Some(generation) = head.get_generation() else { return Ok(()) };
+    let _lease = context.table.hold_fence(&head);
     let model = context.get_model(&generation.model).await?;
-    let file_ids = head.get_covered_end()..head.get_next_file_id();
+    let (file_ids, pending) =
+        (head.get_covered_end()..head.get_next_file_id(), head.get_pending_writes());
     let create_path = |head: &Snapshot| head.create_staged_path(ObjectKind::DeltaRun);
-    let row_count = head.get_uncovered_row_count();
-    let mut deltas = build_deltas(context, &model, file_ids, row_count, create_path).await?;
-    while let Some(delta) = deltas.try_next().await? {
+    let row_count = head.get_uncovered_row_count() + pending.get_queued_row_count();
+    let mut built = build_deltas(context, &model, file_ids, row_count, create_path).await?;
+    let mut deltas = Vec::new();
+    while let Some(delta) = built.try_next().await? {
         let head = context.get_head()?;
         let current = head.get_generation().filter(|current| current.number == generation.number);
-        let Some(current) = current.filter(|_| !is_bulk(&head)) else { break };
+        let Some(current) = current else { break };
         announce_delta(context, &head, current, &delta).await;
-        context.commit(Operation::PublishDelta { generation: generation.number, delta }).await?;
+        let file_id_end = delta.file_ids.end;
+        deltas.push(delta);
+        if pending.is_split_at(file_id_end) {
+            continue;
+        }
+        let mut _guard = None;
+        if pending.get_queued_row_count() > 0 {
+            _guard = Some(context.swap_lock.lock().await);
+        }
+        let deltas = std::mem::take(&mut deltas);
+        context.commit(Operation::PublishDeltas { generation: generation.number, deltas }).await?;
         metrics::histogram!("vlake_indexer_delta_seconds").record(started_at.elapsed());
     }
     Ok(())
@@ -62,7 +79,9 @@ pub async fn announce_delta(
     generation: &Generation,
     delta: &DeltaRun,
 ) {
-    let timeout = context.node.options.delta_warm_timeout;
+    let load_time =
+        Duration::from_secs_f64(delta.object.size_bytes as f64 / MIN_WARM_BYTES_PER_SECOND);
+    let timeout = context.node.options.delta_warm_timeout + load_time;
     context
         .notify_observer(timeout, |observer| observer.observe_delta(head, generation, delta))
         .await;
@@ -116,8 +135,17 @@ pub async fn build_delta(
         let mut merged_runs = Vec::new();
         for inputs in runs.chunks(max_fan_in) {
             let path = create_path(&context.get_head()?);
-            merged_runs
-                .push(merge_block_runs(resources, model, inputs, path, block_size_bytes).await?);
+            merged_runs.push(
+                merge_block_runs(
+                    resources,
+                    model,
+                    inputs,
+                    get_all_clusters(model),
+                    path,
+                    block_size_bytes,
+                )
+                .await?,
+            );
         }
         runs = merged_runs;
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use vlake_catalog::{BaseRun, FoldRound, Generation, ObjectKind, Operation, Snapshot};
 use vlake_core::{Error, Result, SnapshotId};
@@ -11,13 +12,21 @@ use vlake_index::ShardId;
 
 use crate::IndexerOptions;
 use crate::context::{Backoff, Context};
-use crate::merge::compute_delta_limit;
+use crate::merge::plan_merge;
 use crate::run::{Merger, write_base_run};
 
 /// Tombstones begin a round when they take one part in this many of the indexer's memory.
 const TOMBSTONE_MEMORY_DIVISOR: usize = 8;
 /// Rounds that a tombstone's age begins rewrite at most this many rows in `max_tombstone_age`.
 const AGED_FOLD_ROW_COUNT: f64 = 16e6;
+/// In a large table, tombstones begin a round at one for this many rows. So a round writes no more
+/// entries for each deleted id, and their memory grows with the table like the index's.
+const ROWS_PER_TOMBSTONE: u64 = 100;
+/// Query nodes hold both base runs of a shard until its commit. All index nodes together keep at
+/// most one in this many shards in that state.
+const SHARDS_PER_LOADING_SHARD: usize = 16;
+/// The observer ends a load that makes no progress. This rate only bounds one that hangs.
+const MIN_WARM_BYTES_PER_SECOND: u64 = 1 << 20;
 
 pub async fn run_folds(context: Arc<Context>) {
     let mut backoff = Backoff::new(&context, "fold");
@@ -25,7 +34,10 @@ pub async fn run_folds(context: Arc<Context>) {
     let mut tombstone_clock = TombstoneClock::default();
     loop {
         match advance_fold(&context, &mut tombstone_clock).await {
-            Ok(false) => changes.wait_for_change().await,
+            Ok(false) => {
+                backoff.record_outcome(Ok(())).await;
+                changes.wait_for_change().await;
+            }
             outcome => backoff.record_outcome(outcome.map(drop)).await,
         }
     }
@@ -42,12 +54,10 @@ async fn advance_fold(
     let Some(generation) = head.get_generation() else { return Ok(false) };
     let Some(round) = generation.fold_round else {
         // Merges first reduce a backlog of deltas to what one task can read at once.
-        let max_fan_in = context.node.get_max_fan_in();
-        let file_count = generation.deltas.iter().map(|delta| delta.file_ids.len()).sum();
-        let max_delta_count = max_fan_in.max(compute_delta_limit(options, file_count));
-        let is_ready = generation.deltas.len() <= max_delta_count
-            && is_fold_due(options, &head, generation, tombstone_age)
-            && context.is_leader();
+        let is_ready = is_fold_due(options, &head, generation, tombstone_age)
+            && context.is_leader()
+            && (generation.deltas.len() <= context.node.get_max_fan_in()
+                || plan_merge(context, generation, &[]).is_none());
         if is_ready {
             context.commit(Operation::BeginFold { generation: generation.number }).await?;
         }
@@ -60,14 +70,23 @@ async fn advance_fold(
         })
         .collect();
     let has_work = !shards.is_empty();
+    let loading_count =
+        compute_loading_shard_count(generation.bases.len(), context.node.count_index_nodes());
+    let loads = Arc::new(Semaphore::new(loading_count));
     let folds = stream::iter(shards).map(|shard| {
-        context.node.environment.spawn_scoped(fold_shard(context.clone(), round, shard))
+        let fold = fold_shard(context.clone(), round, shard, loads.clone());
+        context.node.environment.spawn_scoped(fold)
     });
     folds
         .buffer_unordered(context.node.background.get_task_concurrency())
         .try_collect::<()>()
         .await?;
     Ok(has_work)
+}
+
+/// The shards that one index node may have announced to the query nodes and not yet committed.
+pub fn compute_loading_shard_count(shard_count: usize, index_node_count: usize) -> usize {
+    (shard_count / SHARDS_PER_LOADING_SHARD / index_node_count.max(1)).max(1)
 }
 
 fn is_fold_due(
@@ -100,8 +119,9 @@ pub fn compute_fold_row_count(options: &IndexerOptions, base_row_count: u64) -> 
 }
 
 /// The number of tombstones that begins a fold round, unless they exceed their share of the memory.
-fn compute_fold_tombstone_count(options: &IndexerOptions, base_row_count: u64) -> u64 {
-    compute_fold_row_count(options, base_row_count).min(options.max_tombstone_count)
+pub fn compute_fold_tombstone_count(options: &IndexerOptions, base_row_count: u64) -> u64 {
+    let max_count = options.max_tombstone_count.max(base_row_count / ROWS_PER_TOMBSTONE);
+    compute_fold_row_count(options, base_row_count).min(max_count)
 }
 
 /// A round rewrites the whole index, so a few old tombstones must not begin one often.
@@ -127,7 +147,12 @@ impl TombstoneClock {
     }
 }
 
-async fn fold_shard(context: Arc<Context>, round: FoldRound, shard: usize) -> Result<()> {
+async fn fold_shard(
+    context: Arc<Context>,
+    round: FoldRound,
+    shard: usize,
+    loads: Arc<Semaphore>,
+) -> Result<()> {
     let get_pending_generation = |head: &Snapshot| {
         let generation = head.get_generation().filter(|generation| {
             generation.fold_round == Some(round) && !round.is_folded(&generation.bases[shard])
@@ -139,6 +164,7 @@ async fn fold_shard(context: Arc<Context>, round: FoldRound, shard: usize) -> Re
     let resources = context.node.background.reserve(u64::MAX).await;
     let head = context.get_head()?;
     let generation = get_pending_generation(&head)?;
+    let _lease = context.table.hold_fence(&head);
     let model = context.get_model(&generation.model).await?;
     let base = &generation.bases[shard].object;
     let deltas = generation.get_shard_deltas(shard).iter();
@@ -167,8 +193,15 @@ async fn fold_shard(context: Arc<Context>, round: FoldRound, shard: usize) -> Re
         file_id_end: round.file_id_end,
         applied_snapshot: head.get_id(),
     };
-    let timeout = context.node.options.base_warm_timeout;
-    context.notify_observer(timeout, |observer| observer.observe_base(&head, shard, &base)).await;
+    let _load = loads.acquire().await;
+    let load_time = Duration::from_secs(base.object.size_bytes / MIN_WARM_BYTES_PER_SECOND);
+    let timeout = context.node.options.base_warm_timeout + load_time;
+    let load =
+        context.notify_observer(timeout, |observer| observer.observe_base(&head, shard, &base));
+    if load.await.is_none() {
+        // The other shards must not wait for the same timeout in turn.
+        loads.close();
+    }
     let operation = Operation::FoldShard {
         generation: generation.number,
         round: round.snapshot,
@@ -192,10 +225,8 @@ mod tests {
         for row_count in (4..=10).flat_map(|exponent| [1, 3].map(|it| it * 10u64.pow(exponent))) {
             let entry_count = row_count as f64;
             let tombstone_count = compute_fold_tombstone_count(&options, row_count) as f64;
-            assert!(
-                entry_count / tombstone_count <= f64::max(12.5, entry_count / 2e6),
-                "{row_count}"
-            );
+            let max_entry_count = (entry_count / 2e6).clamp(12.5, 100.0);
+            assert!(entry_count / tombstone_count <= max_entry_count, "{row_count}");
             let day_count = compute_max_tombstone_age(&options, row_count).as_secs_f64() / 86_400.0;
             assert!((entry_count / day_count).round() <= 16e6, "{row_count}");
         }

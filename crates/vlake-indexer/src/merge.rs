@@ -10,7 +10,7 @@ use vlake_core::{FileId, Result};
 
 use crate::IndexerOptions;
 use crate::context::{Backoff, Context};
-use crate::run::merge_block_runs;
+use crate::run::{get_all_clusters, merge_block_runs};
 
 /// The most deltas in one merge.
 const MAX_INPUT_COUNT: usize = 128;
@@ -47,7 +47,7 @@ pub async fn run_merges(context: Arc<Context>) {
     }
 }
 
-fn plan_merge(
+pub fn plan_merge(
     context: &Context,
     generation: &Generation,
     busy_file_ids: &[Range<FileId>],
@@ -59,7 +59,8 @@ fn plan_merge(
     let describe_delta = |delta: &DeltaRun| {
         let Range { start, end } = delta.file_ids;
         let is_busy = busy_file_ids.iter().any(|busy| busy.start < end && start < busy.end);
-        Candidate { row_count: delta.row_count, file_count: delta.file_ids.len(), is_busy }
+        let (row_count, size_bytes) = (delta.row_count, delta.object.size_bytes);
+        Candidate { row_count, file_count: delta.file_ids.len(), size_bytes, is_busy }
     };
     let candidates: Vec<_> = deltas.iter().map(describe_delta).collect();
     let max_input_count = context.node.get_max_fan_in().min(MAX_INPUT_COUNT);
@@ -70,6 +71,7 @@ fn plan_merge(
 struct Candidate {
     row_count: u64,
     file_count: usize,
+    size_bytes: u64,
     /// Whether it is an input of a running merge.
     is_busy: bool,
 }
@@ -81,7 +83,10 @@ fn select_merge(
     max_input_count: usize,
 ) -> Option<Range<usize>> {
     let file_count: usize = deltas.iter().map(|delta| delta.file_count).sum();
-    if deltas.iter().filter(|delta| !delta.is_busy).count()
+    // Any two of these fit in one merge, and the others do not count against the limit.
+    let is_available =
+        |delta: &Candidate| !delta.is_busy && delta.size_bytes <= options.max_merge_size_bytes / 2;
+    if deltas.iter().filter(|delta| is_available(delta)).count()
         <= compute_delta_limit(options, file_count)
     {
         return None;
@@ -90,28 +95,38 @@ fn select_merge(
     let row_count: u64 = deltas.iter().map(|delta| delta.row_count).sum();
     let file_weight = (row_count as f64 / file_count as f64).max(1.0);
     let compute_weight = |delta: &Candidate| {
-        (!delta.is_busy).then_some(delta.row_count as f64 + file_weight * delta.file_count as f64)
+        let weight = delta.row_count as f64 + file_weight * delta.file_count as f64;
+        is_available(delta).then_some((weight, delta.size_bytes))
     };
-    select_window(&deltas.iter().map(compute_weight).collect::<Vec<_>>(), max_input_count)
+    let runs: Vec<_> = deltas.iter().map(compute_weight).collect();
+    select_window(&runs, max_input_count, options.max_merge_size_bytes)
 }
 
 /// The number of deltas that may cover `file_count` files without a merge. With a fixed limit, merges
 /// would rewrite a row more often in a larger table. With the fourth root, they rewrite it about
 /// four times. See journal/write-amplification.md.
-pub fn compute_delta_limit(options: &IndexerOptions, file_count: usize) -> usize {
+fn compute_delta_limit(options: &IndexerOptions, file_count: usize) -> usize {
     let factor = (file_count as f64 / BASE_FILE_COUNT).sqrt().sqrt();
     (options.max_delta_count as f64 * factor.clamp(1.0, MAX_LIMIT_FACTOR)) as usize
 }
 
 /// Selects the contiguous runs whose merge has the highest entropy: the mean logarithm of the factor
 /// by which a row's run grows. Those logarithms have a fixed sum, so a row is then rewritten few
-/// times. A weight of `None` marks a run that must not be merged.
-fn select_window(weights: &[Option<f64>], max_input_count: usize) -> Option<Range<usize>> {
+/// times. A run is its weight and its size in bytes, or `None` if it must not be merged.
+fn select_window(
+    runs: &[Option<(f64, u64)>],
+    max_input_count: usize,
+    max_size_bytes: u64,
+) -> Option<Range<usize>> {
     let mut best: Option<(f64, Range<usize>)> = None;
-    for start in (0..weights.len()).rev() {
-        let (mut total, mut logarithm_sum) = (0.0, 0.0);
-        let window = weights[start..].iter().take(max_input_count).map_while(|weight| *weight);
-        for (offset, weight) in window.enumerate() {
+    for start in (0..runs.len()).rev() {
+        let (mut total, mut logarithm_sum, mut total_bytes) = (0.0, 0.0, 0);
+        let window = runs[start..].iter().take(max_input_count).map_while(|run| *run);
+        for (offset, (weight, size_bytes)) in window.enumerate() {
+            total_bytes += size_bytes;
+            if total_bytes > max_size_bytes {
+                break;
+            }
             (total, logarithm_sum) = (total + weight, logarithm_sum + weight * weight.ln());
             let entropy = total.ln() - logarithm_sum / total;
             if offset > 0 && best.as_ref().is_none_or(|(best_entropy, _)| entropy > *best_entropy) {
@@ -136,9 +151,19 @@ async fn merge_deltas(
     let paths: Vec<_> = runs.iter().map(|run| run.path.clone()).collect();
     let size_bytes = runs.iter().map(|run| run.size_bytes).sum();
     let resources = context.node.select_pool(4 * size_bytes).reserve(size_bytes).await;
-    let path = context.get_head()?.create_staged_path(ObjectKind::DeltaRun);
+    let head = context.get_head()?;
+    let _lease = context.table.hold_fence(&head);
+    let path = head.create_staged_path(ObjectKind::DeltaRun);
     let block_size_bytes = context.node.options.block_size_bytes;
-    let object = merge_block_runs(&resources, &model, &runs, path, block_size_bytes).await;
+    let object = merge_block_runs(
+        &resources,
+        &model,
+        &runs,
+        get_all_clusters(&model),
+        path,
+        block_size_bytes,
+    )
+    .await;
     drop(resources);
     let output = DeltaRun {
         object: context.check_damage(object, &paths).await?,
@@ -163,6 +188,9 @@ mod tests {
     /// bound on the ratio of their sizes.
     const DELTA_SIZE_FACTOR: f64 = 2.0;
 
+    /// Of a delta at 768 dimensions.
+    const ENTRY_SIZE_BYTES: u64 = 1560;
+
     /// Applies the merge and fold policies to a series of commits, up to the first fold. Returns the
     /// bytes written for each byte added, and the largest delta count.
     fn simulate_fold_round(
@@ -170,19 +198,26 @@ mod tests {
         mut generate_row_count: impl FnMut() -> u64,
     ) -> (f64, usize) {
         let options = IndexerOptions::default();
+        let create_delta = |row_count, file_count| Candidate {
+            row_count,
+            file_count,
+            size_bytes: row_count * ENTRY_SIZE_BYTES,
+            is_busy: false,
+        };
         let (mut deltas, mut max_delta_count) = (Vec::new(), 0);
         let (mut added_count, mut written_count) = (0, 0);
         while added_count < compute_fold_row_count(&options, base_row_count) {
             if let Some(window) = select_merge(&options, &deltas, MAX_INPUT_COUNT) {
                 let inputs = deltas[window.clone()].iter();
                 let row_count = inputs.clone().map(|delta| delta.row_count).sum();
-                let file_count = inputs.map(|delta| delta.file_count).sum();
-                deltas.splice(window, [Candidate { row_count, file_count, is_busy: false }]);
+                let output = create_delta(row_count, inputs.map(|delta| delta.file_count).sum());
+                assert!(output.size_bytes <= 8 << 30, "a merge of {} bytes", output.size_bytes);
+                deltas.splice(window, [output]);
                 written_count += row_count;
             }
             max_delta_count = max_delta_count.max(deltas.len());
             let row_count = generate_row_count();
-            deltas.push(Candidate { row_count, file_count: 1, is_busy: false });
+            deltas.push(create_delta(row_count, 1));
             (added_count, written_count) = (added_count + row_count, written_count + row_count);
         }
         let fold_count = base_row_count + added_count;
@@ -215,15 +250,21 @@ mod tests {
             println!(
                 "{row_count} rows, commits of {commit_row_counts:?}: {amplification:.1}, {delta_count} deltas"
             );
-            assert!(amplification <= 25.0 && delta_count <= delta_limit);
+            // Deltas of over 4 GiB are not merged, and come on top of the limit.
+            let size_bytes =
+                compute_fold_row_count(&IndexerOptions::default(), row_count) * ENTRY_SIZE_BYTES;
+            assert!(
+                amplification <= 25.0 && delta_count as u64 <= delta_limit + (size_bytes >> 32)
+            );
         }
         assert_eq!(compute_delta_limit(&IndexerOptions::default(), FileId::MAX as usize), 192);
     }
 
     #[test]
-    fn window_never_spans_an_unavailable_run() {
-        let sizes = [Some(5.0), Some(5.0), Some(5.0), None, Some(5.0), Some(5.0)];
-        assert_eq!(select_window(&sizes, 8), Some(0..3));
-        assert_eq!(select_window(&[Some(1.0), None, Some(1.0)], 8), None);
+    fn window_never_spans_an_unavailable_run_or_exceeds_the_size_limit() {
+        let run = Some((5.0, 10));
+        assert_eq!(select_window(&[run, run, run, None, run, run], 8, 30), Some(0..3));
+        assert_eq!(select_window(&[run, run, run, None, run, run], 8, 29), Some(4..6));
+        assert_eq!(select_window(&[run, None, run], 8, 30), None);
     }
 }

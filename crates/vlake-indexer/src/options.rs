@@ -25,13 +25,22 @@ pub struct IndexerOptions {
     /// Deltas are merged while a table has more than this many. The limit grows up to 16-fold with
     /// the number of files that they cover.
     pub max_delta_count: usize,
-    /// A bulk backlog waits for a rebuild and gets no deltas. Its uncovered rows have entries of at
-    /// least `min_bulk_size_bytes`, and with the deltas exceed this share of the base runs' rows.
+    /// The largest output of a merge, of deltas or of a rebuild's spills. A delta of over half of this
+    /// size is not merged again.
+    pub max_merge_size_bytes: u64,
+    /// The budget of the exact scan, in vector components. Rows beyond it are indexed before they
+    /// become visible.
+    pub max_uncovered_value_count: u64,
+    /// Writes wait for a fold while the rows outside the base runs exceed this share of those inside,
+    /// and their entries exceed `min_bulk_size_bytes`. More rows than that at once wait for a rebuild.
     pub max_delta_ratio: f64,
     pub min_bulk_size_bytes: u64,
-    /// The timeout of [`crate::IndexObserver::observe_delta`].
+    /// A write above the budget of the exact scan commits without an index once indexing has been
+    /// failing or unreachable for this long. An index node can restart in that time.
+    pub bulk_stall_timeout: Duration,
+    /// The timeout of [`crate::IndexObserver::observe_delta`]. It grows with the delta's size.
     pub delta_warm_timeout: Duration,
-    /// The timeout of the observer's calls for a base run. A generation gets more, by its size.
+    /// The timeout of [`crate::IndexObserver::observe_base`]. It grows with the run's size.
     pub base_warm_timeout: Duration,
 
     /// A fold round begins when the deltas or the tombstones reach this share of the base runs'
@@ -39,7 +48,7 @@ pub struct IndexerOptions {
     pub fold_ratio: f64,
     /// Fewer delta rows or tombstones than this never reach `fold_ratio`.
     pub min_fold_row_count: u64,
-    /// This many tombstones begin a fold round in a table of any size.
+    /// This many tombstones begin a fold round, or a hundredth of the base runs' rows if that is more.
     pub max_tombstone_count: u64,
     /// A tombstone that a node has seen for this long begins a fold round. Above 16 million rows, the
     /// age grows in proportion to the table.
@@ -57,7 +66,7 @@ pub struct IndexerOptions {
     pub max_drift_factor: f64,
     /// Imbalance: the mean size of a row's cluster, over the target size.
     pub max_imbalance_factor: f64,
-    /// A build starts again if a bulk backlog grows the table by `rebuild_growth_factor` before the
+    /// A build starts again if a bulk load grows the table by `rebuild_growth_factor` before the
     /// build has assigned its rows, but only this long after the generation's first build began.
     pub max_restart_duration: Duration,
     /// Limits the rows a second that this node rebuilds, and so their traffic to the store. Off by
@@ -69,6 +78,8 @@ pub struct IndexerOptions {
     pub claim_timeout: Duration,
     /// A rebuild that completes no task for this long is abandoned.
     pub stall_timeout: Duration,
+    /// A rebuild that keeps failing without progress for this long records its error in the catalog.
+    pub failure_report_delay: Duration,
     pub build: BuildOptions,
 }
 
@@ -116,6 +127,9 @@ impl Default for IndexerOptions {
             max_retry_delay: Duration::from_secs(10),
             delta_interval: Duration::from_millis(200),
             max_delta_count: 12,
+            max_merge_size_bytes: 8 << 30,
+            max_uncovered_value_count: 16 << 20,
+            bulk_stall_timeout: Duration::from_secs(30),
             max_delta_ratio: 0.25,
             min_bulk_size_bytes: 256 << 20,
             delta_warm_timeout: Duration::from_millis(500),
@@ -133,6 +147,7 @@ impl Default for IndexerOptions {
             max_rebuild_row_rate: None,
             claim_timeout: Duration::from_secs(5),
             stall_timeout: Duration::from_secs(30 * 60),
+            failure_report_delay: Duration::from_secs(15),
             build: BuildOptions::default(),
         }
     }
@@ -169,6 +184,7 @@ impl IndexerOptions {
             block_size_bytes: 2 << 10,
             max_delta_count: 3,
             min_bulk_size_bytes: 32 * cluster_size_bytes as u64,
+            max_merge_size_bytes: 64 * cluster_size_bytes as u64,
             min_fold_row_count: cluster_row_count,
             max_tombstone_age: Duration::from_secs(10),
             first_generation_row_count: 2 * cluster_row_count,

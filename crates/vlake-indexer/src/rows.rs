@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use roaring::RoaringBitmap;
-use vlake_catalog::{DataFile, DeletionVectors};
+use vlake_catalog::{DataFile, DeletionVectors, FileSet};
 use vlake_core::{FileId, Reservation, Result, RowIdRef};
 use vlake_table::{EncodedBatch, Reader, RowStream, VectorBatch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -36,6 +36,8 @@ pub fn estimate_cost(file_ids: &Range<FileId>, row_count: u64) -> u64 {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RowRange {
     pub file_ids: Range<FileId>,
+    /// Not part of the range, although `file_ids` may span them.
+    skipped_files: FileSet,
     start_row: u32,
     end_row: u32,
     pub row_count: u64,
@@ -43,8 +45,10 @@ pub struct RowRange {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Boundary {
-    /// A file with more rows than the limit is a range by itself.
+    /// For deltas, whose ranges tile the file ids. A file with more rows than the limit is a range
+    /// by itself, and deferred files are skipped.
     File,
+    /// For base runs.
     Row,
 }
 
@@ -58,7 +62,13 @@ pub async fn split_rows(
 ) -> Result<Vec<RowRange>> {
     let mut ranges: Vec<RowRange> = Vec::new();
     let mut cost = u64::MAX;
-    let mut files = pin!(stream_files(context.clone(), file_ids, Deletes::Ignore));
+    // Only the end of a build changes these among existing files.
+    let head = context.get_head()?;
+    let skipped_files = match boundary {
+        Boundary::File => head.get_pending_writes().list_files_without_deltas(),
+        Boundary::Row => head.get_pending_writes().get_void_files().clone(),
+    };
+    let mut files = pin!(stream_files(context.clone(), &file_ids, &skipped_files, Deletes::Ignore));
     while let Some(File { id, record, .. }) = files.try_next().await? {
         let piece_count = match boundary {
             Boundary::File => 1,
@@ -68,8 +78,15 @@ pub async fn split_rows(
             let row_count = rows.len() as u64;
             let piece_cost = row_count.max(FILE_COST_ROW_COUNT);
             if cost.saturating_add(piece_cost) > max_row_count {
-                let start_row = rows.start;
-                ranges.push(RowRange { file_ids: id..id, start_row, end_row: 0, row_count: 0 });
+                let start =
+                    ranges.last().map_or(file_ids.start, |range| range.file_ids.end).min(id);
+                ranges.push(RowRange {
+                    file_ids: start..id,
+                    skipped_files: skipped_files.clone(),
+                    start_row: rows.start,
+                    end_row: 0,
+                    row_count: 0,
+                });
                 cost = 0;
             }
             let range = ranges.last_mut().expect("the first piece starts a range");
@@ -102,14 +119,19 @@ pub struct File {
 
 fn stream_files(
     context: Arc<Context>,
-    file_ids: Range<FileId>,
+    file_ids: &Range<FileId>,
+    skipped_files: &FileSet,
     deletes: Deletes,
-) -> impl Stream<Item = Result<File>> + Send {
-    let end = file_ids.end;
+) -> impl Stream<Item = Result<File>> + Send + use<> {
+    let split_pages = |ids: Range<FileId>| {
+        let create_page =
+            move |start: FileId| start..ids.end.min(start.saturating_add(FILE_PAGE_SIZE as FileId));
+        ids.step_by(FILE_PAGE_SIZE).map(create_page)
+    };
+    let pages: Vec<_> = skipped_files.list_gaps(file_ids.clone()).flat_map(split_pages).collect();
     let pages =
-        stream::iter(file_ids.step_by(FILE_PAGE_SIZE)).then(move |start| {
+        stream::iter(pages).then(move |page| {
             let context = context.clone();
-            let page = start..end.min(start.saturating_add(FILE_PAGE_SIZE as FileId));
             async move {
                 Ok(stream::iter(read_files(&context, page, deletes).await?).map(Ok)) as Result<_>
             }
@@ -220,7 +242,7 @@ pub fn map_batches<T: Send + 'static>(
     let stretch_row_count =
         (job_row_count as u32 * subsample.stride).min(subsample.stretch_row_count);
 
-    let files = stream_files(context.clone(), range.file_ids.clone(), deletes);
+    let files = stream_files(context.clone(), &range.file_ids, &range.skipped_files, deletes);
     let pieces = files.map(move |file: Result<File>| -> Result<_> {
         let (file, reader) = (Arc::new(file?), reader.clone());
         let start = if file.id == range.file_ids.start { range.start_row } else { 0 };

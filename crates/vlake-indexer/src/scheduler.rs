@@ -48,6 +48,7 @@ impl Indexer {
             cluster,
             observer,
             options,
+            failing_work: Default::default(),
         });
         let table_created = Arc::new(Notify::new());
         let task = environment.spawn_scoped(run_discovery(node, catalog, table_created.clone()));

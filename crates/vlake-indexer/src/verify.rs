@@ -5,12 +5,12 @@ use std::sync::Arc;
 use futures::stream::{self, StreamExt};
 use vlake_catalog::{Snapshot, Table};
 use vlake_core::{Environment, Error, Priority, Result};
-use vlake_index::{ClusterId, Model};
+use vlake_index::Model;
 use vlake_storage::Store;
 
 use crate::rebuild::request_repair;
 use crate::resources::ResourcePool;
-use crate::run::{Merger, read_model};
+use crate::run::{Merger, get_all_clusters, read_model};
 
 const MEMORY_SIZE_BYTES: usize = 32 << 20;
 const RUN_CONCURRENCY: usize = 4;
@@ -75,7 +75,7 @@ async fn verify_run(
     expected_count: u64,
 ) -> Result<()> {
     let resources = pool.reserve(object.size_bytes).await;
-    let clusters = 0..model.get_cluster_count() as ClusterId;
+    let clusters = get_all_clusters(model);
     let (base, deltas) = match kind {
         Run::Base => (Some(object), &[][..]),
         Run::Delta => (None, std::slice::from_ref(object)),

@@ -127,7 +127,10 @@ impl ToyIndex {
     pub async fn stage_delta(&self, seen: &Snapshot, file_ids: Range<FileId>) -> Result<Operation> {
         let path = seen.create_staged_path(ObjectKind::DeltaRun);
         let delta = self.write_delta(seen, path, file_ids).await?;
-        Ok(Operation::PublishDelta { generation: seen.get_generation().unwrap().number, delta })
+        Ok(Operation::PublishDeltas {
+            generation: seen.get_generation().unwrap().number,
+            deltas: vec![delta],
+        })
     }
 
     pub async fn stage_merge(&self, seen: &Snapshot, indexes: Range<usize>) -> Result<Operation> {

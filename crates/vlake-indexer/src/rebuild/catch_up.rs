@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use tokio::sync::MutexGuard;
 use tokio::time::Instant;
 use vlake_catalog::{BuildOutput, DeltaRun, ObjectKind, Snapshot};
 use vlake_core::Result;
@@ -11,7 +12,7 @@ use vlake_index::Model;
 
 use super::tasks::Step;
 use super::{Phase, Rebuild};
-use crate::backlog::{FilePrefix, RowCounts};
+use crate::backlog::{FilePrefix, compute_max_delta_rows};
 use crate::delta::{CreatePath, announce_delta, build_delta, build_deltas};
 use crate::rows::{Boundary, estimate_cost, split_rows};
 
@@ -40,15 +41,23 @@ impl Rebuild {
         base_files: FilePrefix,
         covered: FilePrefix,
     ) -> FilePrefix {
-        let row_counts = RowCounts {
-            base: base_files.row_count,
-            delta: covered.row_count - base_files.row_count,
-            uncovered: head.get_row_count() - covered.row_count,
-        };
-        match row_counts.is_bulk_backlog(&self.context.node.options, head.get_settings()) {
-            true => covered.max(FilePrefix::from_covered_files(head)),
-            false => FilePrefix::from_all_files(head),
+        let pending = head.get_pending_writes();
+        let skipped = pending
+            .iter()
+            .filter(|it| it.is_deferred && it.file_ids.start >= base_files.file_id_end);
+        let mut files = FilePrefix::from_all_files(head);
+        files.row_count -= skipped.map(|write| write.row_count).sum::<u64>();
+        let max_row_count = compute_max_delta_rows(
+            &self.context.node.options,
+            head.get_settings(),
+            base_files.row_count,
+        );
+        if files.row_count.saturating_sub(covered.row_count) <= max_row_count {
+            return files;
         }
+        let row_count =
+            files.row_count - head.get_uncovered_row_count() - pending.get_queued_row_count();
+        covered.max(FilePrefix { file_id_end: head.get_covered_end(), row_count })
     }
 
     /// Adds deltas on all index nodes, up to `files` at first, until few files remain.
@@ -97,30 +106,53 @@ impl Rebuild {
         output: &mut BuildOutput,
         owners: Owners,
     ) -> Result<()> {
-        let (context, base_files) = (&self.context, self.get_base_files(&output.extension));
         let mut max_row_count = f64::INFINITY;
         loop {
             let started_at = Instant::now();
-            let (head, covered) = (context.get_head()?, self.get_covered_files(output));
-            let files = self.select_catch_up_files(&head, base_files, covered);
-            let file_ids = covered.file_id_end..files.file_id_end;
-            let row_count = files.row_count - covered.row_count;
-            let mut deltas =
-                build_deltas(context, model, file_ids, row_count, self.get_delta_path_factory())
-                    .await?;
-            while let Some(delta) = deltas.try_next().await? {
-                if owners == Owners::Warm {
-                    let generation = self.build.create_generation(output);
-                    announce_delta(context, &head, &generation, &delta).await;
-                }
-                output.deltas.push(delta);
-            }
-            if started_at.elapsed() <= MAX_LAST_ROUND_DURATION || row_count as f64 >= max_row_count
-            {
+            let row_count = self.add_deltas(model, output, owners).await? as f64;
+            if started_at.elapsed() <= MAX_LAST_ROUND_DURATION || row_count >= max_row_count {
                 return Ok(());
             }
-            max_row_count = MAX_ROUND_RATIO * row_count as f64;
+            max_row_count = MAX_ROUND_RATIO * row_count;
         }
+    }
+
+    /// The last rounds, for owners that hold the new generation. Publish it before dropping the guard.
+    pub(super) async fn finish_catch_up(
+        &self,
+        model: &Arc<Model>,
+        output: &mut BuildOutput,
+    ) -> Result<MutexGuard<'_, ()>> {
+        self.catch_up_locally(model, output, Owners::Warm).await?;
+        let guard = self.context.swap_lock.lock().await;
+        if self.context.get_head()?.get_covered_end() > self.get_covered_files(output).file_id_end {
+            self.add_deltas(model, output, Owners::Warm).await?;
+        }
+        Ok(guard)
+    }
+
+    /// Runs one round, and returns its number of rows.
+    async fn add_deltas(
+        &self,
+        model: &Arc<Model>,
+        output: &mut BuildOutput,
+        owners: Owners,
+    ) -> Result<u64> {
+        let (context, base_files) = (&self.context, self.get_base_files(&output.extension));
+        let (head, covered) = (context.get_head()?, self.get_covered_files(output));
+        let files = self.select_catch_up_files(&head, base_files, covered);
+        let file_ids = covered.file_id_end..files.file_id_end;
+        let row_count = files.row_count.saturating_sub(covered.row_count);
+        let mut deltas =
+            build_deltas(context, model, file_ids, row_count, self.get_delta_path_factory())
+                .await?;
+        while let Some(delta) = deltas.try_next().await? {
+            if owners == Owners::Warm {
+                announce_delta(context, &head, &self.build.create_generation(output), &delta).await;
+            }
+            output.deltas.push(delta);
+        }
+        Ok(row_count)
     }
 
     fn get_covered_files(&self, output: &BuildOutput) -> FilePrefix {

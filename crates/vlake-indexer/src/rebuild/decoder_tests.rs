@@ -71,6 +71,7 @@ fn generate_values(count: usize) -> Vec<f32> {
 #[test]
 fn plan_is_usable_or_rejected() {
     let parameters = PARAMETERS_FORMAT.encode(&Parameters {
+        max_merge_size_bytes: 1 << 30,
         seed: 1,
         buffer_size_bytes: 100 << 20,
         max_fan_in: 100,

@@ -10,11 +10,15 @@
 mod catch_up;
 #[cfg(test)]
 mod decoder_tests;
+mod failures;
 mod plan;
 mod progress;
 mod publish;
 mod sample;
+#[cfg(test)]
+mod scale_tests;
 mod shards;
+mod spill_merge;
 mod tasks;
 mod train;
 mod trigger;
@@ -29,6 +33,7 @@ use vlake_catalog::{BaseExtension, Build, BuildOutput, ObjectKind, Operation, Sn
 use vlake_core::{Error, Result};
 use vlake_storage::{MemoryStore, Store};
 
+use self::failures::{FailureTracker, WORK};
 use self::plan::Plan;
 use self::progress::ProgressReporter;
 use self::tasks::Step;
@@ -46,13 +51,15 @@ struct Rebuild {
     /// A head in which the build is registered. Only names objects, so it may have expired.
     snapshot: Snapshot,
     progress: ProgressReporter,
+    failures: Arc<FailureTracker>,
     spill_store: Arc<dyn Store>,
     /// Present if `spill_store` is in memory.
     spill_reservations: Option<Mutex<Vec<SpillReservation>>>,
 }
 
 pub async fn run_rebuilds(context: Arc<Context>) {
-    let mut backoff = Backoff::new(&context, "rebuild");
+    let mut backoff = Backoff::new(&context, WORK);
+    let mut failures = Arc::new(FailureTracker::new(context.clone()));
     let mut changes = context.watch_changes();
     let mut trigger = Trigger::default();
     // A generation's number, and the time after which its builds are no longer restarted.
@@ -67,14 +74,19 @@ pub async fn run_rebuilds(context: Arc<Context>) {
             let deadline = Instant::now() + context.node.options.max_restart_duration;
             let &mut (_, restart_deadline) =
                 restart_limit.get_or_insert((build.generation, deadline));
-            backoff
-                .record_outcome(join_build(&context, &head, build, restart_deadline).await)
-                .await;
+            let outcome = join_build(&context, &head, build, restart_deadline, &failures).await;
+            if outcome.is_ok() {
+                failures = Arc::new(FailureTracker::new(context.clone()));
+            }
+            backoff.record_outcome(outcome).await;
             continue;
         }
         match trigger.begin_build_if_due(&context, &head).await {
             Ok(true) => {}
-            Ok(false) => changes.wait_for_change().await,
+            Ok(false) => {
+                context.record_success(WORK);
+                changes.wait_for_change().await;
+            }
             Err(error) => backoff.record_outcome(Err(error)).await,
         }
     }
@@ -86,6 +98,7 @@ async fn join_build(
     head: &Snapshot,
     build: &Build,
     restart_deadline: Instant,
+    failures: &Arc<FailureTracker>,
 ) -> Result<()> {
     let is_registered = |head: Snapshot| head.get_build().is_some_and(|other| other.id == build.id);
     let started_at = Instant::now();
@@ -93,7 +106,7 @@ async fn join_build(
     let error = tokio::select! {
         biased;
         () = context.wait_until(|| !context.get_head().is_ok_and(is_registered)) => None,
-        outcome = run_with_retries(context, head, build, restart_deadline) => outcome.err(),
+        outcome = run_with_retries(context, head, build, restart_deadline, failures) => outcome.err(),
         error = wait_for_stall(context, &scratch_directory) => Some(error),
     };
     let Some(error) = error else {
@@ -101,6 +114,7 @@ async fn join_build(
         tracing::info!(table, generation, elapsed = ?started_at.elapsed(), "rebuild ended");
         return Ok(());
     };
+    failures.report_failure(build.id, &error).await;
     context.commit(Operation::AbandonBuild { build_id: build.id }).await?;
     Err(error.with_context(format_args!("abandoned build {}", build.id)))
 }
@@ -111,13 +125,18 @@ async fn run_with_retries(
     head: &Snapshot,
     build: &Build,
     restart_deadline: Instant,
+    failures: &Arc<FailureTracker>,
 ) -> Result<()> {
-    let mut backoff = Backoff::new(context, "rebuild");
+    let mut backoff = Backoff::new(context, WORK);
     loop {
-        let attempt =
-            async { Rebuild::start(context, head, build).await?.run_steps(restart_deadline).await };
+        let attempt = async {
+            Rebuild::start(context, head, build, failures).await?.run_steps(restart_deadline).await
+        };
         match attempt.await {
-            Err(error) if !error.is_damage() => backoff.record_outcome(Err(error)).await,
+            Err(error) if !error.is_damage() => {
+                failures.report_if_lasting(build.id, &error).await;
+                backoff.record_outcome(Err(error)).await;
+            }
             outcome => return outcome,
         }
     }
@@ -140,7 +159,12 @@ async fn wait_for_stall(context: &Context, scratch_directory: &str) -> Error {
 
 impl Rebuild {
     /// Waits until this node is the leader, unless the build is shared.
-    async fn start(context: &Arc<Context>, head: &Snapshot, build: &Build) -> Result<Arc<Self>> {
+    async fn start(
+        context: &Arc<Context>,
+        head: &Snapshot,
+        build: &Build,
+        failures: &Arc<FailureTracker>,
+    ) -> Result<Arc<Self>> {
         let plan = Plan::new(build, head.get_settings())?;
         let mut spill_reservation = None;
         if !plan.is_shared {
@@ -162,6 +186,7 @@ impl Rebuild {
                 context.clone(),
                 head.get_scratch_directory(build.id),
             ),
+            failures: failures.clone(),
             spill_store,
             spill_reservations: spill_reservation.map(|reservation| Mutex::new(vec![reservation])),
         }))
@@ -187,9 +212,9 @@ impl Rebuild {
             outcome = train_and_assign => outcome?,
         };
         let extension = self.extend_assignment(&model, &mut assignment, files).await?;
-        let spills = self.merge_spills(&model, assignment.spills).await?;
+        let partitions = self.merge_spills(&model, assignment.spills).await?;
         let (bases, files) =
-            self.finish_shards(&model, spills, self.get_base_files(&extension)).await?;
+            self.finish_shards(&model, partitions, self.get_base_files(&extension)).await?;
         let mut output = BuildOutput {
             model: model_object,
             search_effort: 1.0,

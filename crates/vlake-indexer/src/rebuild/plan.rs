@@ -12,7 +12,7 @@ use crate::backlog::estimate_entry_size_bytes;
 use crate::context::NodeContext;
 
 pub(super) const PARAMETERS_FORMAT: Format =
-    Format { name: "build parameters", magic: *b"VLBP", version: 1 };
+    Format { name: "build parameters", magic: *b"VLBP", version: 2 };
 /// The transform is trained on at least this many rows, if the table has them.
 const MIN_SAMPLE_ROW_COUNT: usize = 8192;
 /// Neighboring rows are often alike, so the sample takes at most this share of those it reads.
@@ -28,6 +28,7 @@ pub struct Parameters {
     /// The buffer of one task on that node. A node with less memory writes more spills.
     pub buffer_size_bytes: usize,
     pub max_fan_in: usize,
+    pub max_merge_size_bytes: u64,
     /// A build whose spills are no larger runs on the leader alone.
     pub max_local_size_bytes: u64,
     pub options: BuildOptions,
@@ -50,6 +51,7 @@ impl Parameters {
             seed: node.environment.generate_u64(),
             buffer_size_bytes,
             max_fan_in: node.get_max_fan_in().min(options.max_fan_in),
+            max_merge_size_bytes: node.options.max_merge_size_bytes,
             options,
         })
     }

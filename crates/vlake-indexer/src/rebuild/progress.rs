@@ -77,9 +77,11 @@ impl ProgressReporter {
     }
 
     /// Records that `completed_share` of a step is done, which spans `fractions` of the rebuild.
-    pub fn record(&self, phase: Phase, fractions: &Range<f64>, completed_share: f64) {
+    /// Returns the completed share of the rebuild.
+    pub fn record(&self, phase: Phase, fractions: &Range<f64>, completed_share: f64) -> f64 {
         let fraction = fractions.start + (fractions.end - fractions.start) * completed_share;
         self.position.send_modify(|position| *position = (phase, fraction.max(position.1)));
+        fraction
     }
 }
 

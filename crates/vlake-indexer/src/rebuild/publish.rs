@@ -40,7 +40,7 @@ impl Rebuild {
         // Without a measurement the effort stays, because the recall monitor may have raised it.
         let current_effort = context.get_head()?.get_generation().map(|it| it.search_effort);
         output.search_effort = measured_effort.or(current_effort).unwrap_or(output.search_effort);
-        self.catch_up_locally(model, &mut output, Owners::Warm).await?;
+        let _guard = self.finish_catch_up(model, &mut output).await?;
         context.commit(Operation::PublishGeneration { build_id: self.build.id, output }).await
     }
 }

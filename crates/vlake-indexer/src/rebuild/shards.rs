@@ -7,12 +7,13 @@ use vlake_catalog::{BaseExtension, ObjectKind, ObjectRef, RunObject, Snapshot};
 use vlake_core::{FileId, Result};
 use vlake_index::{Model, ShardId};
 
+use super::spill_merge::Partition;
 use super::tasks::Step;
 use super::{Phase, Rebuild};
 use crate::backlog::{FilePrefix, estimate_entry_size_bytes};
 use crate::resources::Resources;
 use crate::rows::{Boundary, Deletes, RowRange, estimate_cost, split_rows};
-use crate::run::{EncodedRows, Merger, encode_rows, merge_block_runs, write_base_run};
+use crate::run::{EncodedRows, Merger, encode_rows, write_base_run};
 
 /// The result of assigning consecutive rows.
 #[derive(Default, Serialize, Deserialize)]
@@ -101,51 +102,17 @@ impl Rebuild {
         Ok(Assignment { spills: runs, deletion_vectors, squared_error_sum })
     }
 
-    /// Reduces the spills to as many as one task can merge. Most builds need no such pass.
-    pub(super) async fn merge_spills(
-        self: &Arc<Self>,
-        model: &Arc<Model>,
-        mut spills: Vec<RunObject>,
-    ) -> Result<Vec<RunObject>> {
-        let max_fan_in = self.plan.parameters.max_fan_in;
-        let mut block_size_bytes = self.context.node.options.block_size_bytes;
-        for pass in 0.. {
-            if spills.len() <= max_fan_in {
-                break;
-            }
-            // Fewer outputs than necessary leave room for larger blocks, which keep their
-            // directories small and their reads large.
-            let group_size = (4 * spills.len().div_ceil(max_fan_in)).min(max_fan_in);
-            let groups: Vec<_> = spills.chunks(group_size).collect();
-            let task_count = groups.len();
-            if task_count <= max_fan_in {
-                block_size_bytes *= max_fan_in / task_count;
-            }
-            let merge = |index: usize, resources| {
-                let (model, inputs) = (model.clone(), groups[index].to_vec());
-                let path = self.create_scratch_path("spill");
-                async move {
-                    merge_block_runs(&resources, &model, &inputs, path, block_size_bytes).await
-                }
-            };
-            let name = format!("merge-{pass}");
-            let step = Step { name, phase: Phase::Assign, fractions: 0.55..0.56, task_count };
-            spills = self.run_step(step, merge).await?;
-        }
-        Ok(spills)
-    }
-
     /// Returns each shard's base run with its number of entries, and the files that catch-up deltas
-    /// should reach. `spills` hold `base_files`.
+    /// should reach. `partitions` hold `base_files`.
     pub(super) async fn finish_shards(
         self: &Arc<Self>,
         model: &Arc<Model>,
-        spills: Vec<RunObject>,
+        partitions: Vec<Partition>,
         base_files: FilePrefix,
     ) -> Result<(Vec<(RunObject, u64)>, FilePrefix)> {
-        let spills: Arc<[RunObject]> = spills.into();
         let finish = |shard: usize, resources| {
-            let (model, spills) = (model.clone(), spills.clone());
+            let index = partitions.partition_point(|partition| partition.shards.end <= shard);
+            let (model, spills) = (model.clone(), partitions[index].spills.clone());
             let path = self.create_output_path(ObjectKind::BaseRun);
             async move {
                 let clusters = model.get_shard_clusters(shard as ShardId);

@@ -26,7 +26,7 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
 use vlake_storage::{ObjectMetadata, PutOutcome, Store};
 
-use super::{Phase, Rebuild};
+use super::{Phase, Rebuild, WORK};
 use crate::backlog::FilePrefix;
 use crate::resources::{REQUEST_CONCURRENCY, Resources};
 
@@ -153,7 +153,7 @@ impl<'a, T: Output> StepRunner<'a, T> {
                 Some((index, outcome)) = running.next() => {
                     // A lost claim shows that the queue is out of date.
                     let is_claim_lost = matches!(outcome, Ok(None));
-                    self.record_outcome(index, outcome)?;
+                    self.record_outcome(index, outcome).await?;
                     if self.queue.is_empty() || is_claim_lost {
                         poll_interval = MIN_POLL_INTERVAL;
                         next_poll = next_poll.min(Instant::now() + poll_interval);
@@ -222,13 +222,17 @@ impl<'a, T: Output> StepRunner<'a, T> {
     }
 
     /// `outcome` is `Ok(None)` if another node has the claim or has written the marker.
-    fn record_outcome(&mut self, index: usize, outcome: Result<Option<T>>) -> Result<()> {
+    async fn record_outcome(&mut self, index: usize, outcome: Result<Option<T>>) -> Result<()> {
         match outcome {
             Ok(Some(output)) => self.record_output(index, output),
             Err(error) if error.is_damage() || !self.rebuild.plan.is_shared => return Err(error),
             outcome => {
                 if let Err(error) = outcome {
-                    tracing::warn!(step = self.step.name, index, %error, "rebuild task failed");
+                    let Rebuild { context, build, failures, .. } = self.rebuild;
+                    let error =
+                        error.with_context(format_args!("task {index} of step {}", self.step.name));
+                    context.record_failure(WORK, &error);
+                    failures.report_if_lasting(build.id, &error).await;
                 }
                 if matches!(self.states[index], TaskState::Running) {
                     self.states[index] = TaskState::Unclaimed;
@@ -243,7 +247,12 @@ impl<'a, T: Output> StepRunner<'a, T> {
             self.states[index] = TaskState::Done(output);
             self.done_count += 1;
             let completed_share = self.done_count as f64 / self.step.task_count as f64;
-            self.rebuild.progress.record(self.step.phase, &self.step.fractions, completed_share);
+            let Rebuild { progress, failures, .. } = self.rebuild;
+            failures.record_progress(progress.record(
+                self.step.phase,
+                &self.step.fractions,
+                completed_share,
+            ));
         }
     }
 

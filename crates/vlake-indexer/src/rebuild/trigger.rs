@@ -8,7 +8,7 @@ use vlake_core::Result;
 
 use super::plan::Parameters;
 use crate::IndexerOptions;
-use crate::backlog::{RowCounts, has_bulk_backlog};
+use crate::backlog::{FilePrefix, has_bulk_backlog};
 use crate::context::Context;
 use crate::resources::REQUEST_CONCURRENCY;
 use crate::rows::FILE_COST_ROW_COUNT;
@@ -31,11 +31,10 @@ pub async fn request_repair(table: &Table, model_path: &str) -> Result<()> {
 /// Whether `build` would be replaced as soon as it is published, and no index serves the new rows
 /// meanwhile. A build that the current generation's deltas keep up with is never outgrown.
 pub(super) fn is_outgrown(options: &IndexerOptions, head: &Snapshot, build: &Build) -> bool {
-    let added_row_count = head.get_row_count() - build.row_count;
-    let row_counts = RowCounts { base: build.row_count, delta: 0, uncovered: added_row_count };
-    head.get_row_count() as f64 >= options.rebuild_growth_factor * build.row_count as f64
-        && row_counts.is_bulk_backlog(options, head.get_settings())
-        && has_bulk_backlog(options, head)
+    let row_count = FilePrefix::from_all_files(head).row_count;
+    row_count as f64 >= options.rebuild_growth_factor * build.row_count as f64
+        && (head.get_pending_writes().get_deferred_row_count() > 0
+            || has_bulk_backlog(options, head))
 }
 
 #[derive(Default)]
@@ -47,7 +46,8 @@ pub(super) struct Trigger {
 impl Trigger {
     /// Returns whether it began a build. `head` has none.
     pub async fn begin_build_if_due(&mut self, context: &Context, head: &Snapshot) -> Result<bool> {
-        if !context.is_leader() || head.get_row_count() == 0 {
+        let row_count = FilePrefix::from_all_files(head).row_count;
+        if !context.is_leader() || row_count == 0 {
             return Ok(false);
         }
         let Some(reason) = self.find_reason(context, head).await? else { return Ok(false) };
@@ -56,8 +56,7 @@ impl Trigger {
             parameters: Parameters::encode_for_node(&context.node),
         };
         context.commit(operation).await?;
-        let (table, row_count) = (context.table.get_name(), head.get_row_count());
-        tracing::info!(table, reason, row_count, "rebuild began");
+        tracing::info!(table = context.table.get_name(), reason, row_count, "rebuild began");
         metrics::counter!("vlake_indexer_rebuilds_total", "reason" => reason).increment(1);
         Ok(true)
     }
@@ -70,6 +69,9 @@ impl Trigger {
         let options = &context.node.options;
         if head.is_rebuild_requested() {
             return Ok(Some("request"));
+        }
+        if head.get_pending_writes().get_deferred_row_count() > 0 {
+            return Ok(Some("load"));
         }
         let Some(generation) = head.get_generation() else {
             // Tombstones count too, because they retire only through a generation.

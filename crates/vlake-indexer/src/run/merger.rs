@@ -21,15 +21,19 @@ const MAX_READ_SIZE_BYTES: usize = 4 << 20;
 /// Small clusters are batched up to this size, which amortizes the cost of a job.
 const MIN_BATCH_SIZE_BYTES: usize = 512 << 10;
 
-/// Writes the union of `runs`, which are in file order, as one block run.
+pub fn get_all_clusters(model: &Model) -> Range<ClusterId> {
+    0..model.get_cluster_count() as ClusterId
+}
+
+/// Writes the entries of `clusters` in `runs`, which are in file order, as one block run.
 pub async fn merge_block_runs(
     resources: &Arc<Resources>,
     model: &Arc<Model>,
     runs: &[RunObject],
+    clusters: Range<ClusterId>,
     path: Arc<str>,
     block_size_bytes: usize,
 ) -> Result<RunObject> {
-    let clusters = 0..model.get_cluster_count() as ClusterId;
     let merger = Merger::open(resources, model, None, runs, clusters).await?;
     let batches = merger.into_batches(usize::MAX, MIN_BATCH_SIZE_BYTES);
     write_block_run(resources, model, batches, path, block_size_bytes).await

@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use encoder::{EncodedRows, encode_rows};
-pub use merger::{Merger, merge_block_runs};
+pub use merger::{Merger, get_all_clusters, merge_block_runs};
 pub use reader::{read_model, read_segment_directory};
 use vlake_index::{ClusterId, Entries, Entry};
 pub use writer::write_base_run;

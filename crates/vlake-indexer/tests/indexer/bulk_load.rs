@@ -1,7 +1,6 @@
 //! Tables that grow severalfold at once, or faster than they are built.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -10,7 +9,8 @@ use vlake_indexer::{IndexerOptions, Phase, read_progress};
 use vlake_storage::{LatencyProfile, RequestKind};
 
 use crate::harness::{
-    Harness, IndexNode, create_manual_options, create_options, get_generation_number, is_covered,
+    Harness, count_requests, create_manual_options, create_options, get_generation_number,
+    is_covered,
 };
 
 /// A build of 1,000 rows takes 10 s, and a backlog is bulk from about 500 rows. Nothing is folded.
@@ -21,18 +21,6 @@ fn create_slow_options() -> IndexerOptions {
         fold_ratio: 100.0,
         ..create_options()
     }
-}
-
-/// Counts the requests of `kind` by `node` whose paths contain `pattern`.
-fn count_requests(node: &IndexNode, kind: RequestKind, pattern: &'static str) -> Arc<AtomicUsize> {
-    let request_count = Arc::new(AtomicUsize::new(0));
-    let counter = request_count.clone();
-    node.store.set_fault_hook(move |request| {
-        let is_match = request.kind == kind && request.path.contains(pattern);
-        counter.fetch_add(usize::from(is_match), Ordering::Relaxed);
-        None
-    });
-    request_count
 }
 
 async fn wait_for_phase(harness: &Harness, phase: Phase) -> Snapshot {

@@ -170,6 +170,24 @@ async fn stalled_build_is_abandoned_and_replaced() {
     harness.wait_for_generation(1).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn lasting_failure_is_recorded_until_a_generation_is_published() {
+    // The smaller build runs on the leader alone, and repeats its first steps after each failure.
+    for row_count in [200, 1000] {
+        let mut harness = Harness::new(5).await;
+        harness.append(row_count).await;
+        let node = harness.start_node(create_manual_options()).await;
+        node.store.set_fault_hook(|request| request.path.ends_with(".base").then_some(Fault::Fail));
+        let started_at = Instant::now();
+        let head = harness.wait_until(|head| head.get_build_failure().is_some()).await;
+        assert!((15..40).contains(&started_at.elapsed().as_secs()), "{:?}", started_at.elapsed());
+        assert!(head.get_build_failure().unwrap().message.contains(".base"));
+        node.store.clear_fault_hook();
+        harness.wait_for_generation(1).await;
+        assert_eq!(harness.get_head().get_build_failure(), None);
+    }
+}
+
 async fn damage_object(harness: &Harness, path: &str) {
     let mut content = harness.store.get(path).await.unwrap().to_vec();
     let index = content.len() / 3;

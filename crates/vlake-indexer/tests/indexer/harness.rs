@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::RemoteHandle;
@@ -14,7 +15,7 @@ use vlake_catalog::{
 use vlake_cluster::{Cluster, ClusterOptions, LocalNetwork, MemberState, Partition, Role};
 use vlake_core::{Environment, FileId, IdType, MemoryBudget, RowId};
 use vlake_indexer::{IndexObserver, Indexer, IndexerOptions};
-use vlake_storage::{InstrumentedStore, MemoryStore, Store};
+use vlake_storage::{InstrumentedStore, MemoryStore, RequestKind, Store};
 use vlake_table::{RowFormat, TableOptions, Write, Writer};
 use vlake_workload::{Generator, Stream};
 
@@ -246,6 +247,22 @@ impl Harness {
         let head = self.table.get_fresh_head().await.unwrap();
         contents::check_snapshot(&*self.store, &head, &self.live_rows, &self.deleted_rows).await;
     }
+}
+
+/// Counts the requests of `kind` by `node` whose paths contain `pattern`.
+pub fn count_requests(
+    node: &IndexNode,
+    kind: RequestKind,
+    pattern: &'static str,
+) -> Arc<AtomicUsize> {
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = request_count.clone();
+    node.store.set_fault_hook(move |request| {
+        let is_match = request.kind == kind && request.path.contains(pattern);
+        counter.fetch_add(usize::from(is_match), Ordering::Relaxed);
+        None
+    });
+    request_count
 }
 
 pub fn get_generation_number(head: &Snapshot) -> u64 {

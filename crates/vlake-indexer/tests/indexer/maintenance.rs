@@ -1,14 +1,17 @@
 //! Deltas, merges and folds.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use futures::FutureExt;
+use tokio::time::{Instant, sleep, sleep_until};
 use vlake_catalog::TableSettings;
 use vlake_core::IdType;
 use vlake_indexer::IndexerOptions;
-use vlake_storage::LatencyProfile;
+use vlake_storage::{Fault, LatencyProfile, RequestKind};
 
-use crate::harness::{DIMENSION, Harness, create_manual_options, is_covered};
+use crate::harness::{DIMENSION, Harness, count_requests, create_manual_options, is_covered};
 
 #[tokio::test(start_paused = true)]
 async fn commit_is_covered_within_a_second_at_s3_latency() {
@@ -41,6 +44,67 @@ async fn merges_bound_the_delta_count() {
     }
     let deltas = &harness.get_generation().deltas;
     assert_eq!(deltas.iter().map(|delta| delta.row_count).sum::<u64>(), 280);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_merge_of_deltas_or_spills_exceeds_the_size_limit() {
+    let max_merge_size_bytes = 16 << 10;
+    let mut harness = Harness::new(8).await;
+    harness.append(1000).await;
+    let options =
+        IndexerOptions { fold_ratio: 10.0, max_merge_size_bytes, ..create_manual_options() };
+    let node = harness.start_node(options).await;
+    let merge_count = count_requests(&node, RequestKind::PutIfAbsent, "/tasks/merge-0/");
+    harness.wait_for_generation(1).await;
+    // A claim and a marker for each of two groups of spills, and each of at least five shards.
+    assert!(merge_count.load(Ordering::Relaxed) >= 20, "{merge_count:?}");
+    for _ in 0..60 {
+        harness.append(7).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    harness.check_index().await;
+    let sizes: Vec<_> =
+        harness.get_generation().deltas.iter().map(|it| it.object.size_bytes).collect();
+    assert!(sizes.iter().all(|size| *size <= max_merge_size_bytes), "{sizes:?}");
+    assert!(
+        sizes.iter().filter(|size| **size <= max_merge_size_bytes / 2).count() <= 3,
+        "{sizes:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_and_fold_that_outlast_the_staging_grace_period_are_not_fenced() {
+    let settings = TableSettings { retention_seconds: 60, ..TableSettings::new(DIMENSION) };
+    // With 7 rows a commit, the fourth delta begins a merge, and with 90 rows the first begins a fold.
+    for (row_count, file_count, extension) in [(7, 4, ".delta"), (90, 1, ".base")] {
+        let mut harness = Harness::with_settings(9, settings.clone()).await;
+        harness.append(1000).await;
+        let node = harness.start_node(create_manual_options()).await;
+        harness.wait_for_generation(1).await;
+        let (resumed_at, slow_path) =
+            (Instant::now() + Duration::from_secs(1500), Arc::new(OnceLock::new()));
+        let (path, put_count) = (slow_path.clone(), AtomicUsize::new(0));
+        node.store.set_fault_hook(move |request| {
+            let is_put = request.kind == RequestKind::Put && request.path.contains("/staged/");
+            let is_slow = is_put
+                && put_count.fetch_add(1, Ordering::Relaxed) == file_count
+                && path.set(request.path.to_owned()).is_ok();
+            is_slow.then(|| Fault::PauseBefore(sleep_until(resumed_at).boxed()))
+        });
+        for _ in 0..file_count {
+            harness.append(row_count).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+        while Instant::now() < resumed_at + Duration::from_secs(10) {
+            harness.delete(0..0).await;
+            sleep(Duration::from_secs(10)).await;
+        }
+        let (generation, slow_path) = (harness.get_generation(), slow_path.get().unwrap());
+        let bases = generation.bases.iter().map(|base| &base.object);
+        let mut runs = bases.chain(generation.deltas.iter().map(|delta| &delta.object));
+        assert!(slow_path.ends_with(extension) && runs.any(|run| *run.path == **slow_path));
+        harness.check_index().await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,105 @@
+//! Reduces a build's spills to as many as one task can merge. Most builds need no such pass.
+//!
+//! A task merges a range of shards from a group of adjacent spills. The more bytes a group has, the
+//! more ranges it is divided into, so that no task or object grows with the table.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use vlake_catalog::RunObject;
+use vlake_core::Result;
+use vlake_index::{Model, ShardId};
+
+use super::plan::Parameters;
+use super::tasks::Step;
+use super::{Phase, Rebuild};
+use crate::run::merge_block_runs;
+
+/// A pass leaves this many times fewer spills than one task can merge. That makes room for larger
+/// blocks, which keep their directories small and their reads large.
+const FAN_IN_DIVISOR: usize = 4;
+
+/// The spills that hold all entries of `shards`, in row order.
+pub(super) struct Partition {
+    pub shards: Range<usize>,
+    pub spills: Arc<[RunObject]>,
+}
+
+pub(super) struct MergeTask {
+    pub shards: Range<usize>,
+    pub inputs: Vec<RunObject>,
+    /// If the shards have equal sizes.
+    pub output_size_bytes: u64,
+}
+
+/// Returns no task if `partitions`, which all have the same number of spills, need no pass. The tasks
+/// of one range of shards are adjacent and in row order.
+pub(super) fn plan_pass(parameters: &Parameters, partitions: &[Partition]) -> Vec<MergeTask> {
+    let (max_fan_in, spill_count) = (parameters.max_fan_in, partitions[0].spills.len());
+    if spill_count <= max_fan_in {
+        return Vec::new();
+    }
+    let group_size = (FAN_IN_DIVISOR * spill_count.div_ceil(max_fan_in)).min(max_fan_in);
+    let measure_group = |group: &[RunObject]| group.iter().map(|it| it.size_bytes).sum::<u64>();
+    let mut tasks = Vec::new();
+    for Partition { shards, spills } in partitions {
+        let max_group_bytes = spills.chunks(group_size).map(measure_group).max().unwrap_or(0);
+        let shard_size_bytes = max_group_bytes.div_ceil(shards.len() as u64).max(1);
+        let range_size = (parameters.max_merge_size_bytes / shard_size_bytes)
+            .clamp(1, shards.len() as u64) as usize;
+        for start in shards.clone().step_by(range_size) {
+            let range = start..shards.end.min(start + range_size);
+            tasks.extend(spills.chunks(group_size).map(|group| MergeTask {
+                output_size_bytes: measure_group(group) / shards.len() as u64 * range.len() as u64,
+                shards: range.clone(),
+                inputs: group.to_vec(),
+            }));
+        }
+    }
+    tasks
+}
+
+pub(super) fn collect_partitions(tasks: &[MergeTask], outputs: Vec<RunObject>) -> Vec<Partition> {
+    let mut outputs = outputs.into_iter();
+    let collect = |tasks: &[MergeTask]| Partition {
+        shards: tasks[0].shards.clone(),
+        spills: outputs.by_ref().take(tasks.len()).collect(),
+    };
+    tasks.chunk_by(|left, right| left.shards == right.shards).map(collect).collect()
+}
+
+impl Rebuild {
+    pub(super) async fn merge_spills(
+        self: &Arc<Self>,
+        model: &Arc<Model>,
+        spills: Vec<RunObject>,
+    ) -> Result<Vec<Partition>> {
+        let parameters = &self.plan.parameters;
+        let shards = 0..model.get_shard_count();
+        let mut partitions = vec![Partition { shards, spills: spills.into() }];
+        for pass in 0.. {
+            let tasks = plan_pass(parameters, &partitions);
+            let Some(first_task) = tasks.first() else { break };
+            let fan_in = tasks.iter().take_while(|task| task.shards == first_task.shards).count();
+            let block_size_bytes = self.context.node.options.block_size_bytes
+                * (parameters.max_fan_in / fan_in).max(1);
+            let merge = |index: usize, resources| {
+                let MergeTask { shards, inputs, .. } = &tasks[index];
+                let get_clusters = |shard: usize| model.get_shard_clusters(shard as ShardId);
+                let clusters = get_clusters(shards.start).start..get_clusters(shards.end - 1).end;
+                let (model, inputs) = (model.clone(), inputs.clone());
+                let path = self.create_scratch_path("spill");
+                async move {
+                    merge_block_runs(&resources, &model, &inputs, clusters, path, block_size_bytes)
+                        .await
+                }
+            };
+            let (name, task_count) = (format!("merge-{pass}"), tasks.len());
+            let size_bytes: u64 = tasks.iter().map(|task| task.output_size_bytes).sum();
+            tracing::debug!(step = name, task_count, size_bytes, "merging spills");
+            let step = Step { name, phase: Phase::Assign, fractions: 0.55..0.56, task_count };
+            partitions = collect_partitions(&tasks, self.run_step(step, merge).await?);
+        }
+        Ok(partitions)
+    }
+}
