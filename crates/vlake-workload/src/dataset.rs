@@ -107,6 +107,22 @@ impl Dataset {
         }
     }
 
+    /// The rows to load before a live run: `requested_count`, or else `default_count` if that leaves
+    /// a tenth of the data set for the run's appends.
+    pub fn select_initial_row_count(
+        &self,
+        requested_count: Option<usize>,
+        default_count: usize,
+    ) -> Result<usize> {
+        let available_count = self.get_row_count();
+        let row_count = requested_count.unwrap_or(default_count.min(available_count / 10 * 9));
+        ensure!(
+            row_count <= available_count,
+            "--rows {row_count} exceeds the {available_count} rows of the data set"
+        );
+        Ok(row_count)
+    }
+
     /// The first `row_count` rows.
     pub fn take_rows(&self, row_count: usize) -> impl RowSource {
         Prefix { dataset: self, row_count: row_count.min(self.get_row_count()) }

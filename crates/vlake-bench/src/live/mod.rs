@@ -27,6 +27,7 @@ use crate::data::{DataArguments, FloatType};
 
 /// The search for the peak rate ends when its bounds are within this factor.
 const PEAK_PRECISION: f64 = 1.06;
+const TYPICAL_TRIAL_COUNT: u64 = 10;
 /// A node that has refused searches keeps a shorter queue for this long, which would fail the next trial.
 const RECOVERY_PAUSE: Duration = Duration::from_secs(2);
 
@@ -34,9 +35,10 @@ const RECOVERY_PAUSE: Duration = Duration::from_secs(2);
 pub struct Arguments {
     #[command(flatten)]
     target: TargetArguments,
-    /// The number of rows that are loaded before the run.
-    #[arg(long, default_value_t = 1_000_000)]
-    rows: usize,
+    /// The number of rows that are loaded before the run. By default 1,000,000, or nine tenths of a
+    /// smaller data set.
+    #[arg(long)]
+    rows: Option<usize>,
     /// The number of rows in each of their files.
     #[arg(long, default_value = "1000")]
     file_rows: NonZeroUsize,
@@ -70,9 +72,10 @@ pub struct Arguments {
     /// The length of the run.
     #[arg(long, default_value_t = 300)]
     seconds: u64,
-    /// Rows in the append of each second, which a delete of 10 rows follows. 0: no writes.
-    #[arg(long, default_value_t = 1000)]
-    commit_rows: usize,
+    /// Rows in the append of each second, which a delete of 10 rows follows. 0: no writes. By default
+    /// 1,000, or as many as let the data set last.
+    #[arg(long)]
+    commit_rows: Option<usize>,
     /// Deletes random rows in place of the results of a search from the traffic. That costs later
     /// searches less, but a deleted row in an answer would hardly be noticed. See journal/main-job.md.
     #[arg(long)]
@@ -171,7 +174,7 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
             .await?;
     }
 
-    let mut options = create_load_options(arguments);
+    let mut options = create_load_options(arguments, &table);
     let mut peak_qps = None;
     if let Some(max_p99_ms) = arguments.find_peak {
         let peak = find_peak_rate(arguments, &mut table, max_p99_ms).await?;
@@ -208,7 +211,11 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-fn create_load_options(arguments: &Arguments) -> LoadOptions {
+fn create_load_options(arguments: &Arguments, table: &LiveTable) -> LoadOptions {
+    let trial_seconds =
+        arguments.find_peak.map_or(0, |_| TYPICAL_TRIAL_COUNT * arguments.trial_seconds);
+    let total_time =
+        Duration::from_secs(arguments.warmup_seconds + trial_seconds + arguments.seconds);
     LoadOptions {
         seed: arguments.data.seed,
         queries_per_second: arguments.rate.get() as f64,
@@ -219,7 +226,9 @@ fn create_load_options(arguments: &Arguments) -> LoadOptions {
             true => VectorEncoding::Numbers,
             false => VectorEncoding::Base64,
         },
-        commit_row_count: arguments.commit_rows,
+        commit_row_count: arguments
+            .commit_rows
+            .unwrap_or(table.select_commit_row_count(total_time)),
         deletes_random_rows: arguments.random_deletes,
         rebuilds_continuously: !arguments.no_rebuilds,
         recall_sample_count: arguments.recall_samples,
@@ -266,7 +275,7 @@ async fn run_trial(
         queries_per_second: rate,
         duration: Duration::from_secs(seconds.max(1)),
         recall_sample_count: 0,
-        ..create_load_options(arguments)
+        ..create_load_options(arguments, table)
     };
     let recording = table.run_load(&options).await?;
     setup::save_history(arguments, table)?;

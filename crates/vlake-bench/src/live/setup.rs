@@ -18,6 +18,7 @@ use crate::data::{FloatType, write_parquet};
 
 /// Adopted files are in this directory of the store.
 const IMPORT_DIRECTORY: &str = "import";
+const DEFAULT_ROW_COUNT: usize = 1_000_000;
 const SETUP_QUERY_COUNT: usize = 1000;
 const SETUP_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -45,14 +46,17 @@ pub async fn prepare_table(
     target: Target,
 ) -> Result<(LiveTable, SetupReport)> {
     let dataset = Arc::new(arguments.data.open_dataset()?);
-    if let Some(history) = read_history(arguments)? {
+    let initial_count = dataset.select_initial_row_count(arguments.rows, DEFAULT_ROW_COUNT)?;
+    if let Some(history) = read_history(arguments, initial_count)? {
         let table = LiveTable::open(target, dataset, history)?;
         if table.get_status().await?.generation.is_none() || arguments.no_rebuilds {
             table.wait_until_indexed().await?;
         }
         return Ok((table, SetupReport::default()));
     }
-    let paths = arguments.adopt.map(|float_type| write_files(arguments, &dataset, float_type));
+    let paths = arguments
+        .adopt
+        .map(|float_type| write_files(arguments, &dataset, initial_count, float_type));
     let paths = paths.transpose()?;
     let start = Instant::now();
     let searches = create_searches(&target, &dataset, arguments.setup_rate)?;
@@ -61,11 +65,11 @@ pub async fn prepare_table(
     ensure!(row_count == 0, "the table already has {row_count} rows; pass --history or --loaded");
     let load = async {
         match paths {
-            None => table.load_rows(0..arguments.rows, arguments.file_rows.get()).await?,
-            Some(paths) => table.register_files(&paths, arguments.rows).await?,
+            None => table.load_rows(0..initial_count, arguments.file_rows.get()).await?,
+            Some(paths) => table.register_files(&paths, initial_count).await?,
         }
         let load_seconds = start.elapsed().as_secs_f64();
-        eprintln!("loaded {} rows in {load_seconds:.1} s", arguments.rows);
+        eprintln!("loaded {initial_count} rows in {load_seconds:.1} s");
         save_history(arguments, &table)?;
         table.wait_until_indexed().await?;
         anyhow::Ok((load_seconds, start.elapsed().as_secs_f64()))
@@ -115,12 +119,12 @@ fn create_searches(
 }
 
 /// Returns `None` if the table is yet to be created.
-fn read_history(arguments: &Arguments) -> Result<Option<History>> {
+fn read_history(arguments: &Arguments, loaded_row_count: usize) -> Result<Option<History>> {
     if let Some(path) = arguments.history.as_ref().filter(|path| path.exists()) {
         return Ok(Some(serde_json::from_slice(&fs::read(path)?)?));
     }
     let mut history = History::default();
-    history.record_append(arguments.rows, 0);
+    history.record_append(loaded_row_count, 0);
     Ok(arguments.loaded.then_some(history))
 }
 
@@ -135,11 +139,12 @@ pub fn save_history(arguments: &Arguments, table: &LiveTable) -> Result<()> {
 fn write_files(
     arguments: &Arguments,
     dataset: &Dataset,
+    row_count: usize,
     float_type: FloatType,
 ) -> Result<Vec<String>> {
     let store = arguments.cluster.store.as_ref().context("--adopt needs --store")?;
     fs::create_dir_all(store.join(IMPORT_DIRECTORY))?;
-    let (row_count, file_row_count) = (arguments.rows, arguments.file_rows.get());
+    let file_row_count = arguments.file_rows.get();
     let write_file = |start: usize| {
         let path = format!("{IMPORT_DIRECTORY}/{start:012}.parquet");
         let rows = start..row_count.min(start + file_row_count);

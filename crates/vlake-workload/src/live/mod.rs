@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future;
 use tokio::time::Instant;
 use vlake_client::VectorEncoding;
@@ -34,7 +34,8 @@ pub use self::report::{Latencies, LatencySummary, NodeReport, Report, SearchSumm
 pub use self::row_check::RowReport;
 use self::sender::SearchLog;
 pub use self::table::{LiveTable, Target, create_record_batch};
-use self::writer::{WriteLog, Writer};
+use self::writer::{WriteLog, Writer, count_commits};
+use crate::RowSource;
 
 /// The number of results of every search.
 pub const K: usize = 10;
@@ -103,7 +104,22 @@ struct Run {
 }
 
 impl LiveTable {
+    /// The default `commit_row_count`, or a smaller one with which the data set lasts for `duration`.
+    pub fn select_commit_row_count(&self, duration: Duration) -> usize {
+        let remaining_count =
+            self.dataset.get_row_count().saturating_sub(self.history.get_row_count());
+        LoadOptions::default().commit_row_count.min(remaining_count / count_commits(duration))
+    }
+
     pub async fn run_load(&mut self, options: &LoadOptions) -> Result<Recording> {
+        let (available_count, LoadOptions { commit_row_count, duration, .. }) =
+            (self.dataset.get_row_count(), options);
+        let row_count = self.history.get_row_count() + commit_row_count * count_commits(*duration);
+        ensure!(
+            row_count <= available_count,
+            "appends of {commit_row_count} rows for {duration:?} need {row_count} rows, but the data \
+             set has {available_count}"
+        );
         let queries =
             QueryMix::new(&self.dataset, options.cross_modal_fraction, options.viral_fraction)?;
         let run = Arc::new(Run {

@@ -10,7 +10,7 @@ use crate::{Dataset, QueryClass, Vectors};
 /// The number of distinct queries of each class, if the data set has as many.
 const POOL_SIZE: usize = 20_000;
 const ZIPF_EXPONENT: f64 = 1.0;
-/// The norm of the Gaussian noise that each search adds to its unit-norm query.
+/// The norm of the Gaussian noise that each search adds, relative to that of its query.
 const NOISE_NORM: f32 = 0.1;
 
 pub struct QueryMix {
@@ -50,7 +50,7 @@ impl QueryMix {
         let is_viral =
             class == QueryClass::InDistribution && rng.random::<f64>() < self.viral_fraction;
         let query = pool.row(if is_viral { 0 } else { rng.sample(ranks) as usize - 1 });
-        let noise_scale = NOISE_NORM / (query.len() as f32).sqrt();
+        let noise_scale = NOISE_NORM * (query.dot(&query) / query.len() as f32).sqrt();
         let add_noise = |value: &f32| value + noise_scale * rng.sample::<f32, _>(StandardNormal);
         (class, query.iter().map(add_noise).collect())
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -15,9 +15,13 @@ use super::answers::Violations;
 use super::report::Latencies;
 use super::table::POLL_INTERVAL;
 use super::{History, K, LiveTable, Run};
-use crate::RowSource;
 
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The most appends of a run of `duration`.
+pub fn count_commits(duration: Duration) -> usize {
+    (duration.div_duration_f64(COMMIT_INTERVAL).ceil() as usize).max(1)
+}
 
 #[derive(Default)]
 pub struct WriteLog {
@@ -73,8 +77,6 @@ impl<'a> Writer<'a> {
     async fn append_rows(&self, history: &mut History, rng: &mut Xoshiro256PlusPlus) -> Result<()> {
         let first_id = history.get_row_count();
         let rows = first_id..first_id + self.run.options.commit_row_count;
-        let available = self.table.dataset.get_row_count();
-        ensure!(rows.end <= available, "the data set's {available} rows are all appended");
         let body = self.table.encode_rows(rows.clone()).await?;
         let start = Instant::now();
         let snapshot = self.table.append_rows(first_id, body).await?;

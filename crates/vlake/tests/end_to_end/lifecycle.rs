@@ -6,6 +6,8 @@ use std::process::Stdio;
 use rustix::process::{Pid, Signal, test_kill_process};
 use serde_json::json;
 use tempfile::TempDir;
+use vlake_workload::npy::write_array;
+use vlake_workload::{Generator, Stream};
 
 use crate::support::*;
 
@@ -95,4 +97,24 @@ fn demo_keeps_every_promise() {
     let flags = ["demo", "--rows", "50000", "--seconds", "10", "--rate", "100", "--seed", "1"];
     let output = create_command(&flags).stderr(Stdio::inherit()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+#[test]
+fn demo_runs_on_a_small_directory_of_unnormalized_embeddings() {
+    let (directory, generator) = (tempfile::tempdir().unwrap(), Generator::new(2, 48));
+    for (name, stream, count) in
+        [("base.npy", Stream::Base, 9000), ("queries.npy", Stream::Query, 500)]
+    {
+        let vectors = generator.generate_rows(stream, 0..count) * 30.0;
+        write_array(&directory.path().join(name), &vectors).unwrap();
+    }
+    let run_demo = |flags: &[&str]| {
+        let mut command =
+            create_command(&["demo", "--seconds", "5", "--rate", "100", "--seed", "1"]);
+        command.arg("--data").arg(directory.path()).args(flags).output().unwrap()
+    };
+    expect_failure(run_demo(&["--rows", "9001"]), 1, &["exceeds the 9000 rows"]);
+    let output = run_demo(&[]);
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && report.contains("8100 vectors of 48"), "{report}");
 }
