@@ -5,10 +5,12 @@
 //!   page positions in the catalog (`layout`).
 //! - [`Reader`] uses that layout for verified streaming reads and point reads.
 //! - [`ExactSearch`] scans the files that no index covers.
+//! - [`GroundTruth`] holds the exact neighbors of the queries that measure recall.
 //!
 //! docs/format/table.md specifies the stored objects.
 
 mod errors;
+mod ground_truth;
 mod ids;
 mod inspect;
 mod layout;
@@ -18,6 +20,7 @@ mod read;
 mod scan;
 mod write;
 
+pub use ground_truth::{GroundTruth, NeighborScan, TestQuery};
 pub use ids::MAX_ID_SIZE_BYTES;
 pub use inspect::validate_vector;
 pub use options::TableOptions;

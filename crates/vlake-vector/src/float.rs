@@ -75,6 +75,14 @@ pub fn compute_squared_distance_f64(left: &[f32], right: &[f32]) -> f64 {
     })
 }
 
+/// As [`compute_squared_distance_f64`], after each vector is multiplied by its factor.
+pub fn compute_scaled_squared_distance_f64(left: &[f32], right: &[f32], factors: [f64; 2]) -> f64 {
+    sum_pairs(left, right, |left, right| {
+        let difference = f64::from(left) * factors[0] - f64::from(right) * factors[1];
+        difference * difference
+    })
+}
+
 /// The dot product of `query` and `centroid + residual`.
 pub fn compute_decoded_dot(query: &[f32], centroid: ScaledCode, residual: ScaledCode) -> f32 {
     sum_decoded(query, centroid, residual, |query, centroid, residual| {

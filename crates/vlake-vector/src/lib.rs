@@ -18,7 +18,8 @@ mod select;
 
 pub use float::{
     ScaledCode, compute_decoded_dot, compute_decoded_squared_distance, compute_dot,
-    compute_dot_f64, compute_squared_distance, compute_squared_distance_f64, get_sort_key,
+    compute_dot_f64, compute_scaled_squared_distance_f64, compute_squared_distance,
+    compute_squared_distance_f64, get_sort_key,
 };
 pub use kernels::{InstructionSet, prefetch, prefetch_line, vectorize};
 pub use kmeans::{Clustering, assign_points, refine_kmeans, train_kmeans};

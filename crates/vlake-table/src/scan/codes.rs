@@ -106,13 +106,9 @@ impl CodeBlock {
     pub fn encode(metric: Metric, batch: VectorBatch, residency: Residency) -> Self {
         let dimension = batch.get_dimension();
         let VectorBatch { rows, ids, vectors } = batch;
-        let get_point_factor = |vector: &[f32]| match metric {
-            Metric::Cosine => 1.0 / compute_dot_f64(vector, vector).sqrt(),
-            Metric::L2 | Metric::Dot => 1.0,
-        };
         let mut sample = Vec::new();
         for vector in vectors.chunks_exact(dimension).take(CENTER_SAMPLE_ROW_COUNT) {
-            let factor = get_point_factor(vector);
+            let factor = get_point_factor(metric, vector);
             sample.extend(vector.iter().map(|&value| (f64::from(value) * factor) as f32));
         }
         let center = compute_mean(&sample, dimension);
@@ -124,7 +120,13 @@ impl CodeBlock {
         let mut residual = vec![0.0; dimension];
         let code_rows = bytemuck::cast_slice_mut(&mut codes).chunks_exact_mut(code_size_bytes);
         for (vector, code) in vectors.chunks_exact(dimension).zip(code_rows) {
-            subtract_center(vector, get_point_factor(vector), &center, 1.0 / unit, &mut residual);
+            subtract_center(
+                vector,
+                get_point_factor(metric, vector),
+                &center,
+                1.0 / unit,
+                &mut residual,
+            );
             let scale = quantize_i8(&residual, code);
             scales.push(scale);
             norms.push(compute_dot_f64(&residual, &residual).sqrt() as f32);
@@ -143,6 +145,14 @@ impl CodeBlock {
             codes: codes.into(),
             vectors: (residency == Residency::CodesAndVectors).then_some(vectors),
         }
+    }
+}
+
+/// Turns `vector` into its point.
+pub(crate) fn get_point_factor(metric: Metric, vector: &[f32]) -> f64 {
+    match metric {
+        Metric::Cosine => 1.0 / compute_dot_f64(vector, vector).sqrt(),
+        Metric::L2 | Metric::Dot => 1.0,
     }
 }
 

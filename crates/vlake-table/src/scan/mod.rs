@@ -3,7 +3,7 @@
 mod codes;
 mod search;
 
-pub(crate) use codes::CodeBlock;
+pub(crate) use codes::{CodeBlock, get_point_factor, subtract_center};
 pub use codes::{LoadedFile, Residency};
 pub use search::DistanceFunction;
 pub use search::{ExactResult, ExactSearch, merge_neighbors};

@@ -14,7 +14,10 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
 use vlake_core::{FileId, Metric, Neighbor, RowIdRef};
-use vlake_vector::{QuantizedQuery, compute_dot_f64, compute_squared_distance_f64, vectorize};
+use vlake_vector::{
+    QuantizedQuery, compute_dot_f64, compute_scaled_squared_distance_f64,
+    compute_squared_distance_f64, vectorize,
+};
 
 use super::codes::{CodeBlock, get_code_size_bytes, subtract_center};
 use crate::{LoadedFile, VectorBatch};
@@ -63,9 +66,8 @@ impl<'a> DistanceFunction<'a> {
                     return distance.min(2.0);
                 }
                 // Half the squared distance of the unit vectors is equal, and does not cancel.
-                let (query_factor, factor) = (self.query_norm.recip(), norm.recip());
-                let subtract = |(&x, &y)| f64::from(x) * query_factor - f64::from(y) * factor;
-                self.query.iter().zip(vector).map(|pair| subtract(pair).powi(2)).sum::<f64>() / 2.0
+                let factors = [self.query_norm.recip(), norm.recip()];
+                compute_scaled_squared_distance_f64(self.query, vector, factors) / 2.0
             }
         }
     }

@@ -5,5 +5,6 @@ mod bad_input;
 mod corruption;
 mod fixture;
 mod formats;
+mod ground_truth;
 mod search;
 mod writes;

@@ -9,7 +9,18 @@ use vlake_table::{DistanceFunction, ExactSearch, FileSearch, LoadedFile, Residen
 
 use crate::fixture::*;
 
-const METRICS: [Metric; 3] = [Metric::Cosine, Metric::L2, Metric::Dot];
+pub const METRICS: [Metric; 3] = [Metric::Cosine, Metric::L2, Metric::Dot];
+/// Each maps a row and a value between -2 and 2 to a stored value.
+pub const DISTRIBUTIONS: [fn(usize, f32) -> f32; 8] = [
+    |_, value| value,
+    |_, value| value * 1e-30,
+    |_, value| value * 1e-41,
+    |_, value| value * 1.6e38,
+    |_, value| value + 1e5,
+    |_, value| 1.0 + value * 1e-6,
+    |row, value| value * 10f32.powi(row as i32 % 70 - 35),
+    |row, value| if row % 4 == 0 { value } else { 0.5 },
+];
 const FILE_ROW_COUNT: usize = 300;
 
 fn compute_distance(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
@@ -137,22 +148,11 @@ fn select_nearest(mut neighbors: Vec<Neighbor>, k: usize) -> Vec<Neighbor> {
 
 #[tokio::test]
 async fn all_scans_equal_brute_force_at_any_magnitude() {
-    // Each maps a row and a value between -2 and 2 to a stored value.
-    let distributions: [fn(usize, f32) -> f32; 8] = [
-        |_, value| value,
-        |_, value| value * 1e-30,
-        |_, value| value * 1e-41,
-        |_, value| value * 1.6e38,
-        |_, value| value + 1e5,
-        |_, value| 1.0 + value * 1e-6,
-        |row, value| value * 10f32.powi(row as i32 % 70 - 35),
-        |row, value| if row % 4 == 0 { value } else { 0.5 },
-    ];
     let mut rng = create_rng(1);
     for (metric, dimension) in
         METRICS.into_iter().flat_map(|metric| [1, 3, 100].map(|dimension| (metric, dimension)))
     {
-        for transform_value in distributions {
+        for transform_value in DISTRIBUTIONS {
             let mut generate_rows = |row_count: usize| -> Vec<f32> {
                 let values =
                     generate_values(row_count * dimension, rng.random()).into_iter().enumerate();

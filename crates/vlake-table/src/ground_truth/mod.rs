@@ -1,0 +1,154 @@
+//! Queries with their exact nearest rows, against which recall is measured. Nothing here depends on
+//! an index, so the same queries can judge any generation of a table.
+
+mod scan;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vlake_catalog::{Snapshot, TableSettings};
+use vlake_core::envelope::Format;
+use vlake_core::{Error, FileId, Metric, Neighbor, Result};
+
+pub use self::scan::NeighborScan;
+use crate::validate_vector;
+
+const FORMAT: Format = Format { name: "ground truth", magic: *b"VLGT", version: 1 };
+
+/// The rows that a scan keeps for each query: the promised ten, and a reserve for deletes.
+const NEIGHBOR_COUNT: usize = 24;
+/// Deletion vectors are read for this many files at a time.
+const FILE_PAGE_SIZE: FileId = 1 << 14;
+
+/// The stored ground truth of a generation. All its queries have the same `file_id_end`.
+#[derive(Default, Serialize, Deserialize)]
+pub struct GroundTruth {
+    pub queries: Vec<TestQuery>,
+}
+
+impl GroundTruth {
+    pub fn encode(&self) -> Bytes {
+        FORMAT.encode(self)
+    }
+
+    pub fn decode(bytes: &[u8], settings: &TableSettings) -> Result<Self> {
+        let truth: Self = FORMAT.decode(bytes)?;
+        match truth.queries.iter().all(|query| validate_vector(settings, &query.vector).is_ok()) {
+            true => Ok(truth),
+            false => Err(Error::corrupt("ground truth has a query that is invalid for its table")),
+        }
+    }
+}
+
+/// A query, and rows whose exact distances to it are known.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TestQuery {
+    pub vector: Arc<[f32]>,
+    /// A stored row finds itself, which a real query would not. So its nearest row does not count.
+    pub is_stored_row: bool,
+    /// Nearest first. Includes every live row that is nearer than `radius` in the files below
+    /// `file_id_end`.
+    neighbors: Vec<Neighbor>,
+    file_id_end: FileId,
+    radius: f64,
+}
+
+impl TestQuery {
+    pub fn new(vector: Arc<[f32]>, is_stored_row: bool) -> Self {
+        Self { vector, is_stored_row, neighbors: Vec::new(), file_id_end: 0, radius: f64::INFINITY }
+    }
+
+    /// The files below this id have been scanned for the query.
+    pub fn get_file_id_end(&self) -> FileId {
+        self.file_id_end
+    }
+
+    /// The number of results that a search needs for recall at `k`.
+    pub fn get_result_count(&self, k: usize) -> usize {
+        k + usize::from(self.is_stored_row)
+    }
+
+    /// The distance of the farthest row that counts for recall at `k`.
+    pub fn get_kth_distance(&self, k: usize) -> f64 {
+        let farthest = self.neighbors.iter().take(self.get_result_count(k)).next_back();
+        farthest.map_or(0.0, |neighbor| neighbor.distance)
+    }
+
+    /// Whether the `k` nearest rows are known. Deletes can use up the reserve.
+    pub fn has_neighbors(&self, k: usize) -> bool {
+        let near_count = self.neighbors.partition_point(|row| row.distance <= self.radius);
+        let has_all_rows = self.file_id_end > 0 && self.radius == f64::INFINITY;
+        has_all_rows || near_count >= self.get_result_count(k)
+    }
+
+    /// Records rows with their exact distances.
+    pub fn add_neighbors(&mut self, neighbors: impl IntoIterator<Item = Neighbor>) {
+        self.neighbors.extend(neighbors);
+        self.neighbors.sort_by(Neighbor::compare_distance);
+        self.neighbors.dedup_by_key(|neighbor| (neighbor.file_id, neighbor.row));
+    }
+
+    /// Records what a [`NeighborScan`] of `queries` has `found` in their files below `file_id_end`.
+    pub fn complete_scan(queries: &mut [Self], found: Vec<(usize, Neighbor)>, file_id_end: FileId) {
+        for (index, neighbor) in found {
+            queries[index].neighbors.push(neighbor);
+        }
+        for query in queries {
+            query.add_neighbors([]);
+            query.neighbors.truncate(NEIGHBOR_COUNT);
+            query.file_id_end = file_id_end;
+            if let Some(farthest) = query.neighbors.get(NEIGHBOR_COUNT - 1) {
+                query.radius = query.radius.min(farthest.distance);
+            }
+        }
+    }
+
+    /// Whether [`Self::compute_recall`] needs the exact distance of `result` to be added first.
+    pub fn needs_distance(&self, metric: Metric, k: usize, result: &Neighbor) -> bool {
+        let is_certain_miss = result.file_id < self.file_id_end
+            && metric.compute_tie_limit(self.get_kth_distance(k)) < self.radius;
+        !is_certain_miss && self.find_distance(result).is_none()
+    }
+
+    /// `results` are those of a search for [`Self::get_result_count`] rows.
+    pub fn compute_recall(&self, metric: Metric, k: usize, results: &[Neighbor]) -> f64 {
+        let mut distances: Vec<f64> =
+            results.iter().filter_map(|result| self.find_distance(result)).collect();
+        distances.sort_by(f64::total_cmp);
+        let skipped_count = usize::from(self.is_stored_row);
+        let expected = self.neighbors.iter().skip(skipped_count).map(|neighbor| neighbor.distance);
+        metric.compute_recall(k, expected, distances.into_iter().skip(skipped_count))
+    }
+
+    fn find_distance(&self, row: &Neighbor) -> Option<f64> {
+        let is_same = |known: &&Neighbor| (known.file_id, known.row) == (row.file_id, row.row);
+        self.neighbors.iter().find(is_same).map(|known| known.distance)
+    }
+
+    /// Forgets the rows that `snapshot` has deleted, and those from `file_id_end` on.
+    pub async fn retain_live_rows(
+        queries: &mut [Self],
+        snapshot: &Snapshot,
+        file_id_end: FileId,
+    ) -> Result<()> {
+        let mut pages = BTreeSet::new();
+        for query in queries.iter_mut() {
+            query.file_id_end = query.file_id_end.min(file_id_end);
+            query.neighbors.retain(|row| {
+                row.file_id < file_id_end && !snapshot.is_hidden((&row.id).into(), row.file_id)
+            });
+            pages.extend(query.neighbors.iter().map(|row| row.file_id / FILE_PAGE_SIZE));
+        }
+        for start in pages.into_iter().map(|page| page * FILE_PAGE_SIZE) {
+            let file_ids = start..start.saturating_add(FILE_PAGE_SIZE);
+            let deleted_rows = snapshot.get_deletion_vectors(file_ids).await?;
+            let is_live = |row: &Neighbor| {
+                deleted_rows.get(&row.file_id).is_none_or(|rows| !rows.contains(row.row))
+            };
+            queries.iter_mut().for_each(|query| query.neighbors.retain(is_live));
+        }
+        Ok(())
+    }
+}
