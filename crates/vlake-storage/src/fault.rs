@@ -16,6 +16,9 @@ const NORMAL_P99: f64 = 2.326;
 pub enum Fault {
     /// The request fails without effect.
     Fail,
+    /// The request fails without effect, like status 503. Unlike the other failures, which stand for
+    /// the last of several attempts, a [`LimitedStore`](crate::LimitedStore) repeats it.
+    Throttle,
     /// The request takes effect, and then fails.
     FailAfterApply,
     /// A put or delete fails now, and takes effect after this delay.

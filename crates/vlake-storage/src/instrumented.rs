@@ -12,11 +12,13 @@ use parking_lot::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
 use vlake_core::{Environment, Error, ErrorKind, Result};
 
+use crate::limiter::TransientFailure;
+use crate::progress::Progress;
 use crate::request::{Outcome, RequestMeter};
 use crate::store::LIST_PAGE_SIZE;
 use crate::{
     Fault, LatencyProfile, Listing, Multipart, ObjectMetadata, Part, PutOutcome, Request,
-    RequestKind, RequestTotals, Store,
+    RequestKind, RequestTotals, Store, StoreClass,
 };
 
 /// How long a request takes to fail during an outage.
@@ -124,6 +126,10 @@ impl InstrumentedStore {
         let result = match fault {
             None => operation.await,
             Some(Fault::FailAfterApply) => operation.await.and_then(|_| Err(create_error())),
+            Some(Fault::Throttle) => {
+                let failure = TransientFailure { is_throttling: true, cause: "SlowDown".into() };
+                Err(create_error().with_source(failure))
+            }
             Some(Fault::PauseBefore(pause)) => {
                 pause.await;
                 operation.await
@@ -146,7 +152,13 @@ impl InstrumentedStore {
             hook(request.kind, size_bytes).await;
         }
         if let Some(latency) = &latency {
-            wait_until(started_at + latency.get_duration(outcome)).await;
+            if let Outcome::Transferred { .. } = outcome {
+                wait_until(started_at + latency.get_duration(transfer(0))).await;
+                let transfer = wait_until(started_at + latency.get_duration(outcome));
+                Progress::get_current().run_reliable_step(transfer).await;
+            } else {
+                wait_until(started_at + latency.get_duration(outcome)).await;
+            }
         }
         self.shared.meters[request.kind as usize].record(outcome, started_at.elapsed());
         result
@@ -272,6 +284,10 @@ impl Store for InstrumentedStore {
             }
         });
         pages.try_flatten().boxed()
+    }
+
+    fn with_class(self: Arc<Self>, _class: StoreClass) -> Arc<dyn Store> {
+        self
     }
 
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {

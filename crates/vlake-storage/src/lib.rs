@@ -2,12 +2,13 @@
 //!
 //! [`Store`] is the contract. [`open_store`] opens a directory or an S3 prefix, and [`MemoryStore`]
 //! serves tests and the simulator. [`InstrumentedStore`] wraps any of them to count requests and to
-//! inject latency and faults, and [`PacedStore`] to keep bulk work from congesting it.
+//! inject latency and faults, and [`LimitedStore`] to repeat late requests and to avoid congestion.
 
 mod directory;
 mod disk_cache;
 mod fault;
 mod instrumented;
+mod limiter;
 mod memory;
 mod open;
 mod paced;
@@ -21,6 +22,7 @@ mod upload;
 pub use disk_cache::{CacheKey, CacheReader, DiskCache};
 pub use fault::{Fault, Latency, LatencyProfile};
 pub use instrumented::InstrumentedStore;
+pub use limiter::{LimitedStore, StoreClass, StorePermit};
 pub use memory::MemoryStore;
 pub use open::{check_put_if_absent, open_store};
 pub use paced::PacedStore;

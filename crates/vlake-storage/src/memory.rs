@@ -14,7 +14,9 @@ use tokio::time::Instant;
 use vlake_core::Result;
 
 use crate::store::{create_not_found_error, create_range_error, format_directory, validate_prefix};
-use crate::{Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, validate_path};
+use crate::{
+    Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, StoreClass, validate_path,
+};
 
 /// The Unix time of a new store's clock.
 const INITIAL_TIME: Duration = Duration::from_secs(1_800_000_000);
@@ -149,6 +151,10 @@ impl Store for MemoryStore {
             .map(|(path, object)| Ok(object.get_metadata(path)))
             .collect();
         stream::iter(objects).boxed()
+    }
+
+    fn with_class(self: Arc<Self>, _class: StoreClass) -> Arc<dyn Store> {
+        self
     }
 
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {

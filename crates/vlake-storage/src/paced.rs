@@ -105,6 +105,10 @@ impl Store for PacedStore {
         self.inner.list_after(prefix, after)
     }
 
+    fn with_class(self: Arc<Self>, _class: crate::StoreClass) -> Arc<dyn Store> {
+        self
+    }
+
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
         self.inner.list_directories(prefix).await
     }

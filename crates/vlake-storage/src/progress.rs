@@ -9,7 +9,6 @@ tokio::task_local! {
     static CURRENT: Progress;
 }
 
-#[allow(dead_code)]
 /// Shared by the attempts of one request.
 #[derive(Clone, Default)]
 pub struct Progress(Arc<Mutex<State>>);
@@ -21,7 +20,6 @@ struct State {
     reliable_step_count: usize,
 }
 
-#[allow(dead_code)]
 impl Progress {
     /// Of the request that the calling task runs, if any.
     pub fn get_current() -> Self {

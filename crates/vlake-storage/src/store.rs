@@ -10,6 +10,8 @@ use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use vlake_core::{Error, ErrorKind, Result};
 
+use crate::{StoreClass, StorePermit};
+
 /// As on S3.
 pub(crate) const LIST_PAGE_SIZE: usize = 1000;
 /// The longest key that S3 accepts.
@@ -90,6 +92,23 @@ pub trait Store: Send + Sync + 'static {
     /// Lists the names of the directories directly below `prefix`, in no particular order. A
     /// listed directory may hold no object.
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>>;
+
+    /// Returns this store with its requests in `class`. Only a
+    /// [`LimitedStore`](crate::LimitedStore) tells classes apart.
+    fn with_class(self: Arc<Self>, class: StoreClass) -> Arc<dyn Store>;
+
+    /// Waits until the class has room for requests of about `size_bytes`, which count until the permit
+    /// is dropped. So work can wait before it takes memory or CPU time. A task that waits here while it
+    /// holds a permit of the same class can deadlock.
+    async fn reserve_capacity(&self, _size_bytes: usize) -> StorePermit {
+        StorePermit::default()
+    }
+
+    /// As [`Store::reserve_capacity`] for a client's call, which fails with `Overloaded` if its wait is
+    /// long and the store is congested.
+    async fn admit_call(&self, _size_bytes: usize) -> Result<StorePermit> {
+        Ok(StorePermit::default())
+    }
 
     /// Reads a whole object. Fails with `ObjectNotFound` if it is absent.
     async fn get(&self, path: &str) -> Result<Bytes> {

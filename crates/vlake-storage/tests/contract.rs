@@ -8,8 +8,8 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::{
-    InstrumentedStore, MemoryStore, Part, PutOutcome, S3Options, Store, Upload,
-    check_put_if_absent, open_store,
+    InstrumentedStore, LimitedStore, MemoryStore, Part, PutOutcome, S3Options, Store, StoreClass,
+    Upload, check_put_if_absent, open_store,
 };
 
 #[tokio::test]
@@ -21,6 +21,11 @@ async fn memory_store_keeps_the_contract() {
 async fn instrumented_store_keeps_the_contract() {
     let store = InstrumentedStore::new(Arc::new(MemoryStore::new()), Environment::for_test(0));
     check_contract(Arc::new(store)).await;
+}
+
+#[tokio::test]
+async fn limited_store_keeps_the_contract() {
+    check_contract(limit_store(Arc::new(MemoryStore::new()))).await;
 }
 
 #[tokio::test]
@@ -36,7 +41,11 @@ async fn minio_keeps_the_contract() {
     let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").expect("VLAKE_TEST_S3_ENDPOINT is set");
     let location = format!("s3://lake/contract/{:x}/", Environment::for_system(1).generate_id());
     let options = S3Options::for_endpoint(&endpoint, "testkey", "testsecret");
-    check_contract(open_store(&location, &options).unwrap()).await;
+    check_contract(limit_store(open_store(&location, &options).unwrap())).await;
+}
+
+fn limit_store(store: Arc<dyn Store>) -> Arc<dyn Store> {
+    Arc::new(LimitedStore::new(store, Environment::for_test(0))).with_class(StoreClass::Write)
 }
 
 async fn check_contract(shared_store: Arc<dyn Store>) {

@@ -11,7 +11,9 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use vlake_core::{Environment, ErrorKind};
-use vlake_storage::{PutOutcome, S3Options, Store, Upload, check_put_if_absent, open_store};
+use vlake_storage::{
+    LimitedStore, PutOutcome, S3Options, Store, Upload, check_put_if_absent, open_store,
+};
 
 const UPLOAD_STARTED: &str =
     "<InitiateMultipartUploadResult><UploadId>7</UploadId></InitiateMultipartUploadResult>";
@@ -31,7 +33,9 @@ async fn open_scripted_store(
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     Environment::for_test(0).spawn(async { axum::serve(listener, router).await.unwrap() });
-    open_store("s3://bucket/prefix", &S3Options::for_endpoint(&endpoint, "key", "secret")).unwrap()
+    let options = S3Options::for_endpoint(&endpoint, "key", "secret");
+    let store = open_store("s3://bucket/prefix", &options).unwrap();
+    Arc::new(LimitedStore::new(store, Environment::for_test(0)))
 }
 
 /// Answers with `statuses` in order, and then repeats the last one.

@@ -19,9 +19,11 @@ use tokio::sync::Mutex;
 use vlake_core::{Error, Result};
 
 use self::root::{Root, describe_object, ignore_absence, open_file, read_range};
+use crate::progress::Progress;
 use crate::store::{LIST_PAGE_SIZE, create_not_found_error, create_range_error, validate_prefix};
 use crate::{
-    Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, run_blocking, validate_path,
+    Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, StoreClass, run_blocking,
+    validate_path,
 };
 
 #[derive(Clone)]
@@ -62,7 +64,10 @@ impl DirectoryStore {
             let result = job(&root, &file_path);
             root.check_identity().and(result)
         });
-        result.await.map_err(|error| convert_error(prefix, error))
+        Progress::get_current()
+            .run_reliable_step(result)
+            .await
+            .map_err(|error| convert_error(prefix, error))
     }
 
     async fn write(&self, path: &str, content: Bytes, may_replace: bool) -> Result<PutOutcome> {
@@ -129,7 +134,7 @@ impl Store for DirectoryStore {
     }
 
     async fn delete(&self, path: &str) -> Result<()> {
-        let _guard = self.deletion_lock.lock().await;
+        let _guard = Progress::get_current().run_reliable_step(self.deletion_lock.lock()).await;
         self.run(path, Root::remove).await
     }
 
@@ -150,6 +155,10 @@ impl Store for DirectoryStore {
             }
         });
         pages.try_flatten().boxed()
+    }
+
+    fn with_class(self: Arc<Self>, _class: StoreClass) -> Arc<dyn Store> {
+        self
     }
 
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {

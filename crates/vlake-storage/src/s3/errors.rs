@@ -3,7 +3,10 @@
 use std::error::Error as StdError;
 
 use object_store::RetryError;
+use object_store::client::{HttpError, HttpErrorKind};
 use vlake_core::{Error, Result};
+
+use crate::limiter::TransientFailure;
 
 /// Only S3's own error code proves that a key is absent. Status 404 also stands for a missing
 /// bucket, and comes from proxies.
@@ -24,7 +27,23 @@ pub fn has_code(error: &object_store::Error, code: &str) -> bool {
 }
 
 pub fn convert_error(path: &str, error: object_store::Error) -> Error {
-    Error::unavailable(format!("cannot access {path:?} in the store")).with_source(error)
+    let converted = Error::unavailable(format!("cannot access {path:?} in the store"));
+    if !is_transient(&error) {
+        return converted.with_source(error);
+    }
+    let is_throttling = matches!(get_status(&error), Some(429 | 503));
+    converted.with_source(TransientFailure { is_throttling, cause: error.into() })
+}
+
+fn is_transient(error: &object_store::Error) -> bool {
+    match get_status(error) {
+        // Status 200 is an error in the body of a completion, and 409 a conflict with another put.
+        Some(200 | 408 | 409 | 429 | 500 | 502..) => true,
+        Some(_) => has_code(error, "RequestTimeout") || has_code(error, "IncompleteBody"),
+        None => find_source::<HttpError>(error).is_some_and(|error| {
+            !matches!(error.kind(), HttpErrorKind::InvalidRequest | HttpErrorKind::Decode)
+        }),
+    }
 }
 
 fn find_source<T: StdError + 'static>(error: &object_store::Error) -> Option<&T> {

@@ -1,8 +1,7 @@
 //! A store on a prefix of an S3 bucket.
 //!
-//! The client retries statuses 408, 429 and 5xx, failed connections, and 409 on a put-if-absent. A
-//! retry can collide with its own first attempt, which is why [`PutOutcome::Rejected`] proves
-//! nothing.
+//! Each call is one attempt. A repeated put-if-absent can collide with its own first attempt, which is
+//! why [`PutOutcome::Rejected`] proves nothing.
 
 mod credentials;
 mod errors;
@@ -32,7 +31,7 @@ use self::multipart::S3Multipart;
 pub use self::options::S3Options;
 use crate::progress::Progress;
 use crate::store::{create_not_found_error, create_range_error, format_directory, validate_prefix};
-use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, Store, validate_path};
+use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass, validate_path};
 
 /// S3 requires at least 5 MiB.
 const MIN_PART_SIZE_BYTES: usize = 8 << 20;
@@ -238,6 +237,10 @@ impl Store for S3Store {
             stream::iter(objects).map(Ok)
         };
         objects.try_collect().map_ok(sort_objects).try_flatten_stream().boxed()
+    }
+
+    fn with_class(self: Arc<Self>, _class: StoreClass) -> Arc<dyn Store> {
+        self
     }
 
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {

@@ -1,0 +1,261 @@
+//! The limit of each class on the cost in flight, which follows AIMD.
+//!
+//! A class halves its limit when a latency sample exceeds its target, or when its own requests or
+//! those of a higher class are late or throttled. Samples are sent only while a limited class has
+//! work in flight.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use vlake_core::Environment;
+
+use super::attempts::Direction;
+use super::classes::{ClassParameters, StoreClass};
+use super::latencies::Latencies;
+use super::queue::{Queue, Ticket};
+use crate::Store;
+
+pub(super) const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+/// No such object exists.
+const SAMPLE_PATH: &str = "_cluster/latency-sample";
+const INITIAL_MIN_LATENCY: Duration = Duration::from_millis(15);
+/// An idle store's latency varies by about this factor above its minimum.
+const LATENCY_SPREAD: u32 = 3;
+/// Added to the minimum latency with each sample that is late although no limit can fall further,
+/// in case the store has become slower for good.
+const MIN_LATENCY_DRIFT: Duration = Duration::from_micros(200);
+/// A limit grows by at least one part in this many, and falls if more than one in this many requests
+/// is late or throttled.
+const STEP_DIVISOR: u64 = 8;
+/// After this long without work, a limit no longer describes the store and starts afresh.
+const LIMIT_LIFETIME: Duration = Duration::from_secs(10);
+/// The store counts as congested for this long after a limit was halved.
+const CONGESTION_DURATION: Duration = Duration::from_secs(5);
+const MAX_FAILURE_DURATION: Duration = Duration::from_secs(10);
+
+/// Each class has one queue for each stage, and one limit for both.
+#[derive(Clone, Copy)]
+pub(super) enum Stage {
+    Admission,
+    Request,
+}
+
+/// Counts against a limit until it is dropped. The default counts against none.
+#[derive(Default)]
+pub struct StorePermit(Option<(Arc<Limiter>, StoreClass, Stage, Ticket)>);
+
+impl Drop for StorePermit {
+    fn drop(&mut self) {
+        if let Some((limiter, class, stage, ticket)) = self.0.take() {
+            limiter.state.lock().classes[class as usize].release_ticket(stage, ticket);
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Signal {
+    Prompt,
+    /// Late or throttled.
+    Congested,
+}
+
+pub(super) struct Limiter {
+    pub environment: Environment,
+    pub latencies: Mutex<Latencies>,
+    state: Mutex<State>,
+    has_work: Notify,
+}
+
+struct State {
+    classes: [ClassState; 4],
+    /// The start of the current series of failures.
+    failing_since: Option<Instant>,
+}
+
+struct ClassState {
+    parameters: &'static ClassParameters,
+    queues: [Queue; 2],
+    limit: u64,
+    /// Up to this, the limit grows by the completed cost, as in TCP's slow start. It is the limit after
+    /// the first of a series of decreases, so a stall of the store is soon forgotten.
+    slow_start_limit: u64,
+    is_falling: bool,
+    decreased_at: Option<Instant>,
+    /// Includes the tickets that wait.
+    ticket_count: usize,
+    released_at: Instant,
+    interval: IntervalCounts,
+}
+
+/// Since the last update of the limit.
+#[derive(Default)]
+struct IntervalCounts {
+    peak_cost: u64,
+    /// By [`Stage`].
+    released_costs: [u64; 2],
+    /// By [`Direction`] and [`Signal`]: prompt reads must not hide late writes.
+    signal_counts: [[u64; 2]; 2],
+}
+
+impl ClassState {
+    fn new(class: StoreClass) -> Self {
+        let parameters = class.get_parameters();
+        Self {
+            parameters,
+            queues: Default::default(),
+            limit: parameters.initial_limit,
+            slow_start_limit: parameters.max_limit,
+            is_falling: false,
+            decreased_at: None,
+            ticket_count: 0,
+            released_at: Instant::now(),
+            interval: IntervalCounts::default(),
+        }
+    }
+
+    fn admit_waiters(&mut self) {
+        for queue in &mut self.queues {
+            queue.admit_waiters(self.limit);
+            self.interval.peak_cost = self.interval.peak_cost.max(queue.get_admitted_cost());
+        }
+    }
+
+    fn release_ticket(&mut self, stage: Stage, ticket: Ticket) {
+        if self.queues[stage as usize].remove(ticket) {
+            self.interval.released_costs[stage as usize] += ticket.cost;
+        }
+        self.ticket_count -= 1;
+        self.released_at = Instant::now();
+        self.admit_waiters();
+    }
+
+    fn has_congestion_signals(&self) -> bool {
+        let mut counts = self.interval.signal_counts.iter();
+        counts.any(|[prompt, congested]| congested * STEP_DIVISOR > prompt + congested)
+    }
+
+    fn update_limit(&mut self, is_congested: bool) {
+        let ClassParameters { label, request_cost, min_limit, initial_limit, max_limit, .. } =
+            *self.parameters;
+        let IntervalCounts { peak_cost, released_costs, signal_counts } =
+            std::mem::take(&mut self.interval);
+        let has_prompt_request = signal_counts.iter().any(|[prompt, _]| *prompt > 0);
+        // Prompt requests say nothing about a limit that is far from used.
+        let is_used = self.limit < initial_limit || self.limit <= 2 * peak_cost;
+        if is_congested && peak_cost > 0 {
+            self.limit = min_limit.max(self.limit / 2);
+            self.decreased_at = Some(Instant::now());
+            if !std::mem::replace(&mut self.is_falling, true) {
+                self.slow_start_limit = self.limit;
+            }
+        } else if is_used && has_prompt_request {
+            let completed_cost = released_costs[0].max(released_costs[1]);
+            let slow_start = self.slow_start_limit.min(self.limit + completed_cost.min(self.limit));
+            let increased = self.limit + request_cost.max(self.limit / STEP_DIVISOR);
+            (self.limit, self.is_falling) = (max_limit.min(slow_start.max(increased)), false);
+        }
+        metrics::gauge!("vlake_store_limit_bytes", "class" => label).set(self.limit as f64);
+        self.admit_waiters();
+    }
+}
+
+impl Limiter {
+    pub fn new(environment: Environment) -> Self {
+        let state = State { classes: StoreClass::ALL.map(ClassState::new), failing_since: None };
+        let (latencies, state) = (Mutex::default(), Mutex::new(state));
+        Self { environment, latencies, state, has_work: Notify::new() }
+    }
+
+    pub async fn acquire_permit(
+        self: &Arc<Self>,
+        class: StoreClass,
+        stage: Stage,
+        cost: u64,
+    ) -> StorePermit {
+        let (ticket, admission) = {
+            let state = &mut self.state.lock().classes[class as usize];
+            if state.ticket_count == 0 && state.released_at.elapsed() > LIMIT_LIFETIME {
+                *state = ClassState::new(class);
+            }
+            state.ticket_count += 1;
+            let entry = state.queues[stage as usize].insert(cost);
+            state.admit_waiters();
+            entry
+        };
+        let permit = StorePermit(Some((self.clone(), class, stage, ticket)));
+        self.has_work.notify_one();
+        admission.await.expect("only the permit removes its ticket");
+        permit
+    }
+
+    /// Whether the limit of `class` has stopped growing.
+    pub fn is_congested(&self, class: StoreClass) -> bool {
+        let state = &self.state.lock().classes[class as usize];
+        state.limit == state.parameters.max_limit
+            || state.decreased_at.is_some_and(|time| time.elapsed() < CONGESTION_DURATION)
+    }
+
+    pub fn record_signal(&self, class: StoreClass, direction: Direction, signal: Signal) {
+        let interval = &mut self.state.lock().classes[class as usize].interval;
+        interval.signal_counts[direction as usize][signal as usize] += 1;
+    }
+
+    /// Records whether an attempt got an answer, which may be that the object is absent.
+    pub fn record_availability(&self, is_available: bool) {
+        let failing_since = &mut self.state.lock().failing_since;
+        *failing_since = (!is_available).then(|| failing_since.unwrap_or_else(Instant::now));
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.state.lock().failing_since.is_some_and(|time| time.elapsed() > MAX_FAILURE_DURATION)
+    }
+
+    /// Updates the limits while there is work. Never returns.
+    pub async fn run_controller(self: Arc<Self>, store: Arc<dyn Store>) {
+        let mut min_latency = INITIAL_MIN_LATENCY;
+        loop {
+            self.has_work.notified().await;
+            // What commits met before this work began is outdated.
+            self.state.lock().classes[StoreClass::Commit as usize].interval = Default::default();
+            sleep(UPDATE_INTERVAL).await;
+            loop {
+                let started_at = Instant::now();
+                if self.state.lock().classes.iter().all(|class| class.ticket_count == 0) {
+                    self.update_limits(Duration::ZERO);
+                    break;
+                }
+                let idle_latency = LATENCY_SPREAD * min_latency;
+                let max_latency = idle_latency + StoreClass::Search.get_parameters().target_delay;
+                let sample = timeout(max_latency, store.head(SAMPLE_PATH)).await;
+                let latency = started_at.elapsed();
+                if matches!(sample, Ok(Ok(_))) {
+                    min_latency = min_latency.min(latency);
+                }
+                if self.update_limits(latency.saturating_sub(idle_latency)) {
+                    min_latency += MIN_LATENCY_DRIFT;
+                }
+                sleep_until(started_at + UPDATE_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Returns whether `queue_delay` is too long although no limit that is in use can fall further.
+    fn update_limits(&self, queue_delay: Duration) -> bool {
+        let [commits, limited_classes @ ..] = &mut self.state.lock().classes;
+        let mut has_congestion_signals = commits.has_congestion_signals();
+        commits.interval = IntervalCounts::default();
+        let mut is_at_minimum = None;
+        for class in limited_classes {
+            has_congestion_signals |= class.has_congestion_signals();
+            let is_late = queue_delay >= class.parameters.target_delay;
+            if is_late && class.ticket_count > 0 {
+                *is_at_minimum.get_or_insert(true) &= class.limit == class.parameters.min_limit;
+            }
+            class.update_limit(is_late || has_congestion_signals);
+        }
+        is_at_minimum == Some(true)
+    }
+}

@@ -1,0 +1,290 @@
+//! The one wrapper through which a node's requests reach the store.
+//!
+//! - [`attempts`] repeats a request that is late, throttled or has failed for a passing reason.
+//! - [`limits`] keeps a limit on the cost in flight for each [`StoreClass`], and adapts it to the
+//!   store's latency and throttling. Requests beyond it wait in a [`queue`].
+//! - [`Store::admit_call`] makes a whole call wait before its first request, and sheds it there.
+//!
+//! See journal/store-limiter.md.
+
+mod attempts;
+mod classes;
+mod latencies;
+mod limits;
+mod queue;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::RemoteHandle;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+use vlake_core::{Environment, Error, Resource, Result};
+
+pub(crate) use self::attempts::TransientFailure;
+use self::attempts::{Direction, RequestShape, run_attempts};
+pub use self::classes::StoreClass;
+pub use self::limits::StorePermit;
+use self::limits::{Limiter, Stage, UPDATE_INTERVAL};
+use crate::store::LIST_PAGE_SIZE;
+use crate::{Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, Upload};
+
+/// A larger put goes in parts, so that each can be limited and repeated by itself.
+const MAX_PUT_SIZE_BYTES: usize = 8 << 20;
+/// How much of such a put is in flight at once.
+const PUT_WINDOW_SIZE_BYTES: usize = 4 * MAX_PUT_SIZE_BYTES;
+/// Leaves a call most of its deadline for its transfers and its commit.
+const MAX_ADMISSION_DELAY: Duration = Duration::from_millis(800);
+/// A large call may wait for as long as its bytes take at this rate.
+const ADMISSION_BYTES_PER_SECOND: f64 = 32e6;
+/// Of the response to a listing.
+const PAGE_SIZE_BYTES: u64 = 256 << 10;
+
+/// Clones and the views of [`Store::with_class`] share one limiter.
+#[derive(Clone)]
+pub struct LimitedStore {
+    inner: Arc<dyn Store>,
+    limiter: Arc<Limiter>,
+    class: StoreClass,
+    _controller: Arc<RemoteHandle<()>>,
+}
+
+impl LimitedStore {
+    /// Its requests are in [`StoreClass::Commit`].
+    pub fn new(inner: Arc<dyn Store>, environment: Environment) -> Self {
+        let limiter = Arc::new(Limiter::new(environment.clone()));
+        let controller = environment.spawn_scoped(limiter.clone().run_controller(inner.clone()));
+        Self { inner, limiter, class: StoreClass::Commit, _controller: Arc::new(controller) }
+    }
+
+    /// Whether every request has failed for a while, as after the expiry of the credentials.
+    pub fn is_failing(&self) -> bool {
+        self.limiter.is_failing()
+    }
+
+    /// `attempt` sends the request once.
+    async fn run_request<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        shape: RequestShape,
+        attempt: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Result<T> {
+        let class = self.class;
+        if class == StoreClass::Commit {
+            return run_attempts(&self.limiter, class, shape, attempt).await;
+        }
+        // A task, because in a buffered stream that is not polled, the request would keep its permit
+        // from the one that the stream's consumer waits for.
+        let limiter = self.limiter.clone();
+        let request = self.limiter.environment.spawn_scoped(async move {
+            let cost = class.compute_cost(shape.size_bytes);
+            let _permit = limiter.acquire_permit(class, Stage::Request, cost).await;
+            run_attempts(&limiter, class, shape, attempt).await
+        });
+        request.await
+    }
+
+    async fn run_on_path<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        path: &str,
+        shape: RequestShape,
+        attempt: impl Fn(Arc<dyn Store>, Arc<str>) -> F + Send + Sync + 'static,
+    ) -> Result<T> {
+        let (inner, path) = (self.inner.clone(), Arc::<str>::from(path));
+        self.run_request(shape, move || attempt(inner.clone(), path.clone())).await
+    }
+
+    /// The first attempt continues `listing`, and the others start a new one at the same position.
+    async fn read_page(
+        &self,
+        prefix: &str,
+        after: Option<String>,
+        listing: Option<Listing>,
+    ) -> Result<(Vec<ObjectMetadata>, Listing)> {
+        let listing = Mutex::new(listing);
+        let attempt = move |store: Arc<dyn Store>, prefix: Arc<str>| {
+            let listing = listing.lock().take();
+            let mut listing =
+                listing.unwrap_or_else(|| store.list_after(&prefix, after.as_deref()));
+            async move { Ok((listing.by_ref().take(LIST_PAGE_SIZE).try_collect().await?, listing)) }
+        };
+        self.run_on_path(prefix, describe_read(PAGE_SIZE_BYTES), attempt).await
+    }
+}
+
+fn describe_read(size_bytes: u64) -> RequestShape {
+    RequestShape { direction: Direction::Read, size_bytes, is_hedged: true }
+}
+
+fn describe_write(size_bytes: usize) -> RequestShape {
+    RequestShape { direction: Direction::Write, size_bytes: size_bytes as u64, is_hedged: true }
+}
+
+#[async_trait]
+impl Store for LimitedStore {
+    async fn get_if_present(&self, path: &str) -> Result<Option<Bytes>> {
+        self.run_on_path(path, describe_read(0), |store, path| async move {
+            store.get_if_present(&path).await
+        })
+        .await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        let Range { start, end } = range;
+        self.run_on_path(
+            path,
+            describe_read(end.saturating_sub(start)),
+            move |store, path| async move { store.get_range(&path, start..end).await },
+        )
+        .await
+    }
+
+    async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>> {
+        self.run_on_path(
+            path,
+            describe_read(0),
+            |store, path| async move { store.head(&path).await },
+        )
+        .await
+    }
+
+    async fn put(&self, path: &str, content: Bytes) -> Result<()> {
+        if content.len() > MAX_PUT_SIZE_BYTES {
+            let (environment, store) = (&self.limiter.environment, Arc::new(self.clone()));
+            let mut upload = Upload::new(environment, store, path, PUT_WINDOW_SIZE_BYTES);
+            for piece in content.chunks(MAX_PUT_SIZE_BYTES) {
+                upload.write(content.slice_ref(piece)).await?;
+            }
+            return upload.finish().await;
+        }
+        self.run_on_path(path, describe_write(content.len()), move |store, path| {
+            let content = content.clone();
+            async move { store.put(&path, content).await }
+        })
+        .await
+    }
+
+    /// The catalog hedges its own, because only it can tell whose entry a rejection has met.
+    async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
+        let is_hedged = self.class != StoreClass::Commit;
+        let shape = RequestShape { is_hedged, ..describe_write(content.len()) };
+        self.run_on_path(path, shape, move |store, path| {
+            let content = content.clone();
+            async move { store.put_if_absent(&path, content).await }
+        })
+        .await
+    }
+
+    async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>> {
+        let start = self.run_on_path(path, describe_write(0), |store, path| async move {
+            store.start_multipart(&path).await
+        });
+        Ok(Arc::new(LimitedMultipart { inner: start.await?, store: self.clone() }))
+    }
+
+    fn get_min_part_size_bytes(&self) -> usize {
+        self.inner.get_min_part_size_bytes()
+    }
+
+    fn has_blocking_reads(&self) -> bool {
+        self.inner.has_blocking_reads()
+    }
+
+    /// Never queued, and says nothing about the latency of the store.
+    async fn sync(&self, path: &str) -> Result<()> {
+        self.inner.sync(path).await
+    }
+
+    async fn delete(&self, path: &str) -> Result<()> {
+        self.run_on_path(
+            path,
+            describe_write(0),
+            |store, path| async move { store.delete(&path).await },
+        )
+        .await
+    }
+
+    fn list_after(&self, prefix: &str, after: Option<&str>) -> Listing {
+        let (store, prefix) = (self.clone(), Arc::<str>::from(prefix));
+        let pages = stream::try_unfold(Some((after.map(String::from), None)), move |position| {
+            let (store, prefix) = (store.clone(), prefix.clone());
+            async move {
+                let Some((after, listing)) = position else { return Result::Ok(None) };
+                let (page, listing) = store.read_page(&prefix, after, listing).await?;
+                let last_object = page.get(LIST_PAGE_SIZE - 1);
+                let position = last_object.map(|object| (Some(object.path.clone()), Some(listing)));
+                Ok(Some((stream::iter(page).map(Ok), position)))
+            }
+        });
+        pages.try_flatten().boxed()
+    }
+
+    async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
+        self.run_on_path(prefix, describe_read(PAGE_SIZE_BYTES), |store, prefix| async move {
+            store.list_directories(&prefix).await
+        })
+        .await
+    }
+
+    fn with_class(self: Arc<Self>, class: StoreClass) -> Arc<dyn Store> {
+        Arc::new(Self { class, ..Arc::unwrap_or_clone(self) })
+    }
+
+    async fn reserve_capacity(&self, size_bytes: usize) -> StorePermit {
+        if self.class == StoreClass::Commit {
+            return StorePermit::default();
+        }
+        let cost = self.class.compute_cost(size_bytes.min(PUT_WINDOW_SIZE_BYTES) as u64);
+        self.limiter.acquire_permit(self.class, Stage::Admission, cost).await
+    }
+
+    async fn admit_call(&self, size_bytes: usize) -> Result<StorePermit> {
+        let transfer_time = Duration::from_secs_f64(size_bytes as f64 / ADMISSION_BYTES_PER_SECOND);
+        let (started_at, mut permit) = (Instant::now(), self.reserve_capacity(size_bytes));
+        let mut wait_time = MAX_ADMISSION_DELAY.max(transfer_time);
+        loop {
+            if let Ok(permit) = timeout(wait_time, &mut permit).await {
+                return Ok(permit);
+            }
+            // On an idle store, a burst waits only for the limit to grow.
+            if self.limiter.is_congested(self.class) {
+                let message = format!(
+                    "the store is congested: {size_bytes} bytes waited {:.1?} for earlier transfers",
+                    started_at.elapsed()
+                );
+                return Err(Error::overloaded(Resource::Store, message));
+            }
+            wait_time = UPDATE_INTERVAL;
+        }
+    }
+}
+
+struct LimitedMultipart {
+    store: LimitedStore,
+    inner: Arc<dyn Multipart>,
+}
+
+#[async_trait]
+impl Multipart for LimitedMultipart {
+    async fn put_part(&self, part: Part) -> Result<()> {
+        let (inner, shape) = (self.inner.clone(), describe_write(part.content.len()));
+        let attempt = move || {
+            let (inner, part) = (inner.clone(), part.clone());
+            async move { inner.put_part(part).await }
+        };
+        self.store.run_request(shape, attempt).await
+    }
+
+    /// Counts as a part, because the store joins or syncs the parts first.
+    async fn complete(&self) -> Result<()> {
+        let inner = self.inner.clone();
+        let attempt = move || {
+            let inner = inner.clone();
+            async move { inner.complete().await }
+        };
+        self.store.run_request(describe_write(MAX_PUT_SIZE_BYTES), attempt).await
+    }
+}
