@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::proxy::ProxyFault;
 use crate::vectors::{Metric, Query};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -319,7 +320,9 @@ impl Episode {
     /// Whether `node` runs and reaches the store, and therefore has to serve every call.
     pub fn is_available(&self, node: usize) -> bool {
         self.faults.iter().all(|&(target, fault)| {
-            target != node || matches!(fault, Fault::CutFromPeers(_) | Fault::ClockOffset { .. })
+            target != node
+                || matches!(fault, Fault::CutFromPeers(_) | Fault::ClockOffset { .. })
+                || matches!(fault, Fault::Proxy(fault) if fault != ProxyFault::Partition)
         })
     }
 }
@@ -336,6 +339,8 @@ pub enum Fault {
     CutFromAll,
     /// A share of the node's store requests fails.
     StoreErrors,
+    /// On the way from the node to an S3 server.
+    Proxy(ProxyFault),
     /// Each read of the node's disk cache is delayed.
     SlowDisk,
     ClockOffset {

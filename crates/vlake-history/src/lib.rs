@@ -9,6 +9,7 @@
 
 pub mod check;
 pub mod history;
+pub mod proxy;
 pub mod run;
 pub mod vectors;
 

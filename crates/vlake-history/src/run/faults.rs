@@ -11,11 +11,14 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::node::Node;
 use super::workload::Workload;
 use crate::history::{CacheState, Direction, Episode, Fault, Request, Search, WriteKind};
+use crate::proxy::ProxyFault;
 use crate::vectors::Query;
 
 const SECONDS_PER_DAY: i64 = 86_400;
 /// A snapshot expires at the latest this long after its retention period, given a GC round.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(4);
+/// Longer than the latency limit, so that a call that waits for a silent connection exceeds it.
+const PROXY_FAULT_DURATION: Duration = Duration::from_secs(4);
 
 const FAULTS: [Fault; 14] = [
     Fault::Kill(CacheState::Intact),
@@ -50,7 +53,11 @@ pub async fn inject_faults(
     let retention = workload.recorder.tables[0].retention;
     let serving_node_count = workload.recorder.get_node_count();
     loop {
-        for plan in plan_round(nodes.len(), serving_node_count, retention, &mut rng) {
+        let mut plans = plan_round(nodes.len(), serving_node_count, retention, &mut rng);
+        if nodes.iter().all(|node| node.store_proxy.is_some()) {
+            plans.extend(plan_proxy_faults(nodes.len(), serving_node_count, &mut rng));
+        }
+        for plan in plans {
             nodes.iter().try_for_each(Node::save_cache)?;
             sleep(Duration::from_millis(rng.random_range(100..700))).await;
             run_episode(workload, nodes, plan, &mut rng).await?;
@@ -98,6 +105,28 @@ fn plan_round(
         minimum_duration: Duration::from_secs(2),
     });
     plans
+}
+
+/// Each fault of the store's network hits all nodes at once, half of the time beside a node with another
+/// fault. Then each serving node is cut off in turn, because any of them may be the committer.
+fn plan_proxy_faults(
+    node_count: usize,
+    serving_node_count: usize,
+    rng: &mut impl Rng,
+) -> Vec<Plan> {
+    use ProxyFault::{CutRequests, LateRequests, LostResponses, Partition, Throttling};
+    let mut fault_sets = Vec::new();
+    for fault in [LostResponses, CutRequests, LateRequests, Throttling] {
+        let mut faults: Vec<_> = (0..node_count).map(|node| (node, Fault::Proxy(fault))).collect();
+        if rng.random() {
+            faults[rng.random_range(0..node_count)].1 =
+                *FAULTS.choose(rng).expect("FAULTS is not empty");
+        }
+        fault_sets.push(faults);
+    }
+    fault_sets.extend((0..serving_node_count).map(|node| vec![(node, Fault::Proxy(Partition))]));
+    let create_plan = |faults| Plan { faults, minimum_duration: PROXY_FAULT_DURATION };
+    fault_sets.into_iter().map(create_plan).collect()
 }
 
 /// Holds the faults until every available node has completed a write and a search, so that a

@@ -18,6 +18,7 @@ use super::options::RunOptions;
 use super::recorder::{CALL_TIMEOUT, create_http_client};
 use super::store::S3_REGION;
 use crate::history::{CacheState, Direction, Fault, ProcessReport};
+use crate::proxy::{Link, Proxy, ProxyFault};
 
 /// A node listens on its port for clients, and this much higher for its peers.
 const PEER_PORT_OFFSET: u16 = 1000;
@@ -34,6 +35,7 @@ pub struct Node {
     /// A copy of the cache directory from an earlier time.
     old_cache_directory: PathBuf,
     http_client: reqwest::Client,
+    pub store_proxy: Option<Proxy>,
 }
 
 /// Starts the serving nodes, then the index nodes, and waits until all are ready.
@@ -43,8 +45,15 @@ pub async fn start_nodes(binary: &Path, store: &str, options: &RunOptions) -> Re
         .filter(|&port| is_free(port) && is_free(port + PEER_PORT_OFFSET));
     let node_count = options.local.serving_node_count + options.local.index_node_count;
     let mut nodes = Vec::new();
+    let link = Link::new(options.local.store_megabits_per_second);
     for (index, port) in ports.take(node_count).enumerate() {
-        let mut node = Node::new(index, port, binary, store, options)?;
+        let mut store_proxy = None;
+        if let Some(s3) = options.s3.as_ref().filter(|_| options.local.store_proxy) {
+            let (listen, seed) =
+                ((Ipv4Addr::LOCALHOST, 0).into(), options.seed << 8 | index as u64);
+            store_proxy = Some(Proxy::start(listen, &s3.s3_endpoint, link.clone(), seed).await?);
+        }
+        let mut node = Node::new(index, port, binary, store, store_proxy, options)?;
         node.start_process()?;
         nodes.push(node);
     }
@@ -60,6 +69,7 @@ impl Node {
         port: u16,
         binary: &Path,
         store: &str,
+        store_proxy: Option<Proxy>,
         options: &RunOptions,
     ) -> Result<Self> {
         let directory = options.output_directory.join(format!("node-{index}"));
@@ -87,8 +97,9 @@ impl Node {
             command.args(["--zone", &format!("zone-{}", index % zone_count)]);
         }
         if let Some(s3) = &options.s3 {
+            let proxy_url = store_proxy.as_ref().map(|proxy| format!("http://{}", proxy.address));
             command.envs([
-                ("AWS_ENDPOINT_URL", s3.s3_endpoint.as_str()),
+                ("AWS_ENDPOINT_URL", proxy_url.as_deref().unwrap_or(&s3.s3_endpoint)),
                 ("AWS_ACCESS_KEY_ID", &s3.s3_access_key),
                 ("AWS_SECRET_ACCESS_KEY", &s3.s3_secret_key),
                 ("AWS_REGION", S3_REGION),
@@ -105,6 +116,7 @@ impl Node {
             cache_directory,
             old_cache_directory: directory.join("old-cache"),
             http_client: create_http_client()?,
+            store_proxy,
         })
     }
 
@@ -171,6 +183,7 @@ impl Node {
             Fault::Terminate => return self.stop_process(Signal::TERM).await,
             Fault::Pause => return self.send_signal(Signal::STOP),
             Fault::External => return Ok(()),
+            Fault::Proxy(fault) => return self.set_proxy_fault(Some(fault)),
             Fault::CutFromPeers(direction) => cut_from_peers(direction),
             Fault::CutFromStore => json!({"store_unreachable": true}),
             Fault::CutFromAll => {
@@ -193,8 +206,14 @@ impl Node {
             }
             Fault::Terminate => self.start_process(),
             Fault::Pause => self.send_signal(Signal::CONT),
+            Fault::Proxy(_) => self.set_proxy_fault(None),
             _ => self.put_fault_settings(&json!({})).await,
         }
+    }
+
+    fn set_proxy_fault(&self, fault: Option<ProxyFault>) -> Result<()> {
+        self.store_proxy.as_ref().context("the node has no store proxy")?.set_fault(fault);
+        Ok(())
     }
 
     async fn put_fault_settings(&self, settings: &Value) -> Result<()> {

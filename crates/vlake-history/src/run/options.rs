@@ -77,6 +77,12 @@ pub struct LocalOptions {
     pub zone_count: Option<NonZeroUsize>,
     #[arg(long, default_value_t = 1024)]
     pub memory_limit_mib: u64,
+    /// Put a proxy between each node and --s3-endpoint, and add its faults to each round.
+    #[arg(long, requires = "s3_endpoint")]
+    pub store_proxy: bool,
+    /// The capacity of the link to the store, in each direction, which the proxies share.
+    #[arg(long, requires = "store_proxy")]
+    pub store_megabits_per_second: Option<f64>,
     /// The nodes take the first free ports from this one on.
     #[arg(long, default_value_t = 21_000)]
     pub first_port: u16,
