@@ -3,9 +3,10 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Deadline;
+use crate::deadline::create_timeout_error;
+use crate::{Deadline, Result};
 
 /// The timer wakes this often to detect a pause of the process.
 const TICK_INTERVAL: Duration = Duration::from_millis(400);
@@ -32,6 +33,22 @@ impl CallTimer {
         self.work_micros.fetch_add(work_time.as_micros() as u64, Ordering::Relaxed);
     }
 
+    /// Runs a step whose cost is not known in advance, and counts twice its duration as work. That
+    /// leaves the other steps at least as much time.
+    pub async fn run_as_work<T>(&self, step: impl Future<Output = T>) -> T {
+        let count_time = async {
+            loop {
+                sleep(TICK_INTERVAL).await;
+                self.add_work(2 * TICK_INTERVAL);
+            }
+        };
+        tokio::select! {
+            biased;
+            output = step => output,
+            never = count_time => never,
+        }
+    }
+
     /// The deadline with its extensions so far.
     pub fn get_deadline(&self) -> Deadline {
         let [work_time, pause_time] = [&self.work_micros, &self.pause_micros]
@@ -47,6 +64,16 @@ impl CallTimer {
             output = future => Some(output),
             () = self.wait_until_expired() => None,
         }
+    }
+
+    /// Runs `future`, and fails with `Unavailable` at the deadline, because the outcome of
+    /// `operation` is then unknown.
+    pub async fn run_operation<T>(
+        &self,
+        operation: &str,
+        future: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.wait_for(future).await.unwrap_or_else(|| Err(create_timeout_error(operation)))
     }
 
     async fn wait_until_expired(&self) {
@@ -69,7 +96,7 @@ impl CallTimer {
 mod tests {
     use std::future::pending;
 
-    use tokio::time::{advance, sleep};
+    use tokio::time::advance;
 
     use super::*;
 
@@ -96,6 +123,14 @@ mod tests {
                 }
             };
             assert_eq!(measure_timeout(run_steps).await, expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn step_that_runs_as_work_does_not_expire() {
+        for (step_time, expected) in [(SECOND, Deadline::CALL_TIMEOUT), (9 * SECOND, 17 * SECOND)] {
+            let run_step = async |timer: &CallTimer| timer.run_as_work(sleep(step_time)).await;
+            assert!((expected..expected + SECOND).contains(&measure_timeout(run_step).await));
         }
     }
 

@@ -67,10 +67,12 @@ impl Deadline {
         operation: &str,
         future: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        self.wait_for(future).await.unwrap_or_else(|| {
-            Err(Error::unavailable(format!("{operation} did not complete before the deadline")))
-        })
+        self.wait_for(future).await.unwrap_or_else(|| Err(create_timeout_error(operation)))
     }
+}
+
+pub(crate) fn create_timeout_error(operation: &str) -> Error {
+    Error::unavailable(format!("{operation} did not complete before its deadline"))
 }
 
 impl From<Option<Duration>> for Deadline {

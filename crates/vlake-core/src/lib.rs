@@ -1,6 +1,7 @@
 //! What every vlake crate shares: the error type, identifiers, the envelope of stored objects, and
 //! the [`Environment`] through which a node gets time, randomness, tasks and CPU.
 
+mod backlog;
 mod call_timer;
 mod compute;
 mod cpu_work;
@@ -12,8 +13,10 @@ mod memory;
 mod read_mode;
 mod recall;
 mod standing_delay;
+mod start_queue;
 mod types;
 
+pub use backlog::Backlog;
 pub use call_timer::CallTimer;
 pub use compute::{Compute, Priority};
 pub use cpu_work::{measure_cpu_work, record_cpu_work};
@@ -23,6 +26,7 @@ pub use error::{Error, ErrorKind, Resource, Result};
 pub use memory::{MemoryBudget, Reservation};
 pub use read_mode::ReadMode;
 pub use standing_delay::StandingDelay;
+pub use start_queue::StartQueue;
 pub use types::{
     FileId, IdType, MAX_DIMENSION, Metric, Neighbor, RowFormat, RowId, RowIdRef, SnapshotId,
 };

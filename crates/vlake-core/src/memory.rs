@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::{Deadline, Error, Resource, Result};
+
 /// A semaphore acquires at most `u32::MAX` permits at once, so a permit stands for several bytes.
 const BYTES_PER_PERMIT: usize = 1024;
 
@@ -11,6 +13,7 @@ const BYTES_PER_PERMIT: usize = 1024;
 pub struct MemoryBudget {
     semaphore: Arc<Semaphore>,
     capacity_bytes: usize,
+    small_share: Option<Arc<MemoryBudget>>,
 }
 
 /// Returns its bytes to the budget when dropped.
@@ -22,9 +25,17 @@ pub struct Reservation {
 impl MemoryBudget {
     pub fn new(capacity_bytes: usize) -> Self {
         let semaphore = Arc::new(Semaphore::new(count_permits(capacity_bytes) as usize));
-        Self { semaphore, capacity_bytes }
+        Self { semaphore, capacity_bytes, small_share: None }
     }
 
+    /// Adds `size_bytes` that only requests of up to half that size can use. They then do not wait
+    /// for a large request that holds the budget, or is first in its queue.
+    #[must_use]
+    pub fn with_small_share(self, size_bytes: usize) -> Self {
+        Self { small_share: Some(Arc::new(Self::new(size_bytes))), ..self }
+    }
+
+    /// The most that one request can reserve.
     pub fn get_capacity_bytes(&self) -> usize {
         self.capacity_bytes
     }
@@ -32,17 +43,73 @@ impl MemoryBudget {
     /// Waits, first come first served, until `size_bytes` are free. A request above the capacity
     /// waits for the whole budget. A task that reserves while it holds a reservation can deadlock.
     pub async fn reserve(&self, size_bytes: usize) -> Reservation {
-        let permit_count = count_permits(size_bytes.min(self.capacity_bytes));
-        let permit = self.semaphore.clone().acquire_many_owned(permit_count).await;
-        Reservation { _permit: permit.expect("the semaphore is never closed") }
+        let Some(share) = self.find_small_share(size_bytes) else {
+            return self.acquire_permits(size_bytes).await;
+        };
+        tokio::select! {
+            biased;
+            reservation = share.acquire_permits(size_bytes) => reservation,
+            reservation = self.acquire_permits(size_bytes) => reservation,
+        }
     }
 
     pub fn try_reserve(&self, size_bytes: usize) -> Option<Reservation> {
-        let permit = self.semaphore.clone().try_acquire_many_owned(count_permits(size_bytes));
-        Some(Reservation { _permit: permit.ok()? })
+        let small_reservation =
+            self.find_small_share(size_bytes).and_then(|share| share.try_reserve(size_bytes));
+        small_reservation.or_else(|| {
+            let permit = self.semaphore.clone().try_acquire_many_owned(count_permits(size_bytes));
+            Some(Reservation { _permit: permit.ok()? })
+        })
+    }
+
+    /// As [`Self::reserve`], but refuses the request for `purpose` at `deadline`.
+    pub async fn reserve_until(
+        &self,
+        deadline: Deadline,
+        size_bytes: usize,
+        purpose: &str,
+    ) -> Result<Reservation> {
+        deadline.wait_for(self.reserve(size_bytes)).await.ok_or_else(|| {
+            let message = format!(
+                "other requests hold the {size_bytes} bytes of memory that {purpose} needs"
+            );
+            Error::overloaded(Resource::Memory, message)
+        })
+    }
+
+    fn find_small_share(&self, size_bytes: usize) -> Option<&Self> {
+        self.small_share.as_deref().filter(|share| size_bytes <= share.capacity_bytes / 2)
+    }
+
+    async fn acquire_permits(&self, size_bytes: usize) -> Reservation {
+        let permit_count = count_permits(size_bytes.min(self.capacity_bytes));
+        let permit = self.semaphore.clone().acquire_many_owned(permit_count).await;
+        Reservation { _permit: permit.expect("the semaphore is never closed") }
     }
 }
 
 fn count_permits(size_bytes: usize) -> u32 {
     u32::try_from(size_bytes.div_ceil(BYTES_PER_PERMIT)).unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn small_request_waits_neither_for_a_large_holder_nor_for_a_large_waiter() {
+        let budget = MemoryBudget::new(64 << 10).with_small_share(8 << 10);
+        let holder = budget.reserve(60 << 10).await;
+        let mut waiter = pin!(budget.reserve(64 << 10));
+        assert!(waiter.as_mut().now_or_never().is_none());
+        let small_reservations = [(); 3].map(|()| budget.reserve(4 << 10).now_or_never());
+        assert_eq!(small_reservations.each_ref().map(Option::is_some), [true, true, false]);
+        drop(holder);
+        assert!(waiter.now_or_never().is_some());
+        assert!(budget.try_reserve(4 << 10).is_some());
+    }
 }

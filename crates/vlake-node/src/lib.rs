@@ -22,7 +22,9 @@ use tokio::time::timeout;
 use vlake_api::{ClusterStatus, NodeStatus};
 use vlake_catalog::{Catalog, Snapshot, Table};
 use vlake_cluster::{Cluster, Member, MemberState, Role, Transport};
-use vlake_core::{Environment, Error, ErrorKind, MemoryBudget, Result, SnapshotId};
+use vlake_core::{
+    CallTimer, Deadline, Environment, Error, ErrorKind, MemoryBudget, Result, SnapshotId,
+};
 use vlake_indexer::Indexer;
 use vlake_query::QueryEngine;
 use vlake_storage::Store;
@@ -30,7 +32,7 @@ pub use vlake_table::validate_rows;
 use vlake_table::{Reader, Writer};
 
 use crate::hints::CacheWarmer;
-pub use crate::options::{MemoryPlan, NodeOptions};
+pub use crate::options::{MemoryPlan, NodeOptions, create_request_budget};
 use crate::search::SearchCounters;
 
 /// Cheap to clone.
@@ -48,6 +50,7 @@ struct Shared {
     query_engine: QueryEngine,
     search_counters: SearchCounters,
     result_budget: MemoryBudget,
+    exact_result_budget: MemoryBudget,
     delayed_refusals: Semaphore,
     is_ready: watch::Sender<bool>,
     tasks: Mutex<Option<Tasks>>,
@@ -99,7 +102,7 @@ impl Node {
             environment.clone(),
             store.clone(),
             catalog.clone(),
-            MemoryBudget::new(options.write_memory_bytes),
+            create_request_budget(options.write_memory_bytes),
             Some(warmer.clone()),
             options.table,
         );
@@ -136,7 +139,8 @@ impl Node {
             writer,
             query_engine,
             search_counters: SearchCounters::register(),
-            result_budget: MemoryBudget::new(options.result_memory_bytes),
+            result_budget: create_request_budget(options.result_memory_bytes),
+            exact_result_budget: MemoryBudget::new(options.result_memory_bytes),
             delayed_refusals: Semaphore::new(search::DELAYED_REFUSALS_PER_THREAD * thread_count),
             is_ready,
             tasks,
@@ -211,6 +215,11 @@ impl Node {
         let Shared { environment, store, .. } = &*self.shared;
         Reader::new(environment.clone(), store.clone(), snapshot.get_settings())
     }
+}
+
+/// Runs a call, or a step of one, whose work is small.
+async fn run_call<T>(operation: &str, call: impl Future<Output = Result<T>>) -> Result<T> {
+    CallTimer::new(Deadline::start_call()).run_operation(operation, call).await
 }
 
 /// If the caller has pinned no snapshot, an expiry under its call is a reason to retry.

@@ -2,6 +2,7 @@
 
 use vlake_catalog::CatalogOptions;
 use vlake_cluster::{ClusterOptions, Role};
+use vlake_core::MemoryBudget;
 use vlake_indexer::IndexerOptions;
 use vlake_query::QueryOptions;
 use vlake_storage::DiskCache;
@@ -29,7 +30,7 @@ pub struct NodeOptions {
     pub disk_cache: Option<DiskCache>,
     /// Bounds the decoding and encoding of all writes in flight.
     pub write_memory_bytes: usize,
-    /// Bounds the results of all large searches in flight.
+    /// Bounds the results of all large searches in flight, and apart from them those of `exact` ones.
     pub result_memory_bytes: usize,
     pub cluster: ClusterOptions,
     pub catalog: CatalogOptions,
@@ -95,10 +96,10 @@ impl MemoryPlan {
         let (body_divisor, write_divisor) = if is_index_only { (32, 32) } else { (6, 4) };
         let request_body_bytes = (usable_bytes / body_divisor).min(256 * MIB + usable_bytes / 64);
         let write_bytes = (usable_bytes / write_divisor).min(512 * MIB + usable_bytes / 32);
-        let result_bytes = (usable_bytes / 32).min(512 * MIB);
+        let result_bytes = (usable_bytes / 32).min(256 * MIB);
         let catalog_bytes = (usable_bytes / 32).min(1024 * MIB);
-        let remaining_bytes =
-            usable_bytes - request_body_bytes - write_bytes - result_bytes - catalog_bytes;
+        let request_bytes = sum_request_budgets(request_body_bytes, write_bytes, result_bytes);
+        let remaining_bytes = usable_bytes.saturating_sub(request_bytes + catalog_bytes);
         // Without the query role, the query engine only coordinates.
         let indexer_bytes = match (roles.contains(&Role::Index), roles.contains(&Role::Query)) {
             (false, _) => 0,
@@ -115,6 +116,21 @@ impl MemoryPlan {
             query_bytes,
         }
     }
+}
+
+/// A budget of `capacity_bytes` for requests of any size, with a further share for small ones.
+pub fn create_request_budget(capacity_bytes: usize) -> MemoryBudget {
+    MemoryBudget::new(capacity_bytes).with_small_share(get_small_share_bytes(capacity_bytes))
+}
+
+fn get_small_share_bytes(capacity_bytes: usize) -> usize {
+    (capacity_bytes / 8).clamp(2 * MIB, 64 * MIB)
+}
+
+/// With the shares for small requests, and the second budget for the results of `exact` searches.
+fn sum_request_budgets(body_bytes: usize, write_bytes: usize, result_bytes: usize) -> usize {
+    let add_share = |capacity_bytes| capacity_bytes + get_small_share_bytes(capacity_bytes);
+    add_share(body_bytes) + add_share(write_bytes) + add_share(result_bytes) + result_bytes
 }
 
 #[cfg(test)]
@@ -137,7 +153,13 @@ mod tests {
                 ];
                 assert!(budgets.iter().all(|bytes| *bytes >= 2 * MIB), "{plan:?}");
                 assert_eq!(plan.indexer_bytes > 0, roles.contains(&Role::Index));
-                let total_bytes = budgets.iter().sum::<usize>() + plan.indexer_bytes;
+                let total_bytes = sum_request_budgets(
+                    plan.request_body_bytes,
+                    plan.write_bytes,
+                    plan.result_bytes,
+                ) + plan.catalog_bytes
+                    + plan.query_bytes
+                    + plan.indexer_bytes;
                 assert!(total_bytes <= limit_bytes / 6 * 5, "{plan:?}");
             }
         }

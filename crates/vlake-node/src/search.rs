@@ -7,15 +7,17 @@ use tokio::time::sleep;
 use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, MAX_K, SearchRequest, SearchResponse, SearchStats,
 };
-use vlake_core::{Error, Reservation, Result};
+use vlake_core::{Deadline, Error, Reservation, Result};
 
-use crate::Node;
+use crate::{Node, Shared};
 
 /// Estimates for one result, with its candidates and its JSON, and for each of its columns.
 const RESULT_SIZE_BYTES: usize = 1 << 10;
 const COLUMN_SIZE_BYTES: usize = 4 << 10;
 /// Smaller searches never wait behind a large one. The limit on their number bounds their memory.
 const MIN_RESERVATION_BYTES: usize = 128 << 10;
+/// Leaves a search most of its time.
+const MAX_MEMORY_WAIT: Duration = Duration::from_secs(1);
 
 /// A load balancer prefers the node with the fewest requests in flight. If a refusal took less time
 /// than an answer, a slow node would attract the load of the others. See journal/slow-nodes.md.
@@ -38,8 +40,9 @@ impl Node {
     }
 
     pub async fn search(&self, table: &str, request: SearchRequest) -> Result<SearchResponse> {
-        let _reservation = self.reserve_results(1, request.k, &request.columns).await;
-        let response = self.shared.query_engine.search(table, request).await?;
+        let SearchRequest { k, exact, ref columns, .. } = request;
+        let (_reservation, deadline) = self.reserve_results(1, k, exact, columns).await?;
+        let response = self.shared.query_engine.search(table, request, deadline).await?;
         self.shared.search_counters.record(1, &response.stats);
         Ok(response)
     }
@@ -57,24 +60,39 @@ impl Node {
                 format!("vectors has more than the {max_count} elements that k {k}{columns} allow");
             return Err(Error::invalid_argument(message));
         }
-        let _reservation = self.reserve_results(vector_count, k, &request.columns).await;
-        let response = self.shared.query_engine.search_batch(table, request).await?;
+        let (_reservation, deadline) =
+            self.reserve_results(vector_count, k, request.exact, &request.columns).await?;
+        let response = self.shared.query_engine.search_batch(table, request, deadline).await?;
         self.shared.search_counters.record(response.results.len() as u64, &response.stats);
         Ok(response)
     }
 
+    /// The first wait of a search, so it also returns the search's deadline.
     async fn reserve_results(
         &self,
         vector_count: usize,
         k: usize,
+        is_exact: bool,
         columns: &[String],
-    ) -> Option<Reservation> {
+    ) -> Result<(Option<Reservation>, Deadline)> {
+        let Shared { query_engine, result_budget, exact_result_budget, .. } = &*self.shared;
         let result_size_bytes = RESULT_SIZE_BYTES + columns.len() * COLUMN_SIZE_BYTES;
         let size_bytes = vector_count * k.min(MAX_K) * result_size_bytes;
         if size_bytes < MIN_RESERVATION_BYTES {
-            return None;
+            return Ok((None, query_engine.start_call()));
         }
-        Some(self.shared.result_budget.reserve(size_bytes).await)
+        // An exact search holds its memory for a scan of the whole table, and waits only for others.
+        if is_exact {
+            let reservation = exact_result_budget.reserve(size_bytes).await;
+            return Ok((Some(reservation), query_engine.start_call()));
+        }
+        let deadline = query_engine.start_call();
+        let reserve = result_budget.reserve_until(
+            deadline.limit_to(MAX_MEMORY_WAIT),
+            size_bytes,
+            "the result",
+        );
+        Ok((Some(reserve.await?), deadline))
     }
 }
 

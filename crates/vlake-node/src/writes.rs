@@ -5,7 +5,7 @@ use vlake_api::{DeleteResponse, RowFormat, WriteResponse};
 use vlake_core::{Result, RowId};
 use vlake_table::Write;
 
-use crate::Node;
+use crate::{Node, run_call};
 
 impl Node {
     pub async fn append(
@@ -55,7 +55,7 @@ impl Node {
         write: Write,
         idempotency_key: Option<String>,
     ) -> Result<WriteResponse> {
-        let table = self.shared.catalog.open_table(table).await?;
+        let table = run_call("opening the table", self.shared.catalog.open_table(table)).await?;
         let outcome = self.shared.writer.write(&table, write, idempotency_key).await?;
         Ok(WriteResponse { snapshot: outcome.snapshot, row_count: outcome.row_count })
     }

@@ -8,7 +8,7 @@ use tokio_util::sync::DropGuard;
 use vlake_api::{BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse};
 use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, Snapshot};
 use vlake_cluster::Cluster;
-use vlake_core::{Environment, Result};
+use vlake_core::{Deadline, Environment, Result};
 use vlake_storage::{DiskCache, Store};
 
 use crate::QueryOptions;
@@ -56,16 +56,27 @@ impl QueryEngine {
         measure_memory(&self.searcher.cache)
     }
 
-    pub async fn search(&self, table: &str, request: SearchRequest) -> Result<SearchResponse> {
-        search::search(&self.searcher, table, request).await
+    /// The deadline of a search that arrives now.
+    pub fn start_call(&self) -> Deadline {
+        self.searcher.resources.start_call()
+    }
+
+    pub async fn search(
+        &self,
+        table: &str,
+        request: SearchRequest,
+        deadline: Deadline,
+    ) -> Result<SearchResponse> {
+        search::search(&self.searcher, table, request, deadline).await
     }
 
     pub async fn search_batch(
         &self,
         table: &str,
         request: BatchSearchRequest,
+        deadline: Deadline,
     ) -> Result<BatchSearchResponse> {
-        search::search_batch(&self.searcher, table, request).await
+        search::search_batch(&self.searcher, table, request, deadline).await
     }
 
     /// Returns when this node has loaded its share of every table, as far as its memory allows.

@@ -6,7 +6,9 @@ use std::time::Duration;
 use rand::RngExt;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
-use vlake_api::{ErrorCode, GcResponse, RowFormat, SearchRequest, SearchResponse};
+use vlake_api::{
+    BatchSearchRequest, ErrorCode, GcResponse, RowFormat, SearchRequest, SearchResponse,
+};
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use vlake_node::Node;
 use vlake_storage::Store;
@@ -49,27 +51,73 @@ impl Machine {
         let vector = vector.unwrap_or_else(|| simulation.generate_vector());
         let request = SearchRequest { snapshot, exact, rescore, ..SearchRequest::new(vector, k) };
         let min_snapshot = simulation.world.history.lock().newest_snapshot;
-        let is_cold = exact || simulation.get_config().is_search_cold;
-        let time_limit = Some(if is_cold { MAX_COLD_SEARCH_TIME } else { MAX_RESPONSE_TIME });
         let sent_request = request.clone();
-        let search = async move |node: Node| node.search(TABLE, sent_request).await;
-        let response = self.call("search", snapshot, time_limit, search).await?;
+        let search = async move |node: Node| {
+            node.check_search_admission().await?;
+            node.search(TABLE, sent_request).await
+        };
+        let response = self.call("search", snapshot, self.get_time_limit(exact), search).await?;
+        self.record_search(min_snapshot, request, response.clone());
+        Ok(response)
+    }
+
+    /// Sends `vector_count` random vectors in one batch, with the other parameters of `query`.
+    pub async fn search_batch(&self, vector_count: usize, query: Query) -> Result<()> {
+        let Query { k, snapshot, exact, rescore, .. } = query;
+        let vectors: Vec<_> =
+            (0..vector_count).map(|_| self.simulation.generate_vector()).collect();
+        let request = BatchSearchRequest {
+            snapshot,
+            exact,
+            rescore,
+            ..BatchSearchRequest::new(vectors.clone(), k)
+        };
+        let min_snapshot = self.simulation.world.history.lock().newest_snapshot;
+        let search = async move |node: Node| {
+            node.check_search_admission().await?;
+            node.search_batch(TABLE, request).await
+        };
+        let batch = self.call("search batch", snapshot, self.get_time_limit(exact), search).await?;
+        for (vector, results) in vectors.into_iter().zip(batch.results) {
+            let request =
+                SearchRequest { snapshot, exact, rescore, ..SearchRequest::new(vector, k) };
+            let (snapshot, generation, stats) =
+                (batch.snapshot, batch.generation, Default::default());
+            self.record_search(
+                min_snapshot,
+                request,
+                SearchResponse { snapshot, generation, results, stats },
+            );
+        }
+        Ok(())
+    }
+
+    fn get_time_limit(&self, is_exact: bool) -> Option<Duration> {
+        let is_cold = is_exact || self.simulation.get_config().is_search_cold;
+        Some(if is_cold { MAX_COLD_SEARCH_TIME } else { MAX_RESPONSE_TIME })
+    }
+
+    fn record_search(
+        &self,
+        min_snapshot: SnapshotId,
+        request: SearchRequest,
+        response: SearchResponse,
+    ) {
         let ids: Vec<_> = response.results.iter().map(|result| &result.id).collect();
         trace::record_event(
             &ids,
             format_args!("{} results of snapshot {}", ids.len(), response.snapshot),
         );
-        let mut history = simulation.world.history.lock();
+        let mut history = self.simulation.world.history.lock();
         history.observe_snapshot(response.snapshot);
-        let (machine, returned_at) = (self.index, simulation.get_store().get_time());
+        let (machine, returned_at) = (self.index, self.simulation.get_store().get_time());
         history.searches.push(SearchRecord {
             machine,
             returned_at,
             min_snapshot,
             request,
-            response: response.clone(),
+            response,
         });
-        Ok(response)
     }
 
     pub async fn collect_garbage(&self) -> Result<GcResponse> {
@@ -183,7 +231,10 @@ impl Machine {
             && self.is_healthy_since(sent_at)
         {
             metrics::counter!("calls_to_healthy_nodes").increment(1);
-            if elapsed >= time_limit || (is_unavailable && time_limit == MAX_RESPONSE_TIME) {
+            let is_permitted = simulation.world.history.lock().may_refuse
+                && error.is_some_and(|error| error.kind() == ErrorKind::Overloaded);
+            let has_failed = is_unavailable && !is_permitted && time_limit == MAX_RESPONSE_TIME;
+            if elapsed >= time_limit || has_failed {
                 trace::report_violation(format_args!(
                     "blocked: {name} on healthy machine {machine} took {elapsed:?}, error {error:?}"
                 ));

@@ -26,6 +26,8 @@ pub struct History {
     pub drops: Vec<(SnapshotId, Range<Duration>)>,
     /// Whether the run may drop the table.
     pub may_drop_table: bool,
+    /// Whether the clients may exceed the capacity of the cluster.
+    pub may_refuse: bool,
     /// When an object was damaged, or damage may still have been reported.
     pub damage_intervals: Vec<Range<Duration>>,
     pub damaged_paths: BTreeSet<String>,

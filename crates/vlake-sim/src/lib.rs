@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | The simulated world | `simulation`, `config`, `machine`, `host`, `scheduler`, `trace` |
 //! | The time that work and transfers take | `cpu`, `bandwidth` |
-//! | Clients, and the check of their answers | `client`, `write`, `history`, `model` |
+//! | Clients, and the check of their answers | `client`, `load`, `write`, `history`, `model` |
 //! | A random run | `random`, `workload`, `faults`, `progress` |
 //!
 //! [`simulate`] runs any scenario, and [`run_random_scenario`] is the one that the seeds vary.
@@ -20,6 +20,7 @@ mod cpu;
 mod faults;
 mod history;
 mod host;
+mod load;
 mod machine;
 mod model;
 mod progress;
@@ -35,6 +36,7 @@ pub use client::Query;
 pub use config::Config;
 pub use cpu::CpuCosts;
 pub use faults::CrashMode;
+pub use load::LoadReport;
 pub use machine::{Machine, StoreCondition};
 pub use random::{CrashPoint, run_crash_scenario, run_random_scenario};
 pub use simulation::{Report, Simulation, TABLE, Trap, simulate};

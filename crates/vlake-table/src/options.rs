@@ -27,6 +27,8 @@ pub struct TableOptions {
     pub max_file_index_size_bytes: usize,
     /// How long a write waits for `WriteObserver::observe_file`.
     pub hint_timeout: Duration,
+    /// The time from a write's arrival to its deadline, unless its work is larger by itself.
+    pub call_timeout: Duration,
 }
 
 impl Default for TableOptions {
@@ -38,6 +40,7 @@ impl Default for TableOptions {
             max_page_size_bytes: 256 << 20,
             max_decoded_size_bytes: 1 << 30,
             max_file_index_size_bytes: 80 << 20,
+            call_timeout: vlake_core::Deadline::CALL_TIMEOUT,
             hint_timeout: Duration::from_millis(100),
         }
     }

@@ -9,10 +9,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::task::yield_now;
-use vlake_core::{Compute, Error, Priority, Resource, Result};
+use vlake_core::{Backlog, Compute, Error, Priority, Resource, Result, StartQueue};
 
-use super::backlog::Backlog;
-use super::start_queue::StartQueue;
 use crate::QueryOptions;
 
 /// For each thread: the searches that start at once, and the jobs that close the compute pool to them.

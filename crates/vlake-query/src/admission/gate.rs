@@ -4,11 +4,10 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use vlake_core::{Compute, Error, Resource, Result};
+use vlake_core::{Compute, Error, Resource, Result, StartQueue};
 
 use super::cpu_queue::CpuQueue;
 use super::round_window::RoundWindow;
-use super::start_queue::StartQueue;
 use crate::QueryOptions;
 
 const SERVING_DURATION: Duration = Duration::from_secs(1);

@@ -1,12 +1,10 @@
 //! The lowest layer: decides which work a node accepts, and shares its CPU and read buffers.
 
-mod backlog;
 mod context;
 mod cpu_queue;
 mod gate;
 mod read_budget;
 mod round_window;
-mod start_queue;
 
 use std::sync::Arc;
 

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use tokio::sync::Mutex;
-use vlake_core::{MemoryBudget, Priority, Reservation, Resource, Result, StandingDelay};
-
-use super::backlog::Backlog;
-use super::start_queue::StartQueue;
+use vlake_core::{
+    Backlog, MemoryBudget, Priority, Reservation, Resource, Result, StandingDelay, StartQueue,
+};
 
 /// The first read of a search waits while this many others wait for a read. They take turns, so each
 /// then takes at most about this many times as long as it would alone.

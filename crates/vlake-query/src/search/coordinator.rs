@@ -42,12 +42,13 @@ pub(crate) async fn search(
     searcher: &Arc<Searcher>,
     table_name: &str,
     request: SearchRequest,
+    deadline: Deadline,
 ) -> Result<SearchResponse> {
     let SearchRequest { vector, k, snapshot, exact, rescore, columns } = request;
     let parameters = Parameters { k, snapshot, exact, rescore, columns };
     let _permit = searcher.resources.admission.admit_query()?;
     validate_k(k)?;
-    let context = Context::for_search(&searcher.resources, searcher.resources.start_call(), true);
+    let context = Context::for_search(&searcher.resources, deadline, true);
     let vector = vector.values;
     if snapshot.is_none() && !exact {
         let attempt = search_newest_snapshot(searcher, &context, table_name, &vector, &parameters);
@@ -90,6 +91,7 @@ pub(crate) async fn search_batch(
     searcher: &Arc<Searcher>,
     table_name: &str,
     request: BatchSearchRequest,
+    deadline: Deadline,
 ) -> Result<BatchSearchResponse> {
     let BatchSearchRequest { vectors, k, snapshot, exact, rescore, columns } = request;
     let parameters = Parameters { k, snapshot, exact, rescore, columns };
@@ -102,8 +104,7 @@ pub(crate) async fn search_batch(
         )));
     }
     let vectors = vectors.into_iter().map(|vector| vector.values).collect();
-    search_one_snapshot(searcher, table_name, vectors, parameters, searcher.resources.start_call())
-        .await
+    search_one_snapshot(searcher, table_name, vectors, parameters, deadline).await
 }
 
 fn validate_k(k: usize) -> Result<()> {

@@ -53,7 +53,10 @@ fn damage_to_any_object_gives_a_cold_node_an_error_or_the_right_answer() {
         simulation.permit_damage_reports(3600 * SECOND);
 
         let mut detected_kinds = BTreeSet::new();
-        for object in store.list_all(TABLE).await?.iter().filter(|object| object.size_bytes > 0) {
+        let mut objects = store.list_all(TABLE).await?;
+        // The node may replace a damaged checkpoint by a newer one, and then reads no change object.
+        objects.sort_by_key(|object| !object.path.ends_with(".change"));
+        for object in objects.iter().filter(|object| object.size_bytes > 0) {
             let original = store.get(&object.path).await?;
             let size_bytes = original.len();
             for damaged in [

@@ -6,6 +6,7 @@
 
 mod admission;
 mod arrow;
+mod cpu_queue;
 mod input;
 mod json;
 mod parquet;
@@ -14,6 +15,7 @@ mod validate;
 mod vector_chunk;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -23,18 +25,24 @@ use vlake_catalog::{
     Catalog, DataFile, IdempotencyKey, ObjectKind, ObjectRef, Operation, Receipt, Snapshot, Table,
 };
 use vlake_core::{
-    Environment, Error, ErrorKind, MemoryBudget, Priority, Result, RowFormat, RowId, SnapshotId,
+    CallTimer, Deadline, Environment, Error, ErrorKind, MemoryBudget, Priority, Result, RowFormat,
+    RowId, SnapshotId,
 };
 use vlake_storage::Store;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::TableOptions;
 use admission::Admission;
+use cpu_queue::CpuQueue;
 pub use input::validate_rows;
 use prepare::{PreparedRows, PreparedWrite};
 
 /// A write that is fenced this often is slower than the staging grace period.
 const MAX_ATTEMPT_COUNT: usize = 5;
+
+/// A write gets more than the usual timeout if its bytes take longer than that at this rate, which
+/// allows for a shared link and for the indexing of bulk data.
+const MIN_BYTES_PER_SECOND: f64 = 1e6;
 
 #[derive(Clone, Debug)]
 pub enum Write {
@@ -64,6 +72,7 @@ pub struct Writer {
     store: Arc<dyn Store>,
     catalog: Catalog,
     admission: Admission,
+    cpu_queue: CpuQueue,
     memory_budget: MemoryBudget,
     observer: Option<Arc<dyn WriteObserver>>,
     options: TableOptions,
@@ -80,13 +89,33 @@ impl Writer {
         options: TableOptions,
     ) -> Self {
         let admission = Admission::new(&environment, store.clone());
-        Self { environment, store, catalog, admission, memory_budget, observer, options }
+        let cpu_queue = CpuQueue::new(environment.get_compute().get_thread_count());
+        Self { environment, store, catalog, admission, cpu_queue, memory_budget, observer, options }
     }
 
     /// Validates, stages and commits `write`, and starts again if it is fenced. After
     /// `Unavailable` the outcome is unknown; after any other error nothing was committed.
     pub async fn write(
         &self,
+        table: &Table,
+        write: Write,
+        idempotency_key: Option<String>,
+    ) -> Result<WriteOutcome> {
+        // The files of a registration have any size.
+        let timer = CallTimer::new(
+            write
+                .get_size_bytes()
+                .map_or(Deadline::NONE, |_| Deadline::expire_after(self.options.call_timeout)),
+        );
+        let size_bytes = write.get_size_bytes().unwrap_or(0);
+        timer.add_work(Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND));
+        let steps = Box::pin(self.run_steps(&timer, table, write, idempotency_key));
+        timer.run_operation("write", steps).await
+    }
+
+    async fn run_steps(
+        &self,
+        timer: &CallTimer,
         table: &Table,
         write: Write,
         idempotency_key: Option<String>,
@@ -123,7 +152,7 @@ impl Writer {
         };
         let (head, key) = (&head, key.as_ref());
         let staging = Box::pin(async {
-            let prepared = self.prepare_write(head.get_settings(), write).await?;
+            let prepared = self.prepare_write(timer, head.get_settings(), write).await?;
             Ok((self.stage_operation(table, head, &prepared).await?, prepared))
         });
         let commit = |(operation, prepared)| {
@@ -216,6 +245,19 @@ impl Writer {
 }
 
 impl Write {
+    /// About as many bytes as the write stores, unless that is unknown.
+    fn get_size_bytes(&self) -> Option<usize> {
+        let measure_id = |id: &RowId| match id {
+            RowId::Int64(_) => size_of::<i64>(),
+            RowId::String(id) => id.len(),
+        };
+        match self {
+            Self::Append { content, .. } | Self::Upsert { content, .. } => Some(content.len()),
+            Self::Delete { ids } => Some(ids.iter().map(measure_id).sum()),
+            Self::AddFiles { .. } => None,
+        }
+    }
+
     /// Stored with idempotency keys, so it must be the same in every release.
     fn compute_hash(&self) -> u128 {
         let mut hasher = Xxh3::new();

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_api::{MAX_DELETE_ID_COUNT, MAX_PATH_COUNT};
 use vlake_catalog::{DataFile, Operation, TableSettings};
-use vlake_core::{Error, ErrorKind, IdType, Priority, Result, RowFormat, RowId, RowIdRef};
+use vlake_core::{
+    CallTimer, Error, ErrorKind, IdType, Priority, Result, RowFormat, RowId, RowIdRef,
+};
 
 use super::input::{convert_rows, estimate_expansion_bytes, estimate_memory_bytes};
 use super::validate::{MemoryShare, Validation};
@@ -40,13 +42,18 @@ pub(super) struct PreparedRows {
 impl Writer {
     pub(super) async fn prepare_write(
         &self,
+        timer: &CallTimer,
         settings: &TableSettings,
         write: Write,
     ) -> Result<PreparedWrite> {
         let is_upsert = matches!(write, Write::Upsert { .. });
         Ok(match write {
             Write::Append { format, content } | Write::Upsert { format, content } => {
-                let rows = self.prepare_rows(settings, format, content, is_upsert).await;
+                let size_bytes = content.len();
+                // A compressed body says little about the cost of decoding it.
+                let decode =
+                    timer.run_as_work(self.prepare_rows(settings, format, content, is_upsert));
+                let rows = self.cpu_queue.run_in_turn(size_bytes, decode).await;
                 PreparedWrite::Rows(rows.map_err(convert_input_error)?)
             }
             Write::AddFiles { paths } => {

@@ -93,8 +93,10 @@ async fn repeated_key_commits_once_also_while_the_first_write_is_in_flight() {
 
 #[tokio::test(start_paused = true)]
 async fn write_whose_staged_file_was_collected_stages_it_again() {
-    let fixture =
-        Fixture::new(TableSettings { retention_seconds: 1, ..TableSettings::new(2) }).await;
+    let settings = TableSettings { retention_seconds: 1, ..TableSettings::new(2) };
+    // The write must outlast the staging grace period.
+    let options = vlake_table::TableOptions { call_timeout: Duration::MAX, ..Default::default() };
+    let fixture = Fixture::with_options(settings, options, 1 << 30).await;
     let pause = pause_data_puts(&fixture);
     let collect_staged_file = async {
         tokio::time::sleep(Duration::from_secs(1)).await;

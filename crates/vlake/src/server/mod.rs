@@ -21,8 +21,8 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use vlake_cluster::TcpTransport;
-use vlake_core::{Compute, Environment, MemoryBudget};
-use vlake_node::{MemoryPlan, Node, NodeOptions};
+use vlake_core::{Compute, Environment};
+use vlake_node::{MemoryPlan, Node, NodeOptions, create_request_budget};
 use vlake_storage::{DiskCache, InstrumentedStore, S3Options, check_put_if_absent, open_store};
 
 pub use self::arguments::{NodeArguments, ServeArguments};
@@ -89,7 +89,7 @@ async fn serve(arguments: ServeArguments, limits: Limits) -> Result<()> {
     };
     let node = services.node.clone();
     let body_bytes = MemoryPlan::new(&arguments.roles, limits.memory_bytes).request_body_bytes;
-    let api = Api::new(services, tokens, MemoryBudget::new(body_bytes));
+    let api = Api::new(services, tokens, create_request_budget(body_bytes));
     let listener =
         Listener { socket: sockets.http, tls, max_connection_count: limits.connection_count };
     let shutdown = CancellationToken::new();

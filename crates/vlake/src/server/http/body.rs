@@ -9,7 +9,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 use vlake_api::MAX_BODY_SIZE_BYTES;
-use vlake_core::{Error, ErrorKind, MemoryBudget, Reservation, Resource, Result};
+use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Reservation, Result};
 
 /// Bodies up to this size, which every search fits, never wait behind an upload. The connection
 /// limit bounds their memory.
@@ -83,10 +83,7 @@ fn check_body_size(size_bytes: usize, budget: &MemoryBudget) -> Result<()> {
 
 async fn reserve_memory(size_bytes: usize, budget: &MemoryBudget) -> Result<Reservation> {
     let duration = RESERVATION_TIMEOUT.mul_f64((size_bytes as f64 / BYTES_PER_TIMEOUT).max(1.0));
-    timeout(duration, budget.reserve(size_bytes)).await.map_err(|_| {
-        let message = format!("no memory was free for a body of {size_bytes} bytes");
-        Error::overloaded(Resource::Memory, message)
-    })
+    budget.reserve_until(Deadline::expire_after(duration), size_bytes, "the body").await
 }
 
 async fn read_chunk(body: &mut Incoming) -> Result<Option<Bytes>> {

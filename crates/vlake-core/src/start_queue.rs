@@ -10,14 +10,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
-use vlake_core::{Error, Resource, Result, StandingDelay};
+
+use crate::{Error, Resource, Result, StandingDelay};
 
 /// The mean interval between starts is a moving average over about this many.
 const INTERVAL_WINDOW_SIZE: u32 = 64;
 /// Until that average is known, a queue of this many requests for each turn counts as late.
 const INITIAL_LENGTH_PER_TURN: u32 = 16;
 
-pub(crate) struct StartQueue {
+pub struct StartQueue {
     resource: Resource,
     /// The holders of a turn wait for the resource, and the others for a turn.
     turns: Semaphore,
@@ -106,7 +107,7 @@ impl StartQueue {
 
     fn create_refusal(&self, delay: Duration) -> Error {
         let (label, delay_millis) = (self.resource.get_label(), delay.as_millis());
-        let message = format!("searches wait {delay_millis} ms in the {label} queue of this node");
+        let message = format!("requests wait {delay_millis} ms in the {label} queue of this node");
         Error::overloaded(self.resource, message)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tokio::sync::Notify;
 
-pub(crate) struct Backlog {
+pub struct Backlog {
     max_count: usize,
     count: AtomicUsize,
     has_room: Notify,
