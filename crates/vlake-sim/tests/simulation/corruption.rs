@@ -54,8 +54,9 @@ fn damage_to_any_object_gives_a_cold_node_an_error_or_the_right_answer() {
 
         let mut detected_kinds = BTreeSet::new();
         let mut objects = store.list_all(TABLE).await?;
-        // The node may replace a damaged checkpoint by a newer one, and then reads no change object.
-        objects.sort_by_key(|object| !object.path.ends_with(".change"));
+        // A damaged index object causes a commit, whose checkpoint would hide the listed objects.
+        let index_extensions = [".model", ".base", ".delta"];
+        objects.sort_by_key(|object| index_extensions.iter().any(|end| object.path.ends_with(end)));
         for object in objects.iter().filter(|object| object.size_bytes > 0) {
             let original = store.get(&object.path).await?;
             let size_bytes = original.len();
