@@ -23,6 +23,7 @@ pub struct Column {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ColumnSet {
     /// The value is [`Column::is_text_partition`].
+    #[serde(deserialize_with = "crate::objects::deserialize_map")]
     columns: imbl::OrdMap<Arc<str>, bool>,
     names_size_bytes: usize,
     /// The columns of the files below this id are not recorded yet.

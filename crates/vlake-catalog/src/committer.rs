@@ -3,15 +3,17 @@
 //! A put that does not report success has an unknown outcome. The committer then reads the log and
 //! plans the batch again: if its entry was stored, every command finds its own key in the state.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
-use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+use tokio::time::{Instant, sleep, sleep_until};
+use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
 
 use crate::apply::apply;
 use crate::checkpoint::Checkpoint;
@@ -19,7 +21,8 @@ use crate::command::{Change, Command, StoredCommand};
 use crate::head::{Head, create_table_not_found_error};
 use crate::log::{Body, Entry, is_large_batch};
 use crate::state::State;
-use crate::{CatalogOptions, Receipt, Snapshot, Table};
+use crate::write_window::WriteWindow;
+use crate::{Receipt, Snapshot, Table};
 
 const MAX_BATCH_SIZE: usize = 256;
 
@@ -32,10 +35,8 @@ const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A competitor needs the rest of a lost put, a read and a put, which take about this many puts.
 const PAUSE_PUT_COUNT: u32 = 4;
 
-/// A direct commit that took longer than `forward_timeout` shows a slow store or a race, and more
-/// direct commits make both worse. The timeout is then extended by this multiple of its duration.
-/// See journal/commit-forwarding.md.
-const TIMEOUT_EXTENSION_FACTOR: u32 = 4;
+/// A put that is unanswered for this many usual puts is sent again.
+const HEDGE_PUT_COUNT: u32 = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Submission<C = Command> {
@@ -84,9 +85,7 @@ pub(crate) struct Committer {
     /// Held while the node plans and puts an entry.
     pub streak: tokio::sync::Mutex<Streak>,
     is_checkpoint_running: AtomicBool,
-    /// The end and the duration of the last batch that took longer than `forward_timeout`.
-    last_slow_batch: Mutex<Option<(Instant, Duration)>>,
-    last_entry_stored_at: Mutex<Option<Instant>>,
+    pub window: Mutex<WriteWindow>,
 }
 
 impl Committer {
@@ -98,32 +97,19 @@ impl Committer {
             queue: Mutex::default(),
             streak: streak.into(),
             is_checkpoint_running: false.into(),
-            last_slow_batch: Mutex::default(),
-            last_entry_stored_at: Mutex::default(),
-        }
-    }
-
-    pub fn get_last_entry_age(&self) -> Option<Duration> {
-        self.last_entry_stored_at.lock().map(|stored_at| stored_at.elapsed())
-    }
-
-    /// How long to wait for a preferred committer that stays reachable, beyond `forward_timeout`.
-    pub fn compute_timeout_extension(&self, options: &CatalogOptions) -> Duration {
-        match *self.last_slow_batch.lock() {
-            Some((ended_at, duration)) if ended_at.elapsed() < options.operation_timeout => {
-                (duration * TIMEOUT_EXTENSION_FACTOR).min(options.operation_timeout / 3)
-            }
-            _ => Duration::ZERO,
+            window: Mutex::new(WriteWindow::new()),
         }
     }
 }
 
 impl Streak {
-    /// Without this pause, back-to-back puts would starve a node that cannot forward.
-    async fn pause_if_due(&mut self, max_busy_duration: Duration) {
-        let pause = (self.mean_put_duration * PAUSE_PUT_COUNT).min(max_busy_duration / 2);
+    /// Leaves a gap for each competitor that has just won an entry, so that all take turns. Without
+    /// any, it leaves one gap after `max_busy_duration`, for a node that has not won yet.
+    async fn pause_if_due(&mut self, max_busy_duration: Duration, competitor_count: usize) {
+        let gap = (self.mean_put_duration * PAUSE_PUT_COUNT).min(max_busy_duration / 2);
+        let pause = (gap * competitor_count.max(1) as u32).min(max_busy_duration * 3 / 2);
         if self.last_put_end.elapsed() < pause {
-            if self.started_at.elapsed() < max_busy_duration {
+            if competitor_count == 0 && self.started_at.elapsed() < max_busy_duration {
                 return;
             }
             sleep(pause.saturating_sub(self.last_put_end.elapsed())).await;
@@ -174,7 +160,7 @@ fn plan_batch(table: &Table, head: &Head, submissions: &[Submission]) -> Plan {
         submissions.iter().map(|it| admit(it).unwrap_or_else(Outcome::Rejected)).collect();
     let entry = state.filter(|_| !commands.is_empty()).map(|state| {
         let body = Body::Commands { checkpoint: state.checkpoint.clone(), commands };
-        let entry = head.create_entry(table.get_environment(), body);
+        let entry = head.create_entry(&table.inner.log.objects, body);
         let state = State { entry_nonce: entry.nonce, ..state };
         (entry, state)
     });
@@ -225,16 +211,13 @@ impl Table {
                     return;
                 }
             }
-            streak.pause_if_due(self.get_options().max_busy_duration).await;
-            let (mut replies, started_at) = (Vec::new(), Instant::now());
+            let competitor_count = self.inner.head.count_competitors();
+            streak.pause_if_due(self.get_options().max_busy_duration, competitor_count).await;
+            let mut replies = Vec::new();
             let outcomes: Vec<_> = match self.commit_batch(&mut streak, &mut replies).await {
                 Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),
                 Err(error) => replies.iter().map(|_| Err(error.clone())).collect(),
             };
-            let duration = started_at.elapsed();
-            if duration > self.get_options().forward_timeout {
-                *self.inner.committer.last_slow_batch.lock() = Some((Instant::now(), duration));
-            }
             for (reply, outcome) in replies.into_iter().zip(outcomes) {
                 reply.send(outcome).ok();
             }
@@ -298,14 +281,12 @@ impl Table {
         backoff: &mut Backoff,
     ) -> Result<bool> {
         let (id, head, started_at) = (entry.snapshot, &self.inner.head, Instant::now());
-        let put = self.run_without_probes(id, self.inner.log.put(&entry)).await;
+        let put = self.put_with_hedge(&entry, streak.mean_put_duration).await;
         let is_won = matches!(put, Ok(true));
         streak.record_put(started_at, is_won);
         if is_won {
             metrics::counter!("vlake_catalog_log_entries_total").increment(1);
-            *self.inner.committer.last_entry_stored_at.lock() = Some(Instant::now());
-            head.install(id, state, Some(entry.clone()));
-            self.announce_entry(entry);
+            head.install(id, state, Some(entry));
             self.start_checkpoint_if_due();
         } else {
             metrics::counter!("vlake_catalog_commit_retries_total").increment(1);
@@ -317,8 +298,29 @@ impl Table {
             }
             *backoff = Backoff::default();
         }
+        // Also after a loss: the entry may be this node's own, or that of a node without peers.
+        self.announce_entries(id - 1);
         self.schedule_age_marker();
         Ok(is_won)
+    }
+
+    /// Sends the put a second time if it is late, because its request or its reply may be lost. Both
+    /// have the same content, so either result is as good. Reports the duration to the write window.
+    async fn put_with_hedge(&self, entry: &Entry, usual_duration: Duration) -> Result<bool> {
+        let (log, window, started_at) =
+            (&self.inner.log, &self.inner.committer.window, Instant::now());
+        let limit = window.lock().get_put_duration_limit();
+        let hedge = async {
+            sleep(limit).await;
+            window.lock().record_congestion();
+            sleep_until(started_at + usual_duration * HEDGE_PUT_COUNT).await;
+            log.put(entry).await
+        };
+        let result = future::select(pin!(log.put(entry)), pin!(hedge)).await.factor_first().0;
+        if matches!(result, Ok(true)) {
+            window.lock().record_put(started_at.elapsed());
+        }
+        result
     }
 
     fn start_checkpoint_if_due(&self) {
@@ -345,6 +347,6 @@ impl Table {
 
     async fn write_checkpoint(&self, head: &Snapshot) -> Result<Receipt> {
         let checkpoint = Checkpoint::write(&self.inner.log.objects, head.get_state()).await?;
-        self.submit(head, Change::Checkpoint(checkpoint), None).await
+        self.submit(head, Change::Checkpoint(checkpoint), None, Deadline::NONE).await
     }
 }

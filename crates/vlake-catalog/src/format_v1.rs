@@ -246,7 +246,7 @@ impl From<Entry> for log::Entry {
                 log::Body::Commands { checkpoint, commands: upgrade_all(commands) }
             }
         };
-        Self { snapshot, nonce: 0, parent_nonce: 0, body }
+        Self { snapshot, nonce: 0, parent_nonce: 0, writer: 0, body }
     }
 }
 
@@ -278,6 +278,7 @@ pub(crate) struct State {
     build: Option<Build>,
     is_rebuild_requested: bool,
     key_runs: Arc<Vec<KeyRun>>,
+    #[serde(deserialize_with = "crate::objects::deserialize_map")]
     recent_keys: imbl::OrdMap<Key, KeyRecord>,
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::time::{Instant, sleep};
 use vlake_cluster::Role;
-use vlake_core::{ErrorKind, Result, SnapshotId};
+use vlake_core::{Deadline, ErrorKind, Result, SnapshotId};
 
 use crate::age::Ages;
 use crate::command::Change;
@@ -133,7 +133,7 @@ impl Table {
             return Ok(head.clone());
         }
         let watermarks = Watermarks { oldest_snapshot, fence, oldest_key_snapshot };
-        self.submit(head, Change::RaiseWatermarks(watermarks), None).await?;
+        self.submit(head, Change::RaiseWatermarks(watermarks), None, Deadline::NONE).await?;
         self.get_cached_head()
     }
 

@@ -1,14 +1,15 @@
 //! The newest state that a node has read, and how it follows the log. Only durable entries enter it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt, future};
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, watch};
-use vlake_core::{Environment, Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
 use crate::log::{Body, Entry, LoadedEntry, Log};
+use crate::objects::Objects;
 use crate::state::State;
 use crate::{Snapshot, files};
 
@@ -17,6 +18,9 @@ pub(crate) const READ_AHEAD_COUNT: u64 = 3;
 
 /// Searches in flight name the last few snapshots, so they stay in memory whatever their size.
 const MIN_RECENT_SNAPSHOT_COUNT: usize = 4;
+
+/// A process counts as a competitor for this many entries after its last.
+const CONTENTION_ENTRY_COUNT: usize = 16;
 
 #[derive(Clone, Default)]
 pub(crate) struct Head {
@@ -28,9 +32,10 @@ pub(crate) struct Head {
 
 impl Head {
     /// The entry that follows this head.
-    pub fn create_entry(&self, environment: &Environment, body: Body) -> Entry {
+    pub fn create_entry(&self, objects: &Objects, body: Body) -> Entry {
         let parent_nonce = self.snapshot.as_ref().map_or(0, |it| it.get_state().entry_nonce);
-        Entry { snapshot: self.id + 1, nonce: environment.generate_u64(), parent_nonce, body }
+        let (nonce, writer) = (objects.environment.generate_u64(), objects.writer);
+        Entry { snapshot: self.id + 1, nonce, parent_nonce, writer, body }
     }
 }
 
@@ -110,6 +115,14 @@ impl HeadCache {
         let history = self.history.read();
         let entries = history.recent.iter().map(|recent| &recent.entry);
         (history.head.id, entries.filter(|entry| entry.snapshot > after).cloned().collect())
+    }
+
+    /// The number of other processes that have written one of the last entries.
+    pub fn count_competitors(&self) -> usize {
+        let history = self.history.read();
+        let recent = history.recent.iter().rev().take(CONTENTION_ENTRY_COUNT);
+        let writers = recent.map(|recent| recent.entry.writer);
+        writers.filter(|writer| *writer != self.log.objects.writer).collect::<BTreeSet<_>>().len()
     }
 
     /// Makes the durable snapshot `id` the head, unless a newer one is.

@@ -9,7 +9,7 @@
 //! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones`, `pending`, `columns` |
 //! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `tombstone_chunks`, `objects`, `format_v1` |
 //! | Reading | `head`, `probe`, `snapshot` |
-//! | Writing | `submit`, `committer`, `lifecycle`, `peers` |
+//! | Writing | `submit`, `forward`, `committer`, `lifecycle`, `peers`, `write_permit`, `write_window` |
 //! | Cleanup | `age`, `lease`, `reachability`, `gc`, `verify`, `restore` |
 //!
 //! `docs/format/catalog.md` specifies the objects and the protocol.
@@ -23,6 +23,7 @@ mod command;
 mod committer;
 mod files;
 mod format_v1;
+mod forward;
 mod gc;
 mod head;
 mod keys;
@@ -49,6 +50,8 @@ mod types;
 #[cfg(test)]
 mod unit_tests;
 mod verify;
+mod write_permit;
+mod write_window;
 
 pub use catalog::Catalog;
 pub use columns::{Column, ColumnSet};
@@ -66,3 +69,4 @@ pub use types::{
     Generation, ObjectRef, RunObject, TableSettings,
 };
 pub use verify::VerifyReport;
+pub use write_permit::WritePermit;

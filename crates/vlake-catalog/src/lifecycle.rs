@@ -86,7 +86,7 @@ impl Table {
                 }
                 searched_snapshot = last;
             }
-            let entry = head.create_entry(self.get_environment(), create_body(&head, key)?);
+            let entry = head.create_entry(&self.inner.log.objects, create_body(&head, key)?);
             let loaded = LoadedEntry { entry, commands: Vec::new() };
             let state = self.inner.log.apply_entry(None, &loaded).await?;
             if self.put_entry(loaded.entry, state, &mut streak, &mut backoff).await? {

@@ -49,6 +49,8 @@ pub(crate) struct Entry {
     pub nonce: u64,
     /// The nonce of the entry that the writer had read as the previous one.
     pub parent_nonce: u64,
+    /// Random for each process. It only tells a committer how many others compete with it.
+    pub writer: u32,
     pub body: Body,
 }
 
@@ -90,6 +92,14 @@ impl Log {
     }
 
     pub async fn read_if_present(&self, id: SnapshotId) -> Result<Option<Entry>> {
+        // A read would take the lock that the entry's put needs. `contains` takes none.
+        if self.objects.store.has_blocking_reads() && !self.contains(id).await? {
+            return Ok(None);
+        }
+        self.fetch_entry(id).await
+    }
+
+    async fn fetch_entry(&self, id: SnapshotId) -> Result<Option<Entry>> {
         let path = self.get_path(id);
         let content = self.run_request(&path, self.objects.store.get_if_present(&path)).await?;
         content
@@ -100,7 +110,7 @@ impl Log {
 
     /// Reads an entry that is known to exist.
     pub async fn read(&self, id: SnapshotId) -> Result<Entry> {
-        self.read_if_present(id).await?.ok_or_else(|| self.create_missing_entry_error(id))
+        self.fetch_entry(id).await?.ok_or_else(|| self.create_missing_entry_error(id))
     }
 
     pub async fn contains(&self, id: SnapshotId) -> Result<bool> {

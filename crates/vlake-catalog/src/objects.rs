@@ -1,14 +1,15 @@
 //! Typed reads and writes of the catalog's immutable objects, and their cache.
 
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Environment, Priority, Result};
 use vlake_storage::Store;
@@ -53,6 +54,8 @@ pub(crate) struct Objects {
     pub store: Arc<dyn Store>,
     pub options: CatalogOptions,
     pub clock: StoreClock,
+    /// Identifies this process in log entries.
+    pub writer: u32,
     cache: Cache<Arc<str>, CachedObject, SizeWeighter, FxBuildHasher>,
 }
 
@@ -67,7 +70,8 @@ impl Objects {
             .expect("the capacities are set");
         let lifecycle = DefaultLifecycle::default();
         let cache = Cache::with_options(cache_options, SizeWeighter, FxBuildHasher, lifecycle);
-        Self { environment, store, options, clock: StoreClock::default(), cache }
+        let writer = environment.generate_u64() as u32;
+        Self { environment, store, options, clock: StoreClock::default(), writer, cache }
     }
 
     /// Runs `job` on a compute thread if `is_large`, and otherwise saves the handoff.
@@ -144,4 +148,14 @@ impl Objects {
 pub(crate) fn measure_encoded_size(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("stored types serialize")
+}
+
+/// `imbl` itself reserves memory for whatever length the input claims.
+pub(crate) fn deserialize_map<'de, D, K, V>(input: D) -> Result<imbl::OrdMap<K, V>, D::Error>
+where
+    D: Deserializer<'de>,
+    K: Deserialize<'de> + Ord + Clone,
+    V: Deserialize<'de> + Clone,
+{
+    BTreeMap::deserialize(input).map(|map: BTreeMap<K, V>| map.into_iter().collect())
 }

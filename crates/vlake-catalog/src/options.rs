@@ -27,10 +27,6 @@ pub struct CatalogOptions {
     pub request_timeout: Duration,
     /// The timeout of a commit or a freshness probe, with all retries.
     pub operation_timeout: Duration,
-    /// A node commits directly if the preferred committer has not answered within this time. After
-    /// a direct commit that took longer, it waits longer for a committer that stays reachable, if
-    /// the store is still slow.
-    pub forward_timeout: Duration,
     /// A committer that has been busy for this long pauses, so that a direct commit can win.
     pub max_busy_duration: Duration,
 
@@ -41,11 +37,9 @@ pub struct CatalogOptions {
     /// On a slow store, one query node in this many probes it, and the others ask that one.
     pub nodes_per_prober: usize,
     pub min_prober_count: usize,
-    /// A node probes the store itself if its peer has not answered within this time.
+    /// A node probes the store itself if its peer has not answered within this time. It waits
+    /// longer while its probes are slow.
     pub peer_probe_timeout: Duration,
-    /// On a store whose reads block writes, probes pause during a commit, for at most this long.
-    /// While probes are slow, the limit is up to 4 times as long.
-    pub max_probe_pause: Duration,
     /// The interval of probes while the head is watched.
     pub poll_interval: Duration,
 
@@ -71,14 +65,12 @@ impl Default for CatalogOptions {
             max_inline_size_bytes: 16 << 10,
             request_timeout: Duration::from_secs(2),
             operation_timeout: Duration::from_secs(30),
-            forward_timeout: Duration::from_secs(1),
             max_busy_duration: Duration::from_millis(600),
             probe_interval: Duration::from_millis(5),
             probe_hedge_delay: Duration::from_millis(20),
             nodes_per_prober: 16,
             min_prober_count: 4,
             peer_probe_timeout: Duration::from_millis(60),
-            max_probe_pause: Duration::from_millis(200),
             poll_interval: Duration::from_secs(1),
             staging_grace: Duration::from_secs(600),
             key_retention: Duration::from_secs(86_400),

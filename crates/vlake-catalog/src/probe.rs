@@ -4,7 +4,9 @@
 //! and a caller waits until one with a higher number than it saw on arrival has succeeded. Probes
 //! overlap, so each hedges the earlier ones, and their rate is bounded whatever the query rate.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Poll;
+use std::time::Duration;
 
 use futures::future::{self, BoxFuture};
 use futures::stream::FuturesUnordered;
@@ -21,6 +23,9 @@ const MAX_CONCURRENT_PROBES: usize = 16;
 
 /// Callers get an error after this many probes in a row have failed.
 const MAX_FAILURE_COUNT: usize = 4;
+
+/// A store that is faster than this changes no interval or timeout.
+const MIN_USUAL_MICROSECONDS: u64 = 10_000;
 
 type Probe = BoxFuture<'static, (u64, Result<()>)>;
 
@@ -43,6 +48,8 @@ pub(crate) struct Prober {
     progress: Mutex<Progress>,
     request: Notify,
     completion: watch::Sender<Completion>,
+    /// An estimate of the median duration of a probe.
+    usual_microseconds: AtomicU64,
     probe_count: Counter,
 }
 
@@ -52,7 +59,23 @@ impl Prober {
             progress: Mutex::default(),
             request: Notify::new(),
             completion: watch::Sender::new(Completion { number: 0, result: Ok(()) }),
+            usual_microseconds: MIN_USUAL_MICROSECONDS.into(),
             probe_count: metrics::counter!("vlake_catalog_probes_total"),
+        }
+    }
+
+    pub fn get_usual_duration(&self) -> Duration {
+        Duration::from_micros(self.usual_microseconds.load(Ordering::Relaxed))
+    }
+
+    /// Moves the estimate a fixed step toward `duration`, so that an outlier has little effect.
+    fn record_duration(&self, duration: Duration) {
+        let usual = self.usual_microseconds.load(Ordering::Relaxed);
+        let is_slower = duration > Duration::from_micros(usual);
+        let next =
+            if is_slower { usual * 9 / 8 } else { usual * 8 / 9 }.max(MIN_USUAL_MICROSECONDS);
+        if next != usual {
+            self.usual_microseconds.store(next, Ordering::Relaxed);
         }
     }
 }
@@ -108,10 +131,13 @@ impl Table {
         let table = self.clone();
         table.inner.prober.probe_count.increment(1);
         async move {
-            let duration = table.get_options().operation_timeout;
+            let (duration, started_at) = (table.get_options().operation_timeout, Instant::now());
             let result = timeout(duration, table.probe_head(number)).await.unwrap_or_else(|_| {
                 Err(Error::unavailable(format!("reading the log timed out after {duration:?}")))
             });
+            if result.is_ok() {
+                table.inner.prober.record_duration(started_at.elapsed());
+            }
             (number, result)
         }
         .boxed()
@@ -120,15 +146,14 @@ impl Table {
     /// Starts probes while callers wait, and ends when the last probe has.
     async fn drive_probes(self, mut probes: FuturesUnordered<Probe>) {
         let (prober, options) = (&self.inner.prober, self.get_options());
-        // On a store that locks each read, a commit waits for all probes in flight, and more of them
-        // make each slower.
-        let divisor = if self.inner.log.objects.store.has_blocking_reads() { 3 } else { 1 };
-        let (probe_interval, hedge_delay) =
-            (options.probe_interval * divisor, options.probe_hedge_delay * divisor);
         let mut last_start = Instant::now();
         let mut failure_count = 0;
         loop {
             let completed = prober.completion.borrow().number;
+            // On a store that is slow or throttling, probes are spaced further apart.
+            let usual_duration = prober.get_usual_duration();
+            let probe_interval = options.probe_interval.max(usual_duration / 4);
+            let hedge_delay = options.probe_hedge_delay.max(usual_duration);
             let next_start = {
                 let mut progress = prober.progress.lock();
                 let is_requested = progress.requested > completed;
@@ -143,8 +168,7 @@ impl Table {
                 } else {
                     last_start + hedge_delay
                 };
-                let can_start =
-                    is_requested && probes.len() < MAX_CONCURRENT_PROBES / divisor as usize;
+                let can_start = is_requested && probes.len() < MAX_CONCURRENT_PROBES;
                 if can_start && start <= Instant::now() {
                     progress.started += 1;
                     probes.push(self.create_probe(progress.started));

@@ -85,6 +85,7 @@ pub(crate) struct State {
     /// The keys up to `checkpoint.snapshot`, oldest run first.
     pub key_runs: Arc<Vec<KeyRun>>,
     /// The keys after `checkpoint.snapshot`.
+    #[serde(deserialize_with = "crate::objects::deserialize_map")]
     pub recent_keys: imbl::OrdMap<Key, KeyRecord>,
 }
 

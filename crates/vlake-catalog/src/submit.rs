@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, timeout};
-use vlake_cluster::Role;
-use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+use tokio::time::Instant;
+use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
 
 use crate::apply::create_duplicate_path_error;
 use crate::command::{Change, Command};
 use crate::committer::{Outcome, Submission};
+use crate::forward::Schedule;
 use crate::head::create_table_not_found_error;
 use crate::keys::{self, CommitKey, Key};
 use crate::log::{Body, Entry};
@@ -34,7 +34,19 @@ impl Table {
         operation: Operation,
         key: Option<&IdempotencyKey>,
     ) -> Result<Receipt> {
-        self.submit(seen, Change::Operation(operation), key).await
+        self.commit_with_deadline(seen, operation, key, Deadline::NONE).await
+    }
+
+    /// As [`Self::commit_with_key`], but fails with `Unavailable` at `deadline`, and waits for a
+    /// committer for only a part of the time until then.
+    pub async fn commit_with_deadline(
+        &self,
+        seen: &Snapshot,
+        operation: Operation,
+        key: Option<&IdempotencyKey>,
+        deadline: Deadline,
+    ) -> Result<Receipt> {
+        self.submit(seen, Change::Operation(operation), key, deadline).await
     }
 
     pub(crate) async fn submit(
@@ -42,24 +54,26 @@ impl Table {
         seen: &Snapshot,
         change: Change,
         key: Option<&IdempotencyKey>,
+        deadline: Deadline,
     ) -> Result<Receipt> {
         let (name, started_at) = (change.get_name(), Instant::now());
-        let duration = self.get_options().operation_timeout;
+        let deadline = deadline.limit_to(self.get_options().operation_timeout);
         let commit_key = CommitKey::new(self.get_environment(), key);
         let command = Command { key: commit_key, change: Arc::new(change), side_object: None };
         let first_snapshot = self.inner.head.get_id().max(seen.get_id());
         let keys_after = if key.is_some() { 0 } else { first_snapshot };
         let attempts = Box::pin(async {
-            match self.submit_until_decided(seen, command, first_snapshot, keys_after).await {
+            match self
+                .submit_until_decided(seen, command, first_snapshot, keys_after, deadline)
+                .await
+            {
                 Err(error) if error.kind() == ErrorKind::TableNotFound => {
                     self.search_dropped_table(&commit_key, first_snapshot).await?.ok_or(error)
                 }
                 result => result,
             }
         });
-        let receipt = timeout(duration, attempts).await.unwrap_or_else(|_| {
-            Err(Error::unavailable(format!("commit of {name} timed out after {duration:?}")))
-        })?;
+        let receipt = deadline.run_operation("commit", attempts).await?;
         metrics::histogram!("vlake_catalog_commit_seconds", "operation" => name)
             .record(started_at.elapsed());
         Ok(receipt)
@@ -72,13 +86,14 @@ impl Table {
         mut command: Command,
         first_snapshot: SnapshotId,
         keys_after: SnapshotId,
+        deadline: Deadline,
     ) -> Result<Receipt> {
         let objects = &self.inner.log.objects;
         let is_inline =
             measure_encoded_size(&command.change) <= objects.options.max_inline_size_bytes;
         let mut side_object_snapshot = 0;
         // A committer that does not answer costs one timeout, not one in each attempt.
-        let (mut may_forward, mut committer, mut first_attempt_at) = (true, None, None);
+        let mut schedule = None;
         loop {
             let files = command.change.get_registered_files();
             let (head, receipt) = self.search_head(seen, &command.key, files, keys_after).await?;
@@ -97,23 +112,8 @@ impl Table {
                 checked_snapshot: state.id,
                 command: command.clone(),
             };
-            let mut forwarded = None;
-            if may_forward {
-                committer =
-                    self.inner.peers.as_ref().and_then(|it| it.find_other_leader(Role::Ingest));
-                let first_attempt_at = *first_attempt_at.get_or_insert_with(Instant::now);
-                forwarded = self.forward_commit(&submission, first_attempt_at).await;
-            }
-            may_forward = forwarded.is_some();
-            let outcome = match forwarded {
-                Some(outcome) => outcome,
-                None => tokio::select! {
-                    biased;
-                    outcome = self.commit_locally(submission.clone()) => outcome?,
-                    Some(outcome) = self.forward_to_successor(committer.as_ref(), &submission) => outcome,
-                },
-            };
-            match outcome {
+            let schedule = *schedule.get_or_insert_with(|| Schedule::start(deadline));
+            match self.commit_through_any_node(submission, schedule).await? {
                 Outcome::Committed(receipt) => return Ok(receipt),
                 Outcome::Stale if self.inner.head.get_id() == state.id => {
                     self.refresh_head().await?

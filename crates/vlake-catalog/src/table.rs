@@ -9,7 +9,7 @@ use quick_cache::UnitWeighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use serde::Serialize;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, Result, SnapshotId};
@@ -135,7 +135,16 @@ impl Table {
         if let Some(snapshot) = self.inner.head.find_recent(id) {
             return Ok(snapshot);
         }
-        Box::pin(self.inner.old_snapshots.get_or_insert_async(&id, self.replay_snapshot(id))).await
+        if let Some(snapshot) = self.inner.old_snapshots.get(&id) {
+            return Ok(snapshot);
+        }
+        // The replay outlives a caller whose deadline passes, so that a later one finds its result.
+        let (table, (sender, snapshot)) = (self.clone(), oneshot::channel());
+        self.get_environment().spawn(async move {
+            let replay = table.replay_snapshot(id);
+            sender.send(table.inner.old_snapshots.get_or_insert_async(&id, replay).await).ok();
+        });
+        snapshot.await.unwrap_or_else(|_| Err(Error::unavailable("node is shutting down")))
     }
 
     async fn replay_snapshot(&self, id: SnapshotId) -> Result<Snapshot> {

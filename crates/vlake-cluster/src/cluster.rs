@@ -1,5 +1,6 @@
 //! A node's handle on the cluster: calls, and the view.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use vlake_core::{Environment, Error, Result};
 use vlake_storage::Store;
 
@@ -79,6 +80,8 @@ pub(crate) struct Shared {
     registry: Registry,
     pub peers: Mutex<Peers>,
     view: watch::Sender<Arc<View>>,
+    /// The start and the end of the last put of [`Cluster::is_store_faster_than`].
+    last_test_put: tokio::sync::Mutex<Option<Range<Instant>>>,
     is_incoming_blocked: AtomicBool,
     is_outgoing_blocked: AtomicBool,
     background_task: Mutex<Option<RemoteHandle<()>>>,
@@ -126,6 +129,7 @@ impl Cluster {
             registry: Registry::default(),
             peers: Mutex::new(peers),
             view: watch::Sender::new(Arc::new(view)),
+            last_test_put: None.into(),
             is_incoming_blocked: AtomicBool::new(false),
             is_outgoing_blocked: AtomicBool::new(false),
             background_task: Mutex::new(None),
@@ -174,11 +178,23 @@ impl Cluster {
         timeout(self.shared.options.heartbeat_interval, removal).await.ok();
     }
 
-    /// Whether a small put takes longer than `limit` now. The put is an extra heartbeat.
-    pub async fn is_store_slower_than(&self, limit: Duration) -> bool {
-        let Shared { store, address, peers, .. } = &*self.shared;
-        let has_left = peers.lock().local.has_left;
-        !has_left && timeout(limit, heartbeat::write(&**store, address)).await.is_err()
+    /// Whether the store answers a small put-if-absent within `limit` now. Concurrent calls share
+    /// the request, which is for the node's heartbeat and so changes nothing.
+    pub async fn is_store_faster_than(&self, limit: Duration) -> bool {
+        let Shared { store, address, peers, last_test_put, .. } = &*self.shared;
+        let requested_at = Instant::now();
+        let measure = async {
+            let mut last_put = last_test_put.lock().await;
+            let is_fast = |put: &Range<Instant>| put.end - put.start <= limit;
+            let has_left = peers.lock().local.has_left;
+            if !has_left && last_put.as_ref().is_none_or(|it| it.end < requested_at || !is_fast(it))
+            {
+                let started_at = Instant::now();
+                heartbeat::write_if_absent(&**store, address).await.ok();
+                *last_put = Some(started_at..Instant::now());
+            }
+        };
+        timeout(limit, measure).await.is_ok()
     }
 
     /// Ends the heartbeats and drops all handlers without telling any peer.
@@ -258,6 +274,25 @@ impl Cluster {
             Err(_) => peers.record_failure(address),
         });
         service.decode_response(&response?)
+    }
+
+    /// Runs `call`, a call to `address`, until that peer is unreachable or leaves the view. So a peer
+    /// that dies or pauses costs only the time that its detection takes.
+    pub async fn run_while_reachable<T>(
+        &self,
+        address: &str,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut views = self.watch_view();
+        let is_reachable =
+            |view: &View| view.find_member(address).is_some_and(|it| it.is_reachable);
+        tokio::select! {
+            biased;
+            response = call => response,
+            () = views.wait_for(|view| !is_reachable(view)).map(drop) => {
+                Err(Error::unavailable(format!("{address} is unreachable")))
+            }
+        }
     }
 
     /// The fault hook of black-box tests. `Partition::default()` heals the network.

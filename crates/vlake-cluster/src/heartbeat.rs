@@ -26,8 +26,8 @@ pub async fn exchange_heartbeats(
     address: &str,
     timeout: Duration,
 ) -> Result<Vec<Address>> {
-    write(store, address).await?;
     let own_path = get_path(address);
+    store.put(&own_path, FORMAT.seal(Vec::new())).await?;
     let objects = store.list_all(CLUSTER_DIRECTORY).await?;
     let own_heartbeat = objects.iter().find(|object| object.path == own_path);
     let now = own_heartbeat.map_or(Duration::ZERO, |heartbeat| heartbeat.modified_at);
@@ -45,8 +45,8 @@ pub async fn exchange_heartbeats(
     Ok(addresses)
 }
 
-pub async fn write(store: &dyn Store, address: &str) -> Result<()> {
-    store.put(&get_path(address), FORMAT.seal(Vec::new())).await
+pub async fn write_if_absent(store: &dyn Store, address: &str) -> Result<()> {
+    store.put_if_absent(&get_path(address), FORMAT.seal(Vec::new())).await.map(drop)
 }
 
 pub async fn remove(store: &dyn Store, address: &str) -> Result<()> {

@@ -1,6 +1,7 @@
 //! The contract between a node and the network.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -10,14 +11,15 @@ use vlake_core::Result;
 /// Turns a request into its response.
 pub type Handler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
-/// The class of a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// When a request must leave, and what it may wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Delivery {
-    /// The request does not queue behind those of searches, and its handler runs to the end. For the
-    /// few and small calls on which commits and membership depend.
+    /// The request leaves at once, and does not queue behind those of the other kinds. For the few
+    /// and small calls on which commits and membership depend.
     Control,
-    /// The peer drops the handler if the caller gives up.
-    Cancellable,
+    Immediate,
+    /// The request waits for the next multiple of this interval, to share a packet with others.
+    Batched(Duration),
 }
 
 /// Carries requests and responses between nodes, in any order.

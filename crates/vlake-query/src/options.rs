@@ -26,9 +26,11 @@ pub struct QueryOptions {
     pub max_load_bytes_per_thread: usize,
     /// How long a superseded snapshot keeps its cached objects after its last query.
     pub release_delay: Duration,
+    /// With at least this many queries in flight, their calls to a peer wait for each other.
+    pub min_batched_query_count: usize,
     /// The shortest wait for an owner before its replica gets the same request.
     pub min_hedge_delay: Duration,
-    /// How long an owner may be silent before its work also goes to a cold replica or the store.
+    /// How long a query waits for owners, over all its rounds, before it also reads the store.
     pub fallback_delay: Duration,
     /// How long a peer that failed or was late is the last choice.
     pub peer_penalty: Duration,
@@ -38,7 +40,7 @@ pub struct QueryOptions {
     pub table_discovery_interval: Duration,
     /// The target delay of the CPU queue. In an overload, no new query waits longer.
     pub max_queue_delay: Duration,
-    /// That queue is overloaded when its delay has stayed above twice the target for this long.
+    /// That queue is overloaded when its delay has stayed above the target for this long.
     pub overload_interval: Duration,
     /// The time from a query's arrival to its deadline, unless its work is larger by itself.
     pub call_timeout: Duration,
@@ -68,13 +70,14 @@ impl Default for QueryOptions {
             read_size_bytes: 8 << 20,
             max_load_bytes_per_thread: 16 << 20,
             release_delay: Duration::from_secs(3),
+            min_batched_query_count: 8,
             min_hedge_delay: Duration::from_millis(10),
             fallback_delay: Duration::from_secs(1),
             peer_penalty: Duration::from_millis(500),
             retry_interval: Duration::from_secs(1),
             table_discovery_interval: Duration::from_secs(10),
-            max_queue_delay: Duration::from_millis(35),
-            overload_interval: Duration::from_millis(120),
+            max_queue_delay: Duration::from_millis(40),
+            overload_interval: Duration::from_millis(200),
             call_timeout: Deadline::CALL_TIMEOUT,
             max_concurrent_query_count: 16_384,
             max_scanned_value_count: 1 << 33,

@@ -74,6 +74,7 @@ pub trait Store: Send + Sync + 'static {
     }
 
     /// Whether overlapping reads of a path, even an absent one, can keep a write to it waiting.
+    /// [`Store::head`] never does.
     fn has_blocking_reads(&self) -> bool {
         false
     }

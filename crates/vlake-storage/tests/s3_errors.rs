@@ -24,7 +24,11 @@ async fn open_scripted_store(
 ) -> Arc<dyn Store> {
     let respond = Arc::new(Mutex::new(respond));
     let handler = async move |method, uri, body| {
-        let (status, body) = respond.lock()(method, uri, body);
+        // The only HEAD request asks which server this is.
+        let (status, body) = match method {
+            Method::HEAD => (404, Bytes::new()),
+            _ => respond.lock()(method, uri, body),
+        };
         let headers = [("etag", "\"1\""), ("last-modified", "Fri, 01 Jan 2027 00:00:00 GMT")];
         (StatusCode::from_u16(status).unwrap(), headers, body)
     };

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, pending};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::{CatalogOptions, Operation};
 use vlake_cluster::{Partition, Role};
-use vlake_core::ErrorKind;
+use vlake_core::{Deadline, ErrorKind};
 use vlake_storage::{Fault, LatencyProfile, RequestKind, Store};
 
 use crate::harness::*;
@@ -257,13 +257,12 @@ async fn late_stale_answer_and_lost_second_attempt_share_one_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn extended_forward_timeout_ends_when_the_committer_becomes_unreachable() {
+async fn wait_on_a_slow_store_ends_when_the_committer_becomes_unreachable() {
     let fixture = Fixture::new().await;
     let committer = fixture.start_member(&[Role::Ingest]).await;
     let sender = fixture.start_member(&[Role::Index]).await;
     serialize_puts(&[committer.clone(), sender.clone()]);
     sender.delete(&[1]).await;
-    assert!(sender.store.get_totals(RequestKind::PutIfAbsent).request_count > 0);
     sender.store.clear_fault_hook();
     let partition = Partition { blocks_outgoing: true, blocks_incoming: true };
     committer.cluster.as_ref().unwrap().set_partition(partition);
@@ -333,9 +332,8 @@ async fn paused_committer_does_not_replay_a_delete_over_a_newer_row() {
         fixture.network.set_link_hook(move |source, _| {
             Some(delay.lock().take_if(|_| source == &*sender_address).unwrap_or_default())
         });
-        let started_at = Instant::now();
         sender.delete(&[7]).await;
-        assert!(started_at.elapsed() >= fixture.options.forward_timeout);
+        assert!(sender.store.get_totals(RequestKind::PutIfAbsent).request_count > 0);
         sender.append(&[7]).await;
         for _ in 0..checkpoint_count {
             sender.force_checkpoint(&fixture.options).await;
@@ -376,7 +374,64 @@ async fn node_without_peers_commits_while_a_committer_puts_back_to_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sender_that_loses_its_direct_commits_forwards_to_the_next_committer() {
+async fn busy_nodes_whose_links_are_all_cut_take_turns() {
+    for node_count in [2, 3, 5, 8] {
+        check_turns(node_count).await;
+    }
+}
+
+async fn check_turns(node_count: usize) {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let nodes = join_all((0..node_count).map(|_| fixture.start_member(&Role::ALL))).await;
+    sleep(Duration::from_secs(6)).await;
+    nodes.iter().for_each(|node| node.store.set_latency(Some(LatencyProfile::S3)));
+    fixture.network.set_link_hook(|_, _| None);
+    let ends_at = Instant::now() + Duration::from_secs(300);
+    let run_client = async |node: &Node| {
+        let mut longest = Duration::ZERO;
+        while Instant::now() < ends_at {
+            let started_at = Instant::now();
+            node.delete(&[1]).await;
+            longest = longest.max(started_at.elapsed());
+        }
+        longest
+    };
+    let longest = join_all(nodes.iter().chain(&nodes).map(run_client)).await.into_iter().max();
+    assert!(longest < Some(MAX_BLOCKED_DURATION), "{longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_request_or_reply_of_a_log_put_costs_a_fraction_of_the_deadline() {
+    for create_fault in [Fault::PauseBefore, Fault::PauseAfter] {
+        let fixture = Fixture::new().await;
+        let committer = fixture.start_member(&[Role::Ingest]).await;
+        let watcher = fixture.start_member(&[Role::Query]).await;
+        let injection = committer.inject_once(is_log_put, create_fault(pending().boxed()));
+        let started_at = Instant::now();
+        assert_eq!(committer.delete(&[1]).await.snapshot, 2);
+        assert!(injection.is_triggered() && started_at.elapsed() < Duration::from_millis(300));
+        sleep(Duration::from_millis(1)).await;
+        assert_eq!(watcher.table.get_cached_head().unwrap().get_id(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_with_little_time_left_hedges_in_time_for_its_deadline() {
+    let fixture = Fixture::new().await;
+    let committer = fixture.start_member(&[Role::Ingest]).await;
+    let sender = fixture.start_member(&[Role::Index]).await;
+    committer.store.set_fault_hook(|_| Some(Fault::PauseBefore(pending().boxed())));
+    let (head, deadline) =
+        (sender.get_head().await, Deadline::expire_after(Duration::from_millis(300)));
+    sender
+        .table
+        .commit_with_deadline(&head, Operation::RequestRebuild, None, deadline)
+        .await
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn sender_that_would_lose_a_direct_commit_forwards_to_the_next_committer() {
     let mut direct_put_count = 0;
     // One of the two is the preferred committer.
     for isolated_index in 0..2 {
@@ -408,7 +463,7 @@ async fn sender_that_loses_its_direct_commits_forwards_to_the_next_committer() {
         assert_eq!(sender.read_ids().await, [7]);
         direct_put_count += sender.store.get_totals(RequestKind::PutIfAbsent).request_count;
     }
-    assert!(direct_put_count > 0);
+    assert_eq!(direct_put_count, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,11 +1,13 @@
 //! Freshness probes and announcements.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{join, join_all, pending};
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::CatalogOptions;
@@ -119,81 +121,77 @@ async fn few_nodes_of_a_large_cluster_probe_the_store_and_all_stay_fresh() {
     }
 }
 
+/// As on MinIO, a read holds a shared lock on its key, even an absent one, and a put that meets one
+/// tries again after 250 ms. `head` takes no lock.
 #[tokio::test(start_paused = true)]
-async fn no_probe_overlaps_a_commit_on_a_store_whose_reads_block_writes() {
-    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
-    let nodes = join_all((0..8).map(|_| fixture.start_member(&[Role::Query]))).await;
-    let writer = fixture.start_member(&[Role::Ingest]).await;
-    sleep(Duration::from_secs(6)).await;
-    let (key_lock, conflict_count) = (Arc::new(RwLock::new(())), Arc::new(AtomicUsize::new(0)));
-    for node in nodes.iter().chain([&writer]) {
-        node.store.declare_blocking_reads();
-        let (key_lock, conflict_count) = (key_lock.clone(), conflict_count.clone());
-        node.store.set_fault_hook(move |request| {
-            let guard: Option<Box<dyn Send>> = match (is_log_read(&request), is_log_put(&request)) {
-                (true, _) => key_lock.clone().try_read_owned().ok().map(|it| Box::new(it) as _),
-                (_, true) => key_lock.clone().try_write_owned().ok().map(|it| Box::new(it) as _),
-                _ => return None,
-            };
-            conflict_count.fetch_add(guard.is_none().into(), Ordering::Relaxed);
-            Some(Fault::PauseBefore(sleep(Duration::from_millis(20)).map(|()| drop(guard)).boxed()))
-        });
-    }
-    let append_files = async {
-        for id in 0..5 {
-            sleep(Duration::from_millis(100)).await;
-            let snapshot = writer.append(&[id]).await.snapshot;
-            assert_eq!(nodes[id as usize].get_head().await.get_id(), snapshot);
+async fn probes_and_commits_do_not_delay_each_other_on_a_store_whose_reads_block_writes() {
+    for read_time in [20, 300].map(Duration::from_millis) {
+        let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+        let nodes = join_all((0..8).map(|_| fixture.start_member(&[Role::Query]))).await;
+        let writer = fixture.start_member(&[Role::Ingest]).await;
+        sleep(Duration::from_secs(6)).await;
+        let locks = Arc::new(Mutex::new(BTreeMap::<String, Arc<RwLock<()>>>::new()));
+        let conflict_count = Arc::new(AtomicUsize::new(0));
+        for node in nodes.iter().chain([&writer]) {
+            node.store.declare_blocking_reads();
+            let (locks, conflict_count) = (locks.clone(), conflict_count.clone());
+            node.store.set_fault_hook(move |request| {
+                let lock = locks.lock().entry(request.path.to_owned()).or_default().clone();
+                let (kind, conflict_count) = (request.kind, conflict_count.clone());
+                let hold_lock = async move {
+                    while kind == RequestKind::PutIfAbsent && lock.try_write().is_err() {
+                        conflict_count.fetch_add(1, Ordering::Relaxed);
+                        sleep(Duration::from_millis(250)).await;
+                    }
+                    let _guard = (kind == RequestKind::Get).then(|| lock.try_read());
+                    sleep(read_time).await;
+                };
+                request.path.contains("/log/").then(|| Fault::PauseBefore(hold_lock.boxed()))
+            });
         }
-    };
-    let started_at = Instant::now();
-    join(join_all(nodes.iter().map(|node| run_queries(node, 1))), append_files).await;
-    assert_eq!(conflict_count.load(Ordering::Relaxed), 0);
-    assert!(started_at.elapsed() < Duration::from_millis(1200), "{:?}", started_at.elapsed());
+        let run_searches = |node| async move {
+            let search = async |index: u32| {
+                sleep(Duration::from_millis(10) * index).await;
+                let started_at = Instant::now();
+                Node::get_head(node).await;
+                assert!(started_at.elapsed() < 6 * read_time, "{:?}", started_at.elapsed());
+            };
+            join_all((0..600).map(search)).await;
+        };
+        let append_files = async {
+            for id in 0..4 {
+                sleep(Duration::from_millis(500)).await;
+                let (operation, started_at) = (writer.stage_append(&[id]).await, Instant::now());
+                let snapshot = writer.commit(operation).await.unwrap().snapshot;
+                assert!(started_at.elapsed() < 2 * read_time, "{:?}", started_at.elapsed());
+                assert_eq!(nodes[id as usize].get_head().await.get_id(), snapshot);
+            }
+        };
+        join(join_all(nodes.iter().map(run_searches)), append_files).await;
+        assert_eq!(conflict_count.load(Ordering::Relaxed), 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn commit_gets_its_lock_although_probes_take_longer_than_the_usual_pause() {
-    const READ_TIME: Duration = Duration::from_millis(300);
-    const LOCK_RETRY_DELAY: Duration = Duration::from_millis(250);
+async fn cluster_sends_fewer_probes_to_a_store_that_has_become_slow() {
     let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
-    let nodes = join_all((0..4).map(|_| fixture.start_member(&[Role::Query]))).await;
-    let writer = fixture.start_member(&[Role::Ingest]).await;
+    let nodes = join_all((0..12).map(|_| fixture.start_member(&[Role::Query]))).await;
     sleep(Duration::from_secs(6)).await;
-    let key_lock = Arc::new(RwLock::new(()));
-    for node in nodes.iter().chain([&writer]) {
-        node.store.declare_blocking_reads();
-        let key_lock = key_lock.clone();
-        node.store.set_fault_hook(move |request| {
-            let (key_lock, is_read) = (key_lock.clone(), is_log_read(&request));
-            let hold_lock = async move {
-                if is_read {
-                    let _guard = key_lock.read().await;
-                    return sleep(READ_TIME).await;
-                }
-                while key_lock.try_write().is_err() {
-                    sleep(LOCK_RETRY_DELAY).await;
-                }
-            };
-            (is_read || is_log_put(&request)).then(|| Fault::PauseBefore(hold_lock.boxed()))
-        });
-    }
-    let run_searches = |node| async move {
-        let search = async |index: u32| {
-            sleep(Duration::from_millis(10) * index).await;
-            let started_at = Instant::now();
-            Node::get_head(node).await;
-            assert!(started_at.elapsed() < Duration::from_secs(2), "{:?}", started_at.elapsed());
-        };
-        join_all((0..1000).map(search)).await;
-    };
-    let append_files = async {
-        for id in 0..4 {
-            sleep(Duration::from_secs(1)).await;
-            let started_at = Instant::now();
-            writer.append(&[id]).await;
-            assert!(started_at.elapsed() < Duration::from_secs(1), "{:?}", started_at.elapsed());
+    let read_counts = [10, 80, 400, 10].map(|milliseconds| {
+        let nodes = &nodes;
+        async move {
+            let delay = Duration::from_millis(milliseconds);
+            for node in nodes {
+                node.store.set_fault_hook(move |_| Some(Fault::PauseBefore(sleep(delay).boxed())));
+            }
+            // The second of two seconds counts.
+            join_all(nodes.iter().map(|node| run_queries(node, 1))).await;
+            let read_count: u64 = nodes.iter().map(count_reads).sum();
+            join_all(nodes.iter().map(|node| run_queries(node, 1))).await;
+            nodes.iter().map(count_reads).sum::<u64>() - read_count
         }
-    };
-    join(join_all(nodes.iter().map(run_searches)), append_files).await;
+    });
+    let counts: Vec<u64> = stream::iter(read_counts).then(|count| count).collect().await;
+    assert!(counts[1] < counts[0] / 2 && counts[2] < counts[0] / 4, "{counts:?}");
+    assert!(counts[3] > counts[0] * 3 / 4, "{counts:?}");
 }

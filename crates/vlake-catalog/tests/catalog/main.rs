@@ -10,3 +10,4 @@ mod model;
 mod rules;
 mod snapshots;
 mod toy_index;
+mod write_admission;

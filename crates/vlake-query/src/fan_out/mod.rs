@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use vlake_cluster::{Address, Cluster, Role, Service, View};
 use vlake_core::{Error, Result};
 
-pub(crate) use self::distribution::{CALL_TIMEOUT, Work, distribute_work};
+pub(crate) use self::distribution::{CALL_TIMEOUT, Work, distribute_work, select_delivery};
 use self::peer_loads::PeerLoads;
 pub(crate) use self::placement::{Placement, ShardOwners, is_holder, select_remote_owners};
 use crate::QueryOptions;

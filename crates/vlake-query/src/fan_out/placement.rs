@@ -78,6 +78,8 @@ pub(crate) struct ShardOwners(ArcSwap<Vec<Arc<OwnerTable>>>);
 pub(crate) struct OwnerTable {
     view_version: u64,
     table_uuid: u128,
+    /// The query nodes in this node's zone.
+    pub node_count: usize,
     pub placements: Vec<Placement>,
 }
 
@@ -97,7 +99,14 @@ impl ShardOwners {
         let placements = (owners.iter().zip(&assignees))
             .map(|(owners, assignees)| Placement::new(peers, owners, assignees))
             .collect();
-        let table = Arc::new(OwnerTable { view_version: members.version, table_uuid, placements });
+        let nodes = members.filter_members(Role::Query);
+        let nodes = nodes.filter(|node| node.zone == *peers.cluster.get_zone());
+        let table = Arc::new(OwnerTable {
+            view_version: members.version,
+            table_uuid,
+            node_count: nodes.count(),
+            placements,
+        });
         self.0.store(Arc::new(current_tables.cloned().chain([table.clone()]).collect()));
         table
     }

@@ -13,6 +13,7 @@ use object_store::client::{
 };
 use tokio::time::timeout;
 
+use super::key_locks::{KeyLockDetection, add_condition};
 use super::listing::{Page, PageRequest};
 use crate::progress::Progress;
 
@@ -40,12 +41,17 @@ struct Service {
 
 #[async_trait]
 impl HttpService for Service {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        add_condition(&mut request);
+        let detection = request.extensions().get::<KeyLockDetection>().cloned();
         let is_page_request = request.extensions().get::<PageRequest>().is_some();
         let is_put = request.method() == "PUT";
         let upload_seconds = request.body().content_length() as f64 / MIN_UPLOAD_BYTES_PER_SECOND;
         let response_timeout = SILENCE_TIMEOUT + Duration::from_secs_f64(upload_seconds);
         let response = run_with_timeout(response_timeout, self.client.execute(request)).await?;
+        if let Some(detection) = detection {
+            detection.record_response(&response);
+        }
         let (mut head, body) = response.into_parts();
         if is_put && head.headers.get("x-amz-version-id").is_some_and(|id| id != "null") {
             self.versioning_warning.call_once(|| {

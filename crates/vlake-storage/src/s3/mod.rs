@@ -6,6 +6,7 @@
 mod credentials;
 mod errors;
 mod http;
+mod key_locks;
 mod listing;
 mod multipart;
 mod options;
@@ -18,7 +19,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::AmazonS3;
 use object_store::list::PaginatedListOptions;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
@@ -26,6 +27,7 @@ use vlake_core::{Error, Result};
 
 use self::credentials::BackgroundCredentials;
 use self::errors::{convert_error, get_status, ignore_absence};
+use self::key_locks::KeyLockDetection;
 use self::listing::{Page, read_page};
 use self::multipart::S3Multipart;
 pub use self::options::S3Options;
@@ -42,7 +44,7 @@ pub struct S3Store {
     client: AmazonS3,
     /// Empty, or ends with a slash.
     key_prefix: Arc<str>,
-    has_blocking_reads: bool,
+    key_locks: KeyLockDetection,
     /// Such a bucket lists its keys in any order, and cannot start after one.
     is_directory_bucket: bool,
 }
@@ -56,7 +58,6 @@ impl S3Store {
             None => (location, String::new()),
         };
         let builder = options.create_builder()?;
-        let has_blocking_reads = !is_amazon_s3(&builder);
         let is_directory_bucket = bucket.ends_with("--x-s3");
         let builder = builder.with_bucket_name(bucket);
         // Only a finished client exposes the provider that the settings select.
@@ -68,7 +69,12 @@ impl S3Store {
             Error::invalid_argument(format!("cannot use s3://{location} as a store"))
                 .with_source(error)
         })?;
-        Ok(Self { client, key_prefix: key_prefix.into(), has_blocking_reads, is_directory_bucket })
+        Ok(Self {
+            client,
+            key_prefix: key_prefix.into(),
+            key_locks: KeyLockDetection::default(),
+            is_directory_bucket,
+        })
     }
 
     fn get_key(&self, path: &str) -> Result<Path> {
@@ -102,7 +108,7 @@ impl S3Store {
         &self,
         request: impl Future<Output = T> + Send + 'static,
     ) -> T {
-        if !self.has_blocking_reads {
+        if !self.has_blocking_reads() {
             return request.await;
         }
         let request = Progress::get_current().attach(request);
@@ -138,7 +144,10 @@ impl Store for S3Store {
 
     /// Reads the first byte, because the response to a HEAD request has no error code.
     async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>> {
-        let (client, key) = (self.client.clone(), self.get_key(path)?);
+        if self.has_blocking_reads() {
+            return self.head_by_listing(path).await;
+        }
+        let (client, key) = (&self.client, self.get_key(path)?);
         let head = async move {
             match client.get_opts(&key, GetOptions::new().with_range(Some(0..1))).await {
                 Ok(response) => {
@@ -152,7 +161,7 @@ impl Store for S3Store {
                 Err(error) => Err(error),
             }
         };
-        let object = ignore_absence(path, self.run_to_completion(head).await)?;
+        let object = ignore_absence(path, head.await)?;
         Ok(object.map(|object| describe_object(path, object.size, object.last_modified)))
     }
 
@@ -163,20 +172,10 @@ impl Store for S3Store {
 
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
         let key = self.get_key(path)?;
-        let put = || {
-            let (client, key, content) = (self.client.clone(), key.clone(), content.clone());
-            self.run_to_completion(async move {
-                client.put_opts(&key, content.into(), PutMode::Create.into()).await
-            })
-        };
-        let result = match put().await {
-            // MinIO closes the connection after a rejection, which fails the next request on it.
-            Err(error @ object_store::Error::Generic { .. }) if get_status(&error).is_none() => {
-                put().await
-            }
-            result => result,
-        };
-        match result {
+        if self.detect_key_locks().await? {
+            return self.put_if_absent_by_multipart(path, content).await;
+        }
+        match self.client.put_opts(&key, content.into(), PutMode::Create.into()).await {
             Ok(_) => Ok(PutOutcome::Created),
             // Status 409 means that another put is in flight, which may yet fail.
             Err(error @ object_store::Error::AlreadyExists { .. })
@@ -196,9 +195,8 @@ impl Store for S3Store {
         MIN_PART_SIZE_BYTES
     }
 
-    /// MinIO locks a key for each read. Other servers may, and Amazon S3 does not.
     fn has_blocking_reads(&self) -> bool {
-        self.has_blocking_reads
+        self.key_locks.has_key_locks()
     }
 
     async fn sync(&self, path: &str) -> Result<()> {
@@ -259,10 +257,4 @@ fn describe_object(path: &str, size_bytes: u64, modified_at: DateTime<Utc>) -> O
     // A listing has milliseconds and a response header has not. Both must give one value.
     let modified_at = Duration::from_secs(modified_at.timestamp().max(0) as u64);
     ObjectMetadata { path: path.to_owned(), size_bytes, modified_at }
-}
-
-fn is_amazon_s3(builder: &AmazonS3Builder) -> bool {
-    let keys = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
-    let mut endpoints = keys.iter().filter_map(|key| builder.get_config_value(key));
-    endpoints.all(|endpoint| endpoint.contains(".amazonaws.com"))
 }

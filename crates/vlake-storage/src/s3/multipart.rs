@@ -12,7 +12,7 @@ use vlake_core::Result;
 
 use super::S3Store;
 use super::errors::{convert_error, has_code};
-use crate::{Multipart, Part, Store};
+use crate::{Multipart, Part, PutOutcome, Store};
 
 pub struct S3Multipart {
     store: S3Store,
@@ -31,6 +31,19 @@ impl S3Multipart {
         let id = id.map_err(|error| convert_error(path, error))?;
         let path = path.to_owned();
         Ok(Self { store, path, key, id, parts: Mutex::default(), is_complete: false.into() })
+    }
+
+    /// Completes the upload in a task that adds the condition to the request.
+    pub async fn complete_if_absent(&self) -> Result<PutOutcome> {
+        let part_ids = self.parts.lock().values().map(|(id, _)| id.clone()).collect();
+        match self.store.client.complete_multipart(&self.key, &self.id, part_ids).await {
+            Ok(_) => {
+                self.is_complete.store(true, Ordering::Relaxed);
+                Ok(PutOutcome::Created)
+            }
+            Err(error) if has_code(&error, "PreconditionFailed") => Ok(PutOutcome::Rejected),
+            Err(error) => Err(convert_error(&self.path, error)),
+        }
     }
 }
 

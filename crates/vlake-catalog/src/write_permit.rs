@@ -1,0 +1,111 @@
+//! Admission by the committer: a node asks it before it uploads a write's files.
+//!
+//! No node alone can tell how much the others upload, and together they can fill the store's queues
+//! until commits time out. A permit affects only latency: a write proceeds without one whenever the
+//! committer does not answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use vlake_cluster::{Address, Cluster, Role, Service};
+use vlake_core::{Deadline, Error, ErrorKind, Resource, Result};
+
+use crate::forward::compute_committer_timeout;
+use crate::write_window::PermitId;
+use crate::{Catalog, Table};
+
+/// Takes the size of the write and the longest wait.
+const ADMIT: Service<(String, PermitId, u64, Duration), ()> = Service::new("catalog.admit.v1");
+const RELEASE: Service<(String, PermitId), ()> = Service::new("catalog.release.v1");
+
+/// Dropping it tells the committer that the write's uploads have ended.
+pub struct WritePermit {
+    table: Table,
+    id: PermitId,
+    /// `None` for this node.
+    committer: Option<Address>,
+}
+
+pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
+    let get_catalog = catalog.create_weak_accessor();
+    cluster.register(&ADMIT, move |(name, id, size_bytes, max_wait)| {
+        let catalog = get_catalog();
+        async move { catalog?.open_log(&name).await?.grant_permit(id, size_bytes, max_wait).await }
+    });
+    let get_catalog = catalog.create_weak_accessor();
+    cluster.register(&RELEASE, move |(name, id)| {
+        let table = get_catalog().map(|catalog| catalog.find_open_table(&name));
+        async move {
+            if let Some(table) = table? {
+                table.inner.committer.window.lock().release_permit(id);
+            }
+            Ok(())
+        }
+    });
+}
+
+impl Table {
+    /// Waits until the cluster may upload `size_bytes` more, for at most a third of the time until
+    /// `deadline`. Fails only with `Overloaded`.
+    pub async fn admit_write(&self, size_bytes: u64, deadline: Deadline) -> Result<WritePermit> {
+        let (id, peers) = (self.get_environment().generate_u64(), self.inner.peers.as_ref());
+        let committer = peers.and_then(|peers| peers.find_other_leader(Role::Ingest));
+        let permit = WritePermit { table: self.clone(), id, committer };
+        let call_timeout = compute_committer_timeout(deadline);
+        // The rest is for the refusal to arrive.
+        let max_wait = call_timeout * 3 / 4;
+        let result = match peers.zip(permit.committer.as_ref()) {
+            None => self.grant_permit(id, size_bytes, max_wait).await,
+            Some((peers, committer)) => {
+                let request = (self.get_name().to_owned(), id, size_bytes, max_wait);
+                let call = peers.cluster.call(committer, &ADMIT, &request, call_timeout);
+                peers.cluster.run_while_reachable(committer, call).await
+            }
+        };
+        match result {
+            Err(error) if error.kind() == ErrorKind::Overloaded => Err(error),
+            _ => Ok(permit),
+        }
+    }
+
+    async fn grant_permit(&self, id: PermitId, size_bytes: u64, max_wait: Duration) -> Result<()> {
+        let window = &self.inner.committer.window;
+        let admission = window.lock().request_permit(id, size_bytes);
+        timeout(max_wait, admission).await.ok();
+        let mut window = window.lock();
+        if window.is_admitted(id) {
+            // The permit of a writer that has died expires.
+            let table = Arc::downgrade(&self.inner);
+            self.get_environment().spawn(async move {
+                sleep(Deadline::CALL_TIMEOUT).await;
+                if let Some(table) = table.upgrade() {
+                    table.committer.window.lock().release_permit(id);
+                }
+            });
+            return Ok(());
+        }
+        window.release_permit(id);
+        if !window.is_congested() {
+            return Ok(());
+        }
+        let message = format!(
+            "a write of {size_bytes} bytes waited {max_wait:.1?} for the cluster's earlier writes \
+             to reach the store"
+        );
+        Err(Error::overloaded(Resource::Committer, message))
+    }
+}
+
+impl Drop for WritePermit {
+    fn drop(&mut self) {
+        let Some((peers, committer)) = self.table.inner.peers.as_ref().zip(self.committer.take())
+        else {
+            return self.table.inner.committer.window.lock().release_permit(self.id);
+        };
+        let (cluster, request) = (peers.cluster.clone(), (self.table.get_name().into(), self.id));
+        self.table.get_environment().spawn(async move {
+            cluster.call(&committer, &RELEASE, &request, Deadline::CALL_TIMEOUT).await.ok();
+        });
+    }
+}

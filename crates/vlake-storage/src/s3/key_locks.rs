@@ -1,0 +1,90 @@
+//! Requests that are safe on a server that locks keys, as MinIO does.
+//!
+//! MinIO locks a key for each read, even of an absent key, so the probes of the next log entry can
+//! starve its put. It also locks the key of a conditional put before it reads the body, so a writer that
+//! is cut off blocks that key for 30 s. A listing takes no lock, and the completion of a multipart
+//! upload takes it only after the whole request has arrived. See journal/key-locks.md.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use object_store::client::{HttpRequest, HttpResponse};
+use object_store::list::PaginatedListOptions;
+use object_store::{GetOptions, ObjectStore};
+use vlake_core::Result;
+
+use super::errors::convert_error;
+use super::listing::read_page;
+use super::multipart::S3Multipart;
+use super::{S3Store, describe_object};
+use crate::{Multipart, ObjectMetadata, Part, PutOutcome};
+
+/// No object has this path.
+const DETECTION_PATH: &str = "_checks/server";
+
+tokio::task_local! {
+    /// `object_store` has no parameter for the condition of a completion.
+    static IS_CONDITIONAL: ();
+}
+
+/// Whether the server locks keys. It is set from the response to the request that carries it.
+#[derive(Clone, Default)]
+pub struct KeyLockDetection(Arc<OnceLock<bool>>);
+
+impl KeyLockDetection {
+    pub fn has_key_locks(&self) -> bool {
+        self.0.get() == Some(&true)
+    }
+
+    /// MinIO names itself in the headers of its 404, which also pass through a reverse proxy.
+    pub fn record_response(&self, response: &HttpResponse) {
+        let headers = response.headers();
+        let is_minio = headers.get("server").is_some_and(|name| name == "MinIO")
+            || headers.contains_key("x-minio-error-code");
+        if is_minio || response.status() == 404 || response.status().is_success() {
+            self.0.set(is_minio).ok();
+        }
+    }
+}
+
+pub fn add_condition(request: &mut HttpRequest) {
+    if request.method() == "POST" && IS_CONDITIONAL.try_get().is_ok() {
+        request.headers_mut().insert("if-none-match", "*".parse().expect("the value is valid"));
+    }
+}
+
+impl S3Store {
+    /// Asks the server, unless it has answered before.
+    pub(super) async fn detect_key_locks(&self) -> Result<bool> {
+        if self.key_locks.0.get().is_none() {
+            let mut options = GetOptions::new().with_head(true);
+            options.extensions.insert(self.key_locks.clone());
+            let result = self.client.get_opts(&self.get_key(DETECTION_PATH)?, options).await;
+            if let (Err(error), None) = (result, self.key_locks.0.get()) {
+                return Err(convert_error(DETECTION_PATH, error));
+            }
+        }
+        Ok(self.key_locks.has_key_locks())
+    }
+
+    /// A key sorts before all others that start with it.
+    pub(super) async fn head_by_listing(&self, path: &str) -> Result<Option<ObjectMetadata>> {
+        let key = self.get_key(path)?;
+        let options = PaginatedListOptions { max_keys: Some(1), ..Default::default() };
+        let page = read_page(&self.client, key.as_ref(), options).await;
+        let (page, _) = page.map_err(|error| convert_error(path, error))?;
+        let object = page.contents.into_iter().find(|object| object.key == key.as_ref());
+        Ok(object.map(|object| describe_object(path, object.size, object.last_modified)))
+    }
+
+    pub(super) async fn put_if_absent_by_multipart(
+        &self,
+        path: &str,
+        content: Bytes,
+    ) -> Result<PutOutcome> {
+        let upload = S3Multipart::start(self.clone(), path).await?;
+        upload.put_part(Part { index: 0, offset: 0, content }).await?;
+        let complete = IS_CONDITIONAL.scope((), async move { upload.complete_if_absent().await });
+        self.run_to_completion(complete).await
+    }
+}
