@@ -27,7 +27,7 @@ use vlake_core::{
 };
 use vlake_indexer::Indexer;
 use vlake_query::QueryEngine;
-use vlake_storage::Store;
+use vlake_storage::{LimitedStore, Store, StoreClass};
 pub use vlake_table::validate_rows;
 use vlake_table::{Reader, Writer};
 
@@ -43,7 +43,9 @@ pub struct Node {
 
 struct Shared {
     environment: Environment,
+    /// `limited_store` in the class of searches.
     store: Arc<dyn Store>,
+    limited_store: Arc<LimitedStore>,
     cluster: Cluster,
     catalog: Catalog,
     writer: Writer,
@@ -75,6 +77,9 @@ impl Node {
         if roles.is_empty() {
             return Err(Error::invalid_argument("roles is empty"));
         }
+        let store = Arc::new(LimitedStore::new(store, environment.clone()));
+        let search_store = store.clone().with_class(StoreClass::Search);
+        let write_store = store.clone().with_class(StoreClass::Write);
         let cluster = Cluster::new(
             environment.clone(),
             store.clone(),
@@ -91,7 +96,7 @@ impl Node {
         );
         let query_engine = QueryEngine::start(
             environment.clone(),
-            store.clone(),
+            search_store.clone(),
             catalog.clone(),
             cluster.clone(),
             options.disk_cache,
@@ -100,7 +105,7 @@ impl Node {
         let warmer = Arc::new(CacheWarmer(query_engine.clone()));
         let writer = Writer::new(
             environment.clone(),
-            store.clone(),
+            write_store.clone(),
             catalog.clone(),
             create_request_budget(options.write_memory_bytes),
             Some(warmer.clone()),
@@ -121,7 +126,7 @@ impl Node {
                 let (catalog, cluster) = (catalog.clone(), cluster.clone());
                 Indexer::start(
                     environment.clone(),
-                    store.clone(),
+                    write_store,
                     catalog,
                     cluster,
                     Some(warmer),
@@ -133,7 +138,8 @@ impl Node {
         let thread_count = environment.get_compute().get_thread_count();
         let shared = Shared {
             environment,
-            store,
+            store: search_store,
+            limited_store: store,
             cluster,
             catalog,
             writer,
@@ -148,11 +154,12 @@ impl Node {
         Ok(Self { shared: Arc::new(shared) })
     }
 
-    /// True once the node has loaded its shards, until it drains. False also while it is degraded
-    /// and the other query nodes can take its traffic.
+    /// True once the node has loaded its shards, until it drains. False also while all its store
+    /// requests fail, and while it is degraded and the other query nodes can take its traffic.
     pub fn is_ready(&self) -> bool {
         let cluster = &self.shared.cluster;
         *self.shared.is_ready.borrow()
+            && !self.shared.limited_store.is_failing()
             && !cluster.get_view().is_outlier(Role::Query, cluster.get_address())
     }
 

@@ -27,6 +27,8 @@ pub enum Fault {
     Reject,
     /// The request waits for this future, and then proceeds.
     PauseBefore(BoxFuture<'static, ()>),
+    /// As `PauseBefore`, but the request reports progress meanwhile, so it is not hedged.
+    Hold(BoxFuture<'static, ()>),
     /// The request takes effect, and its response waits for this future.
     PauseAfter(BoxFuture<'static, ()>),
 }

@@ -134,6 +134,10 @@ impl InstrumentedStore {
                 pause.await;
                 operation.await
             }
+            Some(Fault::Hold(pause)) => {
+                Progress::get_current().run_reliable_step(pause).await;
+                operation.await
+            }
             Some(Fault::PauseAfter(pause)) => {
                 let result = operation.await;
                 pause.await;
@@ -149,7 +153,7 @@ impl InstrumentedStore {
         if let Some(hook) = transfer_hook {
             let size_bytes =
                 if let Outcome::Transferred { size_bytes } = outcome { size_bytes } else { 0 };
-            hook(request.kind, size_bytes).await;
+            Progress::get_current().run_reliable_step(hook(request.kind, size_bytes)).await;
         }
         if let Some(latency) = &latency {
             if let Outcome::Transferred { .. } = outcome {

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vlake_core::{Environment, ErrorKind, Resource};
 use vlake_storage::{
-    Fault, InstrumentedStore, LatencyProfile, LimitedStore, MemoryStore, PutOutcome, Request,
-    RequestKind, Store, StoreClass,
+    Fault, InstrumentedStore, Latency, LatencyProfile, LimitedStore, MemoryStore, PutOutcome,
+    Request, RequestKind, Store, StoreClass,
 };
 
 const MIB: usize = 1 << 20;
@@ -291,4 +291,18 @@ async fn store_counts_as_failing_only_after_lasting_errors() {
     fixture.backend.set_outage(false);
     node.head("absent").await.unwrap();
     assert!(!node.is_failing());
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_whose_latency_and_its_spread_grow_tenfold_gets_a_high_limit_again() {
+    let fixture = Fixture::new().await;
+    let store = fixture.start_node().with_class(StoreClass::Background);
+    fixture.backend.set_latency(Some(LatencyProfile::S3));
+    read_continuously(store.clone(), SECOND).await;
+    let (miss, read) = (Latency::from_millis(100, 300), Latency::from_millis(260, 1000));
+    fixture.backend.set_latency(Some(LatencyProfile { miss, read, ..LatencyProfile::S3 }));
+    read_continuously(store.clone(), 30 * SECOND).await;
+    // The minimum limit allows about 70 reads.
+    let read_count = read_continuously(store, 10 * SECOND).await;
+    assert!(read_count > 1000, "{read_count} reads");
 }

@@ -220,7 +220,7 @@ async fn replica_serves_a_shard_until_the_successor_of_a_dead_owner_has_loaded_i
         node.store.set_fault_hook(move |request| {
             let is_base = request.path.ends_with(".base");
             request_count.fetch_add(is_base.into(), Ordering::Relaxed);
-            is_base.then(|| Fault::PauseBefore(Box::pin(std::future::pending())))
+            is_base.then(|| Fault::Hold(Box::pin(std::future::pending())))
         });
     }
     let dead_node = nodes.iter().max_by_key(|node| node.get_resident_bytes()).unwrap();

@@ -112,7 +112,7 @@ pub fn hold_request(
 ) -> (Trap, DropGuard) {
     let release = CancellationToken::new();
     let pause = release.clone().cancelled_owned().boxed();
-    (simulation.set_trap(condition, |_, _| Some(Fault::PauseBefore(pause))), release.drop_guard())
+    (simulation.set_trap(condition, |_, _| Some(Fault::Hold(pause))), release.drop_guard())
 }
 
 /// Pauses a machine when its request has taken effect.

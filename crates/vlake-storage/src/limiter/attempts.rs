@@ -18,10 +18,6 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 /// How often a silent request asks whether it may be hedged.
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
-/// A request that takes this long, plus its size at the rate below, signals congestion. A store with
-/// saturated disks can still answer the latency samples promptly.
-const LATE_REQUEST_DELAY: Duration = Duration::from_millis(500);
-const LATE_BYTES_PER_SECOND: f64 = 8e6;
 
 #[derive(Clone, Copy)]
 pub(super) enum Direction {
@@ -88,8 +84,7 @@ pub(super) async fn run_attempts<T, F: Future<Output = Result<T>>>(
     shape: RequestShape,
     create_attempt: impl Fn() -> F,
 ) -> Result<T> {
-    let late_at =
-        Instant::now() + LATE_REQUEST_DELAY + shape.get_transfer_time(LATE_BYTES_PER_SECOND);
+    let late_at = Instant::now() + limiter.get_late_request_delay(shape);
     let mut request = pin!(repeat_request(limiter, class, shape, create_attempt));
     let result = timeout_at(late_at, &mut request).await;
     let signal = if result.is_ok() { Signal::Prompt } else { Signal::Congested };

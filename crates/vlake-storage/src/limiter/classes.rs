@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
+use super::attempts::Direction;
+
 const MIB: u64 = 1 << 20;
+/// What a write or a delete costs besides its bytes.
+const WRITE_COST: u64 = MIB / 8;
 
 /// In the order of priority. A lower class yields at a shorter queue in the store, so the order also
 /// holds between nodes, without any message between them.
@@ -21,8 +25,8 @@ pub enum StoreClass {
 /// Costs and limits are in bytes.
 pub(super) struct ClassParameters {
     pub label: &'static str,
-    /// What a request costs besides its bytes. A small read can make the store move a whole block.
-    pub request_cost: u64,
+    /// What a read costs besides its bytes. A small one can make the store move a whole block.
+    pub read_cost: u64,
     /// The class's minimum share, with which its work ends on a store that is always congested.
     pub min_limit: u64,
     pub initial_limit: u64,
@@ -36,7 +40,7 @@ pub(super) struct ClassParameters {
 
 const SEARCH: ClassParameters = ClassParameters {
     label: "search",
-    request_cost: MIB,
+    read_cost: MIB,
     min_limit: 4 * MIB,
     initial_limit: 64 * MIB,
     max_limit: 4096 * MIB,
@@ -45,11 +49,13 @@ const SEARCH: ClassParameters = ClassParameters {
     max_backoff: Duration::from_millis(500),
 };
 
+pub(super) const MAX_TARGET_DELAY: Duration = SEARCH.target_delay;
+
 const COMMIT: ClassParameters = ClassParameters { label: "commit", ..SEARCH };
 
 const WRITE: ClassParameters = ClassParameters {
     label: "write",
-    request_cost: MIB / 8,
+    read_cost: WRITE_COST,
     min_limit: MIB,
     initial_limit: 16 * MIB,
     max_limit: 1024 * MIB,
@@ -79,8 +85,12 @@ impl StoreClass {
         }
     }
 
-    pub(super) fn compute_cost(self, size_bytes: u64) -> u64 {
+    pub(super) fn compute_cost(self, direction: Direction, size_bytes: u64) -> u64 {
         let parameters = self.get_parameters();
-        parameters.request_cost.saturating_add(size_bytes).min(parameters.max_limit)
+        let request_cost = match direction {
+            Direction::Read => parameters.read_cost,
+            Direction::Write => WRITE_COST,
+        };
+        request_cost.saturating_add(size_bytes).min(parameters.max_limit)
     }
 }

@@ -1,6 +1,6 @@
 //! The limit of each class on the cost in flight, which follows AIMD.
 //!
-//! A class halves its limit when a latency sample exceeds its target, or when its own requests or
+//! A class halves its limit when two latency samples in a row exceed its target, or when its own requests or
 //! those of a higher class are late or throttled. Samples are sent only while a limited class has
 //! work in flight.
 
@@ -12,8 +12,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vlake_core::Environment;
 
-use super::attempts::Direction;
-use super::classes::{ClassParameters, StoreClass};
+use super::attempts::{Direction, RequestShape};
+use super::classes::{ClassParameters, MAX_TARGET_DELAY, StoreClass};
 use super::latencies::Latencies;
 use super::queue::{Queue, Ticket};
 use crate::Store;
@@ -21,12 +21,19 @@ use crate::Store;
 pub(super) const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// No such object exists.
 const SAMPLE_PATH: &str = "_cluster/latency-sample";
-const INITIAL_MIN_LATENCY: Duration = Duration::from_millis(15);
-/// An idle store's latency varies by about this factor above its minimum.
-const LATENCY_SPREAD: u32 = 3;
-/// Added to the minimum latency with each sample that is late although no limit can fall further,
-/// in case the store has become slower for good.
-const MIN_LATENCY_DRIFT: Duration = Duration::from_micros(200);
+const INITIAL_IDLE_LATENCY: Duration = Duration::from_millis(40);
+/// Most samples of an idle store are within this factor of its fastest one.
+const LATENCY_SPREAD: u32 = 5;
+/// Added to the idle latency with each sample that is late although no limit can fall further, in
+/// case the store has become slower for good. The drift is slow if the delay could be a queue that a
+/// higher class on another node keeps.
+const SLOW_DRIFT: Duration = Duration::from_millis(1);
+const FAST_DRIFT: Duration = Duration::from_millis(10);
+/// A request signals congestion if it takes this long, or this many times the idle latency, plus its
+/// size at this rate. A store with saturated disks can still answer the samples promptly.
+const LATE_REQUEST_DELAY: Duration = Duration::from_millis(500);
+const LATE_REQUEST_FACTOR: u32 = 8;
+const LATE_BYTES_PER_SECOND: f64 = 8e6;
 /// A limit grows by at least one part in this many, and falls if more than one in this many requests
 /// is late or throttled.
 const STEP_DIVISOR: u64 = 8;
@@ -71,6 +78,8 @@ pub(super) struct Limiter {
 
 struct State {
     classes: [ClassState; 4],
+    /// What a sample takes without a queue. It includes the usual variation.
+    idle_latency: Duration,
     /// The start of the current series of failures.
     failing_since: Option<Instant>,
 }
@@ -137,8 +146,8 @@ impl ClassState {
         counts.any(|[prompt, congested]| congested * STEP_DIVISOR > prompt + congested)
     }
 
-    fn update_limit(&mut self, is_congested: bool) {
-        let ClassParameters { label, request_cost, min_limit, initial_limit, max_limit, .. } =
+    fn update_limit(&mut self, is_congested: bool, may_grow: bool) {
+        let ClassParameters { label, read_cost, min_limit, initial_limit, max_limit, .. } =
             *self.parameters;
         let IntervalCounts { peak_cost, released_costs, signal_counts } =
             std::mem::take(&mut self.interval);
@@ -151,10 +160,10 @@ impl ClassState {
             if !std::mem::replace(&mut self.is_falling, true) {
                 self.slow_start_limit = self.limit;
             }
-        } else if is_used && has_prompt_request {
+        } else if may_grow && is_used && has_prompt_request {
             let completed_cost = released_costs[0].max(released_costs[1]);
             let slow_start = self.slow_start_limit.min(self.limit + completed_cost.min(self.limit));
-            let increased = self.limit + request_cost.max(self.limit / STEP_DIVISOR);
+            let increased = self.limit + read_cost.max(self.limit / STEP_DIVISOR);
             (self.limit, self.is_falling) = (max_limit.min(slow_start.max(increased)), false);
         }
         metrics::gauge!("vlake_store_limit_bytes", "class" => label).set(self.limit as f64);
@@ -164,7 +173,11 @@ impl ClassState {
 
 impl Limiter {
     pub fn new(environment: Environment) -> Self {
-        let state = State { classes: StoreClass::ALL.map(ClassState::new), failing_since: None };
+        let state = State {
+            classes: StoreClass::ALL.map(ClassState::new),
+            idle_latency: INITIAL_IDLE_LATENCY,
+            failing_since: None,
+        };
         let (latencies, state) = (Mutex::default(), Mutex::new(state));
         Self { environment, latencies, state, has_work: Notify::new() }
     }
@@ -198,6 +211,11 @@ impl Limiter {
             || state.decreased_at.is_some_and(|time| time.elapsed() < CONGESTION_DURATION)
     }
 
+    pub fn get_late_request_delay(&self, shape: RequestShape) -> Duration {
+        let delay = LATE_REQUEST_DELAY.max(LATE_REQUEST_FACTOR * self.state.lock().idle_latency);
+        delay + shape.get_transfer_time(LATE_BYTES_PER_SECOND)
+    }
+
     pub fn record_signal(&self, class: StoreClass, direction: Direction, signal: Signal) {
         let interval = &mut self.state.lock().classes[class as usize].interval;
         interval.signal_counts[direction as usize][signal as usize] += 1;
@@ -215,47 +233,53 @@ impl Limiter {
 
     /// Updates the limits while there is work. Never returns.
     pub async fn run_controller(self: Arc<Self>, store: Arc<dyn Store>) {
-        let mut min_latency = INITIAL_MIN_LATENCY;
         loop {
             self.has_work.notified().await;
             // What commits met before this work began is outdated.
             self.state.lock().classes[StoreClass::Commit as usize].interval = Default::default();
             sleep(UPDATE_INTERVAL).await;
+            let mut previous_latency = Duration::ZERO;
             loop {
                 let started_at = Instant::now();
                 if self.state.lock().classes.iter().all(|class| class.ticket_count == 0) {
-                    self.update_limits(Duration::ZERO);
+                    self.update_limits([Duration::ZERO; 2]);
                     break;
                 }
-                let idle_latency = LATENCY_SPREAD * min_latency;
-                let max_latency = idle_latency + StoreClass::Search.get_parameters().target_delay;
-                let sample = timeout(max_latency, store.head(SAMPLE_PATH)).await;
+                let max_latency = self.state.lock().idle_latency + MAX_TARGET_DELAY;
+                if let Ok(Ok(_)) = timeout(max_latency, store.head(SAMPLE_PATH)).await {
+                    let idle_latency = &mut self.state.lock().idle_latency;
+                    // Smoothed, so that one very fast sample does not make the usual ones late.
+                    *idle_latency -=
+                        idle_latency.saturating_sub(LATENCY_SPREAD * started_at.elapsed()) / 4;
+                }
                 let latency = started_at.elapsed();
-                if matches!(sample, Ok(Ok(_))) {
-                    min_latency = min_latency.min(latency);
-                }
-                if self.update_limits(latency.saturating_sub(idle_latency)) {
-                    min_latency += MIN_LATENCY_DRIFT;
-                }
+                self.update_limits([std::mem::replace(&mut previous_latency, latency), latency]);
                 sleep_until(started_at + UPDATE_INTERVAL).await;
             }
         }
     }
 
-    /// Returns whether `queue_delay` is too long although no limit that is in use can fall further.
-    fn update_limits(&self, queue_delay: Duration) -> bool {
-        let [commits, limited_classes @ ..] = &mut self.state.lock().classes;
+    /// `sample_latencies` are the last two. One late sample may be chance, and only stops the growth.
+    fn update_limits(&self, sample_latencies: [Duration; 2]) {
+        let State { classes: [commits, limited_classes @ ..], idle_latency, .. } =
+            &mut *self.state.lock();
+        let queue_delays = sample_latencies.map(|latency| latency.saturating_sub(*idle_latency));
         let mut has_congestion_signals = commits.has_congestion_signals();
         commits.interval = IntervalCounts::default();
         let mut is_at_minimum = None;
         for class in limited_classes {
             has_congestion_signals |= class.has_congestion_signals();
-            let is_late = queue_delay >= class.parameters.target_delay;
+            let [was_late, is_late] =
+                queue_delays.map(|delay| delay >= class.parameters.target_delay);
             if is_late && class.ticket_count > 0 {
                 *is_at_minimum.get_or_insert(true) &= class.limit == class.parameters.min_limit;
             }
-            class.update_limit(is_late || has_congestion_signals);
+            class.update_limit((was_late && is_late) || has_congestion_signals, !is_late);
         }
-        is_at_minimum == Some(true)
+        // While a limit can still fall, a late sample is a queue and must not become the norm.
+        if is_at_minimum == Some(true) {
+            let is_beyond_all_targets = queue_delays.iter().any(|delay| *delay >= MAX_TARGET_DELAY);
+            *idle_latency += if is_beyond_all_targets { FAST_DRIFT } else { SLOW_DRIFT };
+        }
     }
 }

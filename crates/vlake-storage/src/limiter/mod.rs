@@ -80,7 +80,7 @@ impl LimitedStore {
         // from the one that the stream's consumer waits for.
         let limiter = self.limiter.clone();
         let request = self.limiter.environment.spawn_scoped(async move {
-            let cost = class.compute_cost(shape.size_bytes);
+            let cost = class.compute_cost(shape.direction, shape.size_bytes);
             let _permit = limiter.acquire_permit(class, Stage::Request, cost).await;
             run_attempts(&limiter, class, shape, attempt).await
         });
@@ -237,7 +237,8 @@ impl Store for LimitedStore {
         if self.class == StoreClass::Commit {
             return StorePermit::default();
         }
-        let cost = self.class.compute_cost(size_bytes.min(PUT_WINDOW_SIZE_BYTES) as u64);
+        let cost =
+            self.class.compute_cost(Direction::Read, size_bytes.min(PUT_WINDOW_SIZE_BYTES) as u64);
         self.limiter.acquire_permit(self.class, Stage::Admission, cost).await
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::{BackoffConfig, ClientOptions, RetryConfig};
+use object_store::{ClientOptions, RetryConfig};
 use vlake_core::{Error, Result};
 
 #[derive(Clone, Default)]
@@ -43,12 +43,8 @@ impl S3Options {
             .with_timeout_disabled()
             .with_connect_timeout(Duration::from_secs(2))
             .with_allow_http(true);
-        let backoff = BackoffConfig {
-            init_backoff: Duration::from_millis(25),
-            max_backoff: Duration::from_secs(1),
-            base: 3.0,
-        };
-        let retry = RetryConfig { backoff, max_retries: 6, retry_timeout: Duration::from_secs(60) };
+        // The `LimitedStore` retries, so that it sees each failure.
+        let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
         let mut builder = AmazonS3Builder::new()
             .with_client_options(client_options)
             .with_http_connector(super::http::Connector)

@@ -23,7 +23,10 @@ use tokio_util::sync::CancellationToken;
 use vlake_cluster::TcpTransport;
 use vlake_core::{Compute, Environment};
 use vlake_node::{MemoryPlan, Node, NodeOptions, create_request_budget};
-use vlake_storage::{DiskCache, InstrumentedStore, S3Options, check_put_if_absent, open_store};
+use vlake_storage::{
+    DiskCache, InstrumentedStore, LimitedStore, S3Options, Store, StoreClass, check_put_if_absent,
+    open_store,
+};
 
 pub use self::arguments::{NodeArguments, ServeArguments};
 use self::http::{Api, Listener, Services, Tokens, load_tls_acceptor};
@@ -127,10 +130,13 @@ async fn start_services(
 
     let store = open_store(&arguments.store, &S3Options::from_env(arguments.instance_credentials))?;
     let store = InstrumentedStore::new(store, environment.clone());
-    let result = check_put_if_absent(&store, &environment).await;
+    // The node has a limiter of its own. This one repeats the requests that precede it.
+    let startup_store = LimitedStore::new(Arc::new(store.clone()), environment.clone());
+    let startup_store = Arc::new(startup_store).with_class(StoreClass::Write);
+    let result = check_put_if_absent(&*startup_store, &environment).await;
     result.with_context(|| format!("cannot use --store {}", arguments.store))?;
     store.set_latency(get_latency(arguments.store_latency));
-    let transport = TcpTransport::new(environment.clone(), &store, peer_socket).await?;
+    let transport = TcpTransport::new(environment.clone(), &*startup_store, peer_socket).await?;
 
     let mut options = NodeOptions::new(address, roles, limits.memory_bytes);
     if arguments.small_thresholds {

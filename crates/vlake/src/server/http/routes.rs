@@ -405,9 +405,10 @@ async fn check_health() -> Json<Value> {
 )]
 async fn check_readiness(services: Context) -> ApiResult<Json<Value>> {
     if !services.node.is_ready() {
-        return Err(
-            Error::unavailable("the node is loading its shards, degraded or draining").into()
-        );
+        return Err(Error::unavailable(
+            "the node is loading its shards, degraded, draining or failing to reach the store",
+        )
+        .into());
     }
     Ok(check_health().await)
 }
