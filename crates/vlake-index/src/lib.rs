@@ -13,8 +13,8 @@ mod search;
 
 pub use model::{Branch, IndexOptions, Model, ShardMap, SourceRow, Transform};
 pub use run::{
-    BlockDirectory, BlockInfo, BlockWriter, Entries, Entry, Overlay, RefineSection, ScanSection,
-    SectionKind, Segment, SegmentDirectory, SegmentInfo, SegmentReader,
+    BlockDirectory, BlockInfo, BlockWriter, Entries, Entry, EntryReader, Overlay, RefineSection,
+    ScanSection, SectionKind, Segment, SegmentDirectory, SegmentInfo, SegmentReader,
 };
 pub use search::{
     Calibration, MissingSections, PROMISED_K, Part, Probe, Query, REFERENCE_EFFORT, Refine, Round,

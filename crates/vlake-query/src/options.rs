@@ -109,7 +109,12 @@ impl QueryOptions {
     }
 
     pub(crate) fn get_read_size_bytes(&self) -> u64 {
-        self.read_size_bytes.min(self.split_memory().warm_up_buffer_bytes as u64 / 2)
+        self.read_size_bytes.min(self.split_memory().warm_up_buffer_bytes as u64 / 4)
+    }
+
+    /// The largest page of overlay entries, which is one file of the disk cache.
+    pub(crate) fn get_max_entry_page_bytes(&self) -> usize {
+        self.read_size_bytes as usize / 16
     }
 
     /// A delta up to this size is read whole, once for all shards.
@@ -124,16 +129,18 @@ impl QueryOptions {
         let delta_cache_bytes = (share / 2).min(64 << 20);
         let read_buffer_bytes = (2 * share).min(1 << 30);
         let warm_up_buffer_bytes = share.min(256 << 20);
-        let buffer_bytes = delta_cache_bytes + read_buffer_bytes + warm_up_buffer_bytes;
+        let foreground_buffer_bytes = (share / 2).min(128 << 20);
+        let buffer_bytes =
+            delta_cache_bytes + read_buffer_bytes + warm_up_buffer_bytes + foreground_buffer_bytes;
         MemoryShares {
             index_bytes: 32 * share - file_vector_bytes - file_code_bytes - buffer_bytes,
             min_section_cache_bytes: (2 * share).min(256 << 20),
-            max_overlay_bytes: 12 * share,
             delta_cache_bytes,
             file_vector_bytes,
             file_code_bytes,
             read_buffer_bytes: read_buffer_bytes.max(self.min_read_buffer_bytes),
             warm_up_buffer_bytes,
+            foreground_buffer_bytes,
         }
     }
 }
@@ -145,8 +152,6 @@ pub(crate) struct MemoryShares {
     pub index_bytes: usize,
     /// The part of `index_bytes` that the section cache always gets.
     pub min_section_cache_bytes: usize,
-    /// The most that delta entries may take of `index_bytes`.
-    pub max_overlay_bytes: usize,
     pub delta_cache_bytes: usize,
     /// Uncovered files with their vectors.
     pub file_vector_bytes: usize,
@@ -154,4 +159,6 @@ pub(crate) struct MemoryShares {
     pub file_code_bytes: usize,
     pub read_buffer_bytes: usize,
     pub warm_up_buffer_bytes: usize,
+    /// For the loads of models and deltas that searches wait for.
+    pub foreground_buffer_bytes: usize,
 }

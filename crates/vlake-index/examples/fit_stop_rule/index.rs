@@ -19,8 +19,10 @@ const OVERLAY_ROW_STRIDE: u32 = 25;
 
 pub struct Index {
     pub model: Model,
-    clusters: Vec<(Vec<(ScanSection, RefineSection)>, Overlay)>,
+    clusters: Vec<(Segments, Overlay, Entries)>,
 }
+
+type Segments = Vec<(ScanSection, RefineSection)>;
 
 impl Index {
     /// A row's id is its number.
@@ -48,9 +50,10 @@ impl Index {
             let mut entries = bucket.into_inner().unwrap();
             entries.sort();
             let (base, delta): (Vec<_>, Vec<_>) = entries.iter().partition(|row| row.file_id == 0);
-            let mut overlay = Overlay::default();
-            delta.into_iter().for_each(|entry| overlay.push(&model, entry));
-            (build_segments(&model, &base), overlay)
+            let mut delta_entries = Entries::default();
+            delta.into_iter().for_each(|entry| delta_entries.push(entry));
+            let overlay = Overlay::from_entries(&model, &delta_entries);
+            (build_segments(&model, &base), overlay, delta_entries)
         };
         let clusters = buckets.into_par_iter().map(build_cluster).collect();
         Self { model, clusters }
@@ -59,12 +62,13 @@ impl Index {
     pub fn list_parts(&self, round: &Round) -> Vec<Part<'_>> {
         let mut parts = Vec::with_capacity(2 * round.probes.len());
         for (probe_index, probe) in round.probes.iter().enumerate() {
-            let (segments, overlay) = &self.clusters[probe.cluster as usize];
+            let (segments, overlay, entries) = &self.clusters[probe.cluster as usize];
             for (scan, refine) in segments {
                 let rows = Rows::Segment { scan, refine: Refine::Resident(refine) };
                 parts.push(Part { probe_index, rows });
             }
-            let rows = Rows::Overlay { overlay, covered_end: FileId::MAX };
+            let rows =
+                Rows::Overlay { overlay, covered_end: FileId::MAX, entries, may_block: true };
             parts.push(Part { probe_index, rows });
         }
         parts
@@ -76,7 +80,7 @@ fn read_chunk(rows: &impl RowSource, start: usize) -> Vec<f32> {
     rows.read_rows(start..end).into_raw_vec_and_offset().0
 }
 
-fn build_segments(model: &Model, entries: &[Entry<'_>]) -> Vec<(ScanSection, RefineSection)> {
+fn build_segments(model: &Model, entries: &[Entry<'_>]) -> Segments {
     let mut directory = SegmentDirectory::default();
     let build_segment = |members: &[Entry<'_>]| {
         let mut buffer = Entries::default();

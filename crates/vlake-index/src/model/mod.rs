@@ -139,6 +139,11 @@ impl Model {
         self.transform.get_dimension()
     }
 
+    /// Of an entry's code, for [`crate::Entry::parse`].
+    pub fn get_code_dimension(&self) -> usize {
+        self.transform.get_point_dimension()
+    }
+
     /// Approximately.
     pub fn get_size_bytes(&self) -> usize {
         let row_count = self.get_cluster_count()

@@ -115,7 +115,8 @@ impl<'a> Entry<'a> {
         }
     }
 
-    pub(super) fn write(&self, bytes: &mut Vec<u8>) {
+    /// Appends the entry in the form that a block has.
+    pub fn write(&self, bytes: &mut Vec<u8>) {
         let header = Header::new(self, u16::from(!self.fine_code.is_empty()), 0);
         bytes.extend_from_slice(&self.cluster.to_le_bytes());
         bytes.extend_from_slice(bytemuck::bytes_of(&header));
@@ -124,9 +125,15 @@ impl<'a> Entry<'a> {
         bytes.extend_from_slice(self.get_string_bytes());
     }
 
+    /// Starts to load the entry in `bytes` into the processor's cache.
+    #[inline]
+    pub fn prefetch(bytes: &[u8]) {
+        prefetch(&bytes[..bytes.len().min(MAX_PREFETCH_SIZE_BYTES)]);
+    }
+
     /// Returns the entry at the start of `bytes`, and the bytes after it.
     #[inline]
-    fn parse(bytes: &'a [u8], dimension: usize) -> Option<(Self, &'a [u8])> {
+    pub fn parse(bytes: &'a [u8], dimension: usize) -> Option<(Self, &'a [u8])> {
         let (cluster, rest) = bytes.split_first_chunk()?;
         let (header, rest) = Header::split(rest)?;
         let (code, rest) = rest.split_at_checked(dimension)?;
@@ -189,9 +196,8 @@ impl Entries {
     #[inline]
     pub fn prefetch(&self, index: usize) {
         if let Some(&offset) = self.offsets.get(index) {
-            let size_bytes =
-                Self::get_entry_size_bytes(self.dimension).min(MAX_PREFETCH_SIZE_BYTES);
-            prefetch(&self.bytes[offset..self.bytes.len().min(offset + size_bytes)]);
+            let end = offset + Self::get_entry_size_bytes(self.dimension);
+            Entry::prefetch(&self.bytes[offset..self.bytes.len().min(end)]);
         }
     }
 

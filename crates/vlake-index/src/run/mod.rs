@@ -21,7 +21,7 @@ pub use self::blocks::BlockWriter;
 pub(crate) use self::cells::{MAX_CELL_ROW_COUNT, get_centroid_share};
 pub use self::directory::{SegmentDirectory, SegmentInfo};
 pub use self::entry::{Entries, Entry};
-pub use self::overlay::Overlay;
+pub use self::overlay::{EntryReader, Overlay};
 pub use self::reader::{SectionKind, SegmentReader};
 pub(crate) use self::refine_section::RefineLayout;
 pub use self::refine_section::RefineSection;

@@ -1,82 +1,126 @@
 //! The searchable form of one cluster's delta entries.
 
-use std::sync::Arc;
-
-use vlake_core::FileId;
-use vlake_vector::BLOCK_ROW_COUNT;
+use vlake_core::{FileId, ReadMode};
+use vlake_vector::prefetch_line;
 
 use super::cells::CellEncoder;
 use crate::{Entries, Entry, Model};
 
-/// One cluster's entries of the delta runs after a base run, scanned as one cell around the
-/// cluster's centroid. It only grows, and a clone shares the entries.
+/// The scan codes of one cluster's rows in the delta runs after a base run, scanned as one cell around
+/// the cluster's centroid. It only grows. The rows' entries are in an [`EntryReader`].
 #[derive(Clone, Default)]
 #[repr(C, align(64))]
 pub struct Overlay {
     pub(crate) blocks: Vec<u8>,
-    /// The last of `prefixes`, so that the usual search reads one cache line of the overlay.
-    last_prefix: Prefix,
-    /// One for each entry.
-    prefixes: Vec<Prefix>,
-    /// The entries of each block.
-    chunks: Vec<Arc<Entries>>,
+    rows: Vec<Row>,
+    /// The last row's file, and the last of `steps`. The usual search thus reads one cache line.
+    last_step: Step,
+    /// The files that raised `max_outside_share`: rows of later files must not affect a search.
+    steps: Vec<Step>,
 }
 
-/// Describes the entries up to one of them, because those of later files must not affect a search.
+#[derive(Clone, Copy)]
+struct Row {
+    file_id: FileId,
+    entry_number: u32,
+}
+
 #[derive(Clone, Copy, Default)]
-struct Prefix {
-    last_file_id: FileId,
-    /// The largest share of an entry's squared residual that lies outside the scan space.
+struct Step {
+    file_id: FileId,
+    /// The largest share of a squared residual outside the scan space, up to and in `file_id`.
     max_outside_share: f32,
 }
 
+/// Holds the entries of overlays, under numbers of its own choice.
+pub trait EntryReader {
+    /// Returns `None` if the entry is not available. One that is not in RAM is read into `buffer`.
+    fn read_entry<'a>(
+        &'a self,
+        number: u32,
+        mode: ReadMode,
+        buffer: &'a mut Vec<u8>,
+    ) -> Option<Entry<'a>>;
+
+    /// Starts to load the entry into the processor's cache.
+    fn prefetch_entry(&self, number: u32);
+}
+
+/// An entry's number is its index.
+impl EntryReader for Entries {
+    fn read_entry<'a>(&'a self, number: u32, _: ReadMode, _: &'a mut Vec<u8>) -> Option<Entry<'a>> {
+        Some(self.get(number as usize))
+    }
+
+    fn prefetch_entry(&self, number: u32) {
+        self.prefetch(number as usize);
+    }
+}
+
 impl Overlay {
-    /// Entries must come in (file_id, row) order.
-    pub fn push(&mut self, model: &Model, entry: Entry<'_>) {
-        let Prefix { last_file_id, max_outside_share } = self.last_prefix;
-        assert!(last_file_id <= entry.file_id, "entries must be sorted by file_id");
-        let mut encoder = CellEncoder::new(model, entry.cluster);
+    /// `entries` are of one cluster, and serve as the overlay's [`EntryReader`].
+    pub fn from_entries(model: &Model, entries: &Entries) -> Self {
+        let mut overlay = Self::default();
+        overlay.extend(model, (0..).zip(entries.iter()));
+        overlay
+    }
+
+    /// Adds entries of the overlay's cluster with their numbers, in (file_id, row) order.
+    pub fn extend<'a>(&mut self, model: &Model, entries: impl Iterator<Item = (u32, Entry<'a>)>) {
+        let mut entries = entries.peekable();
+        let Some((_, first)) = entries.peek() else { return };
+        let mut encoder = CellEncoder::new(model, first.cluster);
         let mut coordinates = vec![0.0; encoder.codec.get_dimension()];
-        let outside_squared_norm = encoder.project_entry(&entry, &mut coordinates);
-        let row = self.prefixes.len();
-        let squared_norm =
-            encoder.push_row(&mut self.blocks, row, &coordinates, outside_squared_norm);
-        let outside_share = outside_squared_norm / squared_norm.max(f32::MIN_POSITIVE);
-        self.last_prefix = Prefix {
-            last_file_id: entry.file_id,
-            max_outside_share: max_outside_share.max(outside_share),
-        };
-        self.prefixes.push(self.last_prefix);
-        if row.is_multiple_of(BLOCK_ROW_COUNT) {
-            self.chunks.push(Arc::default());
+        for (entry_number, entry) in entries {
+            let (file_id, row) = (entry.file_id, self.rows.len());
+            assert!(self.last_step.file_id <= file_id, "entries must be sorted by file_id");
+            let outside_squared_norm = encoder.project_entry(&entry, &mut coordinates);
+            let squared_norm =
+                encoder.push_row(&mut self.blocks, row, &coordinates, outside_squared_norm);
+            let outside_share = outside_squared_norm / squared_norm.max(f32::MIN_POSITIVE);
+            self.rows.push(Row { file_id, entry_number });
+            self.last_step.file_id = file_id;
+            if outside_share > self.last_step.max_outside_share {
+                self.last_step.max_outside_share = outside_share;
+                self.steps.push(self.last_step);
+            }
         }
-        Arc::make_mut(&mut self.chunks[row / BLOCK_ROW_COUNT]).push(entry);
+        self.blocks.shrink_to_fit();
+        self.rows.shrink_to_fit();
+        self.steps.shrink_to_fit();
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        let entry_size_bytes: usize = self.chunks.iter().map(|chunk| chunk.get_size_bytes()).sum();
-        self.blocks.len() + size_of_val(self.prefixes.as_slice()) + entry_size_bytes
+        size_of::<Self>() + self.blocks.len() + size_of_val(&*self.rows) + size_of_val(&*self.steps)
     }
 
     /// Returns the number of entries in files below `covered_end`, and the largest share of the
     /// squared residual that one of them has outside the scan space.
     #[inline]
     pub(crate) fn measure_covered(&self, covered_end: FileId) -> (usize, f32) {
-        if self.last_prefix.last_file_id < covered_end {
-            return (self.prefixes.len(), self.last_prefix.max_outside_share);
+        if self.last_step.file_id < covered_end {
+            return (self.rows.len(), self.last_step.max_outside_share);
         }
-        let count = self.prefixes.partition_point(|prefix| prefix.last_file_id < covered_end);
-        (count, self.prefixes[..count].last().map_or(0.0, |prefix| prefix.max_outside_share))
+        let step = self.steps.iter().rfind(|step| step.file_id < covered_end);
+        (self.count_rows(covered_end), step.map_or(0.0, |step| step.max_outside_share))
     }
 
-    /// Returns the list that holds the entry of `row`, and its index there.
+    /// The number of rows in the files below `file_id_end`.
+    pub fn count_rows(&self, file_id_end: FileId) -> usize {
+        self.rows.partition_point(|row| row.file_id < file_id_end)
+    }
+
+    pub fn get_file_id(&self, row: usize) -> FileId {
+        self.rows[row].file_id
+    }
+
     #[inline]
-    pub(crate) fn get_chunk(&self, row: usize) -> (&Entries, usize) {
-        (&self.chunks[row / BLOCK_ROW_COUNT], row % BLOCK_ROW_COUNT)
+    pub(crate) fn prefetch_entry_number(&self, row: usize) {
+        prefetch_line(&self.rows[row]);
     }
 
-    pub(crate) fn get(&self, row: usize) -> Entry<'_> {
-        let (entries, index) = self.get_chunk(row);
-        entries.get(index)
+    #[inline]
+    pub fn get_entry_number(&self, row: usize) -> u32 {
+        self.rows[row].entry_number
     }
 }

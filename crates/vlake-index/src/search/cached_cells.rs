@@ -71,5 +71,9 @@ pub(super) fn scan_cached_cells(
         });
     }
     let part_indexes: Vec<usize> = groups.iter().map(|group| group[0].part_index).collect();
-    if part_indexes.is_empty() { Ok(()) } else { Err(MissingSections { part_indexes }) }
+    if part_indexes.is_empty() {
+        Ok(())
+    } else {
+        Err(MissingSections { part_indexes, ..Default::default() })
+    }
 }

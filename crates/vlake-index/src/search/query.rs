@@ -14,7 +14,7 @@ use super::selection::Selection;
 use super::stop_rule::{compute_drift, compute_ramp};
 use crate::model::DistanceScale;
 use crate::run::{MAX_CELL_ROW_COUNT, get_centroid_share};
-use crate::{Model, Overlay, RefineSection, ScanSection, SegmentReader};
+use crate::{EntryReader, Model, Overlay, RefineSection, ScanSection, SegmentReader};
 
 /// The query's part outside the scan space meets only the little variance that rows have there, so
 /// its squared norm adds this much to a code's error, relative to the part inside.
@@ -46,6 +46,9 @@ pub enum Rows<'a> {
     Overlay {
         overlay: &'a Overlay,
         covered_end: FileId,
+        entries: &'a dyn EntryReader,
+        /// Whether a read of `entries` may wait for the disk.
+        may_block: bool,
     },
 }
 
@@ -58,9 +61,11 @@ pub enum Refine<'a> {
 }
 
 /// The parts with a section that is needed and was not readable.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct MissingSections {
     pub part_indexes: Vec<usize>,
+    /// The part and row of each such entry of an overlay, highest bound first.
+    pub overlay_rows: Vec<(usize, usize)>,
 }
 
 /// A vector prepared for one model. Every node that takes part in a search creates its own.
@@ -258,7 +263,7 @@ impl<'a> Query<'a> {
                         add_job(blocks, base_score, drift, source);
                     }
                 }
-                Rows::Overlay { overlay, covered_end } if probe.is_new => {
+                Rows::Overlay { overlay, covered_end, .. } if probe.is_new => {
                     let (covered_count, outside_share) = overlay.measure_covered(covered_end);
                     let drift = compute_ramp(outside_share, OVERLAY_DRIFT_START, OVERLAY_DRIFT_END);
                     for first_row in (0..covered_count).step_by(MAX_CELL_ROW_COUNT) {

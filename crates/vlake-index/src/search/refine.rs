@@ -42,8 +42,8 @@ pub(super) struct Refiner<'a> {
     candidates: Vec<Candidate>,
     samples: Vec<Sample>,
     hidden_keys: Vec<f32>,
-    /// The part and bound of each hit whose entry was not readable.
-    unreadable_hits: Vec<(usize, f32)>,
+    /// The part, row and bound of each hit whose entry was not readable.
+    unreadable_hits: Vec<(usize, usize, f32)>,
     /// The hits of the current batch whose entries the disk is reading.
     deferred_hits: Vec<(f32, u32)>,
     decoded_point: Vec<f32>,
@@ -111,12 +111,9 @@ impl<'a> Refiner<'a> {
 
     pub fn finish(mut self, mut result: RoundResult) -> Result<RoundResult, MissingSections> {
         let threshold = self.get_threshold();
-        let needed_hits = self.unreadable_hits.iter().filter(|(_, bound)| *bound >= threshold);
-        let mut part_indexes: Vec<usize> = needed_hits.map(|(part_index, _)| *part_index).collect();
-        if !part_indexes.is_empty() {
-            part_indexes.sort_unstable();
-            part_indexes.dedup();
-            return Err(MissingSections { part_indexes });
+        self.unreadable_hits.retain(|(_, _, bound)| *bound >= threshold);
+        if !self.unreadable_hits.is_empty() {
+            return Err(self.describe_missing());
         }
         self.samples.retain(|sample| sample.bound >= threshold);
         select_candidates(&mut self.candidates, self.round.candidate_count, threshold);
@@ -124,6 +121,20 @@ impl<'a> Refiner<'a> {
         result.work.refined_row_count = self.refined_row_count;
         let Self { candidates, samples, hidden_keys, .. } = self;
         Ok(RoundResult { candidates, samples, hidden_keys, ..result })
+    }
+
+    fn describe_missing(mut self) -> MissingSections {
+        self.unreadable_hits.sort_by(|left, right| right.2.total_cmp(&left.2));
+        let mut missing = MissingSections::default();
+        for (part_index, row, _) in self.unreadable_hits {
+            match self.parts[part_index].rows {
+                Rows::Segment { .. } => missing.part_indexes.push(part_index),
+                Rows::Overlay { .. } => missing.overlay_rows.push((part_index, row)),
+            }
+        }
+        missing.part_indexes.sort_unstable();
+        missing.part_indexes.dedup();
+        missing
     }
 
     /// Returns the hit's source and its row in the part, unless the snapshot does not cover it.
@@ -141,7 +152,7 @@ impl<'a> Refiner<'a> {
         let Some((source, row)) = self.locate_hit(index) else { return };
         match self.parts[source.part_index as usize].rows {
             Rows::Segment { refine: Refine::Resident(section), .. } => prefetch_line(section),
-            Rows::Overlay { overlay, .. } => prefetch_line(overlay.get_chunk(row).0),
+            Rows::Overlay { overlay, .. } => overlay.prefetch_entry_number(row),
             Rows::Segment { .. } => {}
         }
     }
@@ -156,9 +167,8 @@ impl<'a> Refiner<'a> {
                 Rows::Segment { refine: Refine::Resident(section), .. } => {
                     prefetch(section.get_record_bytes(row).unwrap_or_default());
                 }
-                Rows::Overlay { overlay, .. } => {
-                    let (entries, index) = overlay.get_chunk(row);
-                    entries.prefetch(index);
+                Rows::Overlay { overlay, entries, .. } => {
+                    entries.prefetch_entry(overlay.get_entry_number(row));
                 }
                 Rows::Segment { .. } => continue,
             }
@@ -176,7 +186,13 @@ impl<'a> Refiner<'a> {
         let part = &self.parts[source.part_index as usize];
         let probe = &self.round.probes[part.probe_index];
         let entry = match part.rows {
-            Rows::Overlay { overlay, .. } => Some(overlay.get(row)),
+            Rows::Overlay { overlay, entries, may_block, .. } => {
+                let entry = entries.read_entry(overlay.get_entry_number(row), mode, buffer);
+                if entry.is_none() && mode == ReadMode::NonBlocking && may_block {
+                    return self.deferred_hits.push((bound, index));
+                }
+                entry
+            }
             Rows::Segment { refine: Refine::Resident(section), .. } => section.get(row),
             Rows::Segment { scan, refine: Refine::Cached(reader) } => {
                 let (cluster, dimension) = (probe.cluster, self.query.point.len() as u32);
@@ -190,7 +206,7 @@ impl<'a> Refiner<'a> {
             Rows::Segment { refine: Refine::Absent, .. } => None,
         };
         let Some(entry) = entry else {
-            return self.unreadable_hits.push((source.part_index as usize, bound));
+            return self.unreadable_hits.push((source.part_index as usize, row, bound));
         };
         self.refined_row_count += 1;
         let score = self.compute_score(&entry);

@@ -80,16 +80,18 @@ pub struct Index {
     pub object: Bytes,
     pub directory: SegmentDirectory,
     pub segments: Vec<LoadedSegment>,
-    pub overlays: Vec<Overlay>,
+    pub overlays: Vec<(Overlay, Entries)>,
 }
 
 impl Index {
     /// Files below `base_end` go to the base run, and the others to overlays.
     pub fn build(model: Model, entries: &Entries, base_end: FileId) -> Self {
-        let mut overlays = vec![Overlay::default(); model.get_cluster_count()];
+        let mut deltas = vec![Entries::default(); model.get_cluster_count()];
         let (base, delta): (Vec<_>, Vec<_>) =
             entries.iter().partition(|entry| entry.file_id < base_end);
-        delta.into_iter().for_each(|entry| overlays[entry.cluster as usize].push(&model, entry));
+        delta.into_iter().for_each(|entry| deltas[entry.cluster as usize].push(entry));
+        let create_overlay = |entries| (Overlay::from_entries(&model, &entries), entries);
+        let overlays = deltas.into_iter().map(create_overlay).collect();
         let (mut directory, mut object) = (SegmentDirectory::default(), Vec::new());
         let clusters = base.chunk_by(|left, right| left.cluster == right.cluster);
         for members in

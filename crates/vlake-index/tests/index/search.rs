@@ -92,10 +92,15 @@ fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>
                 let scan = if is_head_only { &heads[position] } else { &segment.scan };
                 parts.push(Part { probe_index, rows: Rows::Segment { scan, refine } });
             }
-            let overlay = &index.overlays[probe.cluster as usize];
+            let (overlay, entries) = &index.overlays[probe.cluster as usize];
             parts.push(Part {
                 probe_index,
-                rows: Rows::Overlay { overlay, covered_end: request.covered_end },
+                rows: Rows::Overlay {
+                    overlay,
+                    covered_end: request.covered_end,
+                    entries,
+                    may_block: true,
+                },
             });
         }
         match Query::for_round(&index.model, vector, round)

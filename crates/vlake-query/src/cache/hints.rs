@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future;
 use serde::{Deserialize, Serialize};
 use vlake_catalog::{BaseRun, DataFile, DeltaRun, Generation, ObjectRef, Snapshot};
-use vlake_cluster::{Member, Role, Service, View};
+use vlake_cluster::{Address, Member, Role, Service, View};
 use vlake_core::{Error, Priority, Result, SnapshotId};
 
 use super::Cache;
@@ -18,17 +18,17 @@ use super::residency::Need;
 use super::table::{self, TableState};
 use super::uncovered_files::{compute_file_key, get_file_slot, is_broadcast};
 use crate::admission::Context;
-use crate::fan_out::CALL_TIMEOUT;
+use crate::fan_out::{CALL_TIMEOUT, LongService};
 
 const WARM_FILE: Service<FileHint, ()> = Service::new("query.warm_file.v1");
-const WARM_INDEX: Service<(Origin, Change), ()> = Service::new("query.warm_index.v1");
+const WARM_INDEX: LongService<(Origin, Change), ()> = Service::new("query.warm_index.v2");
 const WAIT_UNTIL_WARM: Service<(), ()> = Service::new("query.wait_until_warm.v1");
 
 /// A larger file is left to be read from the store: on a peer connection it would delay queries.
 const MAX_PUSHED_FILE_BYTES: usize = 16 << 20;
 
 /// The state of a table that a message was written for.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Origin {
     table: Arc<str>,
     table_uuid: u128,
@@ -46,7 +46,7 @@ impl Origin {
         &self,
         cache: &Arc<Cache>,
     ) -> Result<(Arc<TableState>, Arc<table::View>)> {
-        let table = cache.open_table(&self.table).await?;
+        let table = cache.follow_table(&self.table).await?;
         let head = match table.handle.get_cached_head() {
             Ok(head) if head.get_id() >= self.snapshot => head,
             _ => table.handle.get_fresh_head().await?,
@@ -67,7 +67,7 @@ struct FileHint {
 }
 
 /// `model` identifies the generation that a run was encoded for.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Change {
     Delta { model: ObjectRef, delta: DeltaRun },
     Base { model: ObjectRef, shard: usize, base: BaseRun },
@@ -76,7 +76,7 @@ pub(crate) enum Change {
 
 pub(crate) fn register_services(cache: &Arc<Cache>) {
     cache.peers.register_handler(&WARM_FILE, cache, receive_file);
-    cache.peers.register_handler(&WARM_INDEX, cache, receive_change);
+    cache.peers.register_long_handler(&WARM_INDEX, cache, receive_change);
     cache.peers.register_handler(&WAIT_UNTIL_WARM, cache, |cache, ()| async move {
         cache.wait_until_warm(Need::Owned).await;
         Ok(())
@@ -96,14 +96,16 @@ pub(crate) async fn send_file(cache: &Cache, seen: &Snapshot, file: &DataFile, c
         }
     };
     let hint = FileHint { origin: Origin::new(seen), file: file.clone(), content };
-    call_members(cache, holders, &WARM_FILE, &hint, CALL_TIMEOUT).await;
+    let call = |peer| cache.peers.call_while_reachable(peer, &WARM_FILE, &hint, CALL_TIMEOUT);
+    call_members(holders, call).await;
 }
 
 /// Goes to all query nodes, because any of them may have the memory to hold every shard.
 pub(crate) async fn send_change(cache: &Cache, seen: &Snapshot, change: Change) {
     let hint = (Origin::new(seen), change);
     let members = cache.peers.cluster.get_view();
-    call_members(cache, list_query_nodes(&members), &WARM_INDEX, &hint, CALL_TIMEOUT).await;
+    let call = |peer| cache.peers.call_until_done(peer, &WARM_INDEX, hint.clone());
+    call_members(list_query_nodes(&members), call).await;
 }
 
 pub(crate) async fn wait_for_peers(cache: &Cache, timeout: Duration) {
@@ -112,26 +114,23 @@ pub(crate) async fn wait_for_peers(cache: &Cache, timeout: Duration) {
     peers.retain(|peer| {
         cache.peers.is_query_node && peer.address != *cache.peers.cluster.get_address()
     });
-    call_members(cache, peers, &WAIT_UNTIL_WARM, &(), timeout).await;
+    let call = |peer| cache.peers.call_while_reachable(peer, &WAIT_UNTIL_WARM, &(), timeout);
+    call_members(peers, call).await;
 }
 
 fn list_query_nodes(members: &View) -> Vec<&Member> {
     members.filter_members(Role::Query).collect()
 }
 
-async fn call_members<Request: Serialize>(
-    cache: &Cache,
-    members: Vec<&Member>,
-    service: &Service<Request, ()>,
-    request: &Request,
-    timeout: Duration,
+async fn call_members<'a, Call: Future<Output = Result<()>>>(
+    members: Vec<&'a Member>,
+    call_peer: impl Fn(&'a Address) -> Call,
 ) {
     let mut calls = Vec::new();
     for Member { address, .. } in members {
+        let call = call_peer(address);
         calls.push(async move {
-            if let Err(error) =
-                cache.peers.call_while_reachable(address, service, request, timeout).await
-            {
+            if let Err(error) = call.await {
                 tracing::debug!(peer = %address, %error, "peer did not warm its caches");
             }
         });
@@ -163,7 +162,7 @@ async fn receive_change(cache: Arc<Cache>, (origin, change): (Origin, Change)) -
     };
     match change {
         Change::Delta { model, delta } => {
-            find_index(&model)?.load_held_shards(&context, Some(&delta)).await
+            find_index(&model)?.extend_resident_overlays(&context, Some(&delta)).await
         }
         Change::Base { model, shard, base } => {
             let apply_fold = || {
@@ -171,18 +170,18 @@ async fn receive_change(cache: Arc<Cache>, (origin, change): (Origin, Change)) -
                 Arc::make_mut(&mut generation.bases)[shard] = base.clone();
                 Result::<_>::Ok(create_pending_index(generation))
             };
-            table.retain_pending_index(Some(shard), apply_fold()?);
-            cache.planner.wait_until_loaded(Need::Optional).await;
+            let index = apply_fold()?;
+            table.retain_pending_index(Some(shard), index.clone());
+            cache.wait_for_slots(&index.slots[shard..=shard]).await?;
             // Again, with the deltas that were published during the load.
-            apply_fold()?.load_held_shards(&context, None).await
+            apply_fold()?.extend_resident_overlays(&context, None).await
         }
         Change::Generation(generation) => {
             let index = create_pending_index(generation);
             table.retain_pending_index(None, index.clone());
             // Every node routes, whether or not it holds a shard.
-            index.load_model(&context).await?;
-            cache.planner.wait_until_loaded(Need::Optional).await;
-            Ok(())
+            index.load_model(&Context::new(&cache.resources, Priority::Background)).await?;
+            cache.wait_for_slots(&index.slots).await
         }
     }
 }

@@ -1,21 +1,36 @@
 //! A generation as one snapshot records it, joined with what this node has loaded of it.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use arc_swap::ArcSwap;
-use futures::{StreamExt, stream};
-use tokio::sync::OnceCell;
+use arc_swap::{ArcSwap, ArcSwapOption};
+use futures::{FutureExt, StreamExt, stream};
 use vlake_catalog::{DeltaRun, Generation, Snapshot};
 use vlake_core::{Error, FileId, Result, SnapshotId};
 use vlake_index::Model;
 
-use super::Cache;
 use super::loader::{CONCURRENT_READ_COUNT, Loader};
-use super::shard::{Shard, ShardSlot};
-use super::weak_map::ObjectKey;
+use super::shard::{Shard, ShardSlot, estimate_directory_bytes};
+use super::{Cache, Item, ObjectKey};
 use crate::admission::Context;
 
-pub(crate) type ModelSlot = OnceCell<Arc<Model>>;
+/// Shared by all views of a generation. The planner empties it if the memory is needed.
+#[derive(Default)]
+pub(crate) struct ModelSlot {
+    model: ArcSwapOption<Model>,
+    /// Of the model when it was last loaded.
+    size_bytes: AtomicU64,
+}
+
+impl ModelSlot {
+    pub fn get(&self) -> Option<Arc<Model>> {
+        self.model.load_full()
+    }
+
+    pub(super) fn release(&self) {
+        self.model.store(None);
+    }
+}
 
 /// For each shard, a version that has resident scan sections or heads, and covers the view.
 pub(crate) type ResolvedShards = Vec<OnceLock<Arc<Shard>>>;
@@ -27,6 +42,8 @@ pub(crate) struct IndexView {
     pub is_pending: bool,
     pub loader: Arc<Loader>,
     pub covered_end: FileId,
+    /// The size of all deltas in the store.
+    pub delta_bytes: u64,
     pub model: Arc<ModelSlot>,
     pub slots: Vec<Arc<ShardSlot>>,
     /// Lets a warm query borrow shards without a lock or a reference count.
@@ -50,6 +67,7 @@ impl IndexView {
             is_pending,
             loader: cache.loader.clone(),
             covered_end: generation.get_covered_end(),
+            delta_bytes: sum_sizes(&generation.deltas),
             model: cache.models.get_or_default(create_key(&generation.model.path)),
             slots: slots.collect(),
             resolved: ArcSwap::from_pointee(vec![OnceLock::new(); generation.bases.len()]),
@@ -71,46 +89,82 @@ impl IndexView {
         self.resolved.store(Arc::new(vec![OnceLock::new(); self.slots.len()]));
     }
 
-    pub async fn load_model(&self, context: &Context<'_>) -> Result<&Arc<Model>> {
-        if let Some(model) = self.model.get() {
-            return Ok(model);
+    pub(super) fn estimate_model_bytes(&self) -> u64 {
+        self.generation.model.size_bytes.max(self.model.size_bytes.load(Ordering::Relaxed))
+    }
+
+    /// The size of the entries of a shard's deltas, if all shards have as many.
+    pub(super) fn estimate_entry_bytes(&self, shard: usize) -> u64 {
+        sum_sizes(self.generation.get_shard_deltas(shard)) / self.slots.len() as u64
+    }
+
+    /// The memory of the index with all its parts.
+    pub(super) fn estimate_whole_bytes(&self) -> u64 {
+        let objects = self.generation.bases.iter().map(|base| &base.object);
+        let base_bytes: u64 = objects.map(|it| it.size_bytes + estimate_directory_bytes(it)).sum();
+        self.estimate_model_bytes() + base_bytes + self.delta_bytes
+    }
+
+    pub async fn load_model(&self, context: &Context<'_>) -> Result<Arc<Model>> {
+        match self.model.get() {
+            Some(model) => Ok(model),
+            None => Box::pin(self.read_model(context)).await,
         }
-        context.count_reads(1);
-        Box::pin(self.model.get_or_try_init(|| self.read_model(context))).await
     }
 
     async fn read_model(&self, context: &Context<'_>) -> Result<Arc<Model>> {
-        let object = &self.generation.model;
-        let decode = |bytes: bytes::Bytes| context.compute(move || Model::decode(&bytes));
-        let model = self.loader.read(&object.path, 0..object.size_bytes, decode).await?;
-        let actual = (model.get_shard_count(), model.get_dimension());
+        let (loader, slot) = (self.loader.clone(), self.model.clone());
+        let object = self.generation.model.clone();
         let expected = (self.slots.len(), self.snapshot.get_settings().dimension);
-        if actual != expected {
-            return Err(Error::corrupt(format!(
-                "model {:?} has shard_count and dimension {actual:?}, not {expected:?}",
-                object.path
-            )));
-        }
-        Ok(Arc::new(model))
+        context.expect_transfer(object.size_bytes);
+        let key = (self.create_key(&object.path), Item::Offset(0));
+        let load = self.loader.loads.run(context, key, 0, move |context| {
+            async move {
+                let decode = |bytes: Vec<u8>| context.compute(move || Model::decode(&bytes));
+                let model = Arc::new(loader.read_object(context, &object, decode).await?);
+                let actual = (model.get_shard_count(), model.get_dimension());
+                if actual != expected {
+                    return Err(Error::corrupt(format!(
+                        "model {:?} has shard_count and dimension {actual:?}, not {expected:?}",
+                        object.path
+                    )));
+                }
+                let size_bytes = model.get_size_bytes() as u64;
+                slot.size_bytes.store(size_bytes, Ordering::Relaxed);
+                slot.model.store(Some(model.clone()));
+                loader.borrow_memory(size_bytes.max(object.size_bytes));
+                Ok(model)
+            }
+            .boxed()
+        });
+        load.await
     }
 
-    /// Brings the overlays of the shards that this node holds up to the view's `covered_end`, and
-    /// beyond it by `next_delta`, which is not published yet.
-    pub async fn load_held_shards(
-        &self,
+    /// Brings the resident overlays up to the view's `covered_end`, and beyond it by `next_delta`,
+    /// which is not published yet.
+    pub(super) async fn extend_resident_overlays(
+        self: &Arc<Self>,
         context: &Context<'_>,
         next_delta: Option<&DeltaRun>,
     ) -> Result<()> {
-        let next_delta = next_delta.filter(|delta| delta.file_ids.end > self.covered_end);
+        let file_id_end = self.covered_end.max(next_delta.map_or(0, |delta| delta.file_ids.end));
         let mut loads = Vec::new();
-        for shard in (0..self.slots.len()).filter(|&shard| self.slots[shard].is_held()) {
+        for (index, slot) in self.slots.iter().enumerate() {
             loads.push(async move {
-                let mut deltas = self.generation.get_shard_deltas(shard).to_vec();
+                let Some(shard) = slot.get().filter(|it| it.overlays.file_ids.end < file_id_end)
+                else {
+                    return Ok(());
+                };
+                let mut deltas = self.generation.get_shard_deltas(index).to_vec();
                 deltas.extend(next_delta.cloned());
-                self.load_shard_with(context, shard, &deltas).await
+                self.extend_overlays(context, index, shard, &deltas).await.map(drop)
             });
         }
         let results = stream::iter(loads).buffer_unordered(CONCURRENT_READ_COUNT);
-        results.collect::<Vec<_>>().await.into_iter().try_for_each(|result| result.map(drop))
+        results.collect::<Vec<_>>().await.into_iter().collect()
     }
+}
+
+fn sum_sizes(deltas: &[DeltaRun]) -> u64 {
+    deltas.iter().map(|delta| delta.object.size_bytes).sum()
 }

@@ -5,13 +5,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future;
-use vlake_catalog::RunObject;
-use vlake_core::{ErrorKind, MemoryBudget, Priority, Result};
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use vlake_catalog::{ObjectRef, RunObject};
+use vlake_core::{ErrorKind, Priority, Result};
 use vlake_index::{Model, RefineSection, ScanSection, SegmentInfo};
 use vlake_storage::{CacheKey, DiskCache, Pacer, Pacing, Store};
 
+use super::budgets::Budgets;
 use super::memory_cache::{Item, MemoryCache};
+use super::shared_loads::SharedLoads;
 use super::weak_map::ObjectKey;
 use crate::QueryOptions;
 use crate::admission::Context;
@@ -76,32 +78,51 @@ pub(crate) fn split_by_size<T>(
     groups
 }
 
+/// Runs `read` once more if its bytes fail to decode, because they may have been damaged in transit.
+pub(super) async fn retry_after_damage<T, Read: Future<Output = Result<T>>>(
+    path: &str,
+    read: impl Fn() -> Read,
+) -> Result<T> {
+    let result = match read().await {
+        Err(error) if error.kind() == ErrorKind::Corrupt => read().await,
+        result => result,
+    };
+    result.map_err(|error| error.with_context(format!("cannot read index object {path:?}")))
+}
+
+/// What the reads of one shard's sections have in common.
+#[derive(Clone, Copy)]
+pub(super) struct SegmentLoad<'a> {
+    pub model: &'a Arc<Model>,
+    pub key: &'a ObjectKey,
+    pub keeps_refine: bool,
+    /// Whether the sections may evict others from a full disk cache. Those of a run that is not
+    /// published yet would evict what searches need.
+    pub may_evict: bool,
+}
+
 pub(crate) struct Loader {
     store: Arc<dyn Store>,
     pub disk: Option<DiskCache>,
     /// Parts of shards that are not resident.
     pub sections: MemoryCache,
     /// Directories of delta runs, with the content of small ones.
-    pub deltas: MemoryCache,
+    pub(super) deltas: MemoryCache,
+    pub(super) loads: Arc<SharedLoads>,
+    pub(super) budgets: Budgets,
     pub point_read_pacer: Pacer,
-    pub(super) file_vector_budget: MemoryBudget,
-    pub(super) file_code_budget: MemoryBudget,
-    pub(super) overlay_budget: MemoryBudget,
-    /// Apart from the read budget, so that a cold probe does not wait behind the load of a shard.
-    pub(super) warm_up_budget: MemoryBudget,
 }
 
 impl Loader {
     pub fn new(store: Arc<dyn Store>, disk: Option<DiskCache>, options: &QueryOptions) -> Self {
         let memory = options.split_memory();
+        let budgets = Budgets::new(&memory);
         Self {
             sections: MemoryCache::new(memory.min_section_cache_bytes),
             deltas: MemoryCache::new(memory.delta_cache_bytes),
+            loads: SharedLoads::new(budgets.warm_up_buffers.clone()),
             point_read_pacer: Pacer::new(Pacing::for_point_reads(&*store)),
-            file_vector_budget: MemoryBudget::new(memory.file_vector_bytes),
-            file_code_budget: MemoryBudget::new(memory.file_code_bytes),
-            overlay_budget: MemoryBudget::new(memory.max_overlay_bytes),
-            warm_up_budget: MemoryBudget::new(memory.warm_up_buffer_bytes),
+            budgets,
             store,
             disk,
         }
@@ -111,59 +132,102 @@ impl Loader {
         &self.store
     }
 
-    /// Reads `range` from the store and decodes it. Bytes that fail to decode are read once more,
-    /// because they may have been damaged in transit.
-    pub async fn read<T, Decode: Future<Output = Result<T>>>(
+    /// Reads `range` from the store and decodes it.
+    pub(super) async fn read<T, Decode: Future<Output = Result<T>>>(
         &self,
         path: &str,
         range: Range<u64>,
         decode: impl Fn(Bytes) -> Decode,
     ) -> Result<T> {
-        let attempt = || async { decode(self.store.get_range(path, range.clone()).await?).await };
-        let result = match attempt().await {
-            Err(error) if error.kind() == ErrorKind::Corrupt => attempt().await,
-            result => result,
-        };
-        result.map_err(|error| error.with_context(format!("cannot read index object {path:?}")))
+        let read = || async { decode(self.store.get_range(path, range.clone()).await?).await };
+        retry_after_damage(path, read).await
     }
 
+    /// As [`Self::read`], for a whole object of any size.
+    pub(super) async fn read_object<T, Decode: Future<Output = Result<T>>>(
+        &self,
+        context: &Context<'_>,
+        ObjectRef { path, size_bytes }: &ObjectRef,
+        decode: impl Fn(Vec<u8>) -> Decode,
+    ) -> Result<T> {
+        let _buffers = self.reserve_buffers(context.priority, 2 * size_bytes).await;
+        let read_size_bytes = context.resources.options.read_size_bytes;
+        context.count_reads(1);
+        let read_part = |start: u64| {
+            self.store.get_range(path, start..(start + read_size_bytes).min(*size_bytes))
+        };
+        let read = || async {
+            let starts = (0..*size_bytes).step_by(read_size_bytes as usize);
+            let mut parts = stream::iter(starts).map(read_part).buffered(CONCURRENT_READ_COUNT);
+            let mut content = Vec::with_capacity(*size_bytes as usize);
+            while let Some(part) = parts.try_next().await? {
+                content.extend_from_slice(&part);
+                self.record_progress(context.priority);
+            }
+            decode(content).await
+        };
+        retry_after_damage(path, read).await
+    }
+
+    /// The caller reserves the section's size.
     pub async fn load_section<S: Section>(
+        self: &Arc<Self>,
+        context: &Context<'_>,
+        model: &Arc<Model>,
+        key: &ObjectKey,
+        info: &SegmentInfo,
+    ) -> Result<Arc<S>> {
+        let range = S::get_range(info);
+        let (key, size_bytes) = ((key.clone(), Item::Offset(range.start)), get_range_size(&range));
+        if let Some(section) = self.sections.get(&key) {
+            return Ok(section);
+        }
+        let (loader, model, info) = (self.clone(), model.clone(), info.clone());
+        let load = self.loads.run(context, key.clone(), size_bytes, move |context| {
+            async move {
+                let section: Arc<S> =
+                    Arc::new(loader.read_section(context, &model, &key.0, &info).await?);
+                loader.sections.insert(key, section.clone(), size_bytes);
+                Ok(section)
+            }
+            .boxed()
+        });
+        load.await
+    }
+
+    async fn read_section<S: Section>(
         &self,
         context: &Context<'_>,
         model: &Model,
         key: &ObjectKey,
         info: &SegmentInfo,
-    ) -> Result<Arc<S>> {
+    ) -> Result<S> {
         let range = S::get_range(info);
-        let cache_key = (key.clone(), Item::Offset(range.start));
-        self.sections
-            .get_or_load(context, cache_key, |context| async move {
-                let size_bytes = get_range_size(&range);
-                if let Some(bytes) = self.read_from_disk(key, &range).await
-                    && let Ok(section) = S::open(model, info, bytes)
-                {
-                    return Ok((section, size_bytes));
-                }
-                context.count_reads(1);
-                let open = |bytes: Bytes| {
-                    future::ready(S::open(model, info, bytes.clone()).map(|open| (open, bytes)))
-                };
-                let (section, bytes) = self.read(&key.path, range.clone(), open).await?;
-                self.write_to_disk(key, &range, bytes).await;
-                Ok((section, size_bytes))
-            })
-            .await
+        let disk_key = format_disk_key(key, &range);
+        if let Some(disk) = &self.disk
+            && let Some(bytes) = disk.get(&disk_key).await
+            && let Ok(section) = S::open(model, info, bytes)
+        {
+            return Ok(section);
+        }
+        context.count_reads(1);
+        let open = |bytes: Bytes| {
+            future::ready(S::open(model, info, bytes.clone()).map(|open| (open, bytes)))
+        };
+        let (section, bytes) = self.read(&key.path, range, open).await?;
+        if let Some(disk) = &self.disk {
+            disk.put(&disk_key, bytes).await;
+        }
+        Ok(section)
     }
 
     /// Loads adjacent segments with one read, for residency, and leaves them in the disk cache.
     /// The second list is empty unless `keeps_refine` is set.
-    pub async fn load_segments(
+    pub(super) async fn load_segments(
         &self,
         context: &Context<'_>,
-        model: &Arc<Model>,
-        key: &ObjectKey,
+        SegmentLoad { model, key, keeps_refine, may_evict }: SegmentLoad<'_>,
         infos: &[SegmentInfo],
-        keeps_refine: bool,
     ) -> Result<(Vec<ScanSection>, Vec<RefineSection>)> {
         let list_ranges = |has_refine: bool| {
             let refine_ranges = infos.iter().filter(move |_| has_refine).map(|info| &info.refine);
@@ -209,7 +273,10 @@ impl Loader {
             async move { Ok((opened.await?, bytes)) }
         };
         let (opened, bytes) = self.read(&key.path, span.clone(), decode).await?;
-        if let Some(disk) = self.disk.clone() {
+        let has_room = |disk: &DiskCache| {
+            disk.get_used_bytes() + 2 * get_range_size(&span) <= disk.get_capacity_bytes()
+        };
+        if let Some(disk) = self.disk.clone().filter(|disk| may_evict || has_room(disk)) {
             let create_entry = |range| (format_disk_key(key, range), slice_section(&bytes, range));
             let entries: Vec<_> = list_ranges(true).map(create_entry).collect();
             let write = move || {
@@ -225,16 +292,6 @@ impl Loader {
 
     pub fn is_on_disk(&self, key: &ObjectKey, range: &Range<u64>) -> bool {
         self.disk.as_ref().is_some_and(|disk| disk.contains(&format_disk_key(key, range)))
-    }
-
-    pub async fn read_from_disk(&self, key: &ObjectKey, range: &Range<u64>) -> Option<Bytes> {
-        self.disk.as_ref()?.get(&format_disk_key(key, range)).await
-    }
-
-    pub async fn write_to_disk(&self, key: &ObjectKey, range: &Range<u64>, bytes: Bytes) {
-        if let Some(disk) = &self.disk {
-            disk.put(&format_disk_key(key, range), bytes).await;
-        }
     }
 }
 

@@ -17,15 +17,25 @@ use crate::admission::Context;
 /// What a cache entry holds of an object.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Item {
-    /// The section or directory at this offset.
+    /// The section at this offset, or the whole object.
     Offset(u64),
-    /// A cluster's entries of these files, which follow the base run.
-    Overlay(ClusterId, Range<FileId>),
+    /// The directory of a base run that ends at this file.
+    Directory(FileId),
+    /// The rows of these clusters and files, which follow the base run.
+    Overlays(Range<ClusterId>, Range<FileId>),
+    /// The same for the whole shard, as its slot holds them.
+    ResidentOverlays(Range<FileId>),
+    /// The directory of a delta's blocks with these clusters.
+    Blocks(Range<ClusterId>),
     /// The entries of the blocks in this byte range of a delta.
-    Blocks(Range<u64>),
+    Span(Range<u64>),
+    /// The entry at this position among a delta's entries of the cluster.
+    Entry(ClusterId, usize),
     /// The vector of this row of a data file.
     Vector(u32),
 }
+
+pub(crate) type Key = (ObjectKey, Item);
 
 #[derive(Clone)]
 struct CacheEntry {
@@ -37,15 +47,15 @@ struct CacheEntry {
 #[derive(Clone)]
 struct SizeWeighter;
 
-impl Weighter<(ObjectKey, Item), CacheEntry> for SizeWeighter {
-    fn weight(&self, _: &(ObjectKey, Item), entry: &CacheEntry) -> u64 {
+impl Weighter<Key, CacheEntry> for SizeWeighter {
+    fn weight(&self, _: &Key, entry: &CacheEntry) -> u64 {
         const ENTRY_OVERHEAD_BYTES: u64 = 256;
         entry.size_bytes + ENTRY_OVERHEAD_BYTES
     }
 }
 
 /// A size-bounded cache in which concurrent misses of one key share a load.
-pub(crate) struct MemoryCache(Cache<(ObjectKey, Item), CacheEntry, SizeWeighter, FxBuildHasher>);
+pub(crate) struct MemoryCache(Cache<Key, CacheEntry, SizeWeighter, FxBuildHasher>);
 
 impl MemoryCache {
     pub fn new(capacity_bytes: usize) -> Self {
@@ -59,12 +69,20 @@ impl MemoryCache {
         Self(Cache::with_options(options, SizeWeighter, FxBuildHasher, DefaultLifecycle::default()))
     }
 
+    pub fn get_capacity_bytes(&self) -> u64 {
+        self.0.capacity()
+    }
+
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.0.set_capacity(capacity_bytes);
     }
 
-    pub fn get<T: Any + Send + Sync>(&self, key: &(ObjectKey, Item)) -> Option<Arc<T>> {
+    pub fn get<T: Any + Send + Sync>(&self, key: &Key) -> Option<Arc<T>> {
         self.0.get(key)?.value.downcast().ok()
+    }
+
+    pub fn insert<T: Any + Send + Sync>(&self, key: Key, value: Arc<T>, size_bytes: u64) {
+        self.0.insert(key, CacheEntry { value, size_bytes, read_count: 0 });
     }
 
     /// For a caller that loads many keys with one read. Returns the function that inserts the value
@@ -72,7 +90,7 @@ impl MemoryCache {
     /// until that function is called or dropped.
     pub fn claim_load<T: Any + Send + Sync>(
         &self,
-        key: &(ObjectKey, Item),
+        key: &Key,
     ) -> Option<impl FnOnce(T, u64) + use<'_, T>> {
         let GuardResult::Guard(guard) = self.0.get_value_or_guard(key, Some(Duration::ZERO)) else {
             return None;
@@ -86,7 +104,7 @@ impl MemoryCache {
     pub async fn get_or_load<'a, T: Any + Send + Sync, Load>(
         &self,
         context: &Context<'a>,
-        key: (ObjectKey, Item),
+        key: Key,
         load: impl FnOnce(Arc<Context<'a>>) -> Load,
     ) -> Result<Arc<T>>
     where

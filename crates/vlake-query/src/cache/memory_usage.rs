@@ -7,8 +7,10 @@ use super::Cache;
 pub struct MemoryUsage {
     /// Centroids, and the directories of base runs.
     pub routing_bytes: u64,
+    /// The scan codes of delta rows.
     pub overlay_bytes: u64,
     pub scan_bytes: u64,
+    /// Refine sections, and the entries of delta rows.
     pub refine_bytes: u64,
 }
 
@@ -19,7 +21,8 @@ pub(crate) fn measure_memory(cache: &Cache) -> MemoryUsage {
     }
     for shard in cache.shards.list_values().iter().filter_map(|slot| slot.get()) {
         usage.routing_bytes += size_of_val(shard.directory.get_segments()) as u64;
-        usage.overlay_bytes += shard.overlays.size_bytes;
+        usage.overlay_bytes += shard.overlays.get_code_bytes();
+        usage.refine_bytes += shard.overlays.get_entry_bytes();
         usage.scan_bytes += u64::from(shard.heads.is_some()) * shard.head_bytes;
         usage.scan_bytes += u64::from(shard.scans.is_some()) * shard.scan_bytes;
         usage.refine_bytes += u64::from(shard.refines.is_some()) * shard.refine_bytes;

@@ -4,6 +4,7 @@
 //! (`table`), one decides which index sections stay in memory (`residency`), and writers and
 //! indexers send hints before they commit (`hints`). What is missing is read on demand (`loader`).
 
+mod budgets;
 mod disk_segment;
 pub(crate) mod hints;
 mod index_view;
@@ -12,6 +13,7 @@ mod memory_cache;
 mod memory_usage;
 mod residency;
 mod shard;
+mod shared_loads;
 mod table;
 pub(crate) mod uncovered_files;
 mod weak_map;
@@ -86,8 +88,13 @@ impl Cache {
         cache
     }
 
-    /// Follows the table from now until it is dropped.
+    /// For a search, or a part of one: the table gets memory before those that are not searched.
     pub async fn open_table(self: &Arc<Self>, name: &str) -> Result<Arc<TableState>> {
+        self.follow_table(name).await.inspect(|table| table.record_use())
+    }
+
+    /// Follows the table from now until it is dropped.
+    async fn follow_table(self: &Arc<Self>, name: &str) -> Result<Arc<TableState>> {
         if let Some(table) = self.tables.load().get(name) {
             return Ok(table.clone());
         }
@@ -114,7 +121,7 @@ impl Cache {
         });
     }
 
-    fn list_open_tables(&self) -> Vec<Arc<TableState>> {
+    pub fn list_open_tables(&self) -> Vec<Arc<TableState>> {
         self.tables.load().values().cloned().collect()
     }
 
@@ -145,7 +152,7 @@ impl Cache {
         let mut is_complete = true;
         for name in self.catalog.list_tables().await? {
             // One table that is damaged or was dropped meanwhile must not keep the others cold.
-            if let Err(error) = self.open_table(&name).await {
+            if let Err(error) = self.follow_table(&name).await {
                 tracing::warn!(table = name, %error, "could not open a table");
                 is_complete &= error.kind() != ErrorKind::Unavailable;
             }

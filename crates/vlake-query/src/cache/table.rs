@@ -12,7 +12,7 @@ use arc_swap::ArcSwapOption;
 use futures::future;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use vlake_catalog::{Operation, Snapshot, Table};
 use vlake_core::{Error, Priority, Result, SnapshotId};
 use vlake_table::Reader;
@@ -29,6 +29,7 @@ use crate::fan_out::ShardOwners;
 const HANDOVER_DELAY: Duration = Duration::from_millis(250);
 
 /// A snapshot with the cached objects that its queries need.
+#[derive(Clone)]
 pub(crate) struct View {
     pub snapshot: Snapshot,
     pub reader: Reader,
@@ -44,6 +45,8 @@ pub(crate) struct TableState {
     retained: Mutex<Retained>,
     pub shard_owners: ShardOwners,
     is_repair_in_progress: AtomicBool,
+    /// Whether the table was searched since the last plan.
+    is_used: AtomicBool,
 }
 
 #[derive(Default)]
@@ -54,6 +57,8 @@ struct Retained {
     pending: BTreeMap<Option<usize>, Arc<IndexView>>,
     /// Files that a writer sent before their commit, with the time of their arrival.
     pushed_files: Vec<(Arc<FileSlot>, Instant)>,
+    /// The first plan after the last search.
+    used_at: Option<Instant>,
 }
 
 impl TableState {
@@ -64,7 +69,24 @@ impl TableState {
             retained: Mutex::default(),
             shard_owners: ShardOwners::default(),
             is_repair_in_progress: AtomicBool::new(false),
+            is_used: AtomicBool::new(false),
         }
+    }
+
+    pub(super) fn record_use(&self) {
+        // An unconditional store would move the cache line between cores.
+        if !self.is_used.load(Ordering::Relaxed) {
+            self.is_used.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns about when the table was last searched.
+    pub(super) fn update_last_use(&self) -> Option<Instant> {
+        let mut retained = self.retained.lock();
+        if self.is_used.swap(false, Ordering::Relaxed) {
+            retained.used_at = Some(Instant::now());
+        }
+        retained.used_at
     }
 
     pub fn get_view(&self, cache: &Cache, snapshot: &Snapshot) -> Arc<View> {
@@ -140,9 +162,24 @@ impl TableState {
         published.chain(retained.pending.values()).cloned().collect()
     }
 
+    pub(super) fn reset_resolved_shards(&self) {
+        self.list_indexes().iter().for_each(|index| index.reset_resolved_shards());
+    }
+
+    /// Replaces the head's view by one that has loaded no uncovered file.
+    pub(super) fn release_uncovered_files(&self) {
+        let mut retained = self.retained.lock();
+        let has_files =
+            |head: &Arc<View>| head.uncovered_files.get().is_some_and(|it| !it.is_empty());
+        let Some(head) = self.head.load_full().filter(has_files) else { return };
+        let view = Arc::new(View { uncovered_files: OnceCell::new(), ..View::clone(&head) });
+        retained.views.insert(view.snapshot.get_id(), (view.clone(), Instant::now()));
+        self.head.store(Some(view));
+    }
+
     /// Drops the views that have gone unused, and the pending changes that were published or can
     /// no longer be.
-    fn release_unused(&self, cache: &Arc<Cache>) {
+    pub(super) fn release_unused(&self, cache: &Arc<Cache>) {
         let delay = cache.resources.options.release_delay;
         // Read under the lock: an older head could predate the build of a pending generation.
         let mut retained = self.retained.lock();
@@ -181,15 +218,15 @@ impl TableState {
         }
     }
 
-    /// Loads what a commit has added: uncovered files, and the deltas of the held shards.
-    pub async fn load_head(self: &Arc<Self>, cache: &Arc<Cache>) {
+    /// Loads what a commit has added: uncovered files, and the deltas of resident overlays.
+    pub async fn load_head(self: &Arc<Self>, cache: &Cache) {
         let Some(view) = self.get_head_view(cache).filter(|_| cache.peers.is_query_node) else {
             return;
         };
         let context = Context::new(&cache.resources, Priority::Foreground);
         let load_overlays = async {
             if let Some(index) = &view.index
-                && let Err(error) = index.load_held_shards(&context, None).await
+                && let Err(error) = index.extend_resident_overlays(&context, None).await
             {
                 tracing::warn!(table = self.handle.get_name(), %error, "could not load deltas");
                 self.report_index_error(&cache.resources, index, &error);
@@ -252,11 +289,12 @@ pub(crate) async fn follow_head(cache: Arc<Cache>, table: Arc<TableState>) {
     loop {
         let Some(head) = heads.borrow_and_update().clone() else { break };
         table.get_view(&cache, &head);
-        let generation = head.get_generation().cloned();
+        // Deltas borrow their memory until the next plan.
+        let generation = head.get_generation().map(|it| (it.model.clone(), it.bases.clone()));
         if generation != planned_generation {
             let pending_model =
                 table.get_pending_generation().map(|it| it.generation.model.clone());
-            if generation.as_ref().is_some_and(|it| Some(&it.model) == pending_model.as_ref()) {
+            if generation.as_ref().is_some_and(|(model, _)| Some(model) == pending_model.as_ref()) {
                 let task_cache = cache.clone();
                 cache.resources.spawn_background(async move {
                     sleep(HANDOVER_DELAY).await;
@@ -269,11 +307,8 @@ pub(crate) async fn follow_head(cache: Arc<Cache>, table: Arc<TableState>) {
         }
         table.load_head(&cache).await;
         table.release_unused(&cache);
-        match timeout(cache.resources.options.release_delay, heads.changed()).await {
-            Ok(Ok(())) => {}
-            Ok(Err(_closed)) => break,
-            // Released views and abandoned builds leave memory that can be planned again.
-            Err(_idle) => cache.planner.request_plan(),
+        if heads.changed().await.is_err() {
+            break;
         }
     }
     cache.close_table(table.handle.get_name());

@@ -43,8 +43,8 @@ impl FileSlot {
         }
         let View { reader, loader, .. } = view;
         let budgets = [
-            (Residency::CodesAndVectors, &loader.file_vector_budget),
-            (Residency::Codes, &loader.file_code_budget),
+            (Residency::CodesAndVectors, &loader.budgets.file_vectors),
+            (Residency::Codes, &loader.budgets.file_codes),
         ];
         let load = || async {
             let (residency, reservation) = budgets
@@ -76,6 +76,7 @@ impl FileSlot {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct UncoveredFile {
     pub id: FileId,
     pub record: DataFile,
@@ -114,7 +115,7 @@ fn has_many_query_nodes(cache: &Cache, members: &vlake_cluster::View) -> bool {
 fn has_small_backlog(cache: &Cache, snapshot: &Snapshot) -> bool {
     // An `f32` and a code for each value, twice: the files that were covered last stay loaded.
     2 * 5 * count_uncovered_values(snapshot)
-        <= cache.loader.file_vector_budget.get_capacity_bytes() as u64
+        <= cache.loader.budgets.file_vectors.get_capacity_bytes() as u64
 }
 
 pub(crate) fn count_uncovered_values(snapshot: &Snapshot) -> u64 {
@@ -139,12 +140,25 @@ pub(crate) async fn list_files<'a>(cache: &Cache, view: &'a View) -> Result<&'a 
     Ok(Box::pin(view.uncovered_files.get_or_try_init(list)).await?)
 }
 
+/// For a search. If a file does not fit, tables that are not searched give up theirs.
 pub(crate) async fn load_files(
     context: &Context<'_>,
     view: &View,
     files: Vec<&UncoveredFile>,
 ) -> Result<()> {
-    let absent_files = files.into_iter().filter(|file| file.slot.get().is_none());
+    load_absent_files(context, view, &files).await?;
+    if files.iter().any(|file| file.slot.get().is_none()) {
+        view.loader.record_file_shortage();
+    }
+    Ok(())
+}
+
+async fn load_absent_files(
+    context: &Context<'_>,
+    view: &View,
+    files: &[&UncoveredFile],
+) -> Result<()> {
+    let absent_files = files.iter().filter(|file| file.slot.get().is_none());
     let loads: Vec<_> =
         absent_files.map(|file| file.slot.load(context, view, &file.record, None)).collect();
     stream::iter(loads).buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await
@@ -163,5 +177,5 @@ pub(crate) async fn load_held_files(
         file.slot.get().is_none()
             && (holds_all || is_holder(&cache.peers, &members, compute_file_key(&file.record)))
     });
-    load_files(context, view, files).await
+    load_absent_files(context, view, &files).await
 }

@@ -1,6 +1,7 @@
 //! Decides which nodes own each shard and file, and sends them their parts of a query.
 
 mod distribution;
+mod long_calls;
 mod peer_loads;
 mod placement;
 
@@ -13,6 +14,8 @@ use vlake_cluster::{Address, Cluster, Role, Service, View};
 use vlake_core::{Error, Result};
 
 pub(crate) use self::distribution::{CALL_TIMEOUT, Work, distribute_work, select_delivery};
+use self::long_calls::LongCalls;
+pub(crate) use self::long_calls::LongService;
 use self::peer_loads::PeerLoads;
 pub(crate) use self::placement::{Placement, ShardOwners, is_holder, select_remote_owners};
 use crate::QueryOptions;
@@ -24,6 +27,7 @@ pub(crate) struct Peers {
     pub is_query_node: bool,
     pub replica_count: usize,
     loads: PeerLoads,
+    long_calls: Arc<LongCalls>,
 }
 
 impl Peers {
@@ -33,6 +37,7 @@ impl Peers {
             is_query_node: local.is_some_and(|member| member.roles.contains(&Role::Query)),
             replica_count: options.replica_count,
             loads: PeerLoads::default(),
+            long_calls: LongCalls::start(&cluster),
             cluster,
         }
     }
@@ -66,6 +71,14 @@ impl Peers {
     where
         Response: DeserializeOwned,
     {
+        self.run_while_reachable(peer, self.cluster.call(peer, service, request, timeout)).await
+    }
+
+    async fn run_while_reachable<T>(
+        &self,
+        peer: &Address,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let mut views = self.cluster.watch_view();
         let wait_until_unreachable = async {
             let is_reachable = |view: &View| view.find_member(peer).is_some_and(|m| m.is_reachable);
@@ -74,7 +87,7 @@ impl Peers {
         tokio::select! {
             biased;
             () = wait_until_unreachable => Err(Error::unavailable(format!("{peer} is unreachable"))),
-            response = self.cluster.call(peer, service, request, timeout) => response,
+            response = call => response,
         }
     }
 }

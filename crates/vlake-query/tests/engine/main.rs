@@ -4,6 +4,8 @@ mod caches;
 mod failures;
 mod harness;
 mod load;
+mod overlays;
 mod results;
 mod scans;
 mod snapshots;
+mod tables;

@@ -250,6 +250,8 @@ async fn searches_without_memory_for_overlays_share_their_reads_of_deltas() {
     // No cache holds the delta's directory, or any of its blocks.
     let limit_memory = |options: &mut NodeOptions| {
         options.query = QueryOptions { memory_bytes: 1 << 10, ..QueryOptions::default() };
+        // Its background searches have reads of their own.
+        options.query.monitor_cpu_share = 0.0;
     };
     let node = &cluster.start_node("coordinator", Role::Ingest, limit_memory).await;
     let expected = cluster.search_all(node).await;

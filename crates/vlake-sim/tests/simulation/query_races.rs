@@ -113,6 +113,8 @@ fn shorten_retention(config: &mut Config) {
     config.table.retention_seconds = 1;
     // The search must outlast a rebuild and the collection of its run.
     config.options.query.call_timeout = config.client_timeout;
+    // The held read must be the search's: it does not wait for those of the recall monitor.
+    config.options.query.monitor_cpu_share = 0.0;
 }
 
 #[test]

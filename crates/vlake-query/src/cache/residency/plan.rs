@@ -1,71 +1,48 @@
-//! Decides which sections of which shards stay in memory.
+//! Decides which parts of which indexes stay in memory.
 //!
-//! Memory is granted in this order, in each step to current base runs before pending ones:
+//! A table is *active* if it was searched recently. Memory is granted in this order, and in each step
+//! to current base runs before pending ones:
 //!
-//! 1. the scan sections of the shards that are assigned to this node, and of those that it has
-//!    loaded and serves until their assignees are ready. With a disk cache, all of them first get the
-//!    heads of these sections;
-//! 2. their refine sections, which otherwise come from the disk cache;
+//! 1. for the active tables and then for the others, what a search needs to avoid the store: the
+//!    models and directories, most recently searched table first; then, of the shards that are assigned
+//!    to this node or that it serves until their assignees are ready, [`STEPS_WITH_DISK`] or
+//!    [`STEPS_WITHOUT_DISK`];
+//! 2. the parts of those shards that otherwise come from the disk cache;
 //! 3. all other shards, if every table's whole index fits, so that no query needs a peer;
-//! 4. what is loaded already for superseded snapshots that are still in use.
+//! 4. what is loaded already for other shards and for superseded snapshots.
 //!
 //! The section cache gets the rest, and serves whatever is not resident.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use vlake_index::ScanSection;
+use tokio::time::Instant;
+use vlake_core::Priority;
 
 use super::Need;
-use crate::cache::Cache;
-use crate::cache::index_view::IndexView;
-use crate::cache::memory_usage::{measure_memory, record_metrics};
-use crate::cache::shard::{Shard, ShardSlot};
-use crate::cache::table::TableState;
+use super::grants::{Grant, Grants, Level, get_slot_id};
+use crate::cache::shard::{ShardSlot, estimate_directory_bytes};
+use crate::cache::{Cache, IndexView, TableState};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Level {
-    Directory,
-    /// Searches read the cells that they select from the disk cache.
-    Heads,
-    Scan,
-    ScanAndRefine,
-}
+const ACTIVE_DURATION: Duration = Duration::from_secs(60);
 
-impl Level {
-    pub fn get_current(shard: &Shard) -> Self {
-        match (&shard.scans, &shard.refines) {
-            (Some(_), Some(_)) => Self::ScanAndRefine,
-            (Some(_), None) => Self::Scan,
-            (None, _) if shard.heads.is_some() => Self::Heads,
-            (None, _) => Self::Directory,
-        }
-    }
+const WHOLE_SHARD: Grant = Grant::with_entries(Level::ScanAndRefine);
 
-    fn get_size_bytes(self, shard: &Shard) -> u64 {
-        match self {
-            Self::Directory => 0,
-            Self::Heads => shard.head_bytes,
-            Self::Scan => shard.scan_bytes,
-            Self::ScanAndRefine => shard.scan_bytes + shard.refine_bytes,
-        }
-    }
+const STEPS_WITH_DISK: [Grant; 3] = [
+    Grant::without_entries(Level::Overlays),
+    Grant::without_entries(Level::Heads),
+    Grant::without_entries(Level::Scan),
+];
 
-    /// Frees what `shard` holds above this level, which is lower than its current one.
-    fn release_sections(self, shard: &mut Shard) {
-        shard.refines = None;
-        let scans = shard.scans.take_if(|_| self < Self::Scan);
-        shard.heads = scans
-            .filter(|_| self == Self::Heads)
-            .map(|scans| scans.iter().map(ScanSection::copy_head).collect());
-    }
-}
-
-impl ShardSlot {
-    fn get_level(&self) -> Level {
-        self.get().map_or(Level::Directory, |shard| Level::get_current(&shard))
-    }
-}
+/// The entries come early: they are spread over all deltas, while a section takes one read.
+const STEPS_WITHOUT_DISK: [Grant; 4] = [
+    Grant::without_entries(Level::Overlays),
+    Grant::with_entries(Level::Overlays),
+    Grant::without_entries(Level::Scan),
+    WHOLE_SHARD,
+];
 
 /// A shard that this node should hold.
 pub(super) struct Demand {
@@ -75,6 +52,7 @@ pub(super) struct Demand {
     pub need: Need,
     /// False if the node only keeps what it has loaded.
     is_loadable: bool,
+    is_active: bool,
 }
 
 impl Demand {
@@ -83,39 +61,100 @@ impl Demand {
     }
 }
 
-/// Slots are compared by identity.
-pub(super) fn get_slot_id(slot: &Arc<ShardSlot>) -> usize {
-    Arc::as_ptr(slot).addr()
+/// A demand of which something that is granted is missing.
+pub(super) struct Load {
+    pub demand: Demand,
+    pub grant: Grant,
+    /// The size of the entries, if they are granted.
+    pub entry_bytes: Option<u64>,
+}
+
+struct Table {
+    state: Arc<TableState>,
+    used_at: Option<Instant>,
+    current: Option<Arc<IndexView>>,
+}
+
+impl Table {
+    fn is_active(&self) -> bool {
+        self.used_at.is_some_and(|time| time.elapsed() < ACTIVE_DURATION)
+    }
+}
+
+/// Frees what is no longer granted, and returns what is missing, most urgent first.
+pub(super) fn plan_loads(cache: &Cache) -> Vec<Load> {
+    let describe_table = |state: Arc<TableState>| Table {
+        used_at: state.update_last_use(),
+        current: state.get_head_view(cache).and_then(|view| view.index.clone()),
+        state,
+    };
+    let mut tables: Vec<_> = cache.list_open_tables().into_iter().map(describe_table).collect();
+    // Sections are slow to load, so their order does not follow the searches.
+    tables.sort_by(|left, right| left.state.handle.get_name().cmp(right.state.handle.get_name()));
+    let shares = cache.resources.options.split_memory();
+    let capacity_bytes = (shares.index_bytes - shares.min_section_cache_bytes) as u64;
+    let demands = list_demands(cache, &tables, capacity_bytes);
+    tables.sort_by_key(|table| Reverse(table.used_at));
+
+    let mut plan = Plan {
+        grants: Grants::new(capacity_bytes, cache.shards.list_values()),
+        demanded_slots: demands.iter().map(|demand| get_slot_id(demand.get_slot())).collect(),
+        models: FxHashMap::default(),
+    };
+    let steps =
+        if cache.loader.disk.is_some() { &STEPS_WITH_DISK[..] } else { &STEPS_WITHOUT_DISK };
+    for is_active in [true, false] {
+        for table in tables.iter().filter(|table| table.is_active() == is_active) {
+            plan.grant_routing(table);
+        }
+        let owned = demands.iter().filter(|it| it.need == Need::Owned && it.is_active == is_active);
+        steps.iter().for_each(|&grant| plan.grant_shards(owned.clone(), grant));
+    }
+    for (need, grant) in [
+        (Need::Owned, Grant::with_entries(Level::Scan)),
+        (Need::Owned, WHOLE_SHARD),
+        (Need::Optional, WHOLE_SHARD),
+    ] {
+        plan.grant_shards(demands.iter().filter(|demand| demand.need == need), grant);
+    }
+    plan.grant_loaded_parts(&tables);
+    let free_bytes = plan.grants.free_bytes;
+    cache.loader.set_section_capacity(shares.min_section_cache_bytes as u64 + free_bytes);
+    plan.release_memory(cache, &tables);
+    if cache.loader.take_file_shortage() {
+        let idle_tables = tables.iter().filter(|table| !table.is_active());
+        idle_tables.for_each(|table| table.state.release_uncovered_files());
+    }
+    plan.list_loads(demands)
 }
 
 /// Current base runs come before pending ones.
-fn list_demands(cache: &Cache, capacity_bytes: u64) -> Vec<Demand> {
+fn list_demands(cache: &Cache, tables: &[Table], capacity_bytes: u64) -> Vec<Demand> {
     let (mut current, mut pending) = (Vec::new(), Vec::new());
-    for table in cache.list_open_tables().into_iter().filter(|_| cache.peers.is_query_node) {
-        let head_index = table.get_head_view(cache).and_then(|view| view.index.clone());
-        current.extend(head_index.map(|index| (table.clone(), index)));
-        pending
-            .extend(table.list_pending_indexes().into_iter().map(|index| (table.clone(), index)));
+    for table in tables.iter().filter(|_| cache.peers.is_query_node) {
+        current.extend(table.current.clone().map(|index| (table, index)));
+        pending.extend(table.state.list_pending_indexes().into_iter().map(|index| (table, index)));
     }
-    let measure_index = |(_, index): &(_, Arc<IndexView>)| {
-        index.generation.bases.iter().map(|base| base.object.size_bytes).sum::<u64>()
-    };
-    let current_bytes: u64 = current.iter().map(measure_index).sum();
+    // A fold takes seconds, and must not wait for the load of another table's generation.
+    pending.sort_by_key(|(table, index)| {
+        table.current.as_ref().is_none_or(|current| !Arc::ptr_eq(&current.model, &index.model))
+    });
+    let current_bytes: u64 = current.iter().map(|(_, index)| index.estimate_whole_bytes()).sum();
     let (mut demands, mut listed_slots) = (Vec::new(), FxHashSet::default());
-    for entry in current.iter().chain(&pending) {
-        let holds_all = current_bytes.max(measure_index(entry)) <= capacity_bytes;
-        let (table, index) = entry;
-        let owners =
-            table.shard_owners.get(&cache.peers, index.snapshot.get_uuid(), index.slots.len());
+    for (table, index) in current.iter().chain(&pending) {
+        let holds_all = current_bytes.max(index.estimate_whole_bytes()) <= capacity_bytes;
+        let (table_uuid, shard_count) = (index.snapshot.get_uuid(), index.slots.len());
+        let owners = table.state.shard_owners.get(&cache.peers, table_uuid, shard_count);
         for (shard, (slot, placement)) in index.slots.iter().zip(&owners.placements).enumerate() {
             let is_owned = placement.is_assignee || placement.is_owner && slot.is_warm();
             if listed_slots.insert(get_slot_id(slot)) && (is_owned || holds_all) {
                 demands.push(Demand {
-                    table: table.clone(),
+                    table: table.state.clone(),
                     index: index.clone(),
                     shard,
                     need: if is_owned { Need::Owned } else { Need::Optional },
                     is_loadable: placement.is_assignee || holds_all,
+                    is_active: table.is_active(),
                 });
             }
         }
@@ -123,74 +162,106 @@ fn list_demands(cache: &Cache, capacity_bytes: u64) -> Vec<Demand> {
     demands
 }
 
-/// Frees the sections that are no longer granted, and returns the missing ones, most urgent first.
-pub(super) fn plan_loads(cache: &Cache) -> Vec<(Demand, Level)> {
-    let (shares, usage) = (cache.resources.options.split_memory(), measure_memory(cache));
-    let mut free_bytes = ((shares.index_bytes - shares.min_section_cache_bytes) as u64)
-        .saturating_sub(usage.routing_bytes + usage.overlay_bytes);
-    let demands = list_demands(cache, free_bytes);
-    let slots = cache.shards.list_values();
-
-    let mut levels: FxHashMap<usize, Level> =
-        demands.iter().map(|demand| (get_slot_id(demand.get_slot()), Level::Directory)).collect();
-    for slot in &slots {
-        slot.set_held(levels.contains_key(&get_slot_id(slot)));
-    }
-    let mut grant_level = |slot: &Arc<ShardSlot>, level: Level| {
-        let Some(shard) = slot.get() else { return };
-        let granted = levels.entry(get_slot_id(slot)).or_insert(Level::Directory);
-        let added_bytes =
-            level.get_size_bytes(&shard).saturating_sub(granted.get_size_bytes(&shard));
-        if level > *granted && added_bytes <= free_bytes {
-            free_bytes -= added_bytes;
-            *granted = level;
-        }
-    };
-    let heads = cache.loader.disk.as_ref().map(|_| (Need::Owned, Level::Heads));
-    for (need, level) in heads.into_iter().chain([
-        (Need::Owned, Level::Scan),
-        (Need::Owned, Level::ScanAndRefine),
-        (Need::Optional, Level::ScanAndRefine),
-    ]) {
-        for demand in demands.iter().filter(|demand| demand.need == need) {
-            let slot = demand.get_slot();
-            grant_level(slot, if demand.is_loadable { level } else { level.min(slot.get_level()) });
-        }
-    }
-    for slot in slots.iter().filter(|slot| !slot.is_held()) {
-        grant_level(slot, slot.get_level());
-    }
-    cache.loader.sections.set_capacity(shares.min_section_cache_bytes as u64 + free_bytes);
-
-    let mut has_released = false;
-    for slot in &slots {
-        let Some(&level) = levels.get(&get_slot_id(slot)) else { continue };
-        if slot.get_level() > level {
-            has_released = true;
-            slot.update(|shard| level.release_sections(shard));
-        }
-    }
-    if has_released {
-        reset_resolved_shards(cache);
-    }
-    record_metrics(usage);
-
-    let mut loads = Vec::new();
-    for demand in demands {
-        let (slot, level) = (demand.get_slot(), levels[&get_slot_id(demand.get_slot())]);
-        if slot.get().is_none() || slot.get_level() < level {
-            loads.push((demand, level));
-        } else {
-            slot.mark_warm();
-        }
-    }
-    // Directories first: the plan is complete only when the sizes of all sections are known.
-    loads.sort_by_key(|(_, level)| *level > Level::Directory);
-    loads
+struct Plan {
+    grants: Grants,
+    demanded_slots: FxHashSet<usize>,
+    /// Whether each model is granted, by the address of its slot.
+    models: FxHashMap<usize, bool>,
 }
 
-pub(super) fn reset_resolved_shards(cache: &Cache) {
-    for table in cache.list_open_tables() {
-        table.list_indexes().iter().for_each(|index| index.reset_resolved_shards());
+impl Plan {
+    /// The first table keeps its models and directories even beyond the capacity. Otherwise each of
+    /// its searches would read them.
+    fn grant_routing(&mut self, table: &Table) {
+        let is_required = self.models.is_empty();
+        for index in table.current.iter().chain(&table.state.list_indexes()) {
+            let is_demanded = |slot| self.demanded_slots.contains(&get_slot_id(slot));
+            if index.model.get().is_none() && !index.slots.iter().any(is_demanded) {
+                continue;
+            }
+            let model_entry = self.models.entry(Arc::as_ptr(&index.model).addr());
+            let take_bytes = || self.grants.take_bytes(index.estimate_model_bytes(), is_required);
+            if !*model_entry.or_insert_with(take_bytes) {
+                continue;
+            }
+            for (shard, slot) in index.slots.iter().enumerate() {
+                let allocation = self.grants.get_allocation(slot);
+                if allocation.granted.level == Level::Absent
+                    && (is_demanded(slot) || allocation.get_loaded().level > Level::Absent)
+                {
+                    let directory_bytes =
+                        estimate_directory_bytes(&index.generation.bases[shard].object);
+                    allocation.add_estimates(directory_bytes, index.estimate_entry_bytes(shard));
+                    let grant = Grant::without_entries(Level::Directory);
+                    self.grants.extend_grant(slot, grant, is_required);
+                }
+            }
+        }
+    }
+
+    /// Skips the shards whose directory is not granted.
+    fn grant_shards<'a>(&mut self, demands: impl Iterator<Item = &'a Demand>, grant: Grant) {
+        for demand in demands {
+            let allocation = self.grants.get_allocation(demand.get_slot());
+            let grant =
+                if demand.is_loadable { grant } else { grant.intersect(allocation.get_loaded()) };
+            if allocation.granted.level > Level::Absent {
+                self.grants.extend_grant(demand.get_slot(), grant, false);
+            }
+        }
+    }
+
+    fn grant_loaded_parts(&mut self, tables: &[Table]) {
+        for index in tables.iter().flat_map(|table| table.state.list_indexes()) {
+            for slot in &index.slots {
+                let allocation = self.grants.get_allocation(slot);
+                let loaded = allocation.get_loaded();
+                if allocation.granted.level > Level::Absent {
+                    self.grants.extend_grant(slot, loaded, false);
+                }
+            }
+        }
+    }
+
+    fn release_memory(&self, cache: &Cache, tables: &[Table]) {
+        let mut released_shards = Vec::new();
+        for allocation in self.grants.list_allocations() {
+            if !self.demanded_slots.contains(&get_slot_id(&allocation.slot)) {
+                allocation.slot.set_warm(false);
+            }
+            if !allocation.granted.includes(allocation.get_loaded()) {
+                released_shards.extend(allocation.slot.release_memory(allocation.granted));
+            }
+        }
+        for model in cache.models.list_values() {
+            if self.models.get(&Arc::as_ptr(&model).addr()) == Some(&false) {
+                model.release();
+            }
+        }
+        if !released_shards.is_empty() {
+            tables.iter().for_each(|table| table.state.reset_resolved_shards());
+            // Freeing gigabytes takes too long for an I/O thread.
+            let compute = cache.resources.environment.get_compute().clone();
+            cache.resources.spawn_background(async move {
+                compute.run(Priority::Background, || drop(released_shards)).await;
+            });
+        }
+    }
+
+    fn list_loads(mut self, demands: Vec<Demand>) -> Vec<Load> {
+        let mut loads = Vec::new();
+        for demand in demands {
+            let allocation = self.grants.get_allocation(demand.get_slot());
+            let grant = allocation.granted;
+            if allocation.get_loaded().includes(grant) {
+                demand.get_slot().set_warm(true);
+            } else {
+                let entry_bytes = grant.has_entries.then_some(allocation.entry_bytes);
+                loads.push(Load { demand, grant, entry_bytes });
+            }
+        }
+        // Directories first: the plan is complete only when the sizes of all sections are known.
+        loads.sort_by_key(|load| load.grant.level > Level::Directory);
+        loads
     }
 }

@@ -1,19 +1,21 @@
 //! What a node has loaded of one shard: its base run, and the deltas after it as overlays.
 
+mod deltas;
+mod entry_log;
 mod load;
+mod overlays;
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
-use vlake_core::{FileId, Reservation};
-use vlake_index::{
-    ClusterId, Entries, Entry, Model, Overlay, RefineSection, ScanSection, SegmentDirectory,
-};
+use vlake_catalog::RunObject;
+use vlake_index::{ClusterId, RefineSection, ScanSection, SegmentDirectory};
 
-use crate::cache::weak_map::ObjectKey;
+pub(crate) use self::overlays::Overlays;
+use super::ObjectKey;
+use super::residency::{Grant, Level, SlotHistory};
 
 /// Immutable. A change makes a copy that shares nearly all memory.
 #[derive(Clone)]
@@ -22,6 +24,7 @@ pub(crate) struct Shard {
     pub directory: Arc<SegmentDirectory>,
     /// The first segment of each of the shard's clusters, then the segment count.
     segment_starts: Arc<[u32]>,
+    pub directory_bytes: u64,
     /// The sizes of all sections of each kind.
     pub head_bytes: u64,
     pub scan_bytes: u64,
@@ -31,75 +34,58 @@ pub(crate) struct Shard {
     pub refines: Option<Arc<[RefineSection]>>,
     /// In place of `scans`, if the cells come from the disk cache.
     pub heads: Option<Arc<[ScanSection]>>,
+    /// They cover no file unless they are resident.
     pub overlays: Arc<Overlays>,
+    pub has_resident_overlays: bool,
 }
 
 impl Shard {
     /// Returns indexes into the directory's segments, without its binary search.
     pub fn find_segments(&self, cluster: ClusterId) -> Range<usize> {
-        let index = (cluster - self.overlays.first_cluster) as usize;
+        let index = (cluster - self.overlays.get_clusters().start) as usize;
         self.segment_starts[index] as usize..self.segment_starts[index + 1] as usize
     }
-}
 
-/// The shard's entries of the files `file_ids`, which start where its base run ends.
-///
-/// Deltas never apply deletes, so the content does not depend on which runs it was read from. A
-/// merge therefore leaves it valid, and so does a delta that is never published.
-#[derive(Clone)]
-pub(crate) struct Overlays {
-    pub file_ids: Range<FileId>,
-    first_cluster: ClusterId,
-    /// Shared with earlier versions, so that a delta copies only the clusters that it changes.
-    clusters: Vec<Option<Arc<Overlay>>>,
-    pub size_bytes: u64,
-}
-
-impl Overlays {
-    fn new(clusters: Range<ClusterId>, file_id_start: FileId) -> Self {
-        Self {
-            file_ids: file_id_start..file_id_start,
-            first_cluster: clusters.start,
-            clusters: vec![None; clusters.len()],
-            size_bytes: 0,
-        }
-    }
-
-    pub fn get(&self, cluster: ClusterId) -> Option<&Overlay> {
-        self.clusters[(cluster - self.first_cluster) as usize].as_deref()
-    }
-
-    fn get_clusters(&self) -> Range<ClusterId> {
-        self.first_cluster..self.first_cluster + self.clusters.len() as ClusterId
-    }
-
-    /// A block may hold other clusters too, and a merged delta holds files that are here already.
-    fn append_blocks(&mut self, model: &Model, blocks: &[Entries]) {
-        let clusters = self.get_clusters();
-        let is_new = |entry: &Entry<'_>| {
-            entry.file_id >= self.file_ids.end && clusters.contains(&entry.cluster)
+    /// What is in memory.
+    pub(super) fn get_grant(&self) -> Grant {
+        let level = match self {
+            Self { refines: Some(_), .. } => Level::ScanAndRefine,
+            Self { scans: Some(_), .. } => Level::Scan,
+            Self { heads: Some(_), .. } => Level::Heads,
+            Self { has_resident_overlays: true, .. } => Level::Overlays,
+            _ => Level::Directory,
         };
-        let entries: Vec<_> = blocks.iter().flat_map(Entries::iter).filter(is_new).collect();
-        for group in entries.chunk_by(|left, right| left.cluster == right.cluster) {
-            let overlay = &mut self.clusters[(group[0].cluster - clusters.start) as usize];
-            let overlay = Arc::make_mut(overlay.get_or_insert_default());
-            let previous_size_bytes = overlay.get_size_bytes();
-            group.iter().for_each(|entry| overlay.push(model, *entry));
-            self.size_bytes += (overlay.get_size_bytes() - previous_size_bytes) as u64;
+        let has_entries = self.has_resident_overlays && self.overlays.entries.is_in_memory();
+        Grant { level, has_entries }
+    }
+
+    fn release_memory(&mut self, Grant { level, has_entries }: Grant) {
+        self.refines.take_if(|_| level < Level::ScanAndRefine);
+        if let Some(scans) = self.scans.take_if(|_| level < Level::Scan) {
+            let copy_heads = || scans.iter().map(ScanSection::copy_head).collect();
+            self.heads = (level == Level::Heads).then(copy_heads);
+        }
+        self.heads.take_if(|_| level < Level::Heads);
+        if level < Level::Overlays {
+            (self.overlays, self.has_resident_overlays) =
+                (Arc::new(self.overlays.create_empty()), false);
+        } else if !has_entries {
+            Arc::make_mut(&mut self.overlays).entries.release_pages();
         }
     }
+}
+
+/// The memory of a base run's decoded directory, whose integers are stored in 1 to 5 bytes.
+pub(super) fn estimate_directory_bytes(object: &RunObject) -> u64 {
+    4 * object.directory_size_bytes + size_of::<Shard>() as u64
 }
 
 /// Shared by all views that have the same base run for a shard.
 #[derive(Default)]
 pub(crate) struct ShardSlot {
     shard: Mutex<Option<Arc<Shard>>>,
-    /// Held while the directory or a delta is loaded. Guards the overlays' reservations.
-    load_lock: tokio::sync::Mutex<Vec<Reservation>>,
-    is_held: AtomicBool,
     is_warm: AtomicBool,
-    /// When the planner last failed to load the shard.
-    pub failed_at: Mutex<Option<Instant>>,
+    pub(super) history: Mutex<SlotHistory>,
 }
 
 impl ShardSlot {
@@ -112,29 +98,33 @@ impl ShardSlot {
         self.shard.lock().as_ref().is_some_and(|shard| shard.refines.is_some())
     }
 
-    /// Does nothing before the shard's first load.
-    pub fn update(&self, update: impl FnOnce(&mut Shard)) {
+    /// Whether this node should hold the shard, and the planner has loaded what the memory allows.
+    pub fn is_warm(&self) -> bool {
+        self.is_warm.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn set_warm(&self, is_warm: bool) {
+        self.is_warm.store(is_warm, Ordering::Relaxed);
+    }
+
+    /// Does nothing while the directory is not loaded.
+    pub(super) fn update(&self, update: impl FnOnce(&mut Shard)) {
         if let Some(shard) = &mut *self.shard.lock() {
             update(Arc::make_mut(shard));
         }
     }
 
-    /// Whether this node keeps the overlays up to date without waiting for a query.
-    pub fn is_held(&self) -> bool {
-        self.is_held.load(Ordering::Relaxed)
+    /// Keeps at most `grant`. Returns the previous version, whose drop frees the rest.
+    pub(super) fn release_memory(&self, grant: Grant) -> Option<Arc<Shard>> {
+        let mut current = self.shard.lock();
+        let previous = current.take()?;
+        if grant.level > Level::Absent {
+            Arc::make_mut(current.insert(previous.clone())).release_memory(grant);
+        }
+        Some(previous)
     }
 
-    pub fn set_held(&self, is_held: bool) {
-        self.is_held.store(is_held, Ordering::Relaxed);
-        self.is_warm.fetch_and(is_held, Ordering::Relaxed);
-    }
-
-    /// Whether the shard is held, and the planner has loaded what the memory allows.
-    pub fn is_warm(&self) -> bool {
-        self.is_warm.load(Ordering::Relaxed)
-    }
-
-    pub fn mark_warm(&self) {
-        self.is_warm.store(true, Ordering::Relaxed);
+    fn get_or_insert(&self, shard: Arc<Shard>) -> Arc<Shard> {
+        self.shard.lock().get_or_insert(shard).clone()
     }
 }

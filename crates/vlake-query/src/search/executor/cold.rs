@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use futures::future;
-use tokio::sync::OnceCell;
 use vlake_core::{Error, ReadMode, Result, RowIdRef};
 use vlake_index::{
     MissingSections, Part, Refine, RefineSection, Round, RoundResult, Rows, ScanSection,
@@ -17,6 +16,10 @@ use vlake_index::{
 use super::Executor;
 use crate::admission::Context;
 use crate::cache::{DiskAccess, DiskSegment, Item, Overlays, Shard, get_range_size, split_by_size};
+
+/// Each entry of an overlay costs a read, so this many with the highest bounds go first. They raise the
+/// threshold, which then excludes most of the others.
+const FIRST_ENTRY_COUNT: usize = 16;
 
 /// A segment of a probed cluster, with the sections that are not resident in its shard.
 #[derive(Clone)]
@@ -107,7 +110,8 @@ impl Batch {
         job: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> (T, Self) {
         let is_inline = self.executor.is_inline(context, &self.round)
-            && !self.segments.iter().any(|segment| segment.is_refine_on_disk);
+            && !self.segments.iter().any(|segment| segment.is_refine_on_disk)
+            && !self.overlays.iter().any(|(_, overlays)| overlays.entries.is_on_disk());
         let job = move || (job(&self), self);
         if is_inline { job() } else { context.compute(job).await }
     }
@@ -142,17 +146,32 @@ impl Batch {
                 segment.refine = index.loader.sections.get(&(segment.shard.key.clone(), item));
             }
         }
+        let mut max_entry_count = FIRST_ENTRY_COUNT;
         loop {
             let selection = selection.clone();
             let result;
             (result, self) = self.run_job(context, move |batch| batch.scan_parts(&selection)).await;
-            let missing_indexes = match result {
+            let MissingSections { part_indexes, mut overlay_rows } = match result {
                 Ok(result) => return Ok(result),
-                Err(missing) => missing.part_indexes,
+                Err(missing) => missing,
             };
+            overlay_rows.truncate(max_entry_count);
+            max_entry_count *= 4;
+            let mut entry_loads = Vec::new();
+            for (part_index, (probe_index, overlays)) in
+                (self.segments.len()..).zip(&mut self.overlays)
+            {
+                let rows = overlay_rows.iter().filter(|(other, _)| *other == part_index);
+                let rows: Vec<_> = rows.map(|(_, row)| *row).collect();
+                let cluster = self.round.probes[*probe_index].cluster;
+                entry_loads.extend((!rows.is_empty()).then_some(async move {
+                    *overlays = index.restore_entries(context, overlays, cluster, rows).await?;
+                    Result::<_>::Ok(())
+                }));
+            }
             let mut loads = Vec::new();
             for (part_index, segment) in self.segments.iter_mut().enumerate() {
-                if missing_indexes.contains(&part_index) && segment.get_refine().is_none() {
+                if part_indexes.contains(&part_index) && segment.get_refine().is_none() {
                     loads.push(async move {
                         let (key, info) = (&segment.shard.key, segment.get_info());
                         let refine = index.loader.load_section(context, model, key, info).await?;
@@ -161,13 +180,15 @@ impl Batch {
                     });
                 }
             }
-            if future::try_join_all(loads).await?.is_empty() {
+            if loads.is_empty() && entry_loads.is_empty() {
                 return Err(Error::internal("scan reports refine sections that are loaded"));
             }
+            future::try_join(future::try_join_all(loads), future::try_join_all(entry_loads))
+                .await?;
         }
     }
 
-    /// The first parts are `segments`, in that order.
+    /// The parts are `segments` and then `overlays`, in that order.
     fn scan_parts(&self, selection: &Selection) -> Result<RoundResult, MissingSections> {
         let Self { executor, round, .. } = self;
         let disk = executor.index.loader.disk.as_ref();
@@ -188,7 +209,8 @@ impl Batch {
             Part { probe_index: segment.probe_index, rows: Rows::Segment { scan, refine } }
         });
         let overlays = self.overlays.iter().filter_map(|(probe_index, overlays)| {
-            executor.create_overlay_part(overlays, round.probes[*probe_index].cluster, *probe_index)
+            let cluster = round.probes[*probe_index].cluster;
+            executor.create_overlay_part(overlays, cluster, *probe_index, true)
         });
         let parts: Vec<_> = segments.chain(overlays).collect();
         let is_hidden = |id: RowIdRef<'_>, file_id| executor.is_hidden(id, file_id);
@@ -219,8 +241,9 @@ impl Executor {
                 ProbedSegment { probe_index, shard, segment_index, scan, refine, is_refine_on_disk }
             }));
             match (probe.is_new, shard.overlays.file_ids.end >= index.covered_end) {
+                (true, true) if shard.overlays.get(probe.cluster).is_none() => {}
                 (true, true) => overlays.push((probe_index, shard.overlays.clone())),
-                (true, false) => incomplete_overlays.push((probe_index, shard)),
+                (true, false) => incomplete_overlays.push(probe_index),
                 (false, _) => {}
             }
         }
@@ -253,15 +276,13 @@ impl Executor {
         let scans = batches.into_iter().map(|batch| batch.load_and_scan(context, selection));
         let scans = future::try_join_all(scans.collect::<Vec<_>>());
 
-        // All clusters of the round share one read of each delta's directory.
-        let deltas = OnceCell::new();
         let mut overlay_scans = Vec::new();
-        for (probe_index, shard) in incomplete_overlays {
-            let (cluster, deltas) = (round.probes[probe_index].cluster, &deltas);
+        for probe_index in incomplete_overlays {
+            let cluster = round.probes[probe_index].cluster;
             overlay_scans.push(async move {
                 let size_bytes = index.estimate_overlay_size_bytes(model);
                 let _reservation = context.reserve_read_buffers(size_bytes).await?;
-                let overlay = index.load_cluster_overlay(context, shard, cluster, deltas).await?;
+                let overlay = index.load_cluster_overlay(context, cluster).await?;
                 let batch = create_batch(&[], vec![(probe_index, overlay)]);
                 batch.load_and_scan(context, selection).await
             });

@@ -27,7 +27,7 @@ impl Executor {
         index: &Arc<IndexView>,
         vector: &[f32],
     ) -> Result<Self> {
-        let model = index.load_model(context).await?.clone();
+        let model = index.load_model(context).await?;
         Ok(Self { index: index.clone(), model, vector: vector.into() })
     }
 

@@ -52,7 +52,14 @@ impl Executor {
                 }
             }
             if probe.is_new {
-                parts.extend(self.create_overlay_part(&shard.overlays, probe.cluster, probe_index));
+                let (overlays, may_block) =
+                    (&shard.overlays, disk_mode == Some(ReadMode::Blocking));
+                parts.extend(self.create_overlay_part(
+                    overlays,
+                    probe.cluster,
+                    probe_index,
+                    may_block,
+                ));
             }
         }
         parts.extend(disk_segments.iter().map(|(probe_index, scan, reader)| Part {
@@ -81,8 +88,10 @@ impl Executor {
         overlays: &'a Overlays,
         cluster: ClusterId,
         probe_index: usize,
+        may_block: bool,
     ) -> Option<Part<'a>> {
         let (overlay, covered_end) = (overlays.get(cluster)?, self.index.covered_end);
-        Some(Part { probe_index, rows: Rows::Overlay { overlay, covered_end } })
+        let rows = Rows::Overlay { overlay, covered_end, entries: &overlays.entries, may_block };
+        Some(Part { probe_index, rows })
     }
 }

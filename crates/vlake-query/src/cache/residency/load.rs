@@ -1,0 +1,84 @@
+//! Loads what the plan has granted to one shard.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use vlake_core::Result;
+use vlake_index::{ScanSection, SegmentInfo};
+
+use super::Need;
+use super::grants::Level;
+use super::plan::Load;
+use crate::admission::Context;
+use crate::cache::loader::{CONCURRENT_READ_COUNT, SegmentLoad, get_range_size, split_by_size};
+use crate::cache::{Cache, Shard};
+
+pub(super) async fn load_grant(cache: &Cache, context: &Context<'_>, load: &Load) -> Result<()> {
+    let Load { demand, grant, entry_bytes } = load;
+    let shard = demand.index.load_shard(context, demand.shard).await?;
+    let loaded = shard.get_grant();
+    if grant.level >= Level::Overlays
+        && (loaded.level < Level::Overlays || grant.has_entries && !loaded.has_entries)
+    {
+        demand.index.load_resident_overlays(context, demand.shard, *entry_bytes).await?;
+        // Deltas may have been published meanwhile.
+        demand.table.load_head(cache).await;
+    }
+    if grant.level > loaded.level.max(Level::Overlays) {
+        load_sections(cache, context, load, &shard).await?;
+        if loaded.level > Level::Overlays {
+            demand.table.reset_resolved_shards();
+        }
+    } else {
+        demand.table.reset_resolved_shards();
+    }
+    Ok(())
+}
+
+async fn load_sections(
+    cache: &Cache,
+    context: &Context<'_>,
+    Load { demand, grant, .. }: &Load,
+    shard: &Shard,
+) -> Result<()> {
+    let Cache { resources, loader, planner, .. } = cache;
+    let (model, level) = (demand.index.load_model(context).await?, grant.level);
+    let segment_load = SegmentLoad {
+        model: &model,
+        key: &shard.key,
+        keeps_refine: level == Level::ScanAndRefine,
+        may_evict: !demand.index.is_pending,
+    };
+    let get_size = |info: &SegmentInfo| get_range_size(&info.scan) + get_range_size(&info.refine);
+    let segments = shard.directory.get_segments();
+    let mut loads = Vec::new();
+    for infos in split_by_size(segments, resources.options.get_read_size_bytes(), get_size) {
+        loads.push(async move {
+            let size_bytes = infos.iter().map(get_size).sum::<u64>();
+            let mut _load_reservation = None;
+            if resources.admission.is_serving() {
+                _load_reservation = Some(planner.load_budget.reserve(size_bytes as usize).await);
+            }
+            let _permit = cache.pacer.acquire_permit(demand.need == Need::Optional).await;
+            // The read and the copy of its sections.
+            let _buffers = loader.reserve_buffers(context.priority, 2 * size_bytes).await;
+            let (mut scans, refines) = loader.load_segments(context, segment_load, infos).await?;
+            if level == Level::Heads {
+                scans = scans.iter().map(ScanSection::copy_head).collect();
+            }
+            loader.record_progress(context.priority);
+            Result::<_>::Ok((scans, refines))
+        });
+    }
+    let (mut scans, mut refines) = (Vec::new(), Vec::new());
+    let mut loads = stream::iter(loads).buffered(CONCURRENT_READ_COUNT);
+    while let Some((more_scans, more_refines)) = loads.try_next().await? {
+        scans.extend(more_scans);
+        refines.extend(more_refines);
+    }
+    demand.get_slot().update(|shard| {
+        let sections = Some(scans.into());
+        (shard.heads, shard.scans) =
+            if level == Level::Heads { (sections, None) } else { (None, sections) };
+        shard.refines = segment_load.keeps_refine.then(|| refines.into());
+    });
+    Ok(())
+}

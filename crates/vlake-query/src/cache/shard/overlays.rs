@@ -1,0 +1,88 @@
+//! The delta rows of a range of clusters.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use vlake_core::{FileId, Result};
+use vlake_index::{ClusterId, Entries, Entry, Model, Overlay};
+
+use super::entry_log::{EntryLog, FullPages};
+
+/// The rows of the files `file_ids`, which start where the base run ends. A clone shares nearly all
+/// memory.
+///
+/// Deltas never apply deletes, so the content does not depend on which runs it was read from. A
+/// merge therefore leaves it valid, and so does a delta that is never published.
+#[derive(Clone)]
+pub(crate) struct Overlays {
+    pub file_ids: Range<FileId>,
+    pub entries: EntryLog,
+    clusters: Range<ClusterId>,
+    /// For each of `clusters`, or empty while none has a row.
+    overlays: Arc<Vec<Option<Arc<Overlay>>>>,
+    overlay_bytes: u64,
+}
+
+impl Overlays {
+    pub(super) fn new(
+        clusters: Range<ClusterId>,
+        file_id_start: FileId,
+        entries: EntryLog,
+    ) -> Self {
+        Self {
+            file_ids: file_id_start..file_id_start,
+            entries,
+            clusters,
+            overlays: Arc::default(),
+            overlay_bytes: 0,
+        }
+    }
+
+    pub(super) fn create_empty(&self) -> Self {
+        Self::new(self.get_clusters(), self.file_ids.start, self.entries.create_empty())
+    }
+
+    #[inline]
+    pub fn get(&self, cluster: ClusterId) -> Option<&Overlay> {
+        self.overlays.get((cluster - self.clusters.start) as usize)?.as_deref()
+    }
+
+    pub fn get_clusters(&self) -> Range<ClusterId> {
+        self.clusters.clone()
+    }
+
+    /// The memory without the pages of `entries`.
+    pub fn get_code_bytes(&self) -> u64 {
+        self.overlay_bytes + size_of_val(&self.overlays[..]) as u64 + self.entries.get_fixed_bytes()
+    }
+
+    /// The memory of the pages of `entries`.
+    pub fn get_entry_bytes(&self) -> u64 {
+        u64::from(self.entries.is_in_memory()) * self.entries.get_page_bytes()
+    }
+
+    pub(super) fn get_size_bytes(&self) -> u64 {
+        self.get_code_bytes() + self.get_entry_bytes()
+    }
+
+    /// A block may hold other clusters too, and a merged delta holds files that are here already.
+    /// Returns the new pages of `entries`.
+    pub(super) fn append_blocks(&mut self, model: &Model, blocks: &[Entries]) -> Result<FullPages> {
+        let is_new = |entry: &Entry<'_>| {
+            entry.file_id >= self.file_ids.end && self.clusters.contains(&entry.cluster)
+        };
+        let entries: Vec<_> = blocks.iter().flat_map(Entries::iter).filter(is_new).collect();
+        let (numbers, pages) = self.entries.extend(&entries)?;
+        let mut numbers = numbers.into_iter();
+        for group in entries.chunk_by(|left, right| left.cluster == right.cluster) {
+            let overlays = Arc::make_mut(&mut self.overlays);
+            overlays.resize(self.clusters.len(), None);
+            let overlay = &mut overlays[(group[0].cluster - self.clusters.start) as usize];
+            self.overlay_bytes -= overlay.as_ref().map_or(0, |it| it.get_size_bytes() as u64);
+            let overlay = Arc::make_mut(overlay.get_or_insert_default());
+            overlay.extend(model, numbers.by_ref().take(group.len()).zip(group.iter().copied()));
+            self.overlay_bytes += overlay.get_size_bytes() as u64;
+        }
+        Ok(pages)
+    }
+}

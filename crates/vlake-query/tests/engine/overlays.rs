@@ -1,0 +1,156 @@
+//! Where the rows of deltas are kept, and what a new delta costs.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use tokio::time::sleep;
+use vlake_api::SearchRequest;
+use vlake_cluster::Role;
+use vlake_node::NodeOptions;
+use vlake_storage::DiskCache;
+
+use crate::harness::{BASE_ROW_COUNT, K, TABLE, TestCluster, TestNode};
+
+const DELTA_ROW_COUNT: usize = 3000;
+const COMMIT_ROW_COUNT: usize = 100;
+/// Holds the scan codes of the delta rows, but not their entries.
+const SMALL_MEMORY_BYTES: usize = 280 << 10;
+
+/// Returns a table whose index node merges deltas, but never folds or rebuilds.
+async fn create_table(max_delta_count: usize) -> (TestCluster, TestNode) {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    indexer.node.stop().await;
+    let configure = |options: &mut NodeOptions| {
+        options.indexer.fold_ratio = 10.0;
+        options.indexer.min_rebuild_growth_factor = 10.0;
+        options.indexer.max_delta_count = max_delta_count;
+    };
+    let indexer = cluster.start_node("other-indexer", Role::Index, configure).await;
+    (cluster, indexer)
+}
+
+async fn commit_delta(cluster: &mut TestCluster) {
+    let start = cluster.live_ids.len();
+    cluster.append_rows(start..start + COMMIT_ROW_COUNT).await;
+    cluster.wait_until_covered().await;
+}
+
+async fn commit_deltas(cluster: &mut TestCluster) {
+    while cluster.live_ids.len() < BASE_ROW_COUNT + DELTA_ROW_COUNT {
+        commit_delta(cluster).await;
+    }
+}
+
+async fn start_small_node(cluster: &mut TestCluster, disk_cache: Option<DiskCache>) -> TestNode {
+    let configure = |options: &mut NodeOptions| {
+        options.disk_cache = disk_cache;
+        options.query.memory_bytes = SMALL_MEMORY_BYTES;
+        options.query.read_size_bytes = 512 << 10;
+    };
+    cluster.start_node("query", Role::Query, configure).await
+}
+
+fn count_delta_reads(node: &TestNode) -> Arc<AtomicUsize> {
+    let read_count = Arc::new(AtomicUsize::new(0));
+    let counter = read_count.clone();
+    node.store.set_fault_hook(move |request| {
+        counter.fetch_add(request.path.ends_with(".delta").into(), Ordering::Relaxed);
+        None
+    });
+    read_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn delta_rows_take_the_memory_of_base_rows_and_no_search_reads_the_store() {
+    let (mut cluster, _indexer) = create_table(3).await;
+    let directory = tempfile::tempdir().unwrap();
+    let disk_cache = DiskCache::open(directory.path(), 1 << 30).unwrap();
+    let node = start_small_node(&mut cluster, Some(disk_cache)).await;
+    while cluster.live_ids.len() < BASE_ROW_COUNT + DELTA_ROW_COUNT {
+        commit_delta(&mut cluster).await;
+        assert_eq!(cluster.count_reads(&node).await, 0, "{} rows", cluster.live_ids.len());
+    }
+    sleep(Duration::from_secs(10)).await;
+    let usage = node.node.get_query_engine().get_memory_usage();
+    assert!(cluster.compute_recall(&cluster.search_all(&node).await) >= 0.95);
+    let large_node = cluster.start_node("large", Role::Query, |_| {}).await;
+    let scan_bytes = large_node.node.get_query_engine().get_memory_usage().scan_bytes;
+    let base_row_bytes = scan_bytes as f64 / BASE_ROW_COUNT as f64;
+    let delta_row_bytes = usage.overlay_bytes as f64 / DELTA_ROW_COUNT as f64;
+    assert!(delta_row_bytes < 2.0 * base_row_bytes, "{delta_row_bytes} and {base_row_bytes}");
+    let generation = cluster.get_head().await.get_generation().unwrap().clone();
+    let delta_bytes: u64 = generation.deltas.iter().map(|delta| delta.object.size_bytes).sum();
+    assert!(usage.refine_bytes < delta_bytes / 2, "{usage:?} and {delta_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn results_on_every_snapshot_are_the_same_wherever_the_entries_are() {
+    let (mut cluster, _indexer) = create_table(3).await;
+    let large_node = cluster.start_node("large", Role::Query, |_| {}).await;
+    let mut expected = Vec::new();
+    while cluster.live_ids.len() < BASE_ROW_COUNT + DELTA_ROW_COUNT {
+        commit_delta(&mut cluster).await;
+        for query in cluster.queries.iter().take(4) {
+            expected.push((query.clone(), large_node.search(query).await));
+        }
+    }
+    large_node.node.stop().await;
+    // The later nodes see only merged deltas, inside which the snapshots end.
+    let check_results = async |node: &TestNode| {
+        for (query, response) in &expected {
+            let snapshot = Some(response.snapshot);
+            let request = SearchRequest { snapshot, ..SearchRequest::new(query.clone(), K) };
+            let actual = node.node.search(TABLE, request).await.unwrap();
+            assert_eq!(actual.results, response.results, "snapshot {snapshot:?}");
+            assert_eq!(actual.stats.scanned_row_count, response.stats.scanned_row_count);
+        }
+    };
+    check_results(&cluster.writer).await;
+    let node = start_small_node(&mut cluster, None).await;
+    check_results(&node).await;
+    node.node.stop().await;
+
+    let directory = tempfile::tempdir().unwrap();
+    let disk_cache = DiskCache::open(directory.path(), 1 << 30).unwrap();
+    let node = start_small_node(&mut cluster, Some(disk_cache.clone())).await;
+    let read_count = count_delta_reads(&node);
+    check_results(&node).await;
+    assert_eq!(read_count.load(Ordering::Relaxed), 0);
+    disk_cache.prepare_removal(&[])();
+    check_results(&node).await;
+    assert!(read_count.load(Ordering::Relaxed) > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_entries_from_the_store_do_not_grow_with_the_number_of_deltas() {
+    let mut entry_read_counts = Vec::new();
+    for max_delta_count in [2, 100] {
+        let (mut cluster, _indexer) = create_table(max_delta_count).await;
+        commit_deltas(&mut cluster).await;
+        let delta_count = cluster.get_head().await.get_generation().unwrap().deltas.len();
+        assert_eq!(delta_count, max_delta_count.min(DELTA_ROW_COUNT / COMMIT_ROW_COUNT));
+        let node = start_small_node(&mut cluster, None).await;
+        let read_count = count_delta_reads(&node);
+        cluster.search_all(&node).await;
+        entry_read_counts.push(read_count.load(Ordering::Relaxed));
+    }
+    assert!(entry_read_counts[0] > 0);
+    assert!(entry_read_counts[1] < 3 * entry_read_counts[0], "{entry_read_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_delta_extends_the_overlays_of_a_node_that_holds_no_shard() {
+    let (mut cluster, _indexer) = create_table(100).await;
+    commit_deltas(&mut cluster).await;
+    // No delta is small enough to be cached whole.
+    let configure = |options: &mut NodeOptions| options.query.read_size_bytes = 4 << 10;
+    let node = cluster.start_node("coordinator", Role::Ingest, configure).await;
+    cluster.search_all(&node).await;
+    commit_delta(&mut cluster).await;
+    let read_count = count_delta_reads(&node);
+    let results = cluster.search_all(&node).await;
+    let shard_count = cluster.get_head().await.get_generation().unwrap().bases.len();
+    assert!((1..=1 + shard_count).contains(&read_count.load(Ordering::Relaxed)), "{read_count:?}");
+    assert_eq!(results, cluster.search_all(&cluster.writer).await);
+}

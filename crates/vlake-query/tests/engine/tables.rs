@@ -1,0 +1,89 @@
+//! Many tables on a node whose memory holds few of them.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tokio::time::sleep;
+use vlake_api::{CreateTableRequest, RowFormat, SearchRequest};
+use vlake_cluster::Role;
+use vlake_node::NodeOptions;
+
+use crate::harness::{DIMENSION, K, TestCluster, TestNode};
+
+const TABLE_COUNT: usize = 24;
+
+/// Returns the names of the tables, which all have the same rows.
+async fn create_tables(cluster: &TestCluster, row_count: usize) -> Vec<String> {
+    let create_row = |id: usize| json!({"id": id, "vector": cluster.rows.row(id).to_vec()});
+    let body = json!({"rows": (0..row_count).map(create_row).collect::<Vec<_>>()}).to_string();
+    let names: Vec<_> = (0..TABLE_COUNT).map(|index| format!("table-{index:02}")).collect();
+    for name in &names {
+        let writer = &cluster.writer.node;
+        writer.create_table(CreateTableRequest::new(name, DIMENSION), None).await.unwrap();
+        writer.append(name, RowFormat::Json, body.clone().into(), None).await.unwrap();
+    }
+    names
+}
+
+/// Returns the store reads of the search.
+async fn search_table(cluster: &TestCluster, node: &TestNode, name: &str) -> u64 {
+    let response = node.node.search(name, SearchRequest::new(cluster.rows.row(7).to_vec(), K));
+    let response = response.await.unwrap();
+    assert_eq!(response.results[0].id, vlake_core::RowId::Int64(7));
+    response.stats.storage_read_count
+}
+
+/// Searches each of `names` until the planner has seen that, and then expects no store read.
+async fn check_tables_become_warm(cluster: &TestCluster, node: &TestNode, names: &[String]) {
+    for _ in 0..3 {
+        for name in names {
+            search_table(cluster, node, name).await;
+        }
+        sleep(Duration::from_secs(4)).await;
+    }
+    for name in names {
+        assert_eq!(search_table(cluster, node, name).await, 0, "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn models_of_many_tables_stay_within_the_memory_and_follow_the_searches() {
+    const MEMORY_BYTES: usize = 512 << 10;
+    let mut cluster = TestCluster::create_empty(3600).await;
+    let names = create_tables(&cluster, 500).await;
+    let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+    let mut index_bytes = 0;
+    for name in &names {
+        while cluster.writer.node.get_table_status(name).await.unwrap().generation.is_none() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        index_bytes += cluster.writer.node.get_table_status(name).await.unwrap().index_size_bytes;
+    }
+    assert!(index_bytes > 3 * MEMORY_BYTES as u64, "{index_bytes}");
+    let configure = |options: &mut NodeOptions| options.query.memory_bytes = MEMORY_BYTES;
+    let node = cluster.start_node("query", Role::Query, configure).await;
+    for name in names.iter().cycle().take(3 * TABLE_COUNT) {
+        search_table(&cluster, &node, name).await;
+        sleep(Duration::from_millis(1)).await;
+        let usage = node.node.get_query_engine().get_memory_usage();
+        let used_bytes = usage.routing_bytes + usage.overlay_bytes + node.get_resident_bytes();
+        assert!(used_bytes < MEMORY_BYTES as u64 * 26 / 32, "{usage:?}");
+    }
+    for active_names in [&names[TABLE_COUNT - 3..], &names[..3]] {
+        sleep(Duration::from_secs(70)).await;
+        check_tables_become_warm(&cluster, &node, active_names).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uncovered_files_of_idle_tables_give_way_to_those_that_are_searched() {
+    let mut cluster = TestCluster::create_empty(3600).await;
+    let names = create_tables(&cluster, 100).await;
+    // The files of a quarter of the tables fit with their vectors.
+    let configure = |options: &mut NodeOptions| options.query.memory_bytes = 2 << 20;
+    let node = cluster.start_node("query", Role::Query, configure).await;
+    for active_names in names.chunks(4) {
+        check_tables_become_warm(&cluster, &node, active_names).await;
+        sleep(Duration::from_secs(70)).await;
+    }
+}
