@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use vlake_catalog::TableSettings;
 use vlake_core::{ErrorKind, IdType};
-use vlake_table::{RowFormat, validate_rows};
+use vlake_table::{InputRules, RowFormat, validate_rows};
 
 libfuzzer_sys::fuzz_target!(
     // The default hook aborts, even on a panic of the Parquet or Arrow library that vlake catches.
@@ -14,7 +14,7 @@ libfuzzer_sys::fuzz_target!(
         for format in [RowFormat::Parquet, RowFormat::ArrowStream, RowFormat::Json] {
             for id_type in [IdType::Int64, IdType::String] {
                 let settings = TableSettings { id_type, ..TableSettings::new(4) };
-                if let Err(error) = validate_rows(&settings, format, Bytes::copy_from_slice(content), 0) {
+                if let Err(error) = validate_rows(&InputRules::new(settings.clone()), format, Bytes::copy_from_slice(content)) {
                     assert!(matches!(error.kind(), ErrorKind::InvalidArgument | ErrorKind::TooLarge), "{error}");
                 }
             }

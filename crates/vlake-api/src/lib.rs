@@ -3,6 +3,7 @@
 //! The server, the client and the in-process `Node` share these types. Requests reject unknown
 //! fields; responses accept them, so that an older client can read a newer server.
 
+mod columns;
 mod error;
 mod id;
 mod list;
@@ -12,6 +13,7 @@ mod table;
 mod vector;
 mod write;
 
+pub use columns::ColumnValues;
 pub use error::{ErrorBody, ErrorCode, ErrorResponse};
 pub use operations::{ClusterStatus, Faults, LatencyProfile, NodeStatus, StoreLatency};
 pub use search::{
@@ -25,7 +27,7 @@ pub use table::{
 };
 pub use vector::{Vector, VectorEncoding};
 pub use vlake_core::{IdType, Metric, RowFormat, RowId, SnapshotId};
-pub use write::{AddFilesRequest, DeleteRequest, DeleteResponse, WriteResponse};
+pub use write::{AddFilesRequest, DeleteRequest, DeleteResponse, WriteParameters, WriteResponse};
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
 use crate::id::Id;
 use crate::list::deserialize_truncated;
 use crate::vector::EncodedVector;
-use crate::{MAX_BATCH_VECTOR_COUNT, MAX_COLUMN_COUNT, RowId, Vector, is_default};
+use crate::{ColumnValues, MAX_BATCH_VECTOR_COUNT, MAX_COLUMN_COUNT, RowId, Vector, is_default};
 
 fn get_default_k() -> usize {
     10
@@ -113,7 +112,7 @@ pub struct SearchResult {
     /// Present if the request named columns.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
-    pub columns: Option<Map<String, Value>>,
+    pub columns: Option<ColumnValues>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

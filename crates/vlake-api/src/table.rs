@@ -171,7 +171,7 @@ pub struct FileInfo {
     pub path: String,
     pub size_bytes: u64,
     pub row_count: u64,
-    /// The positions of the rows that the snapshot hides, ascending.
+    /// The positions of the rows that the snapshot hides or that were skipped, ascending.
     pub deleted_rows: Vec<u32>,
 }
 

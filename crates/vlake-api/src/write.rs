@@ -1,11 +1,21 @@
 //! Appends, upserts, registrations and deletes.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::id::Id;
 use crate::list::deserialize_truncated;
-use crate::{MAX_PATH_COUNT, RowId};
+use crate::{MAX_PATH_COUNT, RowId, is_default};
+
+/// The query string of an append, an upsert or a registration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct WriteParameters {
+    /// Leaves out the rows whose vector is null, in place of refusing the write.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub skip_null_vectors: bool,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -34,6 +34,7 @@ pub type Result<T, E = ClientError> = std::result::Result<T, E>;
 #[derive(Clone)]
 pub struct Client {
     connection: Connection,
+    write_parameters: WriteParameters,
 }
 
 impl Client {
@@ -43,7 +44,15 @@ impl Client {
     }
 
     pub fn with_options(url: &str, options: ClientOptions) -> Result<Self> {
-        Ok(Self { connection: Connection::new(url, options)? })
+        Ok(Self {
+            connection: Connection::new(url, options)?,
+            write_parameters: WriteParameters::default(),
+        })
+    }
+
+    /// A client that sends `write_parameters` with its appends, upserts and registrations.
+    pub fn with_write_parameters(&self, write_parameters: WriteParameters) -> Self {
+        Self { write_parameters, ..self.clone() }
     }
 
     pub fn get_url(&self) -> &str {
@@ -75,7 +84,7 @@ impl Client {
         body: Bytes,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResponse> {
-        let request = attach_rows(self.create_post(table, "append"), format, body);
+        let request = attach_rows(self.create_write(table, "append"), format, body);
         self.connection.upload(request, idempotency_key).await
     }
 
@@ -86,7 +95,7 @@ impl Client {
         body: Bytes,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResponse> {
-        let request = attach_rows(self.create_post(table, "upsert"), format, body);
+        let request = attach_rows(self.create_write(table, "upsert"), format, body);
         self.connection.upload(request, idempotency_key).await
     }
 
@@ -97,7 +106,7 @@ impl Client {
         paths: Vec<String>,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResponse> {
-        let request = self.create_post(table, "files").json(&AddFilesRequest { paths });
+        let request = self.create_write(table, "files").json(&AddFilesRequest { paths });
         self.connection.write(request, idempotency_key).await
     }
 
@@ -190,6 +199,10 @@ impl Client {
 
     fn create_get(&self, segments: &[&str]) -> RequestBuilder {
         self.connection.create_request(Method::GET, segments)
+    }
+
+    fn create_write(&self, table: &str, call: &str) -> RequestBuilder {
+        self.create_post(table, call).query(&self.write_parameters)
     }
 
     fn create_post(&self, table: &str, call: &str) -> RequestBuilder {

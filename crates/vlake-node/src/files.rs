@@ -1,7 +1,5 @@
 //! Lists a snapshot's data files and the store's Parquet files.
 
-use std::collections::BTreeMap;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
 use vlake_api::{
@@ -10,6 +8,8 @@ use vlake_api::{
 };
 use vlake_catalog::{DataFile, Snapshot, is_managed_path};
 use vlake_core::{Error, FileId, Priority, Result};
+use vlake_storage::ObjectMetadata;
+use vlake_table::{RowPositions, is_dataset_file, reject_metadata_file, reject_table_files};
 
 use crate::{Node, explain_expiry, resolve_limit};
 
@@ -38,26 +38,26 @@ impl Node {
             let paths = [request.prefix];
             prefix = self.shared.catalog.resolve_registered_paths(&paths).await?.remove(0);
             if let Some(object) = self.shared.store.head(&prefix).await? {
+                reject_table_files(&*self.shared.store, &[prefix]).await?;
                 let file = StoreFile { path: object.path, size_bytes: object.size_bytes };
                 return Ok(StoreFileList { files: vec![file], next_after: None });
             }
         }
-        // A listing has no order, so each page is the smallest paths of a whole listing.
-        let (mut page, mut is_truncated) = (BTreeMap::new(), false);
-        let mut objects = self.shared.store.list(&prefix);
-        while let Some(object) = objects.try_next().await? {
-            let is_after = request.after.as_ref().is_none_or(|after| object.path > *after);
-            if is_after
-                && is_parquet_file(&object.path[prefix.len()..])
-                && !is_managed_path(&object.path)
-            {
-                page.insert(object.path, object.size_bytes);
-                is_truncated |= page.len() > MAX_PATH_COUNT && page.pop_last().is_some();
+        let store = &*self.shared.store;
+        reject_table_files(store, &[format!("{prefix}/")]).await?;
+        let mut files: Vec<StoreFile> = Vec::new();
+        let mut objects = store.list_after(&prefix, request.after.as_deref());
+        while let Some(ObjectMetadata { path, size_bytes, .. }) = objects.try_next().await? {
+            reject_metadata_file(&path)?;
+            if is_dataset_file(&path[prefix.len()..]) && !is_managed_path(&path) {
+                if files.len() == MAX_PATH_COUNT {
+                    let next_after = files.last().map(|file| file.path.clone());
+                    return Ok(StoreFileList { files, next_after });
+                }
+                files.push(StoreFile { path, size_bytes });
             }
         }
-        let next_after = page.keys().next_back().filter(|_| is_truncated).cloned();
-        let files = page.into_iter().map(|(path, size_bytes)| StoreFile { path, size_bytes });
-        Ok(StoreFileList { files: files.collect(), next_after })
+        Ok(StoreFileList { files, next_after: None })
     }
 
     async fn list_snapshot_files(
@@ -73,9 +73,13 @@ impl Node {
         let descriptions = stream::iter(files).map(|(file_id, file)| async move {
             let deleted_rows = match request.omit_deleted_rows {
                 true => Vec::new(),
-                false => self.find_deleted_rows(snapshot, file_id, &file).await?.iter().collect(),
+                false => {
+                    let deleted_rows = self.find_deleted_rows(snapshot, file_id, &file).await?;
+                    RowPositions::from_file(&file)?.list_hidden_positions(&deleted_rows)
+                }
             };
-            let (path, row_count) = (file.path.to_string(), file.row_count.into());
+            let (path, row_count) =
+                (file.path.to_string(), (file.row_count + file.skipped_row_count).into());
             Ok::<_, Error>(FileInfo { path, size_bytes: file.size_bytes, row_count, deleted_rows })
         });
         let mut descriptions = descriptions.buffered(READ_CONCURRENCY);
@@ -116,11 +120,4 @@ impl Node {
         }
         Ok(deleted_rows)
     }
-}
-
-/// Spark and Hadoop hide temporary files and directories behind a leading `_` or `.`.
-fn is_parquet_file(relative_path: &str) -> bool {
-    let is_hidden = relative_path.split('/').any(|segment| segment.starts_with(['_', '.']));
-    let extension = relative_path.rsplit_once('.').map(|(_, extension)| extension);
-    !is_hidden && extension.is_some_and(|extension| extension.eq_ignore_ascii_case("parquet"))
 }

@@ -3,6 +3,7 @@
 //! [`Node`] has one method for each call of the API. The server, the simulator and the benchmark
 //! all run it, each with its own environment, store and transport.
 
+mod columns;
 mod files;
 mod hints;
 mod maintenance;
@@ -26,10 +27,9 @@ use vlake_core::{
     CallTimer, Deadline, Environment, Error, ErrorKind, MemoryBudget, Result, SnapshotId,
 };
 use vlake_indexer::Indexer;
-use vlake_query::QueryEngine;
+use vlake_query::{QueryEngine, QueryOptions};
 use vlake_storage::{LimitedStore, Store, StoreClass};
-pub use vlake_table::validate_rows;
-use vlake_table::{Reader, Writer};
+use vlake_table::{ColumnBudgets, Reader, Writer};
 
 use crate::hints::CacheWarmer;
 pub use crate::options::{MemoryPlan, NodeOptions, create_request_budget};
@@ -62,6 +62,7 @@ struct Shared {
 struct Tasks {
     _warm_up: RemoteHandle<()>,
     _garbage_collection: Option<RemoteHandle<()>>,
+    _column_recording: Option<RemoteHandle<()>>,
     indexer: Option<Indexer>,
 }
 
@@ -94,20 +95,24 @@ impl Node {
             Some(cluster.clone()),
             options.catalog,
         );
+        let result_budget = create_request_budget(options.result_memory_bytes);
+        let write_budget = create_request_budget(options.write_memory_bytes);
+        let column_budgets =
+            ColumnBudgets { results: result_budget.clone(), overflow: write_budget.clone() };
         let query_engine = QueryEngine::start(
             environment.clone(),
             search_store.clone(),
             catalog.clone(),
             cluster.clone(),
             options.disk_cache,
-            options.query,
+            QueryOptions { column_budgets, ..options.query },
         );
         let warmer = Arc::new(CacheWarmer(query_engine.clone()));
         let writer = Writer::new(
             environment.clone(),
             write_store.clone(),
             catalog.clone(),
-            create_request_budget(options.write_memory_bytes),
+            write_budget,
             Some(warmer.clone()),
             options.table,
         );
@@ -121,6 +126,13 @@ impl Node {
             _garbage_collection: is_index_node.then(|| {
                 let catalog = catalog.clone();
                 environment.spawn_scoped(async move { catalog.run_garbage_collection().await })
+            }),
+            _column_recording: is_index_node.then(|| {
+                environment.spawn_scoped(columns::record_all_columns(
+                    environment.clone(),
+                    write_store.clone(),
+                    catalog.clone(),
+                ))
             }),
             indexer: is_index_node.then(|| {
                 let (catalog, cluster) = (catalog.clone(), cluster.clone());
@@ -145,7 +157,7 @@ impl Node {
             writer,
             query_engine,
             search_counters: SearchCounters::register(),
-            result_budget: create_request_budget(options.result_memory_bytes),
+            result_budget,
             exact_result_budget: MemoryBudget::new(options.result_memory_bytes),
             delayed_refusals: Semaphore::new(search::DELAYED_REFUSALS_PER_THREAD * thread_count),
             is_ready,

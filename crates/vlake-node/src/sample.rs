@@ -10,6 +10,7 @@ use roaring::RoaringBitmap;
 use vlake_api::{MAX_BATCH_VECTOR_COUNT, Sample, SampleRequest, SampledRow};
 use vlake_catalog::{DataFile, Snapshot};
 use vlake_core::{Error, FileId, Priority, Result};
+use vlake_table::RowPositions;
 
 use crate::files::{READ_BATCH_SIZE_BYTES, READ_CONCURRENCY};
 use crate::{Node, explain_expiry, resolve_limit};
@@ -128,6 +129,7 @@ impl Node {
         let batch = compute.run(Priority::Foreground, move || batch.decode()).await?;
         let live_row = batch.iter().find(|(_, id, _)| !snapshot.is_hidden(*id, file.id));
         let path = file.record.path.to_string();
-        Ok(live_row.map(|(row, _, vector)| SampledRow { file: path, row, vector: vector.into() }))
+        let row = RowPositions::from_file(&file.record)?.locate_row(row);
+        Ok(live_row.map(|(_, _, vector)| SampledRow { file: path, row, vector: vector.into() }))
     }
 }

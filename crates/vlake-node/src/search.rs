@@ -11,9 +11,8 @@ use vlake_core::{Deadline, Error, Reservation, Result};
 
 use crate::{Node, Shared};
 
-/// Estimates for one result, with its candidates and its JSON, and for each of its columns.
+/// An estimate for one result, with its candidates and its JSON. Its columns are reserved as they are read.
 const RESULT_SIZE_BYTES: usize = 1 << 10;
-const COLUMN_SIZE_BYTES: usize = 4 << 10;
 /// Smaller searches never wait behind a large one. The limit on their number bounds their memory.
 const MIN_RESERVATION_BYTES: usize = 128 << 10;
 /// Leaves a search most of its time.
@@ -40,8 +39,7 @@ impl Node {
     }
 
     pub async fn search(&self, table: &str, request: SearchRequest) -> Result<SearchResponse> {
-        let SearchRequest { k, exact, ref columns, .. } = request;
-        let (_reservation, deadline) = self.reserve_results(1, k, exact, columns).await?;
+        let (_reservation, deadline) = self.reserve_results(1, request.k, request.exact).await?;
         let response = self.shared.query_engine.search(table, request, deadline).await?;
         self.shared.search_counters.record(1, &response.stats);
         Ok(response)
@@ -60,8 +58,7 @@ impl Node {
                 format!("vectors has more than the {max_count} elements that k {k}{columns} allow");
             return Err(Error::invalid_argument(message));
         }
-        let (_reservation, deadline) =
-            self.reserve_results(vector_count, k, request.exact, &request.columns).await?;
+        let (_reservation, deadline) = self.reserve_results(vector_count, k, request.exact).await?;
         let response = self.shared.query_engine.search_batch(table, request, deadline).await?;
         self.shared.search_counters.record(response.results.len() as u64, &response.stats);
         Ok(response)
@@ -73,11 +70,9 @@ impl Node {
         vector_count: usize,
         k: usize,
         is_exact: bool,
-        columns: &[String],
     ) -> Result<(Option<Reservation>, Deadline)> {
         let Shared { query_engine, result_budget, exact_result_budget, .. } = &*self.shared;
-        let result_size_bytes = RESULT_SIZE_BYTES + columns.len() * COLUMN_SIZE_BYTES;
-        let size_bytes = vector_count * k.min(MAX_K) * result_size_bytes;
+        let size_bytes = vector_count * k.min(MAX_K) * RESULT_SIZE_BYTES;
         if size_bytes < MIN_RESERVATION_BYTES {
             return Ok((None, query_engine.start_call()));
         }

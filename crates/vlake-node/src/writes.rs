@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use vlake_api::{DeleteResponse, RowFormat, WriteResponse};
 use vlake_core::{Result, RowId};
-use vlake_table::Write;
+use vlake_table::{Write, WriteOptions};
 
 use crate::{Node, run_call};
 
@@ -13,10 +13,10 @@ impl Node {
         table: &str,
         format: RowFormat,
         content: Bytes,
-        idempotency_key: Option<String>,
+        options: impl Into<WriteOptions>,
     ) -> Result<WriteResponse> {
         let write = Write::Append { format, content };
-        self.write(table, write, idempotency_key).await
+        self.write(table, write, options).await
     }
 
     pub async fn upsert(
@@ -24,19 +24,19 @@ impl Node {
         table: &str,
         format: RowFormat,
         content: Bytes,
-        idempotency_key: Option<String>,
+        options: impl Into<WriteOptions>,
     ) -> Result<WriteResponse> {
         let write = Write::Upsert { format, content };
-        self.write(table, write, idempotency_key).await
+        self.write(table, write, options).await
     }
 
     pub async fn add_files(
         &self,
         table: &str,
         paths: Vec<String>,
-        idempotency_key: Option<String>,
+        options: impl Into<WriteOptions>,
     ) -> Result<WriteResponse> {
-        self.write(table, Write::AddFiles { paths }, idempotency_key).await
+        self.write(table, Write::AddFiles { paths }, options).await
     }
 
     pub async fn delete(
@@ -53,10 +53,10 @@ impl Node {
         &self,
         table: &str,
         write: Write,
-        idempotency_key: Option<String>,
+        options: impl Into<WriteOptions>,
     ) -> Result<WriteResponse> {
         let table = run_call("opening the table", self.shared.catalog.open_table(table)).await?;
-        let outcome = self.shared.writer.write(&table, write, idempotency_key).await?;
+        let outcome = self.shared.writer.write(&table, write, options).await?;
         Ok(WriteResponse { snapshot: outcome.snapshot, row_count: outcome.row_count })
     }
 }

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use vlake_core::{Deadline, StandingDelay};
+use vlake_table::ColumnBudgets;
 
 #[derive(Clone, Debug)]
 pub struct QueryOptions {
@@ -9,6 +10,8 @@ pub struct QueryOptions {
     /// The least size of the buffers of cold reads, even beyond `memory_bytes`. One read takes a few
     /// hundred KiB, so smaller buffers would run the reads of all searches one after another.
     pub min_read_buffer_bytes: usize,
+    /// For the values of `columns`. A node shares these with its other work.
+    pub column_budgets: ColumnBudgets,
     /// The number of owners of an uncovered file, and of a shard unless the nodes have zones.
     pub replica_count: usize,
     /// In a cluster of at most this many query nodes, each of them holds all uncovered files.
@@ -63,6 +66,7 @@ impl Default for QueryOptions {
         Self {
             memory_bytes: 2 << 30,
             min_read_buffer_bytes: 4 << 20,
+            column_budgets: ColumnBudgets::new(32 << 20, 256 << 20),
             replica_count: 2,
             max_broadcast_node_count: 8,
             max_cached_file_count: 1 << 16,

@@ -4,6 +4,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use vlake_core::{Error, ErrorKind, Result};
 
+use crate::schema::encode_json_string;
+
 /// The number of column names that a message lists.
 const MAX_LISTED_COLUMN_COUNT: usize = 20;
 
@@ -16,12 +18,14 @@ pub(crate) fn create_limit_error(subject: &str, size_bytes: u64, limit_bytes: u6
     Error::new(ErrorKind::TooLarge, message)
 }
 
-pub(crate) fn create_missing_column_error<'a>(
-    name: &str,
-    names: impl Iterator<Item = &'a str>,
-) -> Error {
-    let names: Vec<_> = names.take(MAX_LISTED_COLUMN_COUNT).collect();
-    Error::invalid_argument(format!("column {name:?} is missing; the columns are {names:?}"))
+/// Lists the first names, and counts the others.
+pub(crate) fn format_column_names<'a>(names: impl ExactSizeIterator<Item = &'a str>) -> String {
+    let omitted_count = names.len().saturating_sub(MAX_LISTED_COLUMN_COUNT);
+    let names: Vec<String> = names.take(MAX_LISTED_COLUMN_COUNT).map(encode_json_string).collect();
+    match omitted_count {
+        0 => format!("[{}]", names.join(", ")),
+        _ => format!("[{}] and {omitted_count} more", names.join(", ")),
+    }
 }
 
 /// Damaged or absent input is the client's error, unlike a damaged or absent committed file.

@@ -6,6 +6,7 @@ use vlake_core::{Error, IdType, Result, RowIdRef};
 use crate::page::{ByteReader, ValueType};
 
 pub const MAX_ID_SIZE_BYTES: usize = 16 << 10;
+pub(crate) const UUID_TEXT_SIZE_BYTES: usize = 36;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Ids {
@@ -91,8 +92,20 @@ impl Ids {
                     ends.push(text.len());
                 }
             }
+            (Self::String { text, ends }, ValueType::Uuid) => {
+                for &uuid in plain.as_chunks().0 {
+                    text.push_str(&format_uuid(uuid));
+                    ends.push(text.len());
+                }
+            }
             _ => return Err(Error::corrupt("id column does not have the table's id_type")),
         }
         Ok(())
     }
+}
+
+/// The lowercase form of RFC 9562.
+pub(crate) fn format_uuid(uuid: [u8; 16]) -> String {
+    let digits = format!("{:032x}", u128::from_be_bytes(uuid));
+    [0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-")
 }

@@ -1,8 +1,11 @@
 //! What the catalog records about the inside of a data file: block checksums, and the positions of
 //! the ids and vectors.
 //!
-//! Validation has shown that no value is null and that every vector has the table's dimension. So
-//! readers treat both columns as flat sequences of values, and need neither the footer nor levels.
+//! Validation has shown that every vector has the table's dimension and no null value. So readers
+//! treat both columns as flat sequences of values, and do not need the footer.
+//!
+//! A *position* counts all rows of the Parquet file, and a *row* number leaves out the skipped ones.
+//! Ids are indexed by position, and vectors by row.
 
 use std::ops::Range;
 
@@ -11,31 +14,44 @@ use vlake_catalog::DataFile;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, MAX_DIMENSION, Result};
 
+use crate::blocks::BlockChecksums;
+use crate::format_v1;
+use crate::ids::UUID_TEXT_SIZE_BYTES;
 use crate::page::{Codec, ColumnType, ValueType};
+use crate::positions::RowPositions;
 
 pub(crate) const LAYOUT_FORMAT: Format =
-    Format { name: "file layout", magic: *b"VLFL", version: 1 };
+    Format { name: "file layout", magic: *b"VLFL", version: 2 };
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct FileLayout {
-    pub block_size_bytes: u64,
-    /// The little-endian CRC-32 of each block of the file. The last block may be shorter.
-    pub checksums: Vec<[u8; 4]>,
+    pub blocks: BlockChecksums,
     /// The position of the Parquet footer's `FileMetaData`.
     pub footer: Range<u64>,
     pub ids: ColumnLayout,
     pub vectors: ColumnLayout,
     /// For the large chunks of all columns, in file order.
     pub page_maps: Vec<PageMap>,
+    pub positions: RowPositions,
 }
 
-/// The data pages of one column chunk. It stands in for the offset index, which most writers omit.
+/// The pages of one column chunk, from its first data page on. It stands in for the offset index,
+/// which most writers omit.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PageMap {
-    /// The position of the first data page.
     pub offset: u64,
-    /// The stored size and the row count of each page.
-    pub pages: Vec<(u32, u32)>,
+    /// The pages from this index on do not refer to the chunk's dictionary.
+    pub dictionary_page_end: usize,
+    pub pages: Vec<MappedPage>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct MappedPage {
+    pub size_bytes: u32,
+    /// The rows that start in the page.
+    pub row_count: u32,
+    /// Whether the page starts with the rest of an earlier page's row.
+    pub is_continuation: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,6 +74,8 @@ pub(crate) enum ExtentContent {
     Plain { offset: u64 },
     /// Pages that are decoded together, with the dictionary page if they refer to it.
     Pages { pages: PageRange, dictionary: Option<PageRange> },
+    /// The int64 ids `start + position * step`, which the file does not store.
+    Sequence { start: i64, step: i64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,32 +88,44 @@ pub(crate) struct PageRange {
 
 impl FileLayout {
     pub fn decode(file: &DataFile) -> Result<Self> {
-        let layout: Self = LAYOUT_FORMAT.decode(&file.layout)?;
-        let is_valid = (1..=u64::from(u32::MAX)).contains(&layout.block_size_bytes)
-            && layout.checksums.len() as u64 == file.size_bytes.div_ceil(layout.block_size_bytes)
+        let layout = LAYOUT_FORMAT.decode_or_upgrade(&file.layout, format_v1::upgrade_layout)?;
+        let position_count = file.row_count.checked_add(file.skipped_row_count);
+        let is_valid = layout.blocks.is_consistent(file.size_bytes)
+            && layout.positions.get_skipped_count() == file.skipped_row_count
             && layout.ids.values_per_row == 1
-            && (layout.vectors.column_type.value_type.is_float() || file.row_count == 0)
-            && [&layout.ids, &layout.vectors].iter().all(|column| column.is_consistent(file));
+            && layout.vectors.column_type.value_type.is_number()
+            && position_count.is_some_and(|count| layout.ids.is_consistent(file, count))
+            && layout.vectors.is_consistent(file, file.row_count);
         let create_error = || Error::corrupt("file layout does not match its size or row count");
         is_valid.then_some(layout).ok_or_else(create_error)
     }
 
-    /// Widens `range` to whole blocks.
-    pub fn align_range(&self, range: &Range<u64>, file_size_bytes: u64) -> Range<u64> {
-        let start = range.start - range.start % self.block_size_bytes;
-        start..range.end.next_multiple_of(self.block_size_bytes).min(file_size_bytes)
+    /// The memory that a read of the ids and vectors of `rows` takes, before their conversion.
+    pub fn estimate_memory_bytes(&self, rows: &Range<u32>) -> usize {
+        self.ids.estimate_memory_bytes(&self.positions.locate_range(rows))
+            + self.vectors.estimate_memory_bytes(rows)
+    }
+
+    /// An upper bound on the text of the ids of `rows`. Zero unless they are strings.
+    pub fn estimate_id_size_bytes(&self, rows: &Range<u32>) -> usize {
+        match self.ids.column_type.value_type {
+            ValueType::String => self.ids.estimate_memory_bytes(&self.positions.locate_range(rows)),
+            ValueType::Uuid => rows.len() * UUID_TEXT_SIZE_BYTES,
+            _ => 0,
+        }
     }
 }
 
 impl ColumnLayout {
-    /// Whether the extents lie in `file` and hold each of its values once.
-    fn is_consistent(&self, file: &DataFile) -> bool {
+    /// Whether the extents lie in `file` and hold each value of `row_count` rows once.
+    fn is_consistent(&self, file: &DataFile, row_count: u32) -> bool {
         let is_inside = |PageRange { range, memory_bytes, .. }: &PageRange| {
             range.start < range.end && range.end <= file.size_bytes && *memory_bytes < 1 << 48
         };
         let value_end = self.extents.iter().try_fold(0, |start, Extent { values, content }| {
             let is_inside = match content {
                 ExtentContent::Plain { offset } => *offset <= file.size_bytes,
+                ExtentContent::Sequence { .. } => self.column_type.value_type == ValueType::Int64,
                 ExtentContent::Pages { pages, dictionary } => {
                     dictionary.iter().chain([pages]).all(is_inside)
                 }
@@ -103,7 +133,7 @@ impl ColumnLayout {
             (is_inside && values.start == start && start <= values.end).then_some(values.end)
         });
         (1..=MAX_DIMENSION as u64).contains(&self.values_per_row)
-            && value_end == Some(self.get_values(&(0..file.row_count)).end)
+            && value_end == Some(self.get_values(&(0..row_count)).end)
     }
 
     pub fn get_values(&self, rows: &Range<u32>) -> Range<u64> {
@@ -135,28 +165,24 @@ impl ColumnLayout {
             .all(|(extent, _)| matches!(extent.content, ExtentContent::Plain { .. }))
     }
 
-    /// Without dictionaries, and without the headers of uncompressed pages.
-    pub fn get_stored_size_bytes(&self) -> u64 {
+    /// The file offset after the last value.
+    pub fn get_end_offset(&self) -> u64 {
         let value_size_bytes = self.column_type.value_type.get_size_bytes().unwrap_or(0) as u64;
-        let sizes = self.extents.iter().map(|Extent { values, content }| match content {
-            ExtentContent::Plain { .. } => (values.end - values.start) * value_size_bytes,
-            ExtentContent::Pages { pages, .. } => pages.range.end - pages.range.start,
-        });
-        sizes.fold(0, u64::saturating_add)
+        self.extents.last().map_or(0, |Extent { values, content }| match content {
+            ExtentContent::Plain { offset } => {
+                offset + (values.end - values.start) * value_size_bytes
+            }
+            ExtentContent::Pages { pages, .. } => pages.range.end,
+            ExtentContent::Sequence { .. } => 0,
+        })
     }
 
     pub fn get_max_pages_memory_bytes(&self) -> usize {
         let sizes = self.extents.iter().map(|extent| match &extent.content {
-            ExtentContent::Plain { .. } => 0,
+            ExtentContent::Plain { .. } | ExtentContent::Sequence { .. } => 0,
             ExtentContent::Pages { pages, .. } => pages.memory_bytes,
         });
         sizes.max().unwrap_or(0)
-    }
-
-    /// An upper bound on the text of `rows`. Zero unless the column holds strings.
-    pub fn estimate_string_size_bytes(&self, rows: &Range<u32>) -> usize {
-        let is_string = self.column_type.value_type == ValueType::String;
-        if is_string { self.estimate_memory_bytes(rows) } else { 0 }
     }
 
     /// The memory that a read of `rows` takes, before the conversion of its values.
@@ -164,7 +190,7 @@ impl ColumnLayout {
         let value_size_bytes = self.column_type.value_type.get_size_bytes().unwrap_or(0);
         let mut last_dictionary_offset = None;
         let estimate_extent = |(extent, overlap): (&Extent, Range<u64>)| match &extent.content {
-            ExtentContent::Plain { .. } => {
+            ExtentContent::Plain { .. } | ExtentContent::Sequence { .. } => {
                 (overlap.end - overlap.start) as usize * value_size_bytes
             }
             ExtentContent::Pages { pages, dictionary: None } => pages.memory_bytes,

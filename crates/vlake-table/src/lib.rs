@@ -9,24 +9,41 @@
 //!
 //! docs/format/table.md specifies the stored objects.
 
+mod blocks;
 mod errors;
+mod format_v1;
 mod ground_truth;
 mod ids;
 mod inspect;
+mod json_text;
+mod lake_table;
 mod layout;
 mod options;
 mod page;
+mod partition;
+mod positions;
 mod read;
 mod scan;
+mod schema;
 mod write;
 
 pub use ground_truth::{GroundTruth, NeighborScan, TestQuery};
 pub use ids::MAX_ID_SIZE_BYTES;
-pub use inspect::validate_vector;
+pub use inspect::{InputRules, validate_vector};
+pub use lake_table::{
+    MAX_METADATA_NAME_COUNT, METADATA_DIRECTORIES, reject_metadata_file, reject_table_files,
+};
 pub use options::TableOptions;
-pub use read::{EncodedBatch, FileSearch, Reader, RowFilter, RowStream, VectorBatch};
+pub use partition::{Partition, is_dataset_file, parse_partitions};
+pub use positions::RowPositions;
+pub use read::{
+    ColumnBudgets, ColumnRead, EncodedBatch, FileSearch, Reader, RowFilter, RowStream, VectorBatch,
+};
 pub use scan::{
     DistanceFunction, ExactResult, ExactSearch, LoadedFile, Residency, merge_neighbors,
 };
 pub use vlake_core::RowFormat;
-pub use write::{Write, WriteObserver, WriteOutcome, Writer, validate_rows};
+pub use write::{
+    ConstantColumn, ParquetSplitter, RowCounts, Write, WriteObserver, WriteOptions, WriteOutcome,
+    Writer, convert_rows, validate_rows,
+};

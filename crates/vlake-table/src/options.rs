@@ -13,13 +13,13 @@ const BLOCK_SIZE_RATIO: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct TableOptions {
-    /// The smallest range of a data file that has a checksum, and so the smallest read.
+    /// The smallest range of vectors that has a checksum, and so the smallest read of them.
     pub min_block_size_bytes: usize,
     /// The target size of the vector column's pages in the files that vlake writes.
     pub page_size_bytes: usize,
     /// The size of the reads that validate a registered file.
     pub read_size_bytes: usize,
-    /// The limit for one Parquet page, as stored and as decoded. DuckDB writes pages of 100 MiB.
+    /// The limit for one page of ids or vectors, as stored and as decoded. DuckDB writes pages of 100 MiB.
     pub max_page_size_bytes: usize,
     /// The limit for the decompressed and decoded rows of one append or upsert.
     pub max_decoded_size_bytes: u64,
@@ -66,6 +66,11 @@ impl TableOptions {
             ));
         }
         Ok(())
+    }
+
+    /// A layout records a page map or a further checksum only where it saves a read this much.
+    pub(crate) fn get_min_read_saving_bytes(&self) -> u64 {
+        self.min_block_size_bytes as u64 / 8
     }
 
     pub(crate) fn get_block_size_bytes(&self, file_size_bytes: u64) -> usize {

@@ -8,11 +8,11 @@ use vlake_api::{
     SearchResponse, SearchResult, SearchStats,
 };
 use vlake_catalog::Snapshot;
-use vlake_core::{Deadline, Error, ErrorKind, Neighbor, Priority, Result, SnapshotId};
+use vlake_core::{Deadline, Error, ErrorKind, FileId, Neighbor, Priority, Result, SnapshotId};
 use vlake_table::validate_vector;
 
 use super::Searcher;
-use super::data_files::{read_columns, rescore_neighbors};
+use super::data_files::{locate_neighbors, read_columns, rescore_neighbors};
 use super::index_search::Answer;
 use super::shared_scan::search_file_range;
 use super::speculation::search_fresh_head;
@@ -36,7 +36,13 @@ struct Parameters {
     columns: Vec<String>,
 }
 
-type Outcome = (Vec<SearchResult>, SearchStats);
+struct Outcome {
+    /// Without their columns, which are read for all searches of a request together.
+    results: Vec<SearchResult>,
+    /// The file id and the row of each result, if the request has columns.
+    positions: Vec<(FileId, u32)>,
+    stats: SearchStats,
+}
 
 pub(crate) async fn search(
     searcher: &Arc<Searcher>,
@@ -77,9 +83,14 @@ async fn search_newest_snapshot(
     let _cost_permit = context.admit_scans(value_count, 1)?;
     searcher.sampler.sample_query(table, vector);
     let (view, answer) = search_fresh_head(searcher, context, table, vector, parameters.k).await?;
-    let outcome = async { complete_answer(context, &view, vector, parameters, answer?).await };
+    let outcome = async {
+        let mut outcomes = [complete_answer(context, &view, vector, parameters, answer?).await?];
+        add_columns(context, &view, parameters, &mut outcomes).await?;
+        Ok(outcomes)
+    };
     match outcome.await {
-        Ok((results, stats)) => {
+        Ok([Outcome { results, stats, .. }]) => {
+            let stats = SearchStats { storage_read_count: context.get_read_count(), ..stats };
             let (snapshot, generation) = describe_snapshot(&view.snapshot);
             Ok(SearchResponse { snapshot, generation, results, stats })
         }
@@ -219,10 +230,16 @@ async fn search_vectors(
             context.run_until_deadline(Box::pin(search)).await
         })
     });
-    let outcomes: Vec<Outcome> = tasks.buffered(task_count).try_collect().await?;
+    let mut outcomes: Vec<Outcome> = tasks.buffered(task_count).try_collect().await?;
+    let column_context =
+        Context::for_search(&searcher.resources, searcher.resources.start_call(), false);
+    column_context
+        .run_until_deadline(add_columns(&column_context, view, parameters, &mut outcomes))
+        .await?;
+    context.count_reads(column_context.get_read_count());
 
     let mut stats = create_stats(context, snapshot);
-    for (_, query_stats) in &outcomes {
+    for Outcome { stats: query_stats, .. } in &outcomes {
         stats.probed_cluster_count += query_stats.probed_cluster_count;
         stats.storage_read_count += query_stats.storage_read_count;
         stats.scanned_row_count +=
@@ -231,12 +248,12 @@ async fn search_vectors(
     if let Some(vector) = vectors.first().filter(|_| !parameters.exact) {
         searcher.sampler.sample_query(table, vector);
     }
-    let results = outcomes.into_iter().map(|(results, _)| results).collect();
+    let results = outcomes.into_iter().map(|outcome| outcome.results).collect();
     let (snapshot, generation) = describe_snapshot(snapshot);
     Ok(BatchSearchResponse { snapshot, generation, results, stats })
 }
 
-/// Adds what comes from the catalog and the data files: paths, exact distances and columns.
+/// Adds what comes from the catalog and the data files: paths, positions and exact distances.
 async fn complete_answer(
     context: &Context<'_>,
     view: &View,
@@ -249,22 +266,43 @@ async fn complete_answer(
     if parameters.rescore && !parameters.exact {
         Box::pin(rescore_neighbors(context, view, vector, &mut neighbors)).await?;
     }
-    let mut columns = Vec::new().into_iter();
+    let mut positions = Vec::new();
     if !parameters.columns.is_empty() {
-        let read = Box::pin(read_columns(context, view, &neighbors, &parameters.columns));
-        columns = read.await?.into_iter();
+        positions.extend(neighbors.iter().map(|neighbor| (neighbor.file_id, neighbor.row)));
+    }
+    if neighbors.iter().any(|neighbor| snapshot.has_skipped_rows(neighbor.file_id)) {
+        Box::pin(locate_neighbors(view, &mut neighbors)).await?;
     }
     let paths = neighbors.iter().map(|neighbor| snapshot.get_file_path(neighbor.file_id));
     let paths = future::try_join_all(paths).await?;
     let mut results = Vec::with_capacity(neighbors.len());
     for (Neighbor { id, row, distance, .. }, path) in neighbors.into_iter().zip(paths) {
         let file = path.into();
-        results.push(SearchResult { id, distance, file, row, columns: columns.next() });
+        results.push(SearchResult { id, distance, file, row, columns: None });
     }
     let scanned_row_count = scanned_row_count + snapshot.get_uncovered_row_count();
     let stats =
         SearchStats { probed_cluster_count, scanned_row_count, ..create_stats(context, snapshot) };
-    Ok((results, stats))
+    Ok(Outcome { results, positions, stats })
+}
+
+async fn add_columns(
+    context: &Context<'_>,
+    view: &View,
+    parameters: &Parameters,
+    outcomes: &mut [Outcome],
+) -> Result<()> {
+    if !parameters.columns.is_empty() {
+        let positions: Vec<_> =
+            outcomes.iter().flat_map(|outcome| &outcome.positions).copied().collect();
+        let values = Box::pin(read_columns(context, view, &positions, &parameters.columns)).await?;
+        for (result, values) in
+            outcomes.iter_mut().flat_map(|outcome| &mut outcome.results).zip(values)
+        {
+            result.columns = Some(values);
+        }
+    }
+    Ok(())
 }
 
 fn create_stats(context: &Context<'_>, snapshot: &Snapshot) -> SearchStats {

@@ -2,18 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use serde_json::{Map, Value};
+use vlake_api::ColumnValues;
 use vlake_catalog::DataFile;
 use vlake_core::{FileId, Neighbor, Result};
-use vlake_table::{DistanceFunction, Reader};
+use vlake_table::{ColumnRead, DistanceFunction, Reader, RowPositions};
 
 use crate::admission::Context;
 use crate::cache::{Item, ObjectKey, View};
 
 /// Small files are bound by the latency of the store, so many are read at once.
 const CONCURRENT_FILE_COUNT: usize = 64;
+/// Leaves a search that waits for the memory of its columns the time to read them.
+const MAX_MEMORY_WAIT: Duration = Duration::from_secs(1);
 
 /// Waits until the read of one file may start.
 async fn reserve_read<'a>(
@@ -112,23 +115,55 @@ async fn compute_distances<'a>(
     Ok(distances)
 }
 
+/// Returns `columns` for each file id and row of `positions`.
 pub(crate) async fn read_columns(
     context: &Context<'_>,
     view: &View,
-    neighbors: &[Neighbor],
+    positions: &[(FileId, u32)],
     columns: &[String],
-) -> Result<Vec<Map<String, Value>>> {
-    let estimate_bytes = match columns.contains(&view.snapshot.get_settings().vector_column) {
-        true => Reader::estimate_read_memory_bytes,
-        false => Reader::estimate_column_read_memory_bytes,
-    };
-    let read = |file, rows: Vec<u32>| async move {
-        let _reservation = reserve_read(context, view, estimate_bytes(&file)).await?;
+) -> Result<Vec<ColumnValues>> {
+    let budgets = context.resources.options.column_budgets.clone();
+    let max_buffer_bytes = context.resources.read_budget.get_capacity_bytes() / 2;
+    let mut column_read = ColumnRead::new(&view.snapshot, columns, budgets, max_buffer_bytes)?;
+    let reserve_buffers = |size_bytes: usize| async move {
+        let reservation = reserve_read(context, view, size_bytes).await?;
         context.count_reads(1);
-        view.reader.read_columns(&file, &rows, columns).await
+        context.expect_transfer(size_bytes as u64);
+        Ok(reservation)
     };
-    let positions = neighbors.iter().map(|neighbor| (neighbor.file_id, neighbor.row)).collect();
-    read_rows(view, positions, read).await
+    loop {
+        let attempt = &column_read;
+        let read = |file, rows: Vec<u32>| async move {
+            view.reader.read_columns(&file, &rows, attempt, reserve_buffers).await
+        };
+        match read_rows(view, positions.to_vec(), read).await {
+            Ok(values) => {
+                column_read.finish();
+                return Ok(values);
+            }
+            Err(error) => {
+                let deadline = context.get_deadline().limit_to(MAX_MEMORY_WAIT);
+                column_read = column_read.restart(error, deadline).await?;
+            }
+        }
+    }
+}
+
+/// Replaces the number of each neighbor's row by its position in the Parquet file.
+pub(crate) async fn locate_neighbors(view: &View, neighbors: &mut [Neighbor]) -> Result<()> {
+    let neighbors =
+        neighbors.iter_mut().filter(|neighbor| view.snapshot.has_skipped_rows(neighbor.file_id));
+    let neighbors: Vec<&mut Neighbor> = neighbors.collect();
+    let rows = neighbors.iter().map(|neighbor| (neighbor.file_id, neighbor.row)).collect();
+    let locate_rows = |file, rows: Vec<u32>| async move {
+        let positions = RowPositions::from_file(&file)?;
+        Ok(rows.into_iter().map(|row| positions.locate_row(row)).collect())
+    };
+    for (neighbor, position) in neighbors.into_iter().zip(read_rows(view, rows, locate_rows).await?)
+    {
+        neighbor.row = position;
+    }
+    Ok(())
 }
 
 /// Calls `read` once for each file, and returns its values in the order of `positions`.

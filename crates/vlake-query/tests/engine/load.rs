@@ -299,12 +299,12 @@ async fn searches_that_would_queue_for_cold_reads_are_refused() {
     let node = &cluster.start_query_nodes(1, 1 << 20).await[0];
     node.store.set_latency(Some(LatencyProfile::S3));
     let (cluster, started_at) = (&cluster, Instant::now());
-    // Each result's columns take a read.
+    // Each result's columns take a read, and the vectors make it as large as its file.
     let search = async |index: usize| {
         sleep(Duration::from_millis(10) * index as u32).await;
         let query = cluster.queries[index % cluster.queries.len()].clone();
-        let request =
-            SearchRequest { columns: vec!["title".into()], ..SearchRequest::new(query, 1) };
+        let columns = vec!["title".into(), "vector".into()];
+        let request = SearchRequest { columns, ..SearchRequest::new(query, 1) };
         node.node.search(TABLE, request).await.map_err(|error| error.kind())
     };
     let results = future::join_all((0..1000).map(search)).await;

@@ -79,7 +79,7 @@ async fn rescore_and_columns_come_from_the_data_files() {
         let expected =
             compute_distance(Metric::Cosine, query.into(), cluster.rows.row(id as usize));
         assert!((result.distance - expected).abs() < 1e-9, "{} is not {expected}", result.distance);
-        assert_eq!(result.columns.as_ref().unwrap()["title"], format!("row {id}"));
+        assert_eq!(result.columns.as_ref().unwrap().parse().unwrap()["title"], format!("row {id}"));
     }
 }
 

@@ -1,39 +1,38 @@
 //! Validates the pages of the id column or the vector column, and records their extents.
 
-use bytes::Bytes;
 use parquet::basic::Encoding;
-use vlake_core::{Error, Result};
+use vlake_core::Result;
 
-use super::footer::ColumnChunk;
 use super::rows::RowChecker;
 use crate::layout::{ColumnLayout, Extent, ExtentContent, PageRange};
-use crate::page::{Codec, ColumnType, Page, PageHeader, PageKind};
+use crate::page::{Codec, ColumnType, Dictionary, Page, PageHeader, PageKind};
 
 pub(super) struct ColumnInspector {
-    /// Among the leaves of the schema.
-    pub column_index: usize,
+    /// `None` if the file has no pages of the column.
+    pub leaf_index: Option<usize>,
     pub layout: ColumnLayout,
     /// The sum of the sizes of the PLAIN values.
     pub decoded_size_bytes: u64,
-    checker: RowChecker,
+    pub checker: RowChecker,
     /// Smaller pages are joined into one extent, which keeps the layout small.
     min_extent_memory_bytes: usize,
     value_count: u64,
-    dictionary: Option<(PageRange, Bytes)>,
+    dictionary: Option<PageRange>,
     /// The pages of the last extent, if it is in the current chunk and may grow.
     open_pages: Option<(PageRange, bool)>,
 }
 
 impl ColumnInspector {
     pub fn new(
-        (column_index, column_type): (usize, ColumnType),
+        leaf_index: Option<usize>,
+        column_type: ColumnType,
         values_per_row: usize,
         checker: RowChecker,
         min_extent_memory_bytes: usize,
     ) -> Self {
         let values_per_row = values_per_row as u64;
         Self {
-            column_index,
+            leaf_index,
             layout: ColumnLayout { column_type, values_per_row, extents: Vec::new() },
             decoded_size_bytes: 0,
             checker,
@@ -51,14 +50,13 @@ impl ColumnInspector {
         page: &Page,
         offset: u64,
         codec: Codec,
+        dictionary: Option<&Dictionary>,
         max_size_bytes: usize,
     ) -> Result<()> {
         let ColumnType { value_type, .. } = self.layout.column_type;
-        if header.has_rows() {
-            self.checker.check_levels(page, self.value_count)?;
-        }
-        let dictionary = self.dictionary.as_ref().map(|(_, plain)| &plain[..]);
-        let plain = page.decode_values(value_type, dictionary, max_size_bytes)?;
+        let value_count =
+            if header.has_rows() { self.checker.check_levels(page, self.value_count)? } else { 0 };
+        let plain = page.decode_values(value_type, value_count, dictionary, max_size_bytes)?;
 
         let is_compressed = codec != Codec::Uncompressed;
         let is_plain = page.encoding == Encoding::PLAIN;
@@ -70,11 +68,11 @@ impl ColumnInspector {
             codec,
             memory_bytes,
         };
-        if !header.has_rows() || page.value_count == 0 {
-            // An extent holds only data pages.
+        if value_count == 0 {
+            // An extent holds only pages with values.
             self.open_pages = None;
             if header.kind == PageKind::Dictionary {
-                self.dictionary = Some((pages, plain));
+                self.dictionary = Some(pages);
             }
             return Ok(());
         }
@@ -82,7 +80,7 @@ impl ColumnInspector {
         self.decoded_size_bytes += plain.len() as u64;
         let is_addressable = is_plain && !is_compressed && value_type.get_size_bytes().is_some();
         let plain_offset = is_addressable.then(|| pages.range.end - page.values.len() as u64);
-        self.add_page(pages, page.value_count as u64, page.has_dictionary_indexes(), plain_offset);
+        self.add_page(pages, value_count as u64, page.has_dictionary_indexes(), plain_offset);
         Ok(())
     }
 
@@ -111,19 +109,13 @@ impl ColumnInspector {
         let dictionary = self.dictionary.as_ref().filter(|_| uses_dictionary);
         let content = match plain_offset {
             Some(offset) => ExtentContent::Plain { offset },
-            None => {
-                ExtentContent::Pages { pages, dictionary: dictionary.map(|(page, _)| page.clone()) }
-            }
+            None => ExtentContent::Pages { pages, dictionary: dictionary.cloned() },
         };
         self.layout.extents.push(Extent { values, content });
     }
 
-    pub fn finish_chunk(&mut self, chunk: &ColumnChunk) -> Result<()> {
+    pub fn finish_chunk(&mut self) -> Result<()> {
         (self.dictionary, self.open_pages) = (None, None);
-        self.checker.check_chunk_end(self.value_count)?;
-        if self.value_count != self.layout.get_values(&chunk.rows).end {
-            return Err(Error::corrupt("pages do not hold the rows that the footer declares"));
-        }
-        Ok(())
+        self.checker.check_chunk_end(self.value_count)
     }
 }

@@ -1,24 +1,35 @@
 //! The Parquet footer: the id and vector columns, and the positions of all column chunks.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader};
-use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
-use vlake_catalog::TableSettings;
+use parquet::file::metadata::{
+    ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader,
+    ParquetStatisticsPolicy,
+};
+use vlake_catalog::{Column, TableSettings};
 use vlake_core::{Error, IdType, Result};
 
-use crate::errors::{create_limit_error, create_missing_column_error};
-use crate::page::{ByteReader, Codec, ColumnType, ValueType, visit_integers};
+use super::InputRules;
+use super::column::ColumnInspector;
+use super::rows::RowChecker;
+use crate::errors::{create_limit_error, format_column_names};
+use crate::layout::{Extent, ExtentContent};
+use crate::page::{ByteReader, Codec, ColumnType, MaxLevels, ValueType, visit_integers};
+use crate::partition::parse_partitions;
+use crate::schema::{FileSchema, Leaf, LeafType, Node, RangeIndex, Shape};
 
+/// The memory of a decoded footer, for each of its bytes.
+pub(crate) const FOOTER_EXPANSION_FACTOR: usize = 8;
 /// The footer's length and the magic bytes.
 const TAIL_SIZE_BYTES: usize = 8;
 const MAX_FOOTER_SIZE_BYTES: u64 = 32 << 20;
 const MAX_SCHEMA_DEPTH: usize = 64;
 
 /// One column of one row group.
+#[derive(Clone)]
 pub(super) struct ColumnChunk {
-    pub column_index: usize,
+    pub leaf_index: usize,
     pub rows: Range<u32>,
     pub range: Range<u64>,
     pub codec: Codec,
@@ -27,9 +38,11 @@ pub(super) struct ColumnChunk {
 /// Returns the position of the `FileMetaData`, given any suffix of the file.
 pub(crate) fn locate_footer(suffix: &[u8], file_size_bytes: u64) -> Result<Range<u64>> {
     let Some(&[a, b, c, d, b'P', b'A', b'R', b'1']) = suffix.last_chunk() else {
-        return Err(Error::corrupt(
-            "not a Parquet file, or truncated or encrypted: it does not end with \"PAR1\"",
-        ));
+        return Err(Error::corrupt(match suffix {
+            [] => "the file is empty, and so is not Parquet",
+            [.., b'P', b'A', b'R', b'E'] => "the file is encrypted Parquet, which is not supported",
+            _ => "not a Parquet file, or truncated: it does not end with \"PAR1\"",
+        }));
     };
     let size_bytes = u64::from(u32::from_le_bytes([a, b, c, d]));
     let end = file_size_bytes - TAIL_SIZE_BYTES as u64;
@@ -44,9 +57,13 @@ pub(crate) fn locate_footer(suffix: &[u8], file_size_bytes: u64) -> Result<Range
     Ok(end - size_bytes..end)
 }
 
-pub(super) fn decode_footer(footer: &[u8]) -> Result<ParquetMetaData> {
+pub(crate) fn decode_footer(footer: &[u8]) -> Result<ParquetMetaData> {
     check_schema_depth(footer)?;
-    ParquetMetaDataReader::decode_metadata(footer)
+    let options = ParquetMetaDataOptions::new()
+        .with_column_stats_policy(ParquetStatisticsPolicy::SkipAll)
+        .with_encoding_stats_policy(ParquetStatisticsPolicy::SkipAll)
+        .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
+    ParquetMetaDataReader::decode_metadata_with_options(footer, Some(&options))
         .map_err(|error| Error::corrupt("footer is malformed").with_source(error))
 }
 
@@ -88,9 +105,9 @@ pub(super) fn list_column_chunks(
             .ok()
             .and_then(|count| start.checked_add(count))
             .ok_or_else(|| Error::corrupt("row count is not between 0 and 2^32"))?;
-        for (column_index, column) in row_group.columns().iter().enumerate() {
+        for (leaf_index, column) in row_group.columns().iter().enumerate() {
             chunks.push(ColumnChunk {
-                column_index,
+                leaf_index,
                 rows: start..row_count,
                 range: get_chunk_range(column),
                 codec: Codec::from_parquet(column.compression_codec())?,
@@ -98,6 +115,13 @@ pub(super) fn list_column_chunks(
         }
     }
     chunks.sort_by_key(|chunk| chunk.range.start);
+    // Ids and vectors are numbered in the order of their pages.
+    let mut row_ends = vec![0; metadata.file_metadata().schema_descr().num_columns()];
+    if chunks.iter().any(|chunk| {
+        std::mem::replace(&mut row_ends[chunk.leaf_index], chunk.rows.end) != chunk.rows.start
+    }) {
+        return Err(Error::corrupt("row groups are not stored in their order"));
+    }
     let limits = chunks.iter().skip(1).map(|chunk| chunk.range.start).chain([footer_offset]);
     if chunks.iter().zip(limits).any(|(chunk, limit)| chunk.range.end > limit) {
         return Err(Error::corrupt("column chunks overlap or lie outside the file"));
@@ -112,82 +136,122 @@ pub(crate) fn get_chunk_range(column: &ColumnChunkMetaData) -> Range<u64> {
     start..start.saturating_add(column.compressed_size() as u64)
 }
 
-/// Returns the index of the id column among the leaves, and its type.
-pub(super) fn find_id_column(
-    schema: &SchemaDescriptor,
-    settings: &TableSettings,
-) -> Result<(usize, ColumnType)> {
+/// The columns that a search can read from the file at `path`.
+pub(crate) fn list_columns(schema: &FileSchema, path: &str) -> Vec<Column> {
+    let names = schema.list_names();
+    let partitions = parse_partitions(path).into_iter().filter(|it| !names.contains(&&*it.name));
+    let partitions =
+        partitions.map(|it| Column { is_text_partition: it.is_text(), name: it.name.into() });
+    let stored = names.iter().map(|&name| Column { name: name.into(), is_text_partition: false });
+    stored.chain(partitions).collect()
+}
+
+/// Checks the schema, and returns the inspectors of the ids and of the vectors.
+pub(super) fn create_column_inspectors(
+    schema: &FileSchema,
+    rules: &InputRules,
+    position_count: u32,
+    min_extent_memory_bytes: usize,
+) -> Result<[ColumnInspector; 2]> {
+    let InputRules { settings, first_row, .. } = rules;
+    let create_inspector = |leaf_index: Option<usize>, value_type, values_per_row, checker| {
+        let levels = leaf_index.map_or(MaxLevels::default(), |index| schema.leaves[index].levels);
+        let column_type = ColumnType { value_type, levels, has_nulls: false };
+        ColumnInspector::new(
+            leaf_index,
+            column_type,
+            values_per_row,
+            checker,
+            min_extent_memory_bytes,
+        )
+    };
+    let create_ids = |leaf_index, value_type| {
+        let checker = RowChecker::Ids { id_type: settings.id_type, first_row: *first_row };
+        create_inspector(leaf_index, value_type, 1, checker)
+    };
+    let create_vectors = |leaf_index, value_type, list_levels| {
+        let checker = RowChecker::for_vectors(rules, list_levels);
+        create_inspector(leaf_index, value_type, settings.dimension, checker)
+    };
+    if position_count == 0 {
+        // Writers give the columns of an empty data frame arbitrary types.
+        let vectors = create_vectors(None, ValueType::Float32, MaxLevels::default());
+        return Ok([create_ids(None, ValueType::Int64), vectors]);
+    }
+    let mut names = BTreeSet::new();
+    if let Some((name, _)) = schema.columns.iter().find(|(name, _)| !names.insert(name)) {
+        return Err(Error::invalid_argument(format!("column {name:?} occurs twice")));
+    }
+    let ids = match schema.find_range_index(&settings.id_column) {
+        Some(&RangeIndex { start, step, .. }) if settings.id_type == IdType::Int64 => {
+            let mut ids = create_ids(None, ValueType::Int64);
+            let content = ExtentContent::Sequence { start, step };
+            ids.layout.extents.push(Extent { values: 0..position_count.into(), content });
+            ids
+        }
+        Some(_) => return Err(create_id_type_error(settings, "a pandas RangeIndex")),
+        None => {
+            let node = find_column(schema, &settings.id_column)?;
+            let value_type = convert_id_type(schema, node, settings.id_type);
+            let value_type = value_type.ok_or_else(|| create_id_type_error(settings, node))?;
+            create_ids(Some(node.leaves.start), value_type)
+        }
+    };
+    let node = find_column(schema, &settings.vector_column)?;
+    let value_type = match &node.shape {
+        Shape::List(element) => get_leaf(schema, element).and_then(convert_number_type),
+        _ => None,
+    };
+    let value_type = value_type.ok_or_else(|| {
+        let name = &settings.vector_column;
+        Error::invalid_argument(format!(
+            "column {name:?} is {node}, but must be a list of floats or integers"
+        ))
+    })?;
+    Ok([ids, create_vectors(Some(node.leaves.start), value_type, node.levels)])
+}
+
+fn find_column<'a>(schema: &'a FileSchema, name: &str) -> Result<&'a Node> {
+    schema.find_column(name).ok_or_else(|| {
+        let names = format_column_names(schema.list_names().into_iter());
+        Error::invalid_argument(format!("column {name:?} is missing; the columns are {names}"))
+    })
+}
+
+fn get_leaf<'a>(schema: &'a FileSchema, node: &Node) -> Option<&'a Leaf> {
+    matches!(node.shape, Shape::Leaf(_)).then(|| &schema.leaves[node.leaves.start])
+}
+
+fn convert_number_type(leaf: &Leaf) -> Option<ValueType> {
+    Some(match (leaf.leaf_type, leaf.format.size_bytes?) {
+        (LeafType::Float16, _) => ValueType::Float16,
+        (LeafType::Float32, _) => ValueType::Float32,
+        (LeafType::Float64, _) => ValueType::Float64,
+        (LeafType::Integer { is_signed: true }, 4) => ValueType::Int32,
+        (LeafType::Integer { is_signed: false }, 4) => ValueType::UInt32,
+        (LeafType::Integer { is_signed: true }, 8) => ValueType::Int64,
+        (LeafType::Integer { is_signed: false }, 8) => ValueType::UInt64,
+        _ => return None,
+    })
+}
+
+fn convert_id_type(schema: &FileSchema, node: &Node, id_type: IdType) -> Option<ValueType> {
+    let leaf = get_leaf(schema, node)?;
+    match (id_type, leaf.leaf_type, leaf.format.size_bytes) {
+        (IdType::Int64, LeafType::Integer { .. }, _) => convert_number_type(leaf),
+        (IdType::String, LeafType::String | LeafType::Binary, None) => Some(ValueType::String),
+        (IdType::String, LeafType::Uuid, _) => Some(ValueType::Uuid),
+        _ => None,
+    }
+}
+
+fn create_id_type_error(settings: &TableSettings, actual_type: impl std::fmt::Display) -> Error {
     let expected_type = match settings.id_type {
-        IdType::Int64 => "an integer, as the table's id_type is int64",
-        IdType::String => "a string, as the table's id_type is string",
+        IdType::Int64 => "an integer of at most 64 bits, as the table's id_type is int64",
+        IdType::String => "a string or a UUID, as the table's id_type is string",
     };
-    find_column(schema, &settings.id_column, expected_type, |column| {
-        use ConvertedType::{INT_8, INT_16, INT_32, INT_64, NONE, UTF8};
-        use ConvertedType::{UINT_8, UINT_16, UINT_32, UINT_64};
-        let is_annotated = column.logical_type_ref().is_some();
-        let value_type = match (column.physical_type(), column.converted_type()) {
-            _ if column.path().parts().len() > 1 || column.max_rep_level() > 0 => return None,
-            (_, NONE) if is_annotated => return None,
-            (PhysicalType::INT32, NONE | INT_8 | INT_16 | INT_32) => ValueType::Int32,
-            (PhysicalType::INT32, UINT_8 | UINT_16 | UINT_32) => ValueType::UInt32,
-            (PhysicalType::INT64, NONE | INT_64) => ValueType::Int64,
-            (PhysicalType::INT64, UINT_64) => ValueType::UInt64,
-            (PhysicalType::BYTE_ARRAY, NONE | UTF8) => ValueType::String,
-            _ => return None,
-        };
-        let is_expected = (value_type == ValueType::String) == (settings.id_type == IdType::String);
-        is_expected.then_some(value_type)
-    })
-}
-
-/// Returns the index of the vector column among the leaves, and its type.
-pub(super) fn find_vector_column(
-    schema: &SchemaDescriptor,
-    settings: &TableSettings,
-) -> Result<(usize, ColumnType)> {
-    let expected_type = "a list of float16, float32 or float64";
-    find_column(schema, &settings.vector_column, expected_type, |column| {
-        match (column.physical_type(), column.logical_type_ref()) {
-            _ if column.max_rep_level() != 1 || column.path().parts().len() > 3 => None,
-            (PhysicalType::FLOAT, _) => Some(ValueType::Float32),
-            (PhysicalType::DOUBLE, _) => Some(ValueType::Float64),
-            (_, Some(LogicalType::Float16)) => Some(ValueType::Float16),
-            _ => None,
-        }
-    })
-}
-
-fn find_column(
-    schema: &SchemaDescriptor,
-    name: &str,
-    expected_type: &str,
-    get_value_type: impl Fn(&ColumnDescriptor) -> Option<ValueType>,
-) -> Result<(usize, ColumnType)> {
-    let has_name = |&index: &usize| schema.get_column_root(index).name() == name;
-    let leaf_indexes: Vec<usize> = (0..schema.num_columns()).filter(has_name).collect();
-    let actual_type = match leaf_indexes[..] {
-        [] => {
-            let names = schema.root_schema().get_fields().iter().map(|field| field.name());
-            return Err(create_missing_column_error(name, names));
-        }
-        [index] => {
-            let column = schema.column(index);
-            if let Some(value_type) = get_value_type(&column) {
-                return Ok((index, ColumnType { value_type, levels: column.as_ref().into() }));
-            }
-            describe_type(&column)
-        }
-        _ => "a struct, or occurs twice".to_owned(),
-    };
-    Err(Error::invalid_argument(format!(
+    let name = &settings.id_column;
+    Error::invalid_argument(format!(
         "column {name:?} is {actual_type}, but must be {expected_type}"
-    )))
-}
-
-fn describe_type(column: &ColumnDescriptor) -> String {
-    let leaf_type = match column.logical_type_ref() {
-        Some(LogicalType::Integer(_)) | None => column.physical_type().to_string(),
-        Some(logical_type) => format!("{logical_type:?}"),
-    };
-    "a list of ".repeat(column.max_rep_level() as usize) + &leaf_type.to_lowercase()
+    ))
 }

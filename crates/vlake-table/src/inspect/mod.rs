@@ -1,11 +1,10 @@
 //! Validation of a Parquet file in one sequential pass, which also produces its layout.
 //!
-//! Every row's id and vector is checked. The pages of the other columns are checked as far as
-//! their decompression.
+//! Every value of every column is decoded, so a file that passes can be read in every way.
 
+mod chunk;
 mod column;
 mod footer;
-mod page_map;
 mod rows;
 
 use std::collections::VecDeque;
@@ -13,41 +12,66 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use parquet::schema::types::SchemaDescPtr;
 use vlake_catalog::{DataFile, TableSettings};
 use vlake_core::{Error, Result};
 
 use crate::TableOptions;
+use crate::blocks::BlockHasher;
 use crate::errors::create_limit_error;
-use crate::layout::{FileLayout, LAYOUT_FORMAT};
-use crate::page::{Codec, ColumnType, MaxLevels, PageHeader, ValueType};
+use crate::layout::{FileLayout, LAYOUT_FORMAT, PageMap};
+use crate::page::{Dictionary, PageHeader};
+use crate::schema::FileSchema;
+use chunk::ChunkInspector;
 use column::ColumnInspector;
 use footer::ColumnChunk;
-pub(crate) use footer::{get_chunk_range, locate_footer};
-use page_map::PageMapBuilder;
-use rows::RowChecker;
+pub(crate) use footer::{
+    FOOTER_EXPANSION_FACTOR, decode_footer, get_chunk_range, list_columns, locate_footer,
+};
 pub use rows::validate_vector;
-pub(crate) use rows::{add_row_context, create_length_error, create_null_value_error};
+pub(crate) use rows::{
+    add_row_context, create_length_error, create_null_value_error, create_null_vector_error,
+};
 
 /// A page header can hold the smallest and the largest value of its page.
 const MAX_PAGE_HEADER_SIZE_BYTES: usize = 16 << 20;
 
+/// Everything but the rows that decides whether a write accepts them.
+#[derive(Clone)]
+pub struct InputRules {
+    pub settings: TableSettings,
+    pub options: TableOptions,
+    /// Leaves out the rows whose vector is null, in place of refusing them.
+    pub skips_null_vectors: bool,
+    /// Messages number the rows from this one.
+    pub first_row: u64,
+}
+
+impl InputRules {
+    /// The rules of an ordinary append.
+    pub fn new(settings: TableSettings) -> Self {
+        Self { settings, options: TableOptions::default(), skips_null_vectors: false, first_row: 0 }
+    }
+}
+
 /// Does no I/O: the caller passes the file's bytes in order.
 pub(crate) struct Inspector {
-    schema: SchemaDescPtr,
-    row_count: u32,
+    schema: FileSchema,
+    position_count: u32,
     footer: Range<u64>,
     chunks: VecDeque<ColumnChunk>,
+    /// For the first of `chunks`.
+    chunk_inspector: ChunkInspector,
     ids: ColumnInspector,
     vectors: ColumnInspector,
-    page_maps: PageMapBuilder,
-    block_size_bytes: usize,
-    checksums: Vec<[u8; 4]>,
-    /// The bytes that were passed and are not yet inspected, from `buffer_offset` on.
+    page_maps: Vec<PageMap>,
+    /// Has the bytes before `buffer`.
+    blocks: BlockHasher,
+    /// Whether the last page holds neither ids nor vectors.
+    is_after_other_column: bool,
+    /// The bytes that were passed and are not yet inspected.
     buffer: Bytes,
-    buffer_offset: u64,
     options: TableOptions,
-    /// The sum of the decompressed sizes of the other columns' pages.
+    /// The sum of the decoded sizes of the other columns' pages.
     other_size_bytes: u64,
 }
 
@@ -61,82 +85,66 @@ pub(crate) struct Demand {
 }
 
 impl Inspector {
-    /// `footer_content` is the `footer` range of the file. Messages number the rows from
-    /// `first_row`.
-    pub fn new(
-        settings: &TableSettings,
-        options: &TableOptions,
-        footer: Range<u64>,
-        footer_content: &[u8],
-        first_row: u64,
-    ) -> Result<Self> {
-        let metadata = footer::decode_footer(footer_content)?;
-        let (chunks, row_count) = footer::list_column_chunks(&metadata, footer.start)?;
-        let schema = metadata.file_metadata().schema_descr_ptr();
-        let (id_column, vector_column, list_definition_level) = if row_count == 0 {
-            // Writers give the columns of an empty data frame arbitrary types.
-            let create_column =
-                |value_type| (0, ColumnType { value_type, levels: MaxLevels::default() });
-            (create_column(ValueType::Int64), create_column(ValueType::Float32), 0)
-        } else {
-            let id_column = footer::find_id_column(&schema, settings)?;
-            let vector_column = footer::find_vector_column(&schema, settings)?;
-            let level = schema.column(vector_column.0).repeated_ancestor_def_level();
-            (id_column, vector_column, level as u32)
-        };
-        let value_size_bytes = vector_column.1.value_type.get_size_bytes().unwrap_or(0);
-        options.check_decoded_size(
-            u64::from(row_count) * (settings.dimension * value_size_bytes) as u64,
-        )?;
+    /// `footer_content` is the `footer` range of the file.
+    pub fn new(rules: &InputRules, footer: Range<u64>, footer_content: &[u8]) -> Result<Self> {
+        let metadata = decode_footer(footer_content)?;
+        let (chunks, position_count) = footer::list_column_chunks(&metadata, footer.start)?;
+        let schema = FileSchema::parse(metadata.file_metadata())?;
+        let options = rules.options.clone();
         let block_size_bytes = options.get_block_size_bytes(footer.end);
-        let id_checker = RowChecker::Ids { id_type: settings.id_type, first_row };
-        let vector_checker = RowChecker::for_vectors(settings, first_row, list_definition_level);
-        let create_inspector = |column, values_per_row, checker| {
-            ColumnInspector::new(column, values_per_row, checker, block_size_bytes / 2)
-        };
+        let [ids, vectors] =
+            footer::create_column_inspectors(&schema, rules, position_count, block_size_bytes / 2)?;
+        let ColumnInspector { layout, .. } = &vectors;
+        let value_size_bytes = layout.column_type.value_type.get_size_bytes().unwrap_or(0) as u64;
+        options
+            .check_decoded_size(layout.get_values(&(0..position_count)).end * value_size_bytes)?;
         Ok(Self {
             schema,
-            row_count,
+            position_count,
             footer,
             chunks: chunks.into(),
-            ids: create_inspector(id_column, 1, id_checker),
-            vectors: create_inspector(vector_column, settings.dimension, vector_checker),
-            block_size_bytes,
-            checksums: Vec::new(),
-            page_maps: PageMapBuilder::new(2 * block_size_bytes as u64),
+            chunk_inspector: ChunkInspector::default(),
+            ids,
+            vectors,
+            page_maps: Vec::new(),
+            blocks: BlockHasher::new(block_size_bytes as u64, options.get_min_read_saving_bytes()),
+            is_after_other_column: false,
             buffer: Bytes::new(),
-            buffer_offset: 0,
-            options: options.clone(),
+            options,
             other_size_bytes: 0,
         })
     }
 
-    pub fn get_block_size_bytes(&self) -> usize {
-        self.block_size_bytes
-    }
-
-    /// Takes the next whole blocks of the file, or its end, and inspects the complete pages that
-    /// need at most `memory_bytes`. Returns `None` once all pages are inspected.
+    /// Takes the next bytes of the file, and inspects the complete pages that need at most
+    /// `memory_bytes`. Returns `None` once all pages are inspected.
     pub fn inspect(&mut self, input: Bytes, memory_bytes: usize) -> Result<Option<Demand>> {
-        let blocks = input.chunks(self.block_size_bytes);
-        self.checksums.extend(blocks.map(|block| crc32fast::hash(block).to_le_bytes()));
         if self.buffer.is_empty() {
             self.buffer = input;
         } else if !input.is_empty() {
             self.buffer = [std::mem::take(&mut self.buffer), input].concat().into();
         }
-        while let Some(chunk) = self.chunks.pop_front() {
-            let demand = self.inspect_chunk(&chunk, memory_bytes).map_err(|error| {
-                let name = self.schema.get_column_root(chunk.column_index).name();
-                error.with_context(format_args!("column {name:?}"))
-            })?;
-            if demand.is_some() {
-                self.chunks.push_front(chunk);
-                return Ok(demand);
+        while let Some(chunk) = self.chunks.front().cloned() {
+            let demand = self.inspect_chunk(&chunk, memory_bytes);
+            if let Some(demand) = demand.map_err(|error| self.add_column_context(error))? {
+                return Ok(Some(demand));
             }
+            self.chunks.pop_front();
         }
-        self.buffer = Bytes::new();
+        self.discard_input(self.footer.start);
+        if self.blocks.get_offset() == self.footer.start {
+            self.blocks.cut_block(self.footer.end - self.footer.start);
+        }
+        self.discard_input(u64::MAX);
         Ok(None)
+    }
+
+    /// Names the column whose page is next.
+    pub fn add_column_context(&self, error: Error) -> Error {
+        let Some(chunk) = self.chunks.front() else { return error };
+        error.with_context(format_args!(
+            "column {:?}",
+            self.schema.get_column_name(chunk.leaf_index)
+        ))
     }
 
     fn inspect_chunk(
@@ -144,9 +152,9 @@ impl Inspector {
         chunk: &ColumnChunk,
         memory_bytes: usize,
     ) -> Result<Option<Demand>> {
-        self.discard_input(chunk.range.start.saturating_sub(self.buffer_offset));
-        while self.buffer_offset < chunk.range.end {
-            let remaining_size_bytes = (chunk.range.end - self.buffer_offset) as usize;
+        self.discard_input(chunk.range.start);
+        while self.blocks.get_offset() < chunk.range.end {
+            let remaining_size_bytes = (chunk.range.end - self.blocks.get_offset()) as usize;
             let available = &self.buffer[..self.buffer.len().min(remaining_size_bytes)];
             let header = match PageHeader::parse(available) {
                 Ok(header) => header,
@@ -168,11 +176,16 @@ impl Inspector {
                 return Ok(Some(demand));
             }
             self.inspect_page(chunk, &header)?;
-            self.discard_input(header.stored_size_bytes as u64);
         }
-        self.page_maps.finish_chunk();
-        if let Some(column) = self.get_column(chunk) {
-            column.finish_chunk(chunk)?;
+        if let Some(column) = select_column([&mut self.ids, &mut self.vectors], chunk) {
+            column.finish_chunk()?;
+        }
+        let map = std::mem::take(&mut self.chunk_inspector).finish(chunk)?;
+        let mean_page_bytes = (chunk.range.end - chunk.range.start) / map.pages.len().max(1) as u64;
+        if chunk.range.end - chunk.range.start - mean_page_bytes
+            >= self.options.get_min_read_saving_bytes()
+        {
+            self.page_maps.push(map);
         }
         Ok(None)
     }
@@ -183,65 +196,91 @@ impl Inspector {
         header: &PageHeader,
     ) -> Result<usize> {
         let size_bytes = header.decompressed_size_bytes.max(header.stored_size_bytes);
-        if size_bytes > self.options.max_page_size_bytes {
-            return Err(create_limit_error(
-                "a page",
-                size_bytes as u64,
-                self.options.max_page_size_bytes as u64,
-            ));
-        }
-        let is_compressed = chunk.codec != Codec::Uncompressed;
-        let value_size_bytes = match self.get_column(chunk) {
+        let max_size_bytes = self.options.max_page_size_bytes;
+        let plain_size_bytes = match select_column([&mut self.ids, &mut self.vectors], chunk) {
+            // Index nodes and scans decode these pages too.
+            Some(_) if size_bytes > max_size_bytes => {
+                return Err(create_limit_error("a page", size_bytes as u64, max_size_bytes as u64));
+            }
             Some(column) if !header.is_plain() => {
-                column.layout.column_type.value_type.get_size_bytes().unwrap_or(64)
+                let value_type = column.layout.column_type.value_type;
+                max_size_bytes.min(header.entry_count * value_type.get_size_bytes().unwrap_or(64))
             }
             _ => 0,
         };
+        self.options.check_decoded_size(size_bytes.max(header.entry_count) as u64)?;
+        let dictionary = self.chunk_inspector.dictionary.as_ref();
+        // The input is copied once if it arrives in parts.
         Ok(header.stored_size_bytes
-            + if is_compressed { header.decompressed_size_bytes } else { header.stored_size_bytes }
-            + (header.value_count * value_size_bytes).min(self.options.max_page_size_bytes))
+            + header.estimate_memory_bytes(chunk.codec).max(header.stored_size_bytes)
+            + plain_size_bytes
+            + dictionary.map_or(0, Dictionary::get_memory_bytes))
     }
 
     fn inspect_page(&mut self, chunk: &ColumnChunk, header: &PageHeader) -> Result<()> {
-        let stored = self.buffer.slice(..header.stored_size_bytes);
-        let (offset, max_size_bytes) = (self.buffer_offset, self.options.max_page_size_bytes);
-        let levels = self.schema.column(chunk.column_index).as_ref().into();
-        let page = header.open(&stored, chunk.codec, levels)?;
-        self.page_maps.add_page(chunk, header, &page, offset)?;
-        if let Some(column) = self.get_column(chunk) {
-            column.inspect_page(header, &page, offset, chunk.codec, max_size_bytes)?;
+        let (offset, leaf) = (self.blocks.get_offset(), &self.schema.leaves[chunk.leaf_index]);
+        let page = header.open(&self.buffer, chunk.codec, leaf.levels)?;
+        self.chunk_inspector.add_page(leaf, header, &page, offset)?;
+        let column = select_column([&mut self.ids, &mut self.vectors], chunk);
+        let is_other_column = column.is_none();
+        if let Some(column) = column {
+            let dictionary = self.chunk_inspector.dictionary.as_ref();
+            let max_size_bytes = self.options.max_page_size_bytes;
+            column.inspect_page(header, &page, offset, chunk.codec, dictionary, max_size_bytes)?;
         } else {
-            self.other_size_bytes += header.decompressed_size_bytes as u64;
+            let size_bytes = self.chunk_inspector.check_values(leaf, header, &page)?;
+            self.other_size_bytes +=
+                size_bytes.max(header.decompressed_size_bytes.max(header.entry_count) as u64);
         }
+        if std::mem::replace(&mut self.is_after_other_column, is_other_column) || is_other_column {
+            self.blocks.cut_block(header.stored_size_bytes as u64);
+        }
+        self.discard_input(offset + header.stored_size_bytes as u64);
         let size_bytes =
             self.ids.decoded_size_bytes + self.vectors.decoded_size_bytes + self.other_size_bytes;
         self.options.check_decoded_size(size_bytes)
     }
 
-    fn get_column(&mut self, chunk: &ColumnChunk) -> Option<&mut ColumnInspector> {
-        let columns = [&mut self.ids, &mut self.vectors];
-        columns.into_iter().find(|column| column.column_index == chunk.column_index)
-    }
-
-    fn discard_input(&mut self, size_bytes: u64) {
-        let size_bytes = size_bytes.min(self.buffer.len() as u64);
+    /// Hashes and drops the buffered bytes before the file offset `end`.
+    fn discard_input(&mut self, end: u64) {
+        let size_bytes = end.saturating_sub(self.blocks.get_offset()).min(self.buffer.len() as u64);
+        self.blocks.add_bytes(&self.buffer[..size_bytes as usize]);
         self.buffer.advance(size_bytes as usize);
-        self.buffer_offset += size_bytes;
     }
 
-    /// Describes the file, all of which was passed to [`Self::inspect`].
+    /// Describes the file, all of which was passed to [`Self::inspect`]. All its columns count as new.
     pub fn finish(self, path: Arc<str>, size_bytes: u64) -> DataFile {
-        let block_size_bytes = self.block_size_bytes as u64;
         assert!(self.chunks.is_empty());
-        assert_eq!(self.checksums.len() as u64, size_bytes.div_ceil(block_size_bytes));
+        assert_eq!(self.blocks.get_offset(), size_bytes);
+        let positions = self.vectors.checker.into_positions();
+        let skipped_row_count = positions.get_skipped_count();
+        let mut vectors = self.vectors.layout;
+        vectors.column_type.has_nulls = skipped_row_count > 0;
         let layout = LAYOUT_FORMAT.encode(&FileLayout {
-            block_size_bytes,
-            checksums: self.checksums,
+            blocks: self.blocks.finish(),
             footer: self.footer,
             ids: self.ids.layout,
-            vectors: self.vectors.layout,
-            page_maps: self.page_maps.finish(),
+            vectors,
+            page_maps: self.page_maps,
+            positions,
         });
-        DataFile { path, size_bytes, row_count: self.row_count, layout, ..Default::default() }
+        let new_columns = Some(list_columns(&self.schema, &path));
+        let row_count = self.position_count - skipped_row_count;
+        DataFile {
+            path,
+            size_bytes,
+            row_count,
+            skipped_row_count,
+            layout,
+            index: None,
+            new_columns,
+        }
     }
+}
+
+fn select_column<'a>(
+    columns: [&'a mut ColumnInspector; 2],
+    chunk: &ColumnChunk,
+) -> Option<&'a mut ColumnInspector> {
+    columns.into_iter().find(|column| column.leaf_index == Some(chunk.leaf_index))
 }

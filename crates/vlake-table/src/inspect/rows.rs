@@ -1,11 +1,15 @@
 //! The checks on each row, applied to one page at a time. A vector may span pages.
 
+use std::cmp::Ordering;
+
 use vlake_catalog::TableSettings;
 use vlake_core::{Error, IdType, Metric, Result};
 use vlake_vector::find_max_magnitude;
 
+use super::InputRules;
 use crate::ids::Ids;
-use crate::page::{Page, ValueType};
+use crate::page::{MaxLevels, Page, ValueType};
+use crate::positions::RowPositions;
 
 /// The values that are converted to `f32` at once.
 const BATCH_VALUE_COUNT: usize = 8192;
@@ -26,6 +30,10 @@ pub(crate) fn create_length_error(length: u64, dimension: usize) -> Error {
 
 pub(crate) fn create_null_value_error(index: u64) -> Error {
     Error::invalid_argument(format!("vector value {index} is null"))
+}
+
+pub(crate) fn create_null_vector_error() -> Error {
+    Error::invalid_argument("vector is null; the option skip_null_vectors leaves out such rows")
 }
 
 pub(crate) fn add_row_context(error: Error, row: u64) -> Error {
@@ -62,39 +70,55 @@ pub(super) struct VectorChecker {
     dimension: usize,
     metric: Metric,
     first_row: u64,
-    /// The definition level of a null value in a list. An empty list has one less.
-    list_definition_level: u32,
+    skips_null_vectors: bool,
+    /// The definition level of an empty list. A null list has less.
+    list_definition_level: u8,
+    /// Without the skipped rows.
     started_row_count: u64,
+    positions: RowPositions,
     has_nonzero_value: bool,
 }
 
 impl RowChecker {
-    pub fn for_vectors(
-        settings: &TableSettings,
-        first_row: u64,
-        list_definition_level: u32,
-    ) -> Self {
+    pub fn for_vectors(rules: &InputRules, list_levels: MaxLevels) -> Self {
         Self::Vectors(VectorChecker {
-            dimension: settings.dimension,
-            metric: settings.metric,
-            first_row,
-            list_definition_level,
+            dimension: rules.settings.dimension,
+            metric: rules.settings.metric,
+            first_row: rules.first_row,
+            skips_null_vectors: rules.skips_null_vectors,
+            list_definition_level: list_levels.definition,
             started_row_count: 0,
+            positions: RowPositions::default(),
             has_nonzero_value: false,
         })
     }
 
-    /// Checks for nulls and lengths. `first_value` is the index in the column of the page's start.
-    pub fn check_levels(&mut self, page: &Page, first_value: u64) -> Result<()> {
-        let first_null = page.find_null()?;
-        match (self, first_null) {
-            (Self::Vectors(checker), _) => checker.check_levels(page, first_null, first_value),
-            (Self::Ids { .. }, None) => Ok(()),
-            (Self::Ids { first_row, .. }, Some((index, _))) => Err(add_row_context(
-                Error::invalid_argument("id is null"),
-                *first_row + first_value + index as u64,
-            )),
+    pub fn into_positions(self) -> RowPositions {
+        match self {
+            Self::Ids { .. } => RowPositions::default(),
+            Self::Vectors(checker) => checker.positions,
         }
+    }
+
+    /// Checks for nulls and lengths, and returns the number of values. `first_value` is the index in
+    /// the column of the page's start.
+    pub fn check_levels(&mut self, page: &Page, first_value: u64) -> Result<usize> {
+        let value_count = page.count_values()?;
+        match self {
+            Self::Vectors(checker) if value_count < page.entry_count => {
+                checker.check_levels_with_nulls(page, first_value)?;
+            }
+            Self::Vectors(checker) => {
+                page.visit_row_starts(|index| checker.start_row(first_value + index as u64))?;
+            }
+            Self::Ids { first_row, .. } if value_count < page.entry_count => {
+                let defined = page.decode_levels()?.take_while(|&(_, definition)| definition > 0);
+                let row = *first_row + first_value + defined.count() as u64;
+                return Err(add_row_context(Error::invalid_argument("id is null"), row));
+            }
+            Self::Ids { .. } => {}
+        }
+        Ok(value_count)
     }
 
     pub fn check_values(
@@ -127,39 +151,53 @@ impl RowChecker {
 }
 
 impl VectorChecker {
-    fn check_levels(
-        &mut self,
-        page: &Page,
-        first_null: Option<(usize, u32)>,
-        first_value: u64,
-    ) -> Result<()> {
-        // Stops at a null, whose row would otherwise seem to be too short.
-        let level_count = first_null.map_or(page.value_count, |(index, _)| index + 1);
-        page.visit_row_starts(level_count, |index| {
-            self.check_row_end(first_value + index as u64)?;
-            self.started_row_count += 1;
-            Ok(())
-        })?;
-        let Some((index, level)) = first_null else { return Ok(()) };
-        let row = self.started_row_count.saturating_sub(1);
-        let error = if level >= self.list_definition_level {
-            create_null_value_error(first_value + index as u64 - row * self.dimension as u64)
-        } else if level + 1 == self.list_definition_level {
-            create_length_error(0, self.dimension)
-        } else {
-            Error::invalid_argument("vector is null")
-        };
-        Err(add_row_context(error, self.first_row + row))
+    fn check_levels_with_nulls(&mut self, page: &Page, mut value_index: u64) -> Result<()> {
+        for (repetition, definition) in page.decode_levels()? {
+            let is_null_vector = definition < self.list_definition_level;
+            if repetition == 0 && is_null_vector && self.skips_null_vectors {
+                self.check_row_end(value_index)?;
+                let position =
+                    self.started_row_count + u64::from(self.positions.get_skipped_count());
+                self.positions.skip_position(position as u32);
+                continue;
+            }
+            if repetition == 0 {
+                self.start_row(value_index)?;
+            }
+            if definition < page.levels.definition {
+                let row = self.started_row_count.saturating_sub(1);
+                let error = match definition.cmp(&self.list_definition_level) {
+                    Ordering::Less => create_null_vector_error(),
+                    Ordering::Equal => create_length_error(0, self.dimension),
+                    Ordering::Greater => {
+                        create_null_value_error(value_index - row * self.dimension as u64)
+                    }
+                };
+                return Err(self.add_row_context(error, row));
+            }
+            value_index += 1;
+        }
+        Ok(())
     }
 
     #[inline]
-    fn check_row_end(&self, position: u64) -> Result<()> {
-        if position == self.started_row_count * self.dimension as u64 {
+    fn start_row(&mut self, value_index: u64) -> Result<()> {
+        self.check_row_end(value_index).map(|()| self.started_row_count += 1)
+    }
+
+    #[inline]
+    fn check_row_end(&self, value_index: u64) -> Result<()> {
+        if value_index == self.started_row_count * self.dimension as u64 {
             return Ok(());
         }
         let row = self.started_row_count.saturating_sub(1);
-        let length = position - row * self.dimension as u64;
-        Err(add_row_context(create_length_error(length, self.dimension), self.first_row + row))
+        let length = value_index - row * self.dimension as u64;
+        Err(self.add_row_context(create_length_error(length, self.dimension), row))
+    }
+
+    /// `row` does not count the skipped rows, and the message does.
+    fn add_row_context(&self, error: Error, row: u64) -> Error {
+        add_row_context(error, self.first_row + u64::from(self.positions.locate_row(row as u32)))
     }
 
     fn check_values(
@@ -168,10 +206,10 @@ impl VectorChecker {
         value_type: ValueType,
         first_value: u64,
     ) -> Result<()> {
-        let mut row = self.first_row + first_value / self.dimension as u64;
+        let mut row = first_value / self.dimension as u64;
         let mut index = (first_value % self.dimension as u64) as usize;
         let mut values = Vec::with_capacity(BATCH_VALUE_COUNT);
-        let value_size_bytes = value_type.get_size_bytes().expect("floats have a fixed size");
+        let value_size_bytes = value_type.get_size_bytes().expect("numbers have a fixed size");
         for batch in plain.chunks(BATCH_VALUE_COUNT * value_size_bytes) {
             values.clear();
             value_type.convert_floats(batch, &mut values);
@@ -179,11 +217,12 @@ impl VectorChecker {
             while !remainder.is_empty() {
                 let part;
                 (part, remainder) = remainder.split_at(remainder.len().min(self.dimension - index));
-                let add_context = |error| add_row_context(error, row);
-                self.has_nonzero_value |= check_finite(part, index).map_err(add_context)?;
+                self.has_nonzero_value |=
+                    check_finite(part, index).map_err(|error| self.add_row_context(error, row))?;
                 index += part.len();
                 if index == self.dimension {
-                    check_norm(self.metric, self.has_nonzero_value).map_err(add_context)?;
+                    check_norm(self.metric, self.has_nonzero_value)
+                        .map_err(|error| self.add_row_context(error, row))?;
                     (row, index, self.has_nonzero_value) = (row + 1, 0, false);
                 }
             }

@@ -44,14 +44,26 @@ impl Codec {
         }
         let mut output = vec![0; size_bytes];
         let written_size_bytes = self.decompress_into(&input, &mut output).map_err(|error| {
-            Error::corrupt(format!("{self:?} data is malformed")).with_source(error)
+            Error::corrupt(format!("{} data is malformed", self.get_name())).with_source(error)
         })?;
         if written_size_bytes != size_bytes {
             return Err(Error::corrupt(format!(
-                "{self:?} data does not expand to its declared {size_bytes} bytes"
+                "{} data does not expand to its declared {size_bytes} bytes",
+                self.get_name()
             )));
         }
         Ok(output.into())
+    }
+
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Uncompressed => "uncompressed",
+            Self::Snappy => "Snappy",
+            Self::Gzip => "gzip",
+            Self::Brotli => "Brotli",
+            Self::Zstd => "Zstandard",
+            Self::Lz4Raw | Self::Lz4Hadoop => "LZ4",
+        }
     }
 
     fn decompress_into(self, input: &[u8], output: &mut [u8]) -> io::Result<usize> {

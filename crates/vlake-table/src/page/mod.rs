@@ -5,18 +5,20 @@
 //! itself, and converts the values of every encoding to PLAIN.
 
 mod codec;
+mod encodings;
 mod hybrid;
+mod levels;
 mod thrift;
 mod values;
 
 use bytes::Bytes;
 use parquet::basic::Encoding;
-use parquet::schema::types::ColumnDescriptor;
-use serde::{Deserialize, Serialize};
 use vlake_core::{Error, Result};
 
 pub(crate) use codec::Codec;
+pub(crate) use encodings::{Dictionary, PhysicalFormat};
 use hybrid::visit_runs;
+pub(crate) use levels::MaxLevels;
 pub(crate) use thrift::{ByteReader, visit_integers};
 pub(crate) use values::{ColumnType, ValueType};
 
@@ -35,8 +37,8 @@ pub(crate) struct PageHeader {
     /// Of the header and the body as stored.
     pub stored_size_bytes: usize,
     pub decompressed_size_bytes: usize,
-    /// Includes nulls.
-    pub value_count: usize,
+    /// Values, nulls and empty lists.
+    pub entry_count: usize,
     header_size_bytes: usize,
     fields: HeaderFields,
 }
@@ -52,69 +54,14 @@ struct HeaderFields {
     skips_codec: bool,
 }
 
-/// The nesting of a column. Its pages store a kind of level only if the maximum is above 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct MaxLevels {
-    pub repetition: u8,
-    pub definition: u8,
-}
-
-impl From<&ColumnDescriptor> for MaxLevels {
-    fn from(column: &ColumnDescriptor) -> Self {
-        Self { repetition: column.max_rep_level() as u8, definition: column.max_def_level() as u8 }
-    }
-}
-
 /// A decompressed page.
 pub(crate) struct Page {
     pub levels: MaxLevels,
-    pub value_count: usize,
+    pub entry_count: usize,
     pub encoding: Encoding,
     repetition_levels: Bytes,
     definition_levels: Bytes,
     pub values: Bytes,
-}
-
-impl Page {
-    /// Calls `visit` with the index of each of the first `value_count` values that starts a row.
-    /// The column is a list.
-    pub fn visit_row_starts(
-        &self,
-        value_count: usize,
-        mut visit: impl FnMut(usize) -> Result<()>,
-    ) -> Result<()> {
-        let mut index = 0;
-        visit_runs(
-            &self.repetition_levels,
-            self.levels.repetition.ilog2() + 1,
-            value_count,
-            |level, count| {
-                index += count;
-                if level == 0 { (index - count..index).try_for_each(&mut visit) } else { Ok(()) }
-            },
-        )
-    }
-
-    /// Returns the index of the first null or empty list, and its definition level.
-    pub fn find_null(&self) -> Result<Option<(usize, u32)>> {
-        let max_level = u32::from(self.levels.definition);
-        let (mut index, mut first_null) = (0, None);
-        if max_level > 0 {
-            visit_runs(
-                &self.definition_levels,
-                max_level.ilog2() + 1,
-                self.value_count,
-                |level, count| {
-                    if level != max_level {
-                        first_null.get_or_insert((index, level));
-                    }
-                    index += count;
-                    Ok(())
-                },
-            )?;
-        }
-        Ok(first_null)
-    }
 }
 
 impl PageHeader {
@@ -123,7 +70,7 @@ impl PageHeader {
         const RLE: i64 = Encoding::RLE as i64;
         let mut reader = ByteReader(bytes);
         let (mut kind, mut decompressed_size_bytes, mut body_size_bytes) = (-1, 0, 0);
-        let mut value_count = 0;
+        let mut entry_count = 0;
         let mut fields = HeaderFields::default();
         visit_integers(&mut reader, &mut |path, value| {
             // A negative size becomes too large for every later check.
@@ -133,7 +80,7 @@ impl PageHeader {
                 [2] => decompressed_size_bytes = size,
                 [3] => body_size_bytes = size,
                 [4] => fields.checksum = Some(value as u32),
-                [5 | 7 | 8, 1] => value_count = size,
+                [5 | 7 | 8, 1] => entry_count = size,
                 [5, 2] | [8, 4] => fields.encoding = value,
                 [5, 3] => fields.has_bit_packed_definition_levels = value != RLE,
                 [5, 4] => fields.has_bit_packed_repetition_levels = value != RLE,
@@ -156,7 +103,7 @@ impl PageHeader {
             kind,
             stored_size_bytes: header_size_bytes + body_size_bytes,
             decompressed_size_bytes,
-            value_count,
+            entry_count,
             header_size_bytes,
             fields,
         })
@@ -168,6 +115,25 @@ impl PageHeader {
 
     pub fn is_plain(&self) -> bool {
         self.fields.encoding == Encoding::PLAIN as i64
+    }
+
+    /// The memory of the opened page, of its decoded levels and of visiting its values.
+    pub fn estimate_memory_bytes(&self, codec: Codec) -> usize {
+        let is_delta = [Encoding::DELTA_LENGTH_BYTE_ARRAY, Encoding::DELTA_BYTE_ARRAY]
+            .iter()
+            .any(|&encoding| encoding as i64 == self.fields.encoding);
+        let size_bytes =
+            if codec == Codec::Uncompressed { 0 } else { self.decompressed_size_bytes };
+        size_bytes
+            + match self.kind {
+                PageKind::Dictionary => self.entry_count * size_of::<u32>(),
+                // Two lengths for each value, and two values that share a prefix.
+                _ if is_delta => {
+                    10 * self.entry_count
+                        + 2 * self.decompressed_size_bytes.max(self.stored_size_bytes)
+                }
+                _ => 2 * self.entry_count,
+            }
     }
 
     /// Returns the levels of a version 2 page, which are never compressed, and the rest of the
@@ -214,7 +180,7 @@ impl PageHeader {
         else {
             return Err(Error::corrupt(format!("encoding {encoding} is unknown")));
         };
-        let value_count = self.value_count;
-        Ok(Page { levels, value_count, encoding, repetition_levels, definition_levels, values })
+        let entry_count = self.entry_count;
+        Ok(Page { levels, entry_count, encoding, repetition_levels, definition_levels, values })
     }
 }

@@ -12,8 +12,6 @@ use vlake_storage::Store;
 use crate::errors::add_file_context;
 use crate::layout::FileLayout;
 
-/// Ranges that are at most this many blocks apart share a request.
-const MAX_GAP_BLOCK_COUNT: u64 = 2;
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 8;
 
 pub(crate) enum Source {
@@ -80,19 +78,28 @@ impl OpenFile {
     }
 
     pub async fn fetch_range(self: &Arc<Self>, range: Range<u64>) -> Result<FetchedRange> {
-        let blocks = self.clone().fetch_blocks(self.layout.align_range(&range, self.size_bytes));
+        let blocks =
+            self.clone().fetch_blocks(self.layout.blocks.align_range(&range, self.size_bytes));
         Ok(FetchedRange { blocks: blocks.await?, range })
     }
 
-    /// Fetches `ranges`, which may be in any order, with few requests.
+    /// The size of the blocks that hold `range`.
+    pub fn measure_request(&self, range: &Range<u64>) -> usize {
+        let blocks = self.layout.blocks.align_range(range, self.size_bytes);
+        blocks.end.saturating_sub(blocks.start) as usize
+    }
+
+    /// Fetches `ranges`, which may be in any order. Those within `max_gap_bytes` share a request.
     pub async fn fetch_ranges(
         self: &Arc<Self>,
         ranges: &[Range<u64>],
+        max_gap_bytes: u64,
     ) -> Result<Vec<FetchedRange>> {
-        let mut requests: Vec<_> =
-            ranges.iter().map(|range| self.layout.align_range(range, self.size_bytes)).collect();
+        let mut requests: Vec<_> = ranges
+            .iter()
+            .map(|range| self.layout.blocks.align_range(range, self.size_bytes))
+            .collect();
         requests.sort_by_key(|request| request.start);
-        let max_gap_bytes = MAX_GAP_BLOCK_COUNT * self.layout.block_size_bytes;
         requests.dedup_by(|next, request| {
             let is_near = next.start <= request.end + max_gap_bytes;
             if is_near {
@@ -119,25 +126,11 @@ impl OpenFile {
     }
 }
 
-impl Blocks {
-    fn verify(&self) -> Result<()> {
-        let FileLayout { block_size_bytes, checksums, .. } = &self.file.layout;
-        let first_index = (self.offset / block_size_bytes) as usize;
-        for (index, block) in (first_index..).zip(self.content.chunks(*block_size_bytes as usize)) {
-            if checksums.get(index) != Some(&crc32fast::hash(block).to_le_bytes()) {
-                let start = index as u64 * block_size_bytes;
-                return Err(Error::corrupt(format!(
-                    "bytes {start}..{} do not match their checksum: the file is damaged or was \
-                     replaced",
-                    start + block.len() as u64
-                )));
-            }
-        }
-        Ok(())
-    }
-}
-
 impl FetchedRange {
+    pub fn get_first_block_offset(&self) -> u64 {
+        self.blocks.offset
+    }
+
     /// Returns `range` if the blocks that were fetched for this one hold it.
     pub fn find_neighbor(&self, range: &Range<u64>) -> Option<Self> {
         let Blocks { offset, content, .. } = &*self.blocks;
@@ -147,7 +140,10 @@ impl FetchedRange {
 
     pub fn verify(&self) -> Result<Bytes> {
         let blocks = &self.blocks;
-        blocks.verification.get_or_init(|| blocks.verify()).clone()?;
+        blocks
+            .verification
+            .get_or_init(|| blocks.file.layout.blocks.verify(blocks.offset, &blocks.content))
+            .clone()?;
         if self.range.start > self.range.end {
             return Err(Error::corrupt(format!("byte range {:?} is reversed", self.range)));
         }

@@ -1,7 +1,6 @@
 //! Reads of committed data files. Every byte is checked against the file's layout before its use.
 
 mod columns;
-mod decimals;
 mod file;
 mod points;
 mod stream;
@@ -13,15 +12,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, future};
-use serde_json::{Map, Value};
-use vlake_catalog::{DataFile, ObjectRef, TableSettings};
+use vlake_api::ColumnValues;
+use vlake_catalog::{Column, DataFile, ObjectRef, TableSettings};
 use vlake_core::{Environment, FileId, Metric, Neighbor, Priority, Result, RowIdRef};
 use vlake_storage::Store;
 
-use crate::errors::add_file_context;
+use crate::errors::{add_file_context, catch_decoder_panic};
+use crate::inspect::{decode_footer, list_columns};
 use crate::layout::FileLayout;
 use crate::scan::CodeBlock;
+use crate::schema::FileSchema;
 use crate::{ExactSearch, LoadedFile, Residency, merge_neighbors};
+pub use columns::{ColumnBudgets, ColumnRead};
 pub(crate) use file::{OpenFile, Source};
 pub use stream::{EncodedBatch, RowStream, VectorBatch};
 
@@ -93,13 +95,13 @@ impl Reader {
         if rows.is_empty() {
             return Ok(Vec::new());
         }
-        let FileLayout { ids, vectors, .. } = &self.open_file(file)?.layout;
+        let layout = &self.open_file(file)?.layout;
         let (mut ranges, mut start) = (Vec::new(), rows.start);
         while start < rows.end {
             let remaining_count = rows.end - start;
             let min_end = start + remaining_count / remaining_count.div_ceil(row_count.max(1));
-            let mut end = vectors.find_split_row(min_end).min(rows.end);
-            let estimate_ids = |end| ids.estimate_string_size_bytes(&(start..end));
+            let mut end = layout.vectors.find_split_row(min_end).min(rows.end);
+            let estimate_ids = |end| layout.estimate_id_size_bytes(&(start..end));
             while estimate_ids(end) > estimate_ids(start + 1) + max_id_size_bytes {
                 end -= (end - start) / 2;
             }
@@ -144,19 +146,11 @@ impl Reader {
         // A read covers whole blocks.
         let estimate_row = |&row: &u32| {
             layout.vectors.estimate_memory_bytes(&(row..row + 1))
-                + 2 * layout.block_size_bytes as usize
+                + 2 * layout.blocks.max_size_bytes as usize
         };
         let size_bytes: usize =
             rows.iter().filter(|row| **row < file.row_count).map(estimate_row).sum();
         size_bytes.min(Self::estimate_read_memory_bytes(file))
-    }
-
-    /// The buffers of [`Self::read_columns`] for any columns but the vectors, which are most of a file.
-    pub fn estimate_column_read_memory_bytes(file: &DataFile) -> usize {
-        let Ok(layout) = FileLayout::decode(file) else { return 0 };
-        let other_bytes = file.size_bytes.saturating_sub(layout.vectors.get_stored_size_bytes());
-        let read_bytes = (other_bytes + 2 * layout.block_size_bytes).min(file.size_bytes);
-        (2 * read_bytes as usize).min(Self::estimate_read_memory_bytes(file))
     }
 
     /// The value of [`LoadedFile::get_size_bytes`], apart from the text of string ids.
@@ -208,21 +202,36 @@ impl Reader {
         points::read_vectors(self.environment.get_compute(), &self.open_file(file)?, rows).await
     }
 
-    /// Returns `columns` of each of `rows`. A column that the file lacks is null.
-    pub async fn read_columns(
+    /// Returns the columns of `read` for each of `rows`. A column that the file lacks is null. Each
+    /// round of requests to the store holds the result of `reserve_buffers` for its size.
+    pub async fn read_columns<Buffers: Future<Output = Result<impl Sized>>>(
         &self,
         file: &DataFile,
         rows: &[u32],
-        columns: &[String],
-    ) -> Result<Vec<Map<String, Value>>> {
-        columns::read_columns(self.environment.get_compute(), &self.open_file(file)?, rows, columns)
-            .await
+        read: &ColumnRead,
+        reserve_buffers: impl Fn(usize) -> Buffers,
+    ) -> Result<Vec<ColumnValues>> {
+        let compute = self.environment.get_compute();
+        read.read_file(compute, &self.open_file(file)?, rows, reserve_buffers).await
+    }
+
+    /// Reads the columns of `file` from its footer and its path.
+    pub async fn list_columns(&self, file: &DataFile) -> Result<Vec<Column>> {
+        let open_file = self.open_file(file)?;
+        let footer = open_file.fetch_range(open_file.layout.footer.clone()).await?;
+        let path = file.path.clone();
+        let list = move || {
+            let metadata = decode_footer(&footer.verify()?)?;
+            Ok(list_columns(&FileSchema::for_committed_file(metadata.file_metadata()), &path))
+        };
+        let job = self.environment.get_compute().run(self.priority, || catch_decoder_panic(list));
+        job.await.map_err(|error| open_file.add_context(error))
     }
 
     /// Reads the whole file, and its file index, and checks their checksums.
     pub async fn verify_file(&self, file: &DataFile) -> Result<()> {
         let open_file = self.open_file(file)?;
-        let read_size_bytes = VERIFY_READ_BLOCK_COUNT * open_file.layout.block_size_bytes;
+        let read_size_bytes = VERIFY_READ_BLOCK_COUNT * open_file.layout.blocks.max_size_bytes;
         for start in (0..file.size_bytes).step_by(read_size_bytes as usize) {
             let fetched =
                 open_file.fetch_range(start..file.size_bytes.min(start + read_size_bytes)).await?;

@@ -28,7 +28,7 @@ pub(super) async fn read_vectors(
         match groups.last_mut() {
             Some(group) if estimate_from(group[0]) <= group_limit_bytes => group.push(row),
             _ => {
-                group_limit_bytes = estimate_from(row) + file.layout.block_size_bytes as usize;
+                group_limit_bytes = estimate_from(row) + file.layout.blocks.max_size_bytes as usize;
                 max_group_bytes = max_group_bytes.max(group_limit_bytes);
                 groups.push(vec![row]);
             }
@@ -48,7 +48,7 @@ async fn read_group(
     let row_range = rows[0]..rows[rows.len() - 1] + 1;
     let (mut plan, mut cache) = (FetchPlan::default(), PageCache::new());
     plan.add_column(&file.layout.vectors, &row_range, &cache);
-    let mut fetched = file.fetch_ranges(&plan.ranges).await?.into_iter();
+    let mut fetched = plan.fetch_ranges(&file).await?.into_iter();
     let window =
         ColumnWindow::assemble(&file.layout.vectors, &row_range, &plan, &mut fetched, &mut cache);
     let is_plain = file.layout.vectors.is_plain(&row_range);

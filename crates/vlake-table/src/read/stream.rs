@@ -11,8 +11,7 @@ use vlake_core::{IdType, Result, RowIdRef};
 use super::file::OpenFile;
 use super::window::{ColumnWindow, FetchPlan, PageCache};
 use crate::ids::Ids;
-use crate::layout::ColumnLayout;
-use crate::page::ValueType;
+use crate::layout::FileLayout;
 
 /// The stored size of a window whose values are not compressed.
 const WINDOW_SIZE_BYTES: usize = 4 << 20;
@@ -57,13 +56,12 @@ impl RowStream {
         batch_size_bytes: usize,
     ) -> Result<Self> {
         file.check_rows(&rows)?;
-        let columns = [&file.layout.ids, &file.layout.vectors];
         let row_size_bytes = file.layout.vectors.values_per_row as usize * size_of::<f32>() + 8;
         let batch_row_count = (batch_size_bytes / row_size_bytes).min(rows.len()).max(1);
-        let id_size_bytes = file.layout.ids.estimate_string_size_bytes(&rows);
-        let window_rows = plan_windows(columns, rows);
-        let window_sizes = window_rows.iter().map(|rows| estimate_memory_bytes(columns, rows));
-        let alignment_bytes = (4 * file.layout.block_size_bytes).min(file.size_bytes) as usize;
+        let id_size_bytes = file.layout.estimate_id_size_bytes(&rows);
+        let window_rows = plan_windows(&file.layout, rows);
+        let window_sizes = window_rows.iter().map(|rows| file.layout.estimate_memory_bytes(rows));
+        let alignment_bytes = (4 * file.layout.blocks.max_size_bytes).min(file.size_bytes) as usize;
         let memory_bytes = window_sizes.sum::<usize>() + window_rows.len() * alignment_bytes;
         Ok(Self {
             file,
@@ -106,31 +104,28 @@ impl RowStream {
     async fn fetch_window(&mut self, rows: &Range<u32>) -> Result<Window> {
         let layout = &self.file.layout;
         let mut plan = FetchPlan::default();
-        plan.add_column(&layout.ids, rows, &self.page_cache);
-        plan.add_column(&layout.vectors, rows, &self.page_cache);
+        let columns =
+            [(&layout.ids, &layout.positions.locate_range(rows)), (&layout.vectors, rows)];
+        columns.iter().for_each(|(column, rows)| plan.add_column(column, rows, &self.page_cache));
         self.page_cache.clear();
-        let mut fetched = self.file.fetch_ranges(&plan.ranges).await?.into_iter();
-        let [ids, vectors] = [&layout.ids, &layout.vectors].map(|column| {
+        let mut fetched = plan.fetch_ranges(&self.file).await?.into_iter();
+        let [ids, vectors] = columns.map(|(column, rows)| {
             ColumnWindow::assemble(column, rows, &plan, &mut fetched, &mut self.page_cache)
         });
         Ok(Window { file: self.file.clone(), ids, vectors })
     }
 }
 
-fn estimate_memory_bytes(columns: [&ColumnLayout; 2], rows: &Range<u32>) -> usize {
-    columns.iter().map(|column| column.estimate_memory_bytes(rows)).sum()
-}
-
 /// Splits `rows` into the longest ranges that fit the window size, or the pages of their first row.
-fn plan_windows(columns: [&ColumnLayout; 2], mut rows: Range<u32>) -> VecDeque<Range<u32>> {
-    let vectors = columns[1];
+fn plan_windows(layout: &FileLayout, mut rows: Range<u32>) -> VecDeque<Range<u32>> {
+    let vectors = &layout.vectors;
     let is_plain = vectors.is_plain(&rows);
     let target_bytes = if is_plain { WINDOW_SIZE_BYTES } else { PAGES_WINDOW_MEMORY_BYTES };
     // No stored value is smaller than a float16.
     let max_row_count = (target_bytes as u64 / 2 / vectors.values_per_row) as u32;
     let mut windows = VecDeque::new();
     while !rows.is_empty() {
-        let estimate = |end| estimate_memory_bytes(columns, &(rows.start..end));
+        let estimate = |end| layout.estimate_memory_bytes(&(rows.start..end));
         let limit_bytes = estimate(rows.start + 1) + target_bytes;
         let mut ends = rows.start + 1..rows.end.min(rows.start.saturating_add(max_row_count));
         while !ends.is_empty() {
@@ -158,18 +153,20 @@ impl EncodedBatch {
         let Window { file, ids: id_window, vectors: vector_window } = &*self.window;
         let (id_column, vector_column) = (&file.layout.ids, &file.layout.vectors);
         let value_type = id_column.column_type.value_type;
-        let is_string = value_type == ValueType::String;
+        let is_string = !value_type.is_number();
         let mut ids = Ids::new(if is_string { IdType::String } else { IdType::Int64 });
         let mut vectors = Vec::new();
-        id_window
-            .visit_plain(&id_column.get_values(&self.rows), |plain| {
-                ids.extend_from_plain(value_type, plain)
+        let mut position_ranges = file.layout.positions.iterate_ranges(&self.rows);
+        position_ranges
+            .try_for_each(|positions| {
+                let values = id_column.get_values(&positions);
+                id_window.visit_plain(&values, |plain| ids.extend_from_plain(value_type, plain))
             })
             .and_then(|()| {
                 vector_window.read_floats(&vector_column.get_values(&self.rows), &mut vectors)
             })
             .map_err(|error| file.add_context(error))?;
-        Ok(VectorBatch { rows: self.rows, ids, vectors })
+        Ok(VectorBatch { rows: self.rows.clone(), ids, vectors })
     }
 }
 

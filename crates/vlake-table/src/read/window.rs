@@ -7,9 +7,12 @@ use std::sync::{Arc, OnceLock};
 use bytes::{Buf, Bytes};
 use vlake_core::Result;
 
-use super::file::FetchedRange;
+use super::file::{FetchedRange, OpenFile};
 use crate::layout::{ColumnLayout, ExtentContent, PageRange, intersect};
-use crate::page::{ByteReader, Codec, ColumnType, PageHeader};
+use crate::page::{ByteReader, Codec, ColumnType, Dictionary, PageHeader};
+
+/// Ranges that are at most this many blocks apart share a request.
+const MAX_GAP_BLOCK_COUNT: u64 = 2;
 
 pub(super) struct ColumnWindow {
     column_type: ColumnType,
@@ -25,6 +28,7 @@ struct Part {
 enum PartContent {
     Plain(FetchedRange),
     Pages { pages: Arc<Pages>, dictionary: Option<Arc<Pages>> },
+    Sequence { start: i64, step: i64 },
 }
 
 /// Pages that are decoded once, for all windows and batches that overlap them.
@@ -33,6 +37,8 @@ pub(super) struct Pages {
     codec: Codec,
     /// The PLAIN values of each page, with their count.
     decoded: OnceLock<Result<Vec<(usize, Bytes)>>>,
+    /// In place of `decoded`, for a dictionary page.
+    dictionary: OnceLock<Result<Dictionary>>,
 }
 
 /// Pages by file offset.
@@ -47,6 +53,11 @@ pub(super) struct FetchPlan {
 }
 
 impl FetchPlan {
+    pub async fn fetch_ranges(&self, file: &Arc<OpenFile>) -> Result<Vec<FetchedRange>> {
+        file.fetch_ranges(&self.ranges, MAX_GAP_BLOCK_COUNT * file.layout.blocks.max_size_bytes)
+            .await
+    }
+
     pub fn add_column(&mut self, column: &ColumnLayout, rows: &Range<u32>, cache: &PageCache) {
         for (extent, overlap) in column.find_extents(rows) {
             match &extent.content {
@@ -55,6 +66,7 @@ impl FetchPlan {
                     let locate = |value| offset + (value - extent.values.start) * size_bytes as u64;
                     self.ranges.push(locate(overlap.start)..locate(overlap.end));
                 }
+                ExtentContent::Sequence { .. } => {}
                 ExtentContent::Pages { pages, dictionary } => {
                     for PageRange { range, .. } in dictionary.iter().chain([pages]) {
                         match cache.get(&range.start) {
@@ -83,12 +95,19 @@ impl ColumnWindow {
         let mut parts = Vec::new();
         for (extent, overlap) in column.find_extents(rows) {
             let ExtentContent::Pages { pages, dictionary } = &extent.content else {
-                parts.push(Part { values: overlap, content: PartContent::Plain(take_range()) });
+                let content = match extent.content {
+                    ExtentContent::Sequence { start, step } => {
+                        PartContent::Sequence { start, step }
+                    }
+                    _ => PartContent::Plain(take_range()),
+                };
+                parts.push(Part { values: overlap, content });
                 continue;
             };
             let mut take_pages = |&PageRange { ref range, codec, .. }: &PageRange| {
                 let pages = plan.reused_pages.get(&range.start).cloned().unwrap_or_else(|| {
-                    Arc::new(Pages { stored: take_range(), codec, decoded: OnceLock::new() })
+                    let (decoded, dictionary) = Default::default();
+                    Arc::new(Pages { stored: take_range(), codec, decoded, dictionary })
                 });
                 cache.entry(range.start).or_insert(pages).clone()
             };
@@ -126,6 +145,16 @@ impl ColumnWindow {
         for part in self.parts.iter().filter(|part| !intersect(&part.values, values).is_empty()) {
             match &part.content {
                 PartContent::Plain(range) => visit_overlap(&range.verify()?, part.values.clone())?,
+                PartContent::Sequence { start, step } => {
+                    let positions = intersect(&part.values, values);
+                    let encode_id = |position| {
+                        start.wrapping_add(step.wrapping_mul(position as i64)).to_le_bytes()
+                    };
+                    visit_overlap(
+                        &positions.clone().flat_map(encode_id).collect::<Vec<_>>(),
+                        positions,
+                    )?;
+                }
                 PartContent::Pages { pages, dictionary } => {
                     let mut start = part.values.start;
                     for (count, plain) in pages.decode(self.column_type, dictionary.as_deref())? {
@@ -155,20 +184,33 @@ impl Pages {
         dictionary: Option<&Pages>,
     ) -> Result<&[(usize, Bytes)]> {
         let decode_pages = || {
-            let dictionary = dictionary.map(|pages| pages.decode(column_type, None)).transpose()?;
-            let dictionary = dictionary.and_then(<[_]>::first).map(|(_, plain)| &plain[..]);
+            let dictionary =
+                dictionary.map(|page| page.decode_dictionary(column_type)).transpose()?;
             let mut stored = self.stored.verify()?;
             let mut decoded = Vec::new();
             while !stored.is_empty() {
                 let header = PageHeader::parse(&stored)?;
                 let page = header.open(&stored, self.codec, column_type.levels)?;
+                let count =
+                    if column_type.has_nulls { page.count_values()? } else { page.entry_count };
                 // Validation has checked the size.
-                let plain = page.decode_values(column_type.value_type, dictionary, usize::MAX)?;
-                decoded.push((page.value_count, plain));
+                decoded.push((
+                    count,
+                    page.decode_values(column_type.value_type, count, dictionary, usize::MAX)?,
+                ));
                 stored.advance(header.stored_size_bytes);
             }
             Ok(decoded)
         };
         self.decoded.get_or_init(decode_pages).as_deref().map_err(Clone::clone)
+    }
+
+    fn decode_dictionary(&self, column_type: ColumnType) -> Result<&Dictionary> {
+        let decode_page = || {
+            let stored = self.stored.verify()?;
+            let page = PageHeader::parse(&stored)?.open(&stored, self.codec, column_type.levels)?;
+            Dictionary::new(&page, column_type.value_type.get_format())
+        };
+        self.dictionary.get_or_init(decode_page).as_ref().map_err(Clone::clone)
     }
 }

@@ -1,13 +1,18 @@
 //! Arrow IPC streams.
 
+use std::sync::Arc;
+
 use arrow_array::cast::AsArray;
-use arrow_array::{Array, RecordBatch, make_array};
+use arrow_array::{Array, ArrayRef, RecordBatch, make_array};
 use arrow_buffer::Buffer;
+use arrow_cast::{CastOptions, cast_with_options};
 use arrow_ipc::reader::BufferStreamReader;
-use arrow_schema::{ArrowError, DataType, SchemaRef};
+use arrow_schema::{ArrowError, DataType, FieldRef, IntervalUnit, Schema, SchemaRef, TimeUnit};
 use bytes::Bytes;
 use vlake_core::{Error, Result};
 
+use super::input::ValueSizes;
+use crate::InputRules;
 use crate::page::ByteReader;
 
 const CONTINUATION_MARKER: [u8; 4] = [0xff; 4];
@@ -63,67 +68,70 @@ pub(super) fn measure_stream(content: &[u8]) -> Result<StreamSize> {
     Ok(size)
 }
 
-/// Returns the size of the values that dictionaries and views refer to, of which the data file may
-/// hold every repeat. Stops counting above `limit_bytes`.
-pub(super) fn measure_references(content: Bytes, limit_bytes: u64) -> Result<u64> {
+/// Stops counting repeats above the limit for the decoded size.
+pub(super) fn measure_values(rules: &InputRules, content: Bytes) -> Result<ValueSizes> {
+    let total_bytes = measure_stream(&content)?.decoded_size_bytes;
     let (schema, batches) = decode_stream(content)?;
-    let mut has_references = false;
-    for field in schema.flattened_fields() {
-        match field.data_type() {
-            DataType::Dictionary(..) | DataType::Utf8View | DataType::BinaryView => {
-                has_references = true
+    let mut sizes = ValueSizes::default();
+    for batch in batches {
+        for (field, array) in schema.fields().iter().zip(batch?.columns()) {
+            if *field.name() == rules.settings.vector_column {
+                sizes.vector_bytes += measure_value(array);
             }
-            data_type @ (DataType::ListView(_)
-            | DataType::LargeListView(_)
-            | DataType::RunEndEncoded(..)) => {
-                let name = field.name();
-                return Err(Error::invalid_argument(format!(
-                    "column {name:?} has type {data_type}, which is not supported"
-                )));
-            }
-            _ => {}
+            add_value_sizes(array, &mut sizes, rules.options.max_decoded_size_bytes);
         }
     }
-    let mut size_bytes = 0;
-    for batch in batches.take(if has_references { usize::MAX } else { 0 }) {
-        batch?
-            .columns()
-            .iter()
-            .for_each(|array| add_referenced_size(array, &mut size_bytes, limit_bytes));
-    }
-    Ok(size_bytes)
+    sizes.other_bytes =
+        sizes.other_bytes.saturating_add(total_bytes.saturating_sub(sizes.vector_bytes));
+    Ok(sizes)
 }
 
-fn add_referenced_size(array: &dyn Array, size_bytes: &mut u64, limit_bytes: u64) {
-    let sum_lengths =
-        |views: &[u128]| views.iter().map(|&view| u64::from(view as u32)).sum::<u64>();
-    match array.data_type() {
-        DataType::Utf8View => *size_bytes += sum_lengths(array.as_string_view().views()),
-        DataType::BinaryView => *size_bytes += sum_lengths(array.as_binary_view().views()),
+/// Finds the largest value, and adds to `other_bytes` the values that dictionaries and views refer
+/// to, of which the data file may hold every repeat.
+fn add_value_sizes(array: &dyn Array, sizes: &mut ValueSizes, limit_bytes: u64) {
+    let mut add_views = |views: &[u128]| {
+        let lengths = views.iter().map(|&view| view as u32 as usize);
+        sizes.other_bytes += lengths.clone().sum::<usize>() as u64;
+        lengths.max()
+    };
+    let max_length = match array.data_type() {
+        DataType::Utf8View => add_views(array.as_string_view().views()),
+        DataType::BinaryView => add_views(array.as_binary_view().views()),
+        DataType::Utf8 => array.as_string::<i32>().offsets().lengths().max(),
+        DataType::LargeUtf8 => array.as_string::<i64>().offsets().lengths().max(),
+        DataType::Binary => array.as_binary::<i32>().offsets().lengths().max(),
+        DataType::LargeBinary => array.as_binary::<i64>().offsets().lengths().max(),
+        DataType::FixedSizeBinary(length) => Some(*length as usize).filter(|_| !array.is_empty()),
         DataType::Dictionary(..) if !array.as_any_dictionary().values().is_empty() => {
             let dictionary = array.as_any_dictionary();
             let mut keys = dictionary.normalized_keys();
             keys.sort_unstable();
             for repeats in keys.chunk_by(usize::eq) {
-                if *size_bytes > limit_bytes {
+                if sizes.other_bytes > limit_bytes {
                     return;
                 }
                 let value = dictionary.values().slice(repeats[0], 1);
-                let mut value_size_bytes = measure_value(&value);
-                add_referenced_size(&value, &mut value_size_bytes, limit_bytes);
-                *size_bytes = size_bytes
-                    .saturating_add(value_size_bytes.saturating_mul(repeats.len() as u64));
+                let mut value_sizes = ValueSizes { other_bytes: measure_value(&value), ..*sizes };
+                add_value_sizes(&value, &mut value_sizes, limit_bytes);
+                let repeated_bytes = value_sizes.other_bytes.saturating_mul(repeats.len() as u64);
+                *sizes = ValueSizes {
+                    other_bytes: sizes.other_bytes.saturating_add(repeated_bytes),
+                    ..value_sizes
+                };
             }
+            None
         }
         _ => {
             for child in array.to_data().child_data() {
-                add_referenced_size(&make_array(child.clone()), size_bytes, limit_bytes);
+                add_value_sizes(&make_array(child.clone()), sizes, limit_bytes);
             }
+            None
         }
-    }
+    };
+    sizes.max_value_bytes = sizes.max_value_bytes.max(max_length.unwrap_or(0) as u64);
 }
 
-/// The size of one dictionary value, without what it refers to.
+/// The size of an array, without what it refers to.
 fn measure_value(value: &dyn Array) -> u64 {
     match value.data_type() {
         DataType::Utf8View | DataType::BinaryView => size_of::<u128>() as u64,
@@ -134,11 +142,82 @@ fn measure_value(value: &dyn Array) -> u64 {
     }
 }
 
+/// The batches have types that Parquet can store.
 pub(super) fn decode_stream(
     content: Bytes,
 ) -> Result<(SchemaRef, impl Iterator<Item = Result<RecordBatch>>)> {
     let reader = BufferStreamReader::try_new(Buffer::from(content)).map_err(convert_error)?;
-    Ok((reader.schema().clone(), reader.map(|batch| batch.map_err(convert_error))))
+    let add_context = |error: Error, field: &FieldRef| {
+        error.with_context(format_args!("column {:?}", field.name()))
+    };
+    let fields = reader.schema().fields().iter();
+    let fields =
+        fields.map(|field| convert_field(field).map_err(|error| add_context(error, field)));
+    let schema = Schema::new_with_metadata(
+        fields.collect::<Result<Vec<_>>>()?,
+        reader.schema().metadata().clone(),
+    );
+    let schema = Arc::new(schema);
+    let convert_array = move |(array, field): (&ArrayRef, &FieldRef)| {
+        let options = CastOptions { safe: false, ..Default::default() };
+        cast_with_options(array, field.data_type(), &options).map_err(|error| {
+            add_context(
+                Error::invalid_argument("a value does not fit its Parquet type").with_source(error),
+                field,
+            )
+        })
+    };
+    let batch_schema = schema.clone();
+    let batches = reader.map(move |batch| {
+        let batch = batch.map_err(convert_error)?;
+        if batch.schema_ref() == &batch_schema {
+            return Ok(batch);
+        }
+        let arrays = batch.columns().iter().zip(batch_schema.fields()).map(convert_array);
+        RecordBatch::try_new(batch_schema.clone(), arrays.collect::<Result<_>>()?)
+            .map_err(convert_error)
+    });
+    Ok((schema, batches))
+}
+
+fn convert_field(field: &FieldRef) -> Result<FieldRef> {
+    Ok(Arc::new(field.as_ref().clone().with_data_type(convert_type(field.data_type())?)))
+}
+
+/// The library would write the temporal types that Parquet lacks as bare integers, which other
+/// programs then read as numbers.
+fn convert_type(data_type: &DataType) -> Result<DataType> {
+    let refuse_type = |name| {
+        Err(Error::invalid_argument(format!(
+            "its Arrow type has {name}, which Parquet cannot store: cast it to another type"
+        )))
+    };
+    Ok(match data_type {
+        DataType::Timestamp(TimeUnit::Second, zone) => {
+            DataType::Timestamp(TimeUnit::Millisecond, zone.clone())
+        }
+        DataType::Time32(TimeUnit::Second) => DataType::Time32(TimeUnit::Millisecond),
+        DataType::Date64 => DataType::Date32,
+        DataType::List(element) => DataType::List(convert_field(element)?),
+        DataType::LargeList(element) => DataType::LargeList(convert_field(element)?),
+        DataType::FixedSizeList(element, size) => {
+            DataType::FixedSizeList(convert_field(element)?, *size)
+        }
+        DataType::Map(entry, is_sorted) => DataType::Map(convert_field(entry)?, *is_sorted),
+        DataType::Struct(fields) => {
+            DataType::Struct(fields.iter().map(convert_field).collect::<Result<_>>()?)
+        }
+        DataType::Dictionary(key, value) => {
+            DataType::Dictionary(key.clone(), convert_type(value)?.into())
+        }
+        DataType::ListView(_) | DataType::LargeListView(_) => return refuse_type("a list view"),
+        DataType::RunEndEncoded(..) => return refuse_type("run-end encoding"),
+        DataType::Union(..) => return refuse_type("a union"),
+        DataType::Interval(IntervalUnit::MonthDayNano) => {
+            return refuse_type("an interval with nanoseconds");
+        }
+        _ => data_type.clone(),
+    })
 }
 
 fn convert_error(error: ArrowError) -> Error {

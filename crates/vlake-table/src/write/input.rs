@@ -1,38 +1,46 @@
-//! The conversion of a request's rows to the bytes of a data file.
+//! The conversion of a request's rows to the bytes of a data file, in steps whose memory is known
+//! before they run.
 
 use bytes::Bytes;
-use vlake_catalog::TableSettings;
 use vlake_core::{Result, RowFormat};
 
+use super::json::JsonRows;
 use super::{arrow, json, parquet};
-use crate::TableOptions;
 use crate::errors::{catch_decoder_panic, convert_input_error};
 use crate::inspect::{Inspector, locate_footer};
+use crate::{InputRules, TableOptions};
 
-/// Applies the checks of an append, without a store, and returns the row count. Messages number
-/// the rows from `first_row`. CPU work.
-pub fn validate_rows(
-    settings: &TableSettings,
-    format: RowFormat,
-    content: Bytes,
-    first_row: u64,
-) -> Result<u64> {
-    let options = TableOptions::default();
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RowCounts {
+    pub accepted: u64,
+    pub skipped: u64,
+}
+
+/// Applies the checks of an append, without a store. CPU work.
+pub fn validate_rows(rules: &InputRules, format: RowFormat, content: Bytes) -> Result<RowCounts> {
+    let content = convert_rows(rules, format, content)?;
     let validate = || {
-        estimate_memory_bytes(format, &content, &options)?;
-        estimate_expansion_bytes(format, content.clone(), &options)?;
-        let content = convert_rows(format, settings, &options, content, first_row)?;
         let size_bytes = content.len() as u64;
         let footer = locate_footer(&content, size_bytes)?;
         let footer_content = content.slice(footer.start as usize..footer.end as usize);
-        let mut inspector = Inspector::new(settings, &options, footer, &footer_content, first_row)?;
+        let mut inspector = Inspector::new(rules, footer, &footer_content)?;
         inspector.inspect(content, usize::MAX)?;
-        Ok(inspector.finish("".into(), size_bytes).row_count.into())
+        let file = inspector.finish("".into(), size_bytes);
+        Ok(RowCounts { accepted: file.row_count.into(), skipped: file.skipped_row_count.into() })
     };
     catch_decoder_panic(validate).map_err(convert_input_error)
 }
 
-/// The memory that [`convert_rows`] takes. Refuses rows that are too large to decode.
+/// Returns the Parquet file that an append would store, not yet validated. CPU work.
+pub fn convert_rows(rules: &InputRules, format: RowFormat, content: Bytes) -> Result<Bytes> {
+    let convert = || {
+        estimate_memory_bytes(format, &content, &rules.options)?;
+        MeasuredRows::new(rules, format, content)?.encode(rules)
+    };
+    catch_decoder_panic(convert).map_err(convert_input_error)
+}
+
+/// The memory of [`MeasuredRows::new`]. Refuses rows that are too large to decode.
 pub(super) fn estimate_memory_bytes(
     format: RowFormat,
     content: &[u8],
@@ -43,49 +51,67 @@ pub(super) fn estimate_memory_bytes(
         RowFormat::Json => Ok(json::estimate_memory_bytes(content)),
         RowFormat::ArrowStream => {
             let size = arrow::measure_stream(content)?;
-            let size_bytes = size.decoded_size_bytes;
-            options.check_decoded_size(size_bytes)?;
-            Ok((size_bytes + size_bytes / 4 + size.max_decompressed_size_bytes) as usize)
+            options.check_decoded_size(size.decoded_size_bytes)?;
+            Ok(size.max_decompressed_size_bytes as usize)
         }
     }
 }
 
-/// The further memory for values that the input holds once and the data file many times.
-/// Finding it takes the memory of [`estimate_memory_bytes`].
-pub(super) fn estimate_expansion_bytes(
-    format: RowFormat,
-    content: Bytes,
-    options: &TableOptions,
-) -> Result<usize> {
-    let limit_bytes = options.max_decoded_size_bytes;
-    let size_bytes = if format == RowFormat::ArrowStream {
-        arrow::measure_references(content, limit_bytes)?
-    } else {
-        0
-    };
-    options.check_decoded_size(size_bytes)?;
-    Ok(size_bytes as usize)
+/// The sizes that decide the memory of encoding rows as Parquet.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ValueSizes {
+    pub vector_bytes: u64,
+    /// With every repeat of a value that the input holds once.
+    pub other_bytes: u64,
+    pub max_value_bytes: u64,
 }
 
-/// Returns a Parquet file that is not yet validated.
-pub(super) fn convert_rows(
-    format: RowFormat,
-    settings: &TableSettings,
-    options: &TableOptions,
-    content: Bytes,
-    first_row: u64,
-) -> Result<Bytes> {
-    match format {
-        RowFormat::Parquet => Ok(content),
-        RowFormat::ArrowStream => {
-            let size_bytes = arrow::measure_stream(&content)?.decoded_size_bytes as usize;
-            let (schema, batches) = arrow::decode_stream(content)?;
-            parquet::encode_batches(settings, options, schema, batches, size_bytes)
-        }
-        RowFormat::Json => {
-            let batch = json::decode_rows(settings, &content, first_row)?;
-            let (schema, size_bytes) = (batch.schema(), batch.get_array_memory_size());
-            parquet::encode_batches(settings, options, schema, [Ok(batch)].into_iter(), size_bytes)
+pub(super) struct MeasuredRows {
+    rows: Rows,
+    sizes: ValueSizes,
+}
+
+enum Rows {
+    Parquet(Bytes),
+    Arrow(Bytes),
+    Json(JsonRows),
+}
+
+impl MeasuredRows {
+    pub fn new(rules: &InputRules, format: RowFormat, content: Bytes) -> Result<Self> {
+        let (sizes, rows) = match format {
+            RowFormat::Parquet => (ValueSizes::default(), Rows::Parquet(content)),
+            RowFormat::ArrowStream => {
+                (arrow::measure_values(rules, content.clone())?, Rows::Arrow(content))
+            }
+            RowFormat::Json => {
+                let rows = JsonRows::parse(rules, content)?;
+                (rows.measure_values(), Rows::Json(rows))
+            }
+        };
+        rules.options.check_decoded_size(sizes.vector_bytes.saturating_add(sizes.other_bytes))?;
+        Ok(Self { rows, sizes })
+    }
+
+    /// The further memory of [`Self::encode`].
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let array_bytes =
+            if matches!(self.rows, Rows::Json(_)) { self.sizes.other_bytes } else { 0 };
+        array_bytes as usize + parquet::estimate_memory_bytes(self.sizes)
+    }
+
+    /// Returns a Parquet file that is not yet validated.
+    pub fn encode(self, rules: &InputRules) -> Result<Bytes> {
+        match self.rows {
+            Rows::Parquet(content) => Ok(content),
+            Rows::Arrow(content) => {
+                let (schema, batches) = arrow::decode_stream(content)?;
+                parquet::encode_batches(rules, schema, batches, self.sizes)
+            }
+            Rows::Json(rows) => {
+                let batch = rows.build_batch(rules)?;
+                parquet::encode_batches(rules, batch.schema(), [Ok(batch)].into_iter(), self.sizes)
+            }
         }
     }
 }

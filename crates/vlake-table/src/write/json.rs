@@ -5,20 +5,27 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow_array::{
-    ArrayRef, BooleanArray, FixedSizeListArray, Float32Array, Float64Array, Int64Array,
+    ArrayRef, BooleanArray, FixedSizeListArray, Float32Array, Float64Array, Int64Array, ListArray,
     RecordBatch, StringArray,
 };
+use arrow_buffer::{NullBufferBuilder, OffsetBuffer};
 use arrow_schema::extension::Json;
 use arrow_schema::{DataType, Field, Schema};
+use bytes::Bytes;
 use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 use vlake_catalog::TableSettings;
 use vlake_core::{Error, ErrorKind, IdType, Result};
 
-use crate::inspect::{add_row_context, create_length_error, create_null_value_error};
+use super::input::ValueSizes;
+use crate::InputRules;
+use crate::inspect::{
+    add_row_context, create_length_error, create_null_value_error, create_null_vector_error,
+};
 
 const MAX_COLUMN_COUNT: usize = 1000;
 /// The memory of a sparse column's cell and of its parsed value.
@@ -26,18 +33,15 @@ const CELL_SIZE_BYTES: u16 = 48;
 /// Integers up to this magnitude are exact in a float64.
 const MAX_EXACT_INTEGER: u64 = 1 << f64::MANTISSA_DIGITS;
 
-/// The values of one column that are not null, each with its row.
-type Cells<'a> = Vec<(usize, &'a RawValue)>;
+/// The text of a column's values that are not null, each with its row.
+type Cells<'a> = [(usize, &'a str)];
 
-/// The memory of the parsed rows and of their data file. Each number of a vector follows a comma,
-/// each other value follows a colon, and text is stored twice.
+/// The memory of [`JsonRows`]. Each number of a vector follows a comma, and each other
+/// value follows a colon.
 pub(super) fn estimate_memory_bytes(content: &[u8]) -> usize {
     let estimate_byte = |byte: u8| {
-        let is_numeric = matches!(byte, b'0'..=b'9' | b'.' | b'-' | b' ');
-        let number_bytes = if byte == b',' { 2 * size_of::<f32>() as u16 } else { 0 };
-        let cell_bytes = if byte == b':' { CELL_SIZE_BYTES } else { 0 };
-        let text_bytes = if is_numeric || byte == b',' { 0 } else { 2 };
-        number_bytes + cell_bytes + text_bytes
+        let number_bytes = if byte == b',' { size_of::<f32>() as u16 } else { 0 };
+        number_bytes + if byte == b':' { CELL_SIZE_BYTES } else { 0 }
     };
     // Narrow sums vectorize.
     let estimate_chunk =
@@ -45,60 +49,78 @@ pub(super) fn estimate_memory_bytes(content: &[u8]) -> usize {
     content.chunks(1024).map(estimate_chunk).sum()
 }
 
-/// Messages number the rows from `first_row`.
-pub(super) fn decode_rows(
-    settings: &TableSettings,
-    content: &[u8],
-    first_row: u64,
-) -> Result<RecordBatch> {
-    let content = content.strip_prefix("\u{feff}".as_bytes()).unwrap_or(content);
-    let mut rows = Rows {
-        settings,
-        row_count: 0,
-        is_inside_row: false,
-        vectors: Vec::new(),
-        columns: BTreeMap::from([(settings.id_column.clone(), Vec::new())]),
-    };
-    let mut deserializer = serde_json::Deserializer::from_slice(content);
-    Body(&mut rows).deserialize(&mut deserializer).and_then(|()| deserializer.end()).map_err(
-        |error| {
-            let error = Error::invalid_argument(error.to_string());
-            if rows.is_inside_row {
-                add_row_context(error, first_row + rows.row_count as u64)
-            } else {
-                error.with_context("JSON body is malformed")
-            }
-        },
-    )?;
-    // A column takes a slot in every row, also where the body has no value.
-    let slot_count = rows.row_count * rows.columns.len();
-    if slot_count > content.len().max(1 << 24) {
-        return Err(Error::new(
-            ErrorKind::TooLarge,
-            format!(
-                "{} rows with {} mostly absent columns are too many for one call",
-                rows.row_count,
-                rows.columns.len()
-            ),
-        ));
-    }
-    rows.build_batch(first_row)
-}
-
-struct Rows<'a, 'de> {
-    settings: &'a TableSettings,
-    /// The complete rows.
+/// Parsed vectors, and the location of every other value.
+pub(super) struct JsonRows {
+    content: Bytes,
     row_count: usize,
-    is_inside_row: bool,
+    /// Of the rows that have a vector.
     vectors: Vec<f32>,
-    /// All columns but the vectors.
-    columns: BTreeMap<String, Cells<'de>>,
+    has_vector: NullBufferBuilder,
+    /// For all columns but the vectors: the row and the range in `content` of each value.
+    columns: BTreeMap<String, Vec<(usize, Range<usize>)>>,
 }
 
-impl Rows<'_, '_> {
-    fn build_batch(mut self, first_row: u64) -> Result<RecordBatch> {
-        let TableSettings { id_column, vector_column, dimension, id_type, .. } = self.settings;
-        let id_cells = self.columns.remove(id_column).unwrap_or_default();
+/// The state of the parsers.
+struct Rows<'a> {
+    rules: &'a InputRules,
+    parsed: JsonRows,
+    is_inside_row: bool,
+}
+
+impl JsonRows {
+    pub fn parse(rules: &InputRules, content: Bytes) -> Result<Self> {
+        let parsed = Self {
+            content: content.clone(),
+            row_count: 0,
+            vectors: Vec::new(),
+            has_vector: NullBufferBuilder::new(0),
+            columns: BTreeMap::from([(rules.settings.id_column.clone(), Vec::new())]),
+        };
+        let mut rows = Rows { rules, parsed, is_inside_row: false };
+        let text = content.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&content);
+        let mut deserializer = serde_json::Deserializer::from_slice(text);
+        let result =
+            Body(&mut rows).deserialize(&mut deserializer).and_then(|()| deserializer.end());
+        let (row_count, column_count) = (rows.parsed.row_count, rows.parsed.columns.len());
+        result.map_err(|error| {
+            let error = Error::invalid_argument(error.to_string());
+            match rows.is_inside_row {
+                true => add_row_context(error, rules.first_row + row_count as u64),
+                false => error.with_context("JSON body is malformed"),
+            }
+        })?;
+        // A column takes a slot in every row, also where the body has no value.
+        if row_count * column_count > content.len().max(1 << 24) {
+            return Err(Error::new(
+                ErrorKind::TooLarge,
+                format!(
+                    "{row_count} rows with {column_count} mostly absent columns are too many for one call"
+                ),
+            ));
+        }
+        Ok(rows.parsed)
+    }
+
+    pub fn measure_values(&self) -> ValueSizes {
+        let value_sizes = self.columns.values().flatten().map(|(_, range)| range.len());
+        let sizes = value_sizes.chain(self.columns.keys().map(String::len));
+        let slot_bytes = self.row_count * self.columns.len() * size_of::<u64>();
+        ValueSizes {
+            vector_bytes: size_of_val(self.vectors.as_slice()) as u64,
+            other_bytes: (sizes.clone().sum::<usize>() + slot_bytes) as u64,
+            max_value_bytes: sizes.max().unwrap_or(0) as u64,
+        }
+    }
+
+    pub fn build_batch(mut self, rules: &InputRules) -> Result<RecordBatch> {
+        let TableSettings { id_column, vector_column, dimension, id_type, .. } = &rules.settings;
+        let get_cells = |ranges: Vec<(usize, Range<usize>)>| -> Vec<(usize, &str)> {
+            let get_text = |range| {
+                str::from_utf8(&self.content[range]).expect("the parser has checked the text")
+            };
+            ranges.into_iter().map(|(row, range)| (row, get_text(range))).collect()
+        };
+        let id_cells = get_cells(self.columns.remove(id_column).unwrap_or_default());
         let (ids, expected_type) = match id_type {
             IdType::Int64 => (
                 parse_cells::<_, Int64Array>(&id_cells, self.row_count, |text| {
@@ -112,19 +134,27 @@ impl Rows<'_, '_> {
         };
         let ids = ids.map_err(|(row, text)| {
             let message = format!("id {text:.100} is not {expected_type}, the table's id_type");
-            add_row_context(Error::invalid_argument(message), first_row + row as u64)
+            add_row_context(Error::invalid_argument(message), rules.first_row + row as u64)
         })?;
         let element = Arc::new(Field::new("element", DataType::Float32, false));
         let values = Arc::new(Float32Array::from(self.vectors));
-        let vectors: ArrayRef =
-            Arc::new(FixedSizeListArray::new(element, *dimension as i32, values, None));
+        let vectors: ArrayRef = match self.has_vector.finish() {
+            None => Arc::new(FixedSizeListArray::new(element, *dimension as i32, values, None)),
+            // A null in a fixed-size list would take the space of a vector.
+            Some(nulls) => {
+                let offsets = OffsetBuffer::from_lengths(
+                    nulls.iter().map(|is_valid| usize::from(is_valid) * dimension),
+                );
+                Arc::new(ListArray::new(element, offsets, values, Some(nulls)))
+            }
+        };
         let mut fields = vec![
             Field::new(id_column, ids.data_type().clone(), false),
-            Field::new(vector_column, vectors.data_type().clone(), false),
+            Field::new(vector_column, vectors.data_type().clone(), vectors.is_nullable()),
         ];
         let mut arrays = vec![ids, vectors];
-        for (name, cells) in &self.columns {
-            let (field, array) = build_column(name, cells, self.row_count);
+        for (name, cells) in self.columns {
+            let (field, array) = build_column(&name, &get_cells(cells), self.row_count);
             fields.push(field);
             arrays.push(array);
         }
@@ -134,10 +164,8 @@ impl Rows<'_, '_> {
 }
 
 fn build_column(name: &str, cells: &Cells<'_>, row_count: usize) -> (Field, ArrayRef) {
-    let is_inexact_integer = |(_, cell): &(usize, &RawValue)| {
-        cell.get()
-            .parse::<i128>()
-            .is_ok_and(|value| value.unsigned_abs() > MAX_EXACT_INTEGER.into())
+    let is_inexact_integer = |(_, cell): &(usize, &str)| {
+        cell.parse::<i128>().is_ok_and(|value| value.unsigned_abs() > MAX_EXACT_INTEGER.into())
     };
     let array = parse_cells::<_, StringArray>(cells, row_count, parse_string)
         .or_else(|_| {
@@ -156,7 +184,7 @@ fn build_column(name: &str, cells: &Cells<'_>, row_count: usize) -> (Field, Arra
         return (Field::new(name, array.data_type().clone(), true), array);
     }
     let mut texts = vec![None; row_count];
-    cells.iter().for_each(|&(row, cell)| texts[row] = Some(cell.get()));
+    cells.iter().for_each(|&(row, cell)| texts[row] = Some(cell));
     let field = Field::new(name, DataType::Utf8, true).with_extension_type(Json::default());
     (field, Arc::new(StringArray::from(texts)))
 }
@@ -169,7 +197,7 @@ fn parse_cells<'a, T: Clone, A: arrow_array::Array + From<Vec<Option<T>>> + 'sta
 ) -> Result<ArrayRef, (usize, &'a str)> {
     let mut values = vec![None; row_count];
     for &(row, cell) in cells {
-        values[row] = Some(parse(cell.get()).ok_or((row, cell.get()))?);
+        values[row] = Some(parse(cell).ok_or((row, cell))?);
     }
     Ok(Arc::new(A::from(values)))
 }
@@ -179,14 +207,14 @@ fn parse_string(text: &str) -> Option<String> {
 }
 
 /// The parsers of the body, of its list of rows, of one row and of one vector.
-struct Body<'r, 'a, 'de>(&'r mut Rows<'a, 'de>);
-struct RowList<'r, 'a, 'de>(&'r mut Rows<'a, 'de>);
-struct Row<'r, 'a, 'de>(&'r mut Rows<'a, 'de>);
-struct Vector<'r, 'a, 'de>(&'r mut Rows<'a, 'de>);
+struct Body<'r, 'a>(&'r mut Rows<'a>);
+struct RowList<'r, 'a>(&'r mut Rows<'a>);
+struct Row<'r, 'a>(&'r mut Rows<'a>);
+struct Vector<'r, 'a>(&'r mut Rows<'a>);
 
 macro_rules! implement_seed {
     ($($parser:ident),*) => {$(
-        impl<'de> DeserializeSeed<'de> for $parser<'_, '_, 'de> {
+        impl<'de> DeserializeSeed<'de> for $parser<'_, '_> {
             type Value = ();
 
             fn deserialize<D: de::Deserializer<'de>>(self, input: D) -> Result<(), D::Error> {
@@ -197,7 +225,7 @@ macro_rules! implement_seed {
 }
 implement_seed!(Body, RowList, Row, Vector);
 
-impl<'de> Visitor<'de> for Body<'_, '_, 'de> {
+impl<'de> Visitor<'de> for Body<'_, '_> {
     type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -219,7 +247,7 @@ impl<'de> Visitor<'de> for Body<'_, '_, 'de> {
     }
 }
 
-impl<'de> Visitor<'de> for RowList<'_, '_, 'de> {
+impl<'de> Visitor<'de> for RowList<'_, '_> {
     type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -229,14 +257,14 @@ impl<'de> Visitor<'de> for RowList<'_, '_, 'de> {
     fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<(), A::Error> {
         self.0.is_inside_row = true;
         while list.next_element_seed(Row(self.0))?.is_some() {
-            self.0.row_count += 1;
+            self.0.parsed.row_count += 1;
         }
         self.0.is_inside_row = false;
         Ok(())
     }
 }
 
-impl<'de> Visitor<'de> for Row<'_, '_, 'de> {
+impl<'de> Visitor<'de> for Row<'_, '_> {
     type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -245,53 +273,71 @@ impl<'de> Visitor<'de> for Row<'_, '_, 'de> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
         let rows = self.0;
-        let TableSettings { id_column, vector_column, dimension, .. } = rows.settings;
-        let row = rows.row_count;
-        let has_row = |cells: &Cells<'_>| cells.last().is_some_and(|&(last, _)| last == row);
+        let TableSettings { id_column, vector_column, .. } = &rows.rules.settings;
+        let row = rows.parsed.row_count;
+        let has_row =
+            |cells: &[(usize, Range<usize>)]| cells.last().is_some_and(|(last, _)| *last == row);
         let create_duplicate_error =
             |name| de::Error::custom(format!("column {name:?} occurs twice"));
         while let Some(name) = map.next_key::<String>()? {
             if name == *vector_column {
-                if rows.vectors.len() > row * dimension {
+                if rows.parsed.has_vector.len() > row {
                     return Err(create_duplicate_error(name));
                 }
                 map.next_value_seed(Vector(rows))?;
                 continue;
             }
-            let cell: &RawValue = map.next_value()?;
-            if cell.get() == "null" {
-                continue;
-            }
-            match rows.columns.get_mut(&name) {
+            let JsonRows { content, columns, .. } = &mut rows.parsed;
+            let text = map.next_value::<&RawValue>()?.get();
+            let start = text.as_ptr().addr() - content.as_ptr().addr();
+            // A column that is null in every row is still a column.
+            let cell = (text != "null").then_some((row, start..start + text.len()));
+            match columns.get_mut(&name) {
                 Some(cells) if has_row(cells) => return Err(create_duplicate_error(name)),
-                Some(cells) => cells.push((row, cell)),
-                None => drop(rows.columns.insert(name, vec![(row, cell)])),
+                Some(cells) => cells.extend(cell),
+                None => drop(columns.insert(name, cell.into_iter().collect())),
             }
-            if rows.columns.len() >= MAX_COLUMN_COUNT {
+            if columns.len() >= MAX_COLUMN_COUNT {
                 return Err(de::Error::custom(format!(
                     "there are more than {MAX_COLUMN_COUNT} columns"
                 )));
             }
         }
-        if !has_row(&rows.columns[id_column]) {
+        if !has_row(&rows.parsed.columns[id_column]) {
             return Err(de::Error::custom(format!("column {id_column:?} is null or missing")));
         }
-        if rows.vectors.len() == row * dimension {
-            return Err(de::Error::custom(format!("column {vector_column:?} is missing")));
+        match rows.parsed.has_vector.len() > row {
+            true => Ok(()),
+            // Spark leaves a null field out of its object.
+            false if rows.rules.skips_null_vectors => Vector(rows).visit_unit(),
+            false => Err(de::Error::custom(format!("column {vector_column:?} is missing"))),
         }
-        Ok(())
     }
 }
 
-impl<'de> Visitor<'de> for Vector<'_, '_, 'de> {
+impl<'de> Visitor<'de> for Vector<'_, '_> {
     type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "column {:?} to be a list of numbers", self.0.settings.vector_column)
+        write!(
+            formatter,
+            "column {:?} to be a list of numbers",
+            self.0.rules.settings.vector_column
+        )
+    }
+
+    fn visit_unit<E: de::Error>(self) -> Result<(), E> {
+        self.0.parsed.has_vector.append_null();
+        if self.0.rules.skips_null_vectors {
+            Ok(())
+        } else {
+            Err(E::custom(create_null_vector_error()))
+        }
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<(), A::Error> {
-        let dimension = self.0.settings.dimension;
+        self.0.parsed.has_vector.append_non_null();
+        let dimension = self.0.rules.settings.dimension;
         let mut length = 0;
         let add_position =
             |index, error| de::Error::custom(format!("vector value {index}: {error}"));
@@ -300,7 +346,7 @@ impl<'de> Visitor<'de> for Vector<'_, '_, 'de> {
         {
             let value = value.ok_or_else(|| de::Error::custom(create_null_value_error(length)))?;
             if length < dimension as u64 {
-                self.0.vectors.push(value as f32);
+                self.0.parsed.vectors.push(value as f32);
             }
             length += 1;
         }

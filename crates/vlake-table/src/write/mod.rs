@@ -9,8 +9,10 @@ mod arrow;
 mod cpu_queue;
 mod input;
 mod json;
+mod leaf_buffer;
 mod parquet;
 mod prepare;
+mod split;
 mod validate;
 mod vector_chunk;
 
@@ -34,8 +36,9 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::TableOptions;
 use admission::Admission;
 use cpu_queue::CpuQueue;
-pub use input::validate_rows;
+pub use input::{RowCounts, convert_rows, validate_rows};
 use prepare::{PreparedRows, PreparedWrite};
+pub use split::{ConstantColumn, ParquetSplitter};
 
 /// A write that is fenced this often is slower than the staging grace period.
 const MAX_ATTEMPT_COUNT: usize = 5;
@@ -50,6 +53,19 @@ pub enum Write {
     Upsert { format: RowFormat, content: Bytes },
     AddFiles { paths: Vec<String> },
     Delete { ids: Vec<RowId> },
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct WriteOptions {
+    pub idempotency_key: Option<String>,
+    /// Leaves out the rows whose vector is null, in place of refusing the write.
+    pub skips_null_vectors: bool,
+}
+
+impl From<Option<String>> for WriteOptions {
+    fn from(idempotency_key: Option<String>) -> Self {
+        Self { idempotency_key, skips_null_vectors: false }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,7 +115,7 @@ impl Writer {
         &self,
         table: &Table,
         write: Write,
-        idempotency_key: Option<String>,
+        options: impl Into<WriteOptions>,
     ) -> Result<WriteOutcome> {
         // The files of a registration have any size.
         let timer = CallTimer::new(
@@ -109,7 +125,7 @@ impl Writer {
         );
         let size_bytes = write.get_size_bytes().unwrap_or(0);
         timer.add_work(Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND));
-        let steps = Box::pin(self.run_steps(&timer, table, write, idempotency_key));
+        let steps = Box::pin(self.run_steps(&timer, table, write, options.into()));
         timer.run_operation("write", steps).await
     }
 
@@ -118,8 +134,9 @@ impl Writer {
         timer: &CallTimer,
         table: &Table,
         write: Write,
-        idempotency_key: Option<String>,
+        options: WriteOptions,
     ) -> Result<WriteOutcome> {
+        let WriteOptions { idempotency_key, skips_null_vectors } = options;
         let received_at = Instant::now();
         let (write, key) = match idempotency_key {
             None => (write, None),
@@ -152,7 +169,7 @@ impl Writer {
         };
         let (head, key) = (&head, key.as_ref());
         let staging = Box::pin(async {
-            let prepared = self.prepare_write(timer, head.get_settings(), write).await?;
+            let prepared = self.prepare_write(timer, head, write, skips_null_vectors).await?;
             Ok((self.stage_operation(table, head, &prepared).await?, prepared))
         });
         let commit = |(operation, prepared)| {

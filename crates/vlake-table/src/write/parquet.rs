@@ -9,13 +9,17 @@ use parquet::arrow::arrow_writer::{ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::Compression;
 use parquet::errors::{ParquetError, Result as ParquetResult};
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::metadata::KeyValue;
+use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::SchemaDescriptor;
 use vlake_catalog::TableSettings;
 use vlake_core::{Error, Result};
 
+use super::input::ValueSizes;
 use super::vector_chunk::{encode_vector_chunk, get_flat_values};
-use crate::TableOptions;
+use crate::InputRules;
+use crate::schema::PANDAS_KEY;
 
 /// The `f32` size of a row group's vectors. One row group is buffered at a time.
 const ROW_GROUP_SIZE_BYTES: usize = 16 << 20;
@@ -24,17 +28,53 @@ const OTHER_PAGE_SIZE_BYTES: usize = 64 << 10;
 /// Bounds the levels and the footer of a small file.
 const MIN_OVERHEAD_BYTES: usize = 16 << 10;
 
-/// `size_hint_bytes` is the size of the batches' values.
+/// The library holds a value in its dictionary, in a page before and after compression, and as the
+/// minimum and the maximum of the statistics.
+const VALUE_COPY_COUNT: u64 = 5;
+
+fn estimate_file_size_bytes(sizes: ValueSizes) -> usize {
+    let size_bytes = (sizes.vector_bytes + sizes.other_bytes) as usize;
+    size_bytes + size_bytes / 16
+}
+
+/// The memory of [`encode_batches`]: the file, and a column chunk before it is copied there.
+pub(super) fn estimate_memory_bytes(sizes: ValueSizes) -> usize {
+    let chunk_bytes =
+        sizes.other_bytes.max(sizes.vector_bytes.min(2 * ROW_GROUP_SIZE_BYTES as u64));
+    estimate_file_size_bytes(sizes)
+        + (chunk_bytes + VALUE_COPY_COUNT * sizes.max_value_bytes) as usize
+}
+
+pub(super) fn create_properties(
+    rules: &InputRules,
+    schema: &SchemaDescriptor,
+) -> WriterPropertiesBuilder {
+    let mut properties = WriterProperties::builder()
+        .set_compression(Compression::SNAPPY)
+        .set_data_page_size_limit(OTHER_PAGE_SIZE_BYTES)
+        .set_dictionary_page_size_limit(OTHER_PAGE_SIZE_BYTES)
+        .set_statistics_enabled(EnabledStatistics::Chunk)
+        .set_offset_index_disabled(true);
+    for path in schema.columns().iter().map(|column| column.path()) {
+        if path.parts()[0] == rules.settings.id_column {
+            properties = properties
+                .set_column_compression(path.clone(), Compression::UNCOMPRESSED)
+                .set_column_dictionary_enabled(path.clone(), false)
+                .set_column_data_page_size_limit(path.clone(), rules.options.page_size_bytes);
+        }
+    }
+    properties
+}
+
 pub(super) fn encode_batches(
-    settings: &TableSettings,
-    options: &TableOptions,
+    rules: &InputRules,
     schema: SchemaRef,
     batches: impl Iterator<Item = Result<RecordBatch>>,
-    size_hint_bytes: usize,
+    sizes: ValueSizes,
 ) -> Result<Bytes> {
-    let output = Vec::with_capacity(size_hint_bytes + size_hint_bytes / 16 + MIN_OVERHEAD_BYTES);
-    let mut writer = FileWriter::new(settings, options, schema, output).map_err(convert_error)?;
-    let max_row_count = ROW_GROUP_SIZE_BYTES / (settings.dimension * size_of::<f32>() + 8);
+    let output = Vec::with_capacity(estimate_file_size_bytes(sizes) + MIN_OVERHEAD_BYTES);
+    let mut writer = FileWriter::new(rules, schema, output).map_err(convert_error)?;
+    let max_row_count = ROW_GROUP_SIZE_BYTES / (rules.settings.dimension * size_of::<f32>() + 8);
     let (mut row_group, mut row_count) = (Vec::new(), 0);
     for batch in batches {
         let mut batch = batch?;
@@ -55,43 +95,29 @@ pub(super) fn encode_batches(
 }
 
 struct FileWriter<'a> {
-    settings: &'a TableSettings,
-    page_size_bytes: usize,
+    rules: &'a InputRules,
     file: SerializedFileWriter<Vec<u8>>,
     factory: ArrowRowGroupWriterFactory,
 }
 
 impl<'a> FileWriter<'a> {
-    fn new(
-        settings: &'a TableSettings,
-        options: &TableOptions,
-        schema: SchemaRef,
-        output: Vec<u8>,
-    ) -> ParquetResult<Self> {
-        let mut properties = WriterProperties::builder()
-            .set_compression(Compression::SNAPPY)
-            .set_data_page_size_limit(OTHER_PAGE_SIZE_BYTES)
-            .set_dictionary_page_size_limit(OTHER_PAGE_SIZE_BYTES)
-            .set_statistics_enabled(EnabledStatistics::Chunk)
-            .set_offset_index_disabled(true);
-        for column in ArrowSchemaConverter::new().convert(&schema)?.columns() {
-            if column.path().parts()[0] == settings.id_column {
-                properties = properties
-                    .set_column_compression(column.path().clone(), Compression::UNCOMPRESSED)
-                    .set_column_dictionary_enabled(column.path().clone(), false)
-                    .set_column_data_page_size_limit(
-                        column.path().clone(),
-                        options.page_size_bytes,
-                    );
-            }
-        }
-        let writer = ArrowWriter::try_new(output, schema, Some(properties.build()))?;
+    fn new(rules: &'a InputRules, schema: SchemaRef, output: Vec<u8>) -> ParquetResult<Self> {
+        // It may name a range index, which is then a column.
+        let pandas_metadata = schema.metadata().get(PANDAS_KEY);
+        let entries = pandas_metadata
+            .map(|text| vec![KeyValue::new(PANDAS_KEY.to_owned(), text.to_string())]);
+        let properties = create_properties(rules, &ArrowSchemaConverter::new().convert(&schema)?);
+        let writer = ArrowWriter::try_new(
+            output,
+            schema,
+            Some(properties.set_key_value_metadata(entries).build()),
+        )?;
         let (file, factory) = writer.into_serialized_writer()?;
-        Ok(Self { settings, page_size_bytes: options.page_size_bytes, file, factory })
+        Ok(Self { rules, file, factory })
     }
 
     fn write_row_group(&mut self, batches: &[RecordBatch]) -> ParquetResult<()> {
-        let TableSettings { vector_column, dimension, .. } = self.settings;
+        let TableSettings { vector_column, dimension, .. } = &self.rules.settings;
         let schema = self.file.schema_descr().clone();
         let mut writers =
             self.factory.create_column_writers(self.file.flushed_row_groups().len())?.into_iter();
@@ -109,8 +135,7 @@ impl<'a> FileWriter<'a> {
                     .collect::<Option<Vec<_>>>()
             {
                 let column = schema.column(leaves[0]);
-                let (chunk, description) =
-                    encode_vector_chunk(column, &values, *dimension, self.page_size_bytes)?;
+                let (chunk, description) = encode_vector_chunk(column, &values, self.rules)?;
                 row_group.append_column(&chunk, description)?;
                 continue;
             }

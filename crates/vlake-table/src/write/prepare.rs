@@ -5,17 +5,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_api::{MAX_DELETE_ID_COUNT, MAX_PATH_COUNT};
-use vlake_catalog::{DataFile, Operation, TableSettings};
+use vlake_catalog::{ColumnSet, DataFile, Operation, Snapshot};
 use vlake_core::{
     CallTimer, Error, ErrorKind, IdType, Priority, Result, RowFormat, RowId, RowIdRef,
 };
 
-use super::input::{convert_rows, estimate_expansion_bytes, estimate_memory_bytes};
+use super::input::{MeasuredRows, estimate_memory_bytes};
 use super::validate::{MemoryShare, Validation};
 use super::{Write, Writer};
 use crate::errors::{add_file_context, catch_decoder_panic, convert_input_error};
 use crate::read::{OpenFile, Source};
-use crate::{Reader, Residency, TableOptions, VectorBatch};
+use crate::{InputRules, Reader, Residency, VectorBatch, reject_table_files};
 
 /// More than the threads, because a validation also waits for the store.
 const MIN_CONCURRENT_FILE_COUNT: usize = 32;
@@ -43,25 +43,33 @@ impl Writer {
     pub(super) async fn prepare_write(
         &self,
         timer: &CallTimer,
-        settings: &TableSettings,
+        head: &Snapshot,
         write: Write,
+        skips_null_vectors: bool,
     ) -> Result<PreparedWrite> {
+        let (settings, options) = (head.get_settings().clone(), self.options.clone());
+        let mut rules = InputRules { settings, options, skips_null_vectors, first_row: 0 };
+        let mut columns = head.get_columns().clone();
         let is_upsert = matches!(write, Write::Upsert { .. });
         Ok(match write {
             Write::Append { format, content } | Write::Upsert { format, content } => {
                 let size_bytes = content.len();
                 // A compressed body says little about the cost of decoding it.
                 let decode =
-                    timer.run_as_work(self.prepare_rows(settings, format, content, is_upsert));
+                    timer.run_as_work(self.prepare_rows(&rules, format, content, is_upsert));
                 let rows = self.cpu_queue.run_in_turn(size_bytes, decode).await;
-                PreparedWrite::Rows(rows.map_err(convert_input_error)?)
+                let rows = rows.map_err(convert_input_error)?;
+                let file = remove_known_columns(rows.file, &mut columns);
+                PreparedWrite::Rows(PreparedRows { file, ..rows })
             }
             Write::AddFiles { paths } => {
-                let files = self.validate_files(settings, &paths).await?;
+                // A registered file is never held in memory, so it may have any size.
+                rules.options.max_decoded_size_bytes = u64::MAX;
+                let files = self.validate_files(&rules, &paths, columns).await?;
                 PreparedWrite::Operation(Operation::RegisterFiles { files })
             }
             Write::Delete { ids } => {
-                check_deleted_ids(settings.id_type, &ids)?;
+                check_deleted_ids(rules.settings.id_type, &ids)?;
                 PreparedWrite::Operation(Operation::Delete { ids: ids.into() })
             }
         })
@@ -69,27 +77,26 @@ impl Writer {
 
     async fn prepare_rows(
         &self,
-        settings: &TableSettings,
+        rules: &InputRules,
         format: RowFormat,
         content: Bytes,
         is_upsert: bool,
     ) -> Result<PreparedRows> {
         let compute = self.environment.get_compute();
         let mut memory = MemoryShare::new(&self.memory_budget);
-        let content = self.convert_rows(settings, format, content, &mut memory).await?;
+        let content = self.convert_rows(rules, format, content, &mut memory).await?;
         let base_bytes = memory.get_size_bytes();
         let validation = Validation {
             compute,
             priority: Priority::Foreground,
-            settings,
-            options: &self.options,
+            rules,
             source: Source::Memory(content.clone()),
             path: "".into(),
             size_bytes: content.len() as u64,
         };
         let file = validation.run(&mut memory).await?;
 
-        let reader = Reader::new(self.environment.clone(), self.store.clone(), settings);
+        let reader = Reader::new(self.environment.clone(), self.store.clone(), &rules.settings);
         let measure_rows =
             |residency| reader.estimate_loaded_size_bytes(file.row_count.into(), residency);
         let index_size_bytes = measure_rows(Residency::Codes);
@@ -124,7 +131,7 @@ impl Writer {
 
     async fn convert_rows(
         &self,
-        settings: &TableSettings,
+        rules: &InputRules,
         format: RowFormat,
         content: Bytes,
         memory: &mut MemoryShare,
@@ -133,50 +140,43 @@ impl Writer {
         let (input, options) = (content.clone(), self.options.clone());
         let estimate = move || estimate_memory_bytes(format, &input, &options);
         memory.grow_to(compute.run(Priority::Foreground, estimate).await?).await?;
-        let (input, options) = (content.clone(), self.options.clone());
-        let estimate =
-            move || catch_decoder_panic(|| estimate_expansion_bytes(format, input, &options));
-        let expansion_bytes = compute.run(Priority::Foreground, estimate).await?;
-        memory.grow_to(memory.get_size_bytes() + expansion_bytes).await?;
-        let (settings, options) = (settings.clone(), self.options.clone());
-        let convert = move || convert_rows(format, &settings, &options, content, 0);
-        compute.run(Priority::Foreground, || catch_decoder_panic(convert)).await
+        let job_rules = rules.clone();
+        let measure = move || MeasuredRows::new(&job_rules, format, content);
+        let rows = compute.run(Priority::Foreground, || catch_decoder_panic(measure)).await?;
+        memory.grow_to(memory.get_size_bytes() + rows.estimate_memory_bytes()).await?;
+        let rules = rules.clone();
+        compute.run(Priority::Foreground, move || catch_decoder_panic(|| rows.encode(&rules))).await
     }
 
     async fn validate_files(
         &self,
-        settings: &TableSettings,
+        rules: &InputRules,
         paths: &[String],
+        mut columns: ColumnSet,
     ) -> Result<Vec<DataFile>> {
         if paths.is_empty() {
             return Err(Error::invalid_argument("paths is empty"));
         }
         check_length("paths", paths.len(), MAX_PATH_COUNT)?;
         let paths = self.catalog.resolve_registered_paths(paths).await?;
-        // A registered file is never held in memory, so it may have any size.
-        let options = &TableOptions { max_decoded_size_bytes: u64::MAX, ..self.options.clone() };
+        reject_table_files(&*self.store, &paths).await?;
         let validations = stream::iter(paths).map(|path: String| async move {
-            let file = self.validate_file(settings, options, &path).await;
+            let file = self.validate_file(rules, &path).await;
             file.map_err(|error| add_file_context(convert_input_error(error), &path))
         });
         let thread_count = self.environment.get_compute().get_thread_count();
-        validations.buffered(MIN_CONCURRENT_FILE_COUNT.max(2 * thread_count)).try_collect().await
+        let files = validations.buffered(MIN_CONCURRENT_FILE_COUNT.max(2 * thread_count));
+        files.map_ok(|file| remove_known_columns(file, &mut columns)).try_collect().await
     }
 
-    async fn validate_file(
-        &self,
-        settings: &TableSettings,
-        options: &TableOptions,
-        path: &str,
-    ) -> Result<DataFile> {
+    async fn validate_file(&self, rules: &InputRules, path: &str) -> Result<DataFile> {
         let Some(metadata) = self.store.head(path).await? else {
             return Err(Error::invalid_argument("does not exist in the store"));
         };
         let validation = Validation {
             compute: self.environment.get_compute(),
             priority: Priority::Background,
-            settings,
-            options,
+            rules,
             source: Source::Store(self.store.clone()),
             path: path.into(),
             size_bytes: metadata.size_bytes,
@@ -186,6 +186,15 @@ impl Writer {
         self.store.sync(path).await?;
         Ok(file)
     }
+}
+
+/// Also adds the file's columns to `known_columns`.
+fn remove_known_columns(mut file: DataFile, known_columns: &mut ColumnSet) -> DataFile {
+    if let Some(columns) = &mut file.new_columns {
+        columns.retain(|column| known_columns.insert(column));
+        columns.shrink_to_fit();
+    }
+    file
 }
 
 fn check_length(name: &str, length: usize, max_length: usize) -> Result<()> {

@@ -4,16 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use vlake_catalog::{DataFile, TableSettings};
+use vlake_catalog::DataFile;
 use vlake_core::{Compute, Error, ErrorKind, MemoryBudget, Priority, Reservation, Result};
 
-use crate::TableOptions;
+use crate::InputRules;
 use crate::errors::catch_decoder_panic;
-use crate::inspect::{Demand, Inspector, locate_footer};
+use crate::inspect::{Demand, FOOTER_EXPANSION_FACTOR, Inspector, locate_footer};
 use crate::read::{OpenFile, Source};
-
-/// The memory of a decoded footer, for each of its bytes.
-const FOOTER_EXPANSION_FACTOR: usize = 8;
 
 /// One task's share of the memory budget.
 pub(super) struct MemoryShare {
@@ -56,8 +53,7 @@ impl MemoryShare {
 pub(super) struct Validation<'a> {
     pub compute: &'a Compute,
     pub priority: Priority,
-    pub settings: &'a TableSettings,
-    pub options: &'a TableOptions,
+    pub rules: &'a InputRules,
     pub source: Source,
     pub path: Arc<str>,
     pub size_bytes: u64,
@@ -66,7 +62,7 @@ pub(super) struct Validation<'a> {
 impl Validation<'_> {
     /// The memory that validation takes is added to what `memory` holds.
     pub async fn run(mut self, memory: &mut MemoryShare) -> Result<DataFile> {
-        let read_size_bytes = self.options.read_size_bytes as u64;
+        let read_size_bytes = self.rules.options.read_size_bytes as u64;
         let mut base_bytes = memory.get_size_bytes();
         if matches!(self.source, Source::Store(_)) {
             // One read is inspected while the next is in flight.
@@ -82,9 +78,9 @@ impl Validation<'_> {
         memory.grow_to(base_bytes).await?;
         let footer_content = self.read_range(footer.clone()).await?;
         let create_inspector = {
-            let (settings, options) = (self.settings.clone(), self.options.clone());
+            let rules = self.rules.clone();
             let (footer, content) = (footer.clone(), footer_content.clone());
-            move || catch_decoder_panic(|| Inspector::new(&settings, &options, footer, &content, 0))
+            move || catch_decoder_panic(|| Inspector::new(&rules, footer, &content))
         };
         let inspector = self.compute.run(self.priority, create_inspector).await?;
         let inspector = self.inspect_content(inspector, memory, base_bytes).await?;
@@ -104,20 +100,20 @@ impl Validation<'_> {
         memory: &mut MemoryShare,
         base_bytes: usize,
     ) -> Result<Inspector> {
-        let block_size_bytes = inspector.get_block_size_bytes() as u64;
         let plan_read = |start: u64, min_size_bytes: usize| {
             let size_bytes = match self.source {
-                Source::Store(_) => min_size_bytes.max(self.options.read_size_bytes) as u64,
+                Source::Store(_) => min_size_bytes.max(self.rules.options.read_size_bytes) as u64,
                 Source::Memory(_) => self.size_bytes,
             };
-            start..self.size_bytes.min(start + size_bytes.next_multiple_of(block_size_bytes))
+            start..self.size_bytes.min(start + size_bytes)
         };
         let mut range = plan_read(0, 0);
         let mut input = self.read_range(range.clone()).await?;
         let mut demand = Some(Demand::default());
         while demand.is_some() || !input.is_empty() {
             let Demand { input_size_bytes, memory_bytes } = demand.unwrap_or_default();
-            memory.grow_to(base_bytes + memory_bytes).await?;
+            let growth = memory.grow_to(base_bytes + memory_bytes).await;
+            growth.map_err(|error| inspector.add_column_context(error.with_context("a page")))?;
             let page_memory_bytes = memory.get_size_bytes() - base_bytes;
             // A page that waits for memory gets no further input, which would pile up.
             let is_input_needed = input_size_bytes > 0 || memory_bytes == 0;

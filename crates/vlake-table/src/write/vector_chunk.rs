@@ -16,10 +16,12 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::writer::{SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
 
+use crate::InputRules;
+
 /// The little-endian values of consecutive rows.
 pub(super) struct FlatValues {
-    buffer: Buffer,
-    row_size_bytes: usize,
+    pub buffer: Buffer,
+    pub row_size_bytes: usize,
 }
 
 /// Returns `None` unless every row of `array` is a list of `dimension` floats, without nulls.
@@ -54,9 +56,9 @@ fn get_list_values<O: OffsetSizeTrait>(
 pub(super) fn encode_vector_chunk(
     column: ColumnDescPtr,
     batches: &[FlatValues],
-    dimension: usize,
-    page_size_bytes: usize,
+    rules: &InputRules,
 ) -> Result<(Bytes, ColumnCloseResult)> {
+    let (dimension, page_size_bytes) = (rules.settings.dimension, rules.options.page_size_bytes);
     let row_size_bytes = batches[0].row_size_bytes;
     let row_count = batches.iter().map(|batch| batch.buffer.len()).sum::<usize>() / row_size_bytes;
     let mut rows = batches.iter().flat_map(|batch| batch.buffer.chunks_exact(row_size_bytes));

@@ -12,7 +12,7 @@ use parquet::file::properties::{WriterProperties, WriterVersion};
 use rand::RngExt;
 use vlake_catalog::TableSettings;
 use vlake_core::{Error, ErrorKind, IdType};
-use vlake_table::{MAX_ID_SIZE_BYTES, RowFormat, TableOptions, validate_rows};
+use vlake_table::{InputRules, MAX_ID_SIZE_BYTES, RowFormat, TableOptions, validate_rows};
 
 use crate::fixture::*;
 
@@ -88,7 +88,10 @@ async fn bad_id_or_column_is_named() {
             replace_values(Arc::new(Float64Array::from(vec![1.0, 1e300]))),
             "row 1: vector value 0 is infinite or outside",
         ),
-        (replace_values(Arc::new(Int32Array::from(vec![1, 2]))), "\"vector\" is a list of int32"),
+        (
+            replace_values(Arc::new(StringArray::from(vec!["1", "2"]))),
+            "\"vector\" is a list of string",
+        ),
         (
             create_batch(ids.clone(), Arc::new(Float32Array::from(vec![1.0; 2]))),
             "\"vector\" is float, but must be a list",
@@ -123,7 +126,7 @@ async fn bad_json_is_named() {
         (r#"{"id": 2, "vector": [1, null]}"#, "row 1: vector value 1 is null"),
         (r#"{"id": 2, "vector": [1, 1e39]}"#, "row 1: vector value 1 is infinite"),
         (r#"{"id": 2, "vector": [0, 0]}"#, "row 1: vector is zero"),
-        (r#"{"id": 2, "vector": null}"#, "row 1: invalid type: null, expected column \"vector\""),
+        (r#"{"id": 2, "vector": null}"#, "row 1: vector is null"),
         (r#"{"id": 2}"#, "row 1: column \"vector\" is missing"),
         (r#"{"id": null, "vector": [1, 2]}"#, "row 1: column \"id\" is null or missing"),
         (r#"{"id": "2", "vector": [1, 2]}"#, "row 1: id \"2\" is not an int64"),
@@ -154,7 +157,7 @@ async fn bad_json_is_named() {
 
 #[test]
 fn validate_rows_numbers_rows_from_first_row() {
-    let settings = TableSettings::new(3);
+    let rules = InputRules { first_row: 1000, ..InputRules::new(TableSettings::new(3)) };
     let batch = create_batch_with_vector(5, None);
     let inputs = [
         (RowFormat::ArrowStream, encode_arrow(&batch, None)),
@@ -165,11 +168,11 @@ fn validate_rows_numbers_rows_from_first_row() {
         ),
     ];
     for (format, content) in inputs {
-        let error = validate_rows(&settings, format, content, 1000).unwrap_err();
+        let error = validate_rows(&rules, format, content).unwrap_err();
         assert_error(error, ErrorKind::InvalidArgument, "row 1005: ");
     }
     let content = encode_arrow(&batch.slice(6, 50), None);
-    assert_eq!(validate_rows(&settings, RowFormat::ArrowStream, content, 1000).unwrap(), 50);
+    assert_eq!(validate_rows(&rules, RowFormat::ArrowStream, content).unwrap().accepted, 50);
 }
 
 #[tokio::test]
@@ -235,9 +238,13 @@ fn batch_without_columns_is_refused_for_its_row_count() {
     let options = RecordBatchOptions::new().with_row_count(Some(1 << 34));
     let schema = Arc::new(arrow_schema::Schema::empty());
     let batch = RecordBatch::try_new_with_options(schema, Vec::new(), &options).unwrap();
-    let content = encode_arrow(&batch, None);
+    let mut writer =
+        arrow_ipc::writer::StreamWriter::try_new(Vec::new(), batch.schema_ref()).unwrap();
+    writer.write(&batch).unwrap();
+    let content = writer.into_inner().unwrap().into();
     let error =
-        validate_rows(&TableSettings::new(3), RowFormat::ArrowStream, content, 0).unwrap_err();
+        validate_rows(&InputRules::new(TableSettings::new(3)), RowFormat::ArrowStream, content)
+            .unwrap_err();
     assert_eq!(error.kind(), ErrorKind::TooLarge, "{error}");
 }
 
@@ -257,10 +264,14 @@ async fn deeply_nested_schema_is_refused_before_it_is_built() {
 async fn mutated_input_is_refused_or_readable() {
     let settings = TableSettings { id_type: IdType::String, ..TableSettings::new(3) };
     let ids = StringArray::from_iter_values((0..40).map(|row| format!("row {row}")));
-    let batch = create_batch(
-        Arc::new(ids),
-        create_list(Arc::new(Float32Array::from(generate_values(120, 1))), 3),
-    );
+    let tags = (0..40).map(|row| (row % 5 > 0).then(|| vec![Some(row); row as usize % 3]));
+    let batch = RecordBatch::try_from_iter([
+        ("id", Arc::new(ids.clone()) as ArrayRef),
+        ("vector", create_list(Arc::new(Float32Array::from(generate_values(120, 1))), 3)),
+        ("title", Arc::new(ids)),
+        ("tags", Arc::new(ListArray::from_iter_primitive::<types::Date32Type, _, _>(tags))),
+    ])
+    .unwrap();
     let version_2 = WriterProperties::builder().set_writer_version(WriterVersion::PARQUET_2_0);
     let inputs = [
         (RowFormat::Parquet, encode_parquet(&batch, WriterProperties::builder())),
@@ -298,6 +309,10 @@ async fn mutated_input_is_refused_or_readable() {
                     let (ids, values) = fixture.read_rows(&file, 0..file.row_count).await.unwrap();
                     assert_eq!((ids.len(), values.len()), (file.row_count as usize, 3 * ids.len()));
                     assert!(values.iter().all(|value| value.is_finite()));
+                    let columns = fixture.reader.list_columns(&file).await.unwrap();
+                    let names: Vec<&str> = columns.iter().map(|column| &*column.name).collect();
+                    let rows: Vec<u32> = (0..file.row_count).collect();
+                    fixture.read_columns(&file, &rows, &names).await.unwrap();
                 }
                 Err(error) => {
                     assert!(

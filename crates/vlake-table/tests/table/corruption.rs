@@ -13,12 +13,11 @@ const QUERY: [f32; DIMENSION] = [1.0; DIMENSION];
 
 /// The results of a full read, a partial read, a point read and a column read.
 async fn read_in_every_way(fixture: &Fixture, file: &DataFile) -> [Result<String>; 4] {
-    let names = ["id", "vector"].map(String::from);
     [
         fixture.read_rows(file, 0..file.row_count).await.map(|rows| format!("{rows:?}")),
         fixture.read_rows(file, 280..290).await.map(|rows| format!("{rows:?}")),
         fixture.reader.read_vectors(file, &[3, 399]).await.map(|vectors| format!("{vectors:?}")),
-        fixture.reader.read_columns(file, &[300], &names).await.map(|rows| format!("{rows:?}")),
+        fixture.read_columns(file, &[300], &["id", "vector"]).await.map(|rows| format!("{rows:?}")),
     ]
 }
 

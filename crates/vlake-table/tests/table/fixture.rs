@@ -12,10 +12,14 @@ use parquet::arrow::ArrowWriter;
 use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use serde_json::Value;
+use vlake_api::ColumnValues;
 use vlake_catalog::{Catalog, CatalogOptions, DataFile, Table, TableSettings};
 use vlake_core::{Environment, MemoryBudget, Result, RowId};
 use vlake_storage::{InstrumentedStore, MemoryStore, RequestKind, Store};
-use vlake_table::{Reader, RowFormat, TableOptions, Write, WriteOutcome, Writer};
+use vlake_table::{
+    ColumnBudgets, ColumnRead, Reader, RowFormat, TableOptions, Write, WriteOutcome, Writer,
+};
 
 pub struct Fixture {
     pub store: Arc<InstrumentedStore>,
@@ -76,6 +80,37 @@ impl Fixture {
 
     pub fn count_reads(&self) -> u64 {
         self.store.get_totals(RequestKind::Get).request_count
+    }
+
+    /// Returns an array of objects.
+    pub async fn read_columns(
+        &self,
+        file: &DataFile,
+        rows: &[u32],
+        names: &[&str],
+    ) -> Result<Value> {
+        let values = self
+            .read_column_texts(file, rows, names, &ColumnBudgets::new(1 << 20, 1 << 30))
+            .await?;
+        Ok(values.iter().map(|row| Value::from(row.parse().unwrap())).collect())
+    }
+
+    pub async fn read_column_texts(
+        &self,
+        file: &DataFile,
+        rows: &[u32],
+        names: &[&str],
+        budgets: &ColumnBudgets,
+    ) -> Result<Vec<ColumnValues>> {
+        let names: Vec<String> = names.iter().map(ToString::to_string).collect();
+        let mut read =
+            ColumnRead::new(&self.table.get_cached_head()?, &names, budgets.clone(), 2 << 20)?;
+        loop {
+            match self.reader.read_columns(file, rows, &read, |_| futures::future::ok(())).await {
+                Ok(values) => return Ok(values),
+                Err(error) => read = read.restart(error, vlake_core::Deadline::NONE).await?,
+            }
+        }
     }
 
     pub async fn read_rows(

@@ -209,19 +209,29 @@ async fn json_columns_are_returned_as_they_were_sent() {
     let rows = json!([
         {"id": i64::MAX, "vector": [1.0, 0.5], "title": "a \"b\"", "year": 1999, "score": 0.9860830730196171, "public": true,
          "tags": ["x", 1, 0.9860830730196171, 1.9449895434347155e-7], "mixed": "7", "big": u64::MAX},
-        {"vector": [0.0, -2.0], "id": -1, "title": null, "year": 2001, "score": 1e300, "tags": {"a": null}, "mixed": 7},
+        {"vector": [0.0, -2.0], "id": -1, "title": null, "year": 2001, "score": 1e300, "tags": {"a": null}, "mixed": 7, "note": null},
     ]);
     let file = fixture.append(RowFormat::Json, json!({"rows": rows}).to_string()).await.unwrap();
     let names =
-        ["id", "vector", "title", "year", "score", "public", "tags", "mixed", "big", "absent"]
-            .map(String::from);
-    let actual = fixture.reader.read_columns(&file, &[1, 0], &names).await.unwrap();
-    for (actual, expected) in actual.iter().zip([&rows[1], &rows[0]]) {
-        assert_eq!(actual.len(), names.len());
+        ["id", "vector", "title", "year", "score", "public", "tags", "mixed", "big", "note"];
+    let actual = fixture.read_columns(&file, &[1, 0], &names).await.unwrap();
+    let rows: Value = serde_json::from_str(&rows.to_string()).unwrap();
+    for (actual, expected) in actual.as_array().unwrap().iter().zip([&rows[1], &rows[0]]) {
+        assert_eq!(actual.as_object().unwrap().len(), names.len());
         names.iter().for_each(|name| assert_eq!(actual[name], expected[name], "{name}"));
     }
-    let actual = fixture.reader.read_columns(&file, &[1], &names[9..]).await.unwrap();
-    assert_eq!(Value::from(actual), json!([{"absent": null}]));
+    // The test's JSON parser may round the last digit, so this compares the text.
+    let budgets = vlake_table::ColumnBudgets::new(1 << 20, 1 << 20);
+    let texts = fixture.read_column_texts(&file, &[0], &["score"], &budgets).await.unwrap();
+    assert_eq!(texts[0].get_text(), r#"{"score":0.9860830730196171}"#);
+    fixture
+        .append(RowFormat::Json, r#"{"rows": [{"id": 3, "vector": [1, 1], "later": 1}]}"#)
+        .await
+        .unwrap();
+    assert_eq!(
+        fixture.read_columns(&file, &[1], &["later"]).await.unwrap(),
+        json!([{"later": null}])
+    );
 }
 
 #[tokio::test]
@@ -246,15 +256,14 @@ async fn columns_are_read_from_any_row_group_and_column_order() {
         fixture.register(parquet).await,
         fixture.append(RowFormat::ArrowStream, encode_arrow(&batch, None)).await,
     ] {
-        let names = ["time", "title", "counts"].map(String::from);
-        let actual =
-            fixture.reader.read_columns(&file.unwrap(), &[599, 7, 250], &names).await.unwrap();
+        let names = ["time", "title", "counts"];
+        let actual = fixture.read_columns(&file.unwrap(), &[599, 7, 250], &names).await.unwrap();
         let expected = json!([
             {"title": "title 599", "time": "1970-01-01T00:09:59Z", "counts": [599, 600]},
             {"title": null, "time": "1970-01-01T00:00:07Z", "counts": [7]},
             {"title": "title 250", "time": "1970-01-01T00:04:10Z", "counts": [250]},
         ]);
-        assert_eq!(Value::from(actual), expected);
+        assert_eq!(actual, expected);
     }
 }
 
@@ -335,11 +344,11 @@ async fn column_read_fetches_only_the_pages_of_its_rows() {
         .await
         .unwrap();
     let assert_columns = async |rows: &[u32]| {
-        let names = ["id", "vector"].map(String::from);
-        let actual = fixture.reader.read_columns(&file, rows, &names).await.unwrap();
+        let names = ["id", "vector"];
+        let actual = fixture.read_columns(&file, rows, &names).await.unwrap();
         let create_row =
             |&row: &u32| json!({"id": row, "vector": values[row as usize * 64..][..64]});
-        assert_eq!(Value::from(actual), rows.iter().map(create_row).collect::<Value>());
+        assert_eq!(actual, rows.iter().map(create_row).collect::<Value>());
     };
     let count_bytes = || fixture.store.get_totals(RequestKind::Get).size_bytes;
     let size_bytes = count_bytes();

@@ -2,7 +2,9 @@
 
 mod admission;
 mod bad_input;
+mod columns;
 mod corruption;
+mod exports;
 mod fixture;
 mod formats;
 mod ground_truth;

@@ -29,6 +29,7 @@ pub struct AddFiles {
 
 impl Command for AddFiles {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let client = &self.bulk.configure_client(client);
         let table = client.get_table_status(&self.table).await?;
         let mut file_sizes = BTreeMap::new();
         for prefix in &self.prefixes {

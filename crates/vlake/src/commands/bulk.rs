@@ -10,7 +10,7 @@ use clap::Args;
 use futures::{Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
 use tokio::time::sleep;
-use vlake_client::{Client, TableStatus, WriteResponse};
+use vlake_client::{Client, TableStatus, WriteParameters, WriteResponse};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -19,6 +19,9 @@ pub struct BulkArguments {
     /// The size of one commit
     #[arg(long, value_name = "SIZE", default_value = "8MiB")]
     batch_size: ByteSize,
+    /// Leave out the rows whose vector is null, in place of refusing their file
+    #[arg(long)]
+    pub skip_null_vectors: bool,
     /// The number of commits in flight
     #[arg(long, default_value = "4")]
     pub concurrency: NonZero<usize>,
@@ -37,6 +40,10 @@ pub struct BulkSummary {
 }
 
 impl BulkArguments {
+    pub fn configure_client(&self, client: &Client) -> Client {
+        client.with_write_parameters(WriteParameters { skip_null_vectors: self.skip_null_vectors })
+    }
+
     pub fn get_batch_size_bytes(&self) -> usize {
         usize::try_from(self.batch_size.0).unwrap_or(usize::MAX).max(1)
     }

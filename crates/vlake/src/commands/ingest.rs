@@ -12,11 +12,12 @@ use futures::{SinkExt, StreamExt, TryStreamExt};
 use tokio::task::spawn_blocking;
 use vlake_catalog::TableSettings;
 use vlake_client::{Client, TableStatus};
+use vlake_table::{InputRules, RowCounts};
 
 use super::Command;
 use super::bulk::BulkArguments;
 use super::output::{Output, create_progress_bar};
-use crate::input::{Batch, FileFormat, IdSource, InputFile};
+use crate::input::{Batch, FileFormat, IdSource, InputFile, open_dataset};
 
 const VALIDATION_CONCURRENCY: usize = 8;
 
@@ -24,7 +25,7 @@ const VALIDATION_CONCURRENCY: usize = 8;
 pub struct Ingest {
     /// The table's name
     table: String,
-    /// Parquet, .npy or JSON Lines files, or - for standard input
+    /// Parquet, .npy or JSON Lines files, directories to search for *.parquet, or - for standard input
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// Also hide every older row that has one of the ids
@@ -47,23 +48,27 @@ pub struct Ingest {
 #[derive(Clone)]
 struct Input {
     files: Arc<[InputFile]>,
-    settings: TableSettings,
+    rules: InputRules,
     ids: IdSource,
     batch_size_bytes: usize,
 }
 
 impl Command for Ingest {
     async fn run(mut self, client: &Client, output: Output) -> Result<()> {
+        let client = &self.bulk.configure_client(client);
         let table = client.get_table_status(&self.table).await?;
-        let files =
-            self.files.iter().map(|path| InputFile::open(path)).collect::<Result<Arc<[_]>>>()?;
+        let files: Arc<[InputFile]> = open_dataset(&self.files)?.into();
         let input = Input {
             ids: self.select_ids(&table, &files)?,
             files,
-            settings: get_settings(&table),
+            rules: InputRules {
+                skips_null_vectors: self.bulk.skip_null_vectors,
+                ..InputRules::new(get_settings(&table))
+            },
             batch_size_bytes: self.bulk.get_batch_size_bytes(),
         };
-        let row_count = input.validate().await.context("nothing was committed")?;
+        let RowCounts { accepted: row_count, skipped: skipped_row_count } =
+            input.validate().await.context("nothing was committed")?;
 
         if self.upsert {
             // Of two batches with one id, the later one must commit later.
@@ -75,7 +80,9 @@ impl Command for Ingest {
             .unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
         let bar = create_progress_bar("commit", row_count);
         let commit_batch = async |(index, batch): (usize, Result<(usize, Batch)>)| {
-            let (_, Batch { format, content, .. }) = batch?;
+            let (file_index, batch) = batch?;
+            let Batch { format, content, .. } =
+                input.files[file_index].add_constants(batch, &input.rules)?;
             let key = format!("{key}/{index}");
             let response = match self.upsert {
                 true => client.upsert(&self.table, format, content, Some(&key)).await?,
@@ -95,8 +102,15 @@ impl Command for Ingest {
             )
         })?;
         drop(bar);
-        output.print(&summary, |summary| {
-            format!("committed {} rows in snapshot {}", summary.row_count, summary.snapshot)
+        let mut value = serde_json::to_value(&summary)?;
+        value["skipped_row_count"] = skipped_row_count.into();
+        output.print(&value, |_| {
+            let text =
+                format!("committed {} rows in snapshot {}", summary.row_count, summary.snapshot);
+            match skipped_row_count {
+                0 => text,
+                _ => format!("{text}, and skipped {skipped_row_count} with a null vector"),
+            }
         })
     }
 }
@@ -127,18 +141,24 @@ impl Ingest {
 }
 
 impl Input {
-    /// Returns the row count, or the first error in file order.
-    async fn validate(&self) -> Result<u64> {
+    /// Returns the row counts, or the first error in file order.
+    async fn validate(&self) -> Result<RowCounts> {
         let bar = create_progress_bar("validate", self.files.len() as u64);
         let row_counts = self.stream_batches().map_ok(async |(file_index, batch)| {
             bar.set_position(file_index as u64);
-            let settings = self.settings.clone();
-            let result = spawn_blocking(move || batch.validate(&settings)).await?;
+            let rules = self.rules.clone();
+            let result = spawn_blocking(move || batch.validate(rules)).await?;
             result.with_context(|| self.files[file_index].name.clone())
         });
         let row_counts = row_counts.map(async |row_count| row_count?.await);
         let row_counts = row_counts.buffered(VALIDATION_CONCURRENCY);
-        row_counts.try_fold(0, async |sum, row_count| Ok(sum + row_count)).await
+        let add_counts = async |sum: RowCounts, counts: RowCounts| {
+            Ok(RowCounts {
+                accepted: sum.accepted + counts.accepted,
+                skipped: sum.skipped + counts.skipped,
+            })
+        };
+        row_counts.try_fold(RowCounts::default(), add_counts).await
     }
 
     /// Reads the batches on another thread, each with the index of its file. An error ends them.
@@ -158,10 +178,10 @@ impl Input {
         for (file_index, file) in self.files.iter().enumerate() {
             let mut read_file = || {
                 let mut batches =
-                    file.read_batches(&self.settings, &mut self.ids, self.batch_size_bytes)?;
+                    file.read_batches(&self.rules, &mut self.ids, self.batch_size_bytes)?;
                 batches.try_for_each(|batch| send(file_index, batch?))
             };
-            // The Parquet reader panics on some corrupt files, which must not pass for their end.
+            // A panic on a corrupt file must not pass for its end.
             let result = catch_unwind(AssertUnwindSafe(&mut read_file));
             result
                 .unwrap_or_else(|_| bail!("the file is corrupt"))

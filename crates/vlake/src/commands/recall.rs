@@ -129,7 +129,8 @@ fn compute_recall(
     actual: &[&SearchResult],
 ) -> Result<f64> {
     let compute_exact_distance = |result: &&SearchResult| {
-        let value = result.columns.as_ref().and_then(|columns| columns.get(&table.vector_column));
+        let columns = result.columns.as_ref().map(|columns| columns.parse()).transpose()?;
+        let value = columns.as_ref().and_then(|columns| columns.get(&table.vector_column));
         let vector: Vec<f32> =
             serde::Deserialize::deserialize(value.context("a vector is missing")?)?;
         Ok(compute_distance(table.metric, query.into(), (&vector).into()))

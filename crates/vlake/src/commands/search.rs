@@ -1,10 +1,14 @@
 //! `search`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use vlake_client::{BatchSearchRequest, BatchSearchResponse, Client, SearchRequest, SearchResult};
+use serde_json::value::RawValue;
+use vlake_client::{
+    BatchSearchRequest, BatchSearchResponse, Client, ColumnValues, SearchRequest, SearchResult,
+};
 
 use super::Command;
 use super::output::{Output, create_progress_bar, format_table};
@@ -105,8 +109,12 @@ fn format_result(result: &SearchResult, columns: &[String]) -> Vec<String> {
         result.file.to_string(),
         result.row.to_string(),
     ];
-    let values = columns.iter().filter_map(|name| result.columns.as_ref()?.get(name));
-    cells
-        .extend(values.map(|value| value.as_str().map_or_else(|| value.to_string(), String::from)));
+    // Parsing would round a 128-bit integer.
+    let parse_texts = |values: &ColumnValues| {
+        serde_json::from_str::<BTreeMap<String, Box<RawValue>>>(values.get_text()).ok()
+    };
+    let values = result.columns.as_ref().and_then(parse_texts).unwrap_or_default();
+    let texts = columns.iter().filter_map(|name| Some(values.get(name)?.get()));
+    cells.extend(texts.map(|text| serde_json::from_str(text).unwrap_or_else(|_| text.to_owned())));
     cells
 }

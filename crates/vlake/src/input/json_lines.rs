@@ -2,11 +2,12 @@
 
 use std::io::{BufRead, Read};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::de::IgnoredAny;
 use serde_json::Value;
 use vlake_api::{MAX_BODY_SIZE_BYTES, RowFormat};
+use vlake_table::RowCounts;
 
 use super::{Batch, Batches, Origin};
 
@@ -47,17 +48,26 @@ fn read_batch(lines: &mut Lines<impl BufRead>, size_bytes: usize) -> Result<Opti
 pub fn validate_lines(
     content: &Bytes,
     line_numbers: &[u64],
-    validate_rows: impl Fn(Bytes) -> vlake_core::Result<u64>,
-) -> Result<u64> {
+    validate_rows: impl Fn(Bytes) -> vlake_core::Result<RowCounts>,
+) -> Result<RowCounts> {
     let result = validate_rows(content.clone());
-    if result.as_ref().is_ok_and(|row_count| *row_count == line_numbers.len() as u64) {
+    if result
+        .as_ref()
+        .is_ok_and(|counts| counts.accepted + counts.skipped == line_numbers.len() as u64)
+    {
         return Ok(result?);
     }
     // With a comma first, each line starts as if a separator preceded it.
     let lines = [b",", &content[PREFIX.len()..content.len() - SUFFIX.len()]].concat();
     for (line, line_number) in lines.split(|byte| *byte == b'\n').zip(line_numbers) {
         let line = &line[1..];
-        parse_line::<IgnoredAny>(line, *line_number)?;
+        let result = parse_line::<IgnoredAny>(line, *line_number);
+        if result.is_err() && *line_number == 1 && !matches!(line, [b'{' | b'[', ..]) {
+            bail!(
+                "line 1 is not a JSON object: save CSV or other text as JSON Lines or as Parquet"
+            );
+        }
+        result?;
         ensure!(line.starts_with(b"{"), "line {line_number} is not a JSON object");
         validate_rows([PREFIX, line, SUFFIX].concat().into()).map_err(|error| {
             let message = error.to_string().replacen("row 0: ", "", 1);

@@ -1,5 +1,6 @@
 //! The files that commands read: rows, query vectors and ids.
 
+mod dataset;
 mod json_lines;
 mod npy;
 mod parquet;
@@ -15,9 +16,15 @@ use arrow_ipc::writer::StreamWriter;
 use bytes::Bytes;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use vlake_api::{IdType, RowFormat, RowId};
-use vlake_catalog::TableSettings;
+use vlake_table::{
+    ConstantColumn, InputRules, ParquetSplitter, RowCounts, convert_rows, validate_rows,
+};
 
+pub use self::dataset::open_dataset;
 pub use self::npy::IdSource;
+
+/// The bytes from which the format of a file is told.
+const HEAD_SIZE_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileFormat {
@@ -31,6 +38,8 @@ pub struct InputFile {
     pub name: String,
     pub format: FileFormat,
     source: Source,
+    /// The Hive partition columns of its path.
+    constants: Vec<ConstantColumn>,
 }
 
 enum Source {
@@ -47,11 +56,7 @@ impl Source {
             return Ok(Self::TemporaryFile(copy_to_temporary_file(io::stdin())?));
         }
         let metadata = path.metadata()?;
-        ensure!(
-            !metadata.is_dir(),
-            "it is a directory: pass its files, such as {:?}",
-            path.join("*.parquet")
-        );
+        ensure!(!metadata.is_dir(), "it is a directory");
         if metadata.is_file() {
             return Ok(Self::Path(path.to_owned()));
         }
@@ -94,40 +99,53 @@ impl InputFile {
         let name = if is_stdin { "standard input".to_owned() } else { path.display().to_string() };
         let add_context = || format!("cannot read {name}");
         let source = Source::new(path).with_context(add_context)?;
-        let mut magic = [0; 4];
-        source
-            .open_file()
-            .and_then(|file| Ok(file.read_at(&mut magic, 0)?))
-            .with_context(add_context)?;
-        let format = match &magic {
-            b"PAR1" => FileFormat::Parquet,
-            b"\x93NUM" => FileFormat::Npy,
-            // gzip, Zstandard and ZIP, which includes .npz.
-            [0x1f, 0x8b, ..] | b"\x28\xb5\x2f\xfd" | b"PK\x03\x04" => {
-                bail!("{name} is compressed: extract it, or pipe its content to the file name -")
-            }
-            b"ARRO" | b"\xff\xff\xff\xff" => bail!("{name} is Arrow IPC: save it as Parquet"),
-            _ => FileFormat::Text,
-        };
-        Ok(Self { name, format, source })
+        let mut head = [0; HEAD_SIZE_BYTES];
+        let size_bytes = source.open_file().and_then(|file| Ok(file.read_at(&mut head, 0)?));
+        let format = detect_format(&name, &head[..size_bytes.with_context(add_context)?])?;
+        Ok(Self { name, format, source, constants: Vec::new() })
     }
 
     /// Splits the file into batches of about `size_bytes`. Only a `.npy` file draws on `ids`.
     pub fn read_batches<'a>(
         &self,
-        settings: &'a TableSettings,
+        rules: &'a InputRules,
         ids: &'a mut IdSource,
         size_bytes: usize,
     ) -> Result<Batches<'a>> {
         match self.format {
             FileFormat::Parquet => {
-                parquet::read_batches(self.source.open_file()?, settings, size_bytes)
+                let pieces = ParquetSplitter::new(
+                    rules,
+                    self.source.open_file()?,
+                    &self.constants,
+                    size_bytes,
+                )?;
+                Ok(Box::new(pieces.map(|piece| {
+                    let (first_row, content) = piece?;
+                    Ok(Batch {
+                        format: RowFormat::Parquet,
+                        content,
+                        origin: Origin::Rows { first_row },
+                    })
+                })))
             }
             FileFormat::Npy => {
-                npy::read_batches(self.source.open_file()?, settings, ids, size_bytes)
+                npy::read_batches(self.source.open_file()?, &rules.settings, ids, size_bytes)
             }
             FileFormat::Text => Ok(json_lines::read_batches(self.decode_text()?, size_bytes)),
         }
+    }
+
+    /// Adds the partition columns to a valid batch of this file. One of Parquet has them already.
+    pub fn add_constants(&self, batch: Batch, rules: &InputRules) -> Result<Batch> {
+        if self.constants.is_empty() || batch.format == RowFormat::Parquet {
+            return Ok(batch);
+        }
+        let content = convert_rows(rules, batch.format, batch.content)?;
+        let piece =
+            ParquetSplitter::new(rules, content.clone(), &self.constants, usize::MAX)?.next();
+        let content = piece.transpose()?.map_or(content, |(_, content)| content);
+        Ok(Batch { format: RowFormat::Parquet, content, origin: batch.origin })
     }
 
     /// Reads a `.npy` array, JSON Lines of arrays, or `vector_column` of JSON Lines or Parquet.
@@ -177,20 +195,45 @@ impl Batch {
         Ok(Self { format: RowFormat::ArrowStream, content, origin: Origin::Rows { first_row } })
     }
 
-    /// Makes the server's checks, and returns the row count.
-    pub fn validate(&self, settings: &TableSettings) -> Result<u64> {
-        let validate_rows = |content: Bytes, first_row| {
-            vlake_node::validate_rows(settings, self.format, content, first_row)
-        };
+    /// Makes the server's checks.
+    pub fn validate(&self, mut rules: InputRules) -> Result<RowCounts> {
         match &self.origin {
-            Origin::Rows { first_row } => Ok(validate_rows(self.content.clone(), *first_row)?),
+            Origin::Rows { first_row } => {
+                rules.first_row = *first_row;
+                Ok(validate_rows(&rules, self.format, self.content.clone())?)
+            }
             Origin::Lines(line_numbers) => {
                 json_lines::validate_lines(&self.content, line_numbers, |rows| {
-                    validate_rows(rows, 0)
+                    validate_rows(&rules, self.format, rows)
                 })
             }
         }
     }
+}
+
+/// `head` is the start of the file `name`.
+fn detect_format(name: &str, head: &[u8]) -> Result<FileFormat> {
+    let has_byte_order_mark = matches!(head, [0xff, 0xfe, ..] | [0xfe, 0xff, ..]);
+    let actual_format = match head {
+        [b'P', b'A', b'R', b'1' | b'E', ..] => return Ok(FileFormat::Parquet),
+        [0x93, b'N', b'U', b'M', ..] => return Ok(FileFormat::Npy),
+        // gzip, Zstandard and ZIP, which includes .npz.
+        [0x1f, 0x8b, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..] | [b'P', b'K', 3, 4, ..] => {
+            bail!("{name} is compressed: extract it, or pipe its content to the file name -")
+        }
+        [b'A', b'R', b'R', b'O', b'W', b'1', ..] | [0xff, 0xff, 0xff, 0xff, ..] => "Arrow IPC",
+        [0x89, b'H', b'D', b'F', ..] => "HDF5",
+        // A writer that failed leaves such a file. Empty text has no rows.
+        [] if [".parquet", ".npy"]
+            .iter()
+            .any(|extension| name.to_lowercase().ends_with(extension)) =>
+        {
+            bail!("{name} is empty: it has 0 bytes")
+        }
+        _ if head.contains(&0) && !has_byte_order_mark => "binary data of an unknown format",
+        _ => return Ok(FileFormat::Text),
+    };
+    bail!("{name} is {actual_format}: save it as Parquet, as .npy, or as text in UTF-8")
 }
 
 pub fn parse_id(text: &str, id_type: IdType) -> Result<RowId> {

@@ -85,7 +85,7 @@ fn invalid_row_late_in_a_split_input_is_named_and_nothing_is_committed() {
         ("rows.jsonl.gz", "is compressed"),
         ("rows.feather", "is Arrow IPC"),
         ("absent.jsonl", "cannot read"),
-        ("store", "is a directory"),
+        ("store", "has no Parquet file"),
     ];
     for (file, location) in cases {
         let output = server.run_command(&format!("ingest t valid.jsonl {file} --batch-size 4KiB"));

@@ -9,8 +9,9 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use vlake_api::{IDEMPOTENCY_KEY_HEADER, RowFormat};
+use vlake_api::{IDEMPOTENCY_KEY_HEADER, RowFormat, WriteParameters};
 use vlake_core::{Error, Priority, Result};
+use vlake_table::WriteOptions;
 
 use super::Services;
 use super::body::SMALL_BODY_SIZE_BYTES;
@@ -60,6 +61,21 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> 
             Error::invalid_argument(format!("{}: {}", parts.uri, rejection.body_text()))
         })?;
         Ok(Self(parameters))
+    }
+}
+
+/// The options of a write that adds rows.
+pub struct RowWrite(pub WriteOptions);
+
+impl<S: Send + Sync> FromRequestParts<S> for RowWrite {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let IdempotencyKey(idempotency_key) =
+            IdempotencyKey::from_request_parts(parts, state).await?;
+        let Parameters(WriteParameters { skip_null_vectors }) =
+            Parameters::from_request_parts(parts, state).await?;
+        Ok(Self(WriteOptions { idempotency_key, skips_null_vectors: skip_null_vectors }))
     }
 }
 

@@ -18,8 +18,9 @@ use vlake_api::*;
 use vlake_core::Error;
 
 use super::Services;
-use super::extract::{EmptyBody, IdempotencyKey, JsonBody, Parameters, Rows, TableName};
+use super::extract::{EmptyBody, IdempotencyKey, JsonBody, Parameters, RowWrite, Rows, TableName};
 use super::response::{ApiError, ApiResult};
+use super::search::encode_response;
 use crate::server::telemetry;
 
 type Context = State<Arc<Services>>;
@@ -92,8 +93,9 @@ pub fn create_router(services: Arc<Services>) -> Router {
 async fn check_and_label_route(path: MatchedPath, request: Request, next: Next) -> Response {
     let query = request.uri().query().unwrap_or_default();
     let route = path.as_str();
-    let is_listing = ["/files", "/snapshots", "/sample"].iter().any(|name| route.ends_with(name));
-    let takes_query = !route.starts_with("/v1/") || (is_listing && request.method() == Method::GET);
+    let call = route.rsplit('/').next().unwrap_or_default();
+    let takes_query = !route.starts_with("/v1/")
+        || ["files", "snapshots", "sample", "append", "upsert"].contains(&call);
     let mut response = if !query.is_empty() && !takes_query {
         let message =
             format!("{} {route} takes no query string, but has {query:?}", request.method());
@@ -167,7 +169,7 @@ async fn drop_table(
 
 /// Commits rows as one data file.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/append", params(TablePath, KeyHeader),
+    post, path = "/v1/tables/{table}/append", params(TablePath, KeyHeader, WriteParameters),
     request_body(content(
         ("application/vnd.apache.parquet"),
         ("application/vnd.apache.arrow.stream"),
@@ -178,15 +180,15 @@ async fn drop_table(
 async fn append(
     services: Context,
     TableName(table): TableName,
-    IdempotencyKey(key): IdempotencyKey,
+    RowWrite(options): RowWrite,
     Rows(format, content): Rows,
 ) -> ApiResult<Json<WriteResponse>> {
-    Ok(Json(services.node.append(&table, format, content, key).await?))
+    Ok(Json(services.node.append(&table, format, content, options).await?))
 }
 
 /// Commits rows as one data file, and hides every older row with one of their ids.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/upsert", params(TablePath, KeyHeader),
+    post, path = "/v1/tables/{table}/upsert", params(TablePath, KeyHeader, WriteParameters),
     request_body(content(
         ("application/vnd.apache.parquet"),
         ("application/vnd.apache.arrow.stream"),
@@ -197,25 +199,25 @@ async fn append(
 async fn upsert(
     services: Context,
     TableName(table): TableName,
-    IdempotencyKey(key): IdempotencyKey,
+    RowWrite(options): RowWrite,
     Rows(format, content): Rows,
 ) -> ApiResult<Json<WriteResponse>> {
-    Ok(Json(services.node.upsert(&table, format, content, key).await?))
+    Ok(Json(services.node.upsert(&table, format, content, options).await?))
 }
 
 /// Registers Parquet files of the store in place.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/files", params(TablePath, KeyHeader),
+    post, path = "/v1/tables/{table}/files", params(TablePath, KeyHeader, WriteParameters),
     request_body = AddFilesRequest,
     responses((status = 200, description = "OK", body = WriteResponse), Errors),
 )]
 async fn add_files(
     services: Context,
     TableName(table): TableName,
-    IdempotencyKey(key): IdempotencyKey,
+    RowWrite(options): RowWrite,
     JsonBody(request): JsonBody<AddFilesRequest>,
 ) -> ApiResult<Json<WriteResponse>> {
-    Ok(Json(services.node.add_files(&table, request.paths, key).await?))
+    Ok(Json(services.node.add_files(&table, request.paths, options).await?))
 }
 
 /// Lists a snapshot's data files and their deleted rows.
@@ -256,8 +258,9 @@ async fn search(
     services: Context,
     TableName(table): TableName,
     JsonBody(request): JsonBody<SearchRequest>,
-) -> ApiResult<Json<SearchResponse>> {
-    Ok(Json(services.node.search(&table, request).await?))
+) -> ApiResult<Response> {
+    let answer = services.node.search(&table, request).await?;
+    Ok(encode_response(answer, |answer| std::slice::from_ref(&answer.results)))
 }
 
 /// Finds the nearest rows to each of several vectors, on one snapshot.
@@ -270,8 +273,10 @@ async fn search_batch(
     services: Context,
     TableName(table): TableName,
     JsonBody(request): JsonBody<BatchSearchRequest>,
-) -> ApiResult<Json<BatchSearchResponse>> {
-    Ok(Json(services.node.search_batch(&table, request).await?))
+) -> ApiResult<Response> {
+    Ok(encode_response(services.node.search_batch(&table, request).await?, |answer| {
+        &answer.results
+    }))
 }
 
 /// Requests a new index generation.

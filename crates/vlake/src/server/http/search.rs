@@ -7,7 +7,9 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method};
 use axum::response::Response;
-use vlake_api::SearchRequest;
+use bytes::Bytes;
+use serde::Serialize;
+use vlake_api::{SearchRequest, SearchResult};
 use vlake_core::Result;
 use vlake_node::Node;
 
@@ -15,8 +17,8 @@ use super::extract::parse_json;
 use super::numbers;
 
 pub const ROUTE: &str = "POST /v1/tables/{table}/search";
-/// A result without columns, and the rest of a response, are usually smaller.
-const RESULT_SIZE_BYTES: usize = 192;
+/// A result without its path and its columns is usually smaller.
+const RESULT_SIZE_BYTES: usize = 128;
 /// The fields before `vector` fit in this. It avoids a scan of a base64 body.
 const MAX_HEAD_SIZE_BYTES: usize = 128;
 
@@ -29,11 +31,33 @@ pub fn find_table(request: &Parts) -> Option<&str> {
 
 pub async fn search(node: &Node, table: &str, content: &[u8]) -> Result<Response> {
     let answer = node.search(table, parse_request(content)?).await?;
-    let mut content = Vec::with_capacity((answer.results.len() + 1) * RESULT_SIZE_BYTES);
+    Ok(encode_response(answer, |answer| std::slice::from_ref(&answer.results)))
+}
+
+pub fn encode_response<T: Serialize + Send + 'static>(
+    answer: T,
+    list_results: impl Fn(&T) -> &[Vec<SearchResult>],
+) -> Response {
+    /// Column values own the reservation of their text in the body, so they live as long as it.
+    struct Content<T>(Vec<u8>, T);
+
+    impl<T> AsRef<[u8]> for Content<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+
+    let measure_result = |result: &SearchResult| {
+        RESULT_SIZE_BYTES
+            + result.file.len()
+            + result.columns.as_ref().map_or(0, |columns| columns.get_text().len())
+    };
+    let size_bytes: usize = list_results(&answer).iter().flatten().map(measure_result).sum();
+    let mut content = Vec::with_capacity(size_bytes + 2 * RESULT_SIZE_BYTES);
     serde_json::to_writer(&mut content, &answer).expect("a response serializes");
-    let mut response = Response::new(Body::from(content));
+    let mut response = Response::new(Body::from(Bytes::from_owner(Content(content, answer))));
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-    Ok(response)
+    response
 }
 
 fn parse_request(content: &[u8]) -> Result<SearchRequest> {

@@ -1,0 +1,62 @@
+//! Recognizes Delta, Iceberg and Hudi tables. Their directories keep the files of old versions, and
+//! only their metadata tells which files and rows are current.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+use vlake_core::{Error, Result};
+use vlake_storage::{Store, validate_path};
+
+/// The directories of a table that hold its metadata.
+pub const METADATA_DIRECTORIES: [&str; 3] = ["_delta_log", ".hoodie", "metadata"];
+/// Nearly every name in a table's metadata directory shows its format.
+pub const MAX_METADATA_NAME_COUNT: usize = 100;
+const CONCURRENT_LISTING_COUNT: usize = 32;
+
+/// Fails if `path` is that of a table's metadata file.
+pub fn reject_metadata_file(path: &str) -> Result<()> {
+    let segments: Vec<&str> = path.split('/').collect();
+    let is_iceberg_file = |name: &str| {
+        let manifest_number = name.strip_suffix(".avro").and_then(|stem| stem.rsplit_once("-m"));
+        name.contains(".metadata.json")
+            || (name.starts_with("snap-") && name.ends_with(".avro"))
+            || manifest_number.is_some_and(|(_, number)| number.parse::<u32>().is_ok())
+    };
+    for (index, &[directory, name]) in segments.array_windows().enumerate() {
+        let table_format = match directory {
+            "_delta_log" => "a Delta Lake",
+            ".hoodie" => "a Hudi",
+            "metadata" if is_iceberg_file(name) => "an Iceberg",
+            _ => continue,
+        };
+        let root = if index == 0 { ".".to_owned() } else { segments[..index].join("/") };
+        return Err(Error::invalid_argument(format!(
+            "directory {root:?} is {table_format} table, as its {directory} directory shows. Its \
+             Parquet files can hold deleted and replaced rows, which searches would return. Export \
+             the table's current rows to another directory, and use that"
+        )));
+    }
+    Ok(())
+}
+
+/// Fails if a directory above one of `paths` is the root of a table. Each directory is probed once,
+/// and its own files are not listed.
+pub async fn reject_table_files(store: &dyn Store, paths: &[String]) -> Result<()> {
+    let mut prefixes = BTreeSet::from([""]);
+    for path in paths {
+        prefixes.extend(path.match_indices('/').map(|(index, _)| &path[..=index]));
+    }
+    let probe_directory = |directory: String| async move {
+        let objects = store.list(&directory).take(MAX_METADATA_NAME_COUNT);
+        objects.try_for_each(|object| future::ready(reject_metadata_file(&object.path))).await
+    };
+    let directories = prefixes
+        .iter()
+        .flat_map(|prefix| METADATA_DIRECTORIES.map(|name| format!("{prefix}{name}")));
+    let directories: Vec<String> = directories.filter(|path| validate_path(path).is_ok()).collect();
+    stream::iter(directories)
+        .map(probe_directory)
+        .buffered(CONCURRENT_LISTING_COUNT)
+        .try_collect()
+        .await
+}

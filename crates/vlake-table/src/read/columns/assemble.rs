@@ -1,0 +1,143 @@
+//! Assembles the entries of a column's leaves into the JSON text of its nested values.
+
+use std::collections::BTreeMap;
+
+use vlake_core::Result;
+
+use super::entries::{Entry, LeafEntries};
+use super::memory::ChargedVec;
+use crate::schema::{Node, Shape, encode_json_string};
+
+/// The entries of a leaf that are not written yet.
+struct Cursor<'a> {
+    entries: &'a [Entry],
+    text: &'a [u8],
+    /// Of the first `entries`, which belong to the current row.
+    row_entry_count: usize,
+}
+
+impl<'a> Cursor<'a> {
+    fn peek_entry(&self) -> Option<Entry> {
+        self.entries[..self.row_entry_count].first().copied()
+    }
+
+    /// Returns the entry's text.
+    fn take_entry(&mut self) -> &'a [u8] {
+        let Some(entry) = self.peek_entry() else { return &[] };
+        (self.entries, self.row_entry_count) = (&self.entries[1..], self.row_entry_count - 1);
+        self.text.split_off(..entry.size_bytes as usize).expect("each entry has its text")
+    }
+}
+
+/// Writes one row after another. It cannot fail on leaves whose levels disagree: the first leaf of a
+/// node decides its shape, and a value that another leaf lacks is null.
+pub(super) struct Assembler<'a> {
+    /// By leaf index.
+    cursors: BTreeMap<usize, Cursor<'a>>,
+}
+
+impl<'a> Assembler<'a> {
+    pub fn new(leaves: &'a BTreeMap<usize, LeafEntries>) -> Self {
+        let create_cursor = |(&index, leaf): (&usize, &'a LeafEntries)| {
+            (
+                index,
+                Cursor {
+                    entries: &leaf.entries.values,
+                    text: &leaf.text.values,
+                    row_entry_count: 0,
+                },
+            )
+        };
+        Self { cursors: leaves.iter().map(create_cursor).collect() }
+    }
+
+    pub fn start_row(&mut self) {
+        for cursor in self.cursors.values_mut() {
+            while cursor.row_entry_count > 0 {
+                cursor.take_entry();
+            }
+            let rows = cursor.entries.chunk_by(|_, next| next.repetition > 0);
+            cursor.row_entry_count = rows.map(<[_]>::len).next().unwrap_or(0);
+        }
+    }
+
+    pub fn write_value(&mut self, node: &Node, output: &mut ChargedVec<u8>) -> Result<()> {
+        let definition = self.peek_entry(node).map(|entry| entry.definition);
+        if definition < Some(node.levels.definition) {
+            return self.write_constant(node, b"null", output);
+        }
+        let is_empty = definition == Some(node.levels.definition);
+        match &node.shape {
+            Shape::Leaf(_) => {
+                let cursor =
+                    self.cursors.get_mut(&node.leaves.start).expect("the leaf has an entry");
+                output.extend(cursor.take_entry())
+            }
+            Shape::Struct(fields) => {
+                for (index, (name, field)) in fields.iter().enumerate() {
+                    output.extend(if index == 0 { b"{" } else { b"," })?;
+                    output.extend(encode_json_string(name).as_bytes())?;
+                    output.extend(b":")?;
+                    self.write_value(field, output)?;
+                }
+                output.extend(b"}")
+            }
+            Shape::List(_) if is_empty => self.write_constant(node, b"[]", output),
+            Shape::Map(_) if is_empty => self.write_constant(node, b"{}", output),
+            Shape::List(element) => self.write_elements(node, *b"[]", output, |this, output| {
+                this.write_value(element, output)
+            }),
+            Shape::Map(entry) => self.write_elements(node, *b"{}", output, |this, output| {
+                this.write_key(&entry[0], output)?;
+                output.extend(b":")?;
+                this.write_value(&entry[1], output)
+            }),
+        }
+    }
+
+    fn write_elements(
+        &mut self,
+        node: &Node,
+        [opening, closing]: [u8; 2],
+        output: &mut ChargedVec<u8>,
+        write_element: impl Fn(&mut Self, &mut ChargedVec<u8>) -> Result<()>,
+    ) -> Result<()> {
+        output.extend(&[opening])?;
+        write_element(self, output)?;
+        while self.peek_entry(node).is_some_and(|entry| entry.repetition > node.levels.repetition) {
+            output.extend(b",")?;
+            write_element(self, output)?;
+        }
+        output.extend(&[closing])
+    }
+
+    /// A key that is not a string becomes one that holds its JSON text.
+    fn write_key(&mut self, node: &Node, output: &mut ChargedVec<u8>) -> Result<()> {
+        let start = output.values.len();
+        self.write_value(node, output)?;
+        if output.values[start] == b'"' {
+            return Ok(());
+        }
+        // The text is copied, and then at most doubled by its escapes.
+        output.reserve(3 * (output.values.len() - start))?;
+        let text = output.values.split_off(start);
+        output.extend(encode_json_string(&String::from_utf8_lossy(&text)).as_bytes())
+    }
+
+    /// A null or empty value has one entry in each of its leaves.
+    fn write_constant(
+        &mut self,
+        node: &Node,
+        text: &[u8],
+        output: &mut ChargedVec<u8>,
+    ) -> Result<()> {
+        for (_, cursor) in self.cursors.range_mut(node.leaves.clone()) {
+            cursor.take_entry();
+        }
+        output.extend(text)
+    }
+
+    fn peek_entry(&self, node: &Node) -> Option<Entry> {
+        self.cursors.range(node.leaves.clone()).next()?.1.peek_entry()
+    }
+}

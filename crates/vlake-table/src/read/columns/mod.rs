@@ -1,0 +1,149 @@
+//! Point reads of any column as JSON.
+//!
+//! A read fetches a file's footer, and then only the pages that hold its rows (`spans`). It decodes
+//! them (`entries`) and assembles nested values (`assemble`), all within a budget (`memory`).
+
+mod assemble;
+mod decoder;
+mod entries;
+mod memory;
+mod spans;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use vlake_api::{ColumnValues, MAX_COLUMN_COUNT};
+use vlake_catalog::Snapshot;
+use vlake_core::{Compute, Deadline, Error, Priority, Result};
+
+use super::OpenFile;
+use super::points::{MEMORY_LIMIT_BYTES, restore_order, sort_rows};
+use crate::errors::{catch_decoder_panic, format_column_names};
+use crate::schema::encode_json_string;
+use decoder::FileDecoder;
+use memory::Account;
+pub use memory::ColumnBudgets;
+
+/// Pages that are at most this far apart share a request, and so do the footer and the pages before it.
+const MAX_GAP_BYTES: u64 = 32 << 10;
+
+/// The columns that one request reads from the files of a snapshot, and its memory.
+#[derive(Clone)]
+pub struct ColumnRead {
+    columns: Arc<[RequestedColumn]>,
+    account: Arc<Account>,
+    max_buffer_bytes: usize,
+}
+
+struct RequestedColumn {
+    name: String,
+    /// What precedes its value in a JSON object.
+    prefix: String,
+    is_text_partition: bool,
+}
+
+impl ColumnRead {
+    /// Fails if no file of `snapshot` has one of `names`. The caller reserves the buffers of
+    /// requests to the store up to `max_buffer_bytes`, and everything else draws on `budgets`.
+    pub fn new(
+        snapshot: &Snapshot,
+        names: &[String],
+        budgets: ColumnBudgets,
+        max_buffer_bytes: usize,
+    ) -> Result<Self> {
+        if names.len() > MAX_COLUMN_COUNT {
+            let message = format!("columns has more than {MAX_COLUMN_COUNT} names");
+            return Err(Error::invalid_argument(message));
+        }
+        let table_columns = snapshot.get_columns();
+        // An application may search its table before the first write.
+        if table_columns.is_complete()
+            && snapshot.get_row_count() > 0
+            && let Some(name) = names.iter().find(|name| !table_columns.has_column(name))
+        {
+            return Err(Error::invalid_argument(format!(
+                "columns has {}, which no file of table {} has; its columns are {}",
+                encode_json_string(name),
+                snapshot.get_table_name(),
+                format_column_names(table_columns.iterate_names())
+            )));
+        }
+        let mut seen_names = BTreeSet::new();
+        let names = names.iter().filter(|name| seen_names.insert(*name)).enumerate();
+        let columns = names.map(|(index, name)| RequestedColumn {
+            name: name.clone(),
+            prefix: format!("{}{}:", if index == 0 { "" } else { "," }, encode_json_string(name)),
+            is_text_partition: table_columns.is_text_partition(name),
+        });
+        Ok(Self { columns: columns.collect(), account: Account::new(budgets), max_buffer_bytes })
+    }
+
+    /// Waits until `deadline` for more memory if `error` is the lack of it, and otherwise returns `error`. The caller
+    /// has dropped all values of this read, and reads every file again with the result.
+    pub async fn restart(self, error: Error, deadline: Deadline) -> Result<Self> {
+        Ok(Self { account: self.account.restart(error, deadline).await?, ..self })
+    }
+
+    /// Keeps only the memory of the values, until they are dropped.
+    pub fn finish(self) {
+        self.account.release_unused();
+    }
+
+    pub(super) async fn read_file<Buffers: Future<Output = Result<impl Sized>>>(
+        &self,
+        compute: &Compute,
+        file: &Arc<OpenFile>,
+        rows: &[u32],
+        reserve_buffers: impl Fn(usize) -> Buffers,
+    ) -> Result<Vec<ColumnValues>> {
+        let sorted_rows = sort_rows(file, rows)?;
+        let mut use_counts = vec![0; sorted_rows.len()];
+        rows.iter()
+            .for_each(|row| use_counts[sorted_rows.partition_point(|other| other < row)] += 1);
+        let footer = file.layout.footer.clone();
+        let tail_start =
+            footer.start.saturating_sub(MAX_GAP_BYTES).max(file.layout.vectors.get_end_offset());
+        let tail = tail_start.min(footer.start)..footer.end;
+        let mut size_bytes = file.measure_request(&tail);
+        let mut ranges = Vec::from([tail]);
+        let mut decoder = None;
+        loop {
+            let _buffers = reserve_buffers(size_bytes).await?;
+            let excess_bytes = size_bytes.saturating_sub(self.max_buffer_bytes);
+            let lock = if excess_bytes > 0 { self.account.lock_decoding().await } else { None };
+            let _excess = self.account.create_charge(excess_bytes)?;
+            let fetched = file.fetch_ranges(&ranges, MAX_GAP_BYTES).await?;
+            let _lock = if lock.is_none() { self.account.lock_decoding().await } else { lock };
+
+            let (read, job_file, footer) = (self.clone(), file.clone(), footer.clone());
+            let (job_rows, use_counts) = (sorted_rows.clone(), use_counts.clone());
+            let decode = move || {
+                let mut decoder = match decoder {
+                    Some(decoder) => decoder,
+                    None => {
+                        let footer =
+                            fetched[0].find_neighbor(&footer).expect("the tail holds the footer");
+                        let positions =
+                            job_rows.iter().map(|&row| job_file.layout.positions.locate_row(row));
+                        FileDecoder::new(read, &job_file, &footer.verify()?, positions.collect())?
+                    }
+                };
+                decoder.decode_spans(fetched)?;
+                Ok(if decoder.is_finished() {
+                    Ok(decoder.finish(&use_counts)?)
+                } else {
+                    Err(decoder)
+                })
+            };
+            let job = compute.run(Priority::Foreground, || catch_decoder_panic(decode));
+            match job.await.map_err(|error| file.add_context(error))? {
+                Ok(values) => return Ok(restore_order(rows, &sorted_rows, &values)),
+                Err(unfinished) => {
+                    (ranges, size_bytes) =
+                        unfinished.plan_fetch(file, self.max_buffer_bytes.min(MEMORY_LIMIT_BYTES));
+                    decoder = Some(unfinished);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The columns of a Parquet file, with their nesting and the meaning of their values.
+//!
+//! The `parquet` crate's conversion to Arrow fails for a whole file on one unknown type, and
+//! changes some values: it wraps INT96 timestamps and drops the months of an interval.
+
+mod hints;
+mod leaf;
+mod temporal;
+
+use std::fmt;
+use std::ops::Range;
+
+use parquet::basic::{ConvertedType, LogicalType, Repetition};
+use parquet::file::metadata::FileMetaData;
+use parquet::schema::types::{SchemaDescriptor, Type};
+use vlake_core::Result;
+
+use crate::page::{MaxLevels, PhysicalFormat};
+use hints::Hints;
+pub(crate) use hints::{PANDAS_KEY, RangeIndex, visit_arrow_schema};
+pub(crate) use leaf::{LeafType, encode_json_string};
+
+pub(crate) struct FileSchema {
+    pub columns: Vec<(String, Node)>,
+    pub leaves: Vec<Leaf>,
+    /// Named pandas indexes that exist only in the metadata.
+    pub range_indexes: Vec<RangeIndex>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Leaf {
+    pub leaf_type: LeafType,
+    pub format: PhysicalFormat,
+    pub levels: MaxLevels,
+}
+
+#[derive(Clone)]
+pub(crate) struct Node {
+    /// A value with a lower definition level is null.
+    pub levels: MaxLevels,
+    /// Indexes into [`FileSchema::leaves`].
+    pub leaves: Range<usize>,
+    pub shape: Shape,
+}
+
+/// The elements of a list or a map have one more of each level than its node.
+#[derive(Clone)]
+pub(crate) enum Shape {
+    Leaf(LeafType),
+    Struct(Vec<(String, Node)>),
+    List(Box<Node>),
+    Map(Box<[Node; 2]>),
+}
+
+impl FileSchema {
+    pub fn parse(metadata: &FileMetaData) -> Result<Self> {
+        Ok(Self::new(metadata.schema_descr(), Hints::parse(metadata)?))
+    }
+
+    /// Ignores a malformed Arrow schema, with which release 0.1.0 has committed files.
+    pub fn for_committed_file(metadata: &FileMetaData) -> Self {
+        Self::new(metadata.schema_descr(), Hints::parse(metadata).unwrap_or_default())
+    }
+
+    fn new(descriptor: &SchemaDescriptor, mut hints: Hints) -> Self {
+        let mut builder = Builder { descriptor, hints: Vec::new(), leaves: Vec::new() };
+        let build_column = |field: &Type| {
+            let leaf_count = count_leaves(field);
+            let leaf_hints = hints.leaves.remove(field.name());
+            builder
+                .hints
+                .extend(leaf_hints.into_iter().filter(|it| it.len() == leaf_count).flatten());
+            builder.hints.resize(builder.leaves.len() + leaf_count, None);
+            (field.name().to_owned(), builder.build_field(field, MaxLevels::default()))
+        };
+        let fields = descriptor.root_schema().get_fields().iter().map(|field| &**field);
+        let columns: Vec<_> = fields.map(build_column).collect();
+        hints.range_indexes.retain(|index| columns.iter().all(|(name, _)| *name != index.name));
+        Self { columns, leaves: builder.leaves, range_indexes: hints.range_indexes }
+    }
+
+    pub fn find_column(&self, name: &str) -> Option<&Node> {
+        self.columns.iter().find(|(other, _)| other == name).map(|(_, node)| node)
+    }
+
+    pub fn find_range_index(&self, name: &str) -> Option<&RangeIndex> {
+        self.range_indexes.iter().find(|index| index.name == name)
+    }
+
+    /// The name of the column that has the leaf.
+    pub fn get_column_name(&self, leaf_index: usize) -> &str {
+        &self.columns[self.columns.partition_point(|(_, node)| node.leaves.end <= leaf_index)].0
+    }
+
+    pub fn list_names(&self) -> Vec<&str> {
+        let index_names = self.range_indexes.iter().map(|index| &*index.name);
+        self.columns.iter().map(|(name, _)| &**name).chain(index_names).collect()
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.shape {
+            Shape::Leaf(leaf_type) => formatter.write_str(leaf_type.get_name()),
+            Shape::Struct(fields) => {
+                let names: Vec<&str> = fields.iter().map(|(name, _)| &**name).collect();
+                write!(formatter, "a struct of ({})", names.join(", "))
+            }
+            Shape::List(element) => write!(formatter, "a list of {element}"),
+            Shape::Map(_) => formatter.write_str("a map"),
+        }
+    }
+}
+
+struct Builder<'a> {
+    descriptor: &'a SchemaDescriptor,
+    /// The type that the Arrow schema gives each leaf.
+    hints: Vec<Option<LeafType>>,
+    leaves: Vec<Leaf>,
+}
+
+impl Builder<'_> {
+    /// `levels` are those of the field's parent.
+    fn build_field(&mut self, field: &Type, levels: MaxLevels) -> Node {
+        match get_repetition(field) {
+            Repetition::REQUIRED => self.build_value(field, levels),
+            Repetition::OPTIONAL => {
+                self.build_value(field, MaxLevels { definition: levels.definition + 1, ..levels })
+            }
+            Repetition::REPEATED => {
+                let element = self.build_value(field, levels.get_element_levels());
+                Node { levels, leaves: element.leaves.clone(), shape: Shape::List(element.into()) }
+            }
+        }
+    }
+
+    /// `levels` include the field's own repetition.
+    fn build_value(&mut self, field: &Type, levels: MaxLevels) -> Node {
+        let start = self.leaves.len();
+        let shape = if field.is_primitive() {
+            let column = self.descriptor.column(start);
+            let leaf_type = LeafType::resolve(&column, self.hints[start]);
+            self.leaves.push(Leaf { leaf_type, format: column.as_ref().into(), levels });
+            Shape::Leaf(leaf_type)
+        } else {
+            self.build_group(field, levels)
+        };
+        Node { levels, leaves: start..self.leaves.len(), shape }
+    }
+
+    /// Follows the rules for lists and maps in Parquet's LogicalTypes.md, also those for old writers.
+    fn build_group(&mut self, group: &Type, levels: MaxLevels) -> Shape {
+        let (logical_type, converted_type) =
+            (group.get_basic_info().logical_type_ref(), group.get_basic_info().converted_type());
+        let is_list =
+            logical_type == Some(&LogicalType::List) || converted_type == ConvertedType::LIST;
+        let is_map = logical_type == Some(&LogicalType::Map)
+            || matches!(converted_type, ConvertedType::MAP | ConvertedType::MAP_KEY_VALUE);
+        let is_repeated = |field: &Type| get_repetition(field) == Repetition::REPEATED;
+        let repeated = match group.get_fields() {
+            [repeated] if (is_list || is_map) && is_repeated(repeated) => repeated,
+            fields => {
+                let build =
+                    |field: &Type| (field.name().to_owned(), self.build_field(field, levels));
+                return Shape::Struct(fields.iter().map(|field| &**field).map(build).collect());
+            }
+        };
+        let levels = levels.get_element_levels();
+        let is_element = ["array", &format!("{}_tuple", group.name())].contains(&repeated.name());
+        match if repeated.is_group() { repeated.get_fields() } else { &[] } {
+            [key, value] if is_map => {
+                Shape::Map([key, value].map(|field| self.build_field(field, levels)).into())
+            }
+            [element] if !is_element || is_repeated(element) => {
+                Shape::List(self.build_field(element, levels).into())
+            }
+            _ => Shape::List(self.build_value(repeated, levels).into()),
+        }
+    }
+}
+
+fn get_repetition(field: &Type) -> Repetition {
+    let info = field.get_basic_info();
+    if info.has_repetition() { info.repetition() } else { Repetition::REQUIRED }
+}
+
+fn count_leaves(field: &Type) -> usize {
+    match field.is_primitive() {
+        true => 1,
+        false => field.get_fields().iter().map(|field| count_leaves(field)).sum(),
+    }
+}

@@ -1,0 +1,88 @@
+//! ISO 8601 text for every value of Parquet's temporal types, also beyond the range of `chrono`.
+
+use arrow_array::timezone::Tz;
+use chrono::{DateTime, Datelike, Offset, SecondsFormat};
+
+const NANOS_PER_SECOND: i128 = 1_000_000_000;
+pub(super) const NANOS_PER_DAY: i128 = 86_400 * NANOS_PER_SECOND;
+/// The Gregorian calendar repeats after 400 years.
+const NANOS_PER_CYCLE: i128 = 146_097 * NANOS_PER_DAY;
+/// `chrono` has the years up to 262,142.
+const MAX_CYCLE_COUNT: i128 = 600;
+
+/// In nanoseconds.
+#[derive(Clone, Copy)]
+pub(crate) struct TimeUnit(pub(super) i128);
+
+impl TimeUnit {
+    pub const SECOND: Self = Self(NANOS_PER_SECOND);
+    pub const MILLISECOND: Self = Self(1_000_000);
+    pub const MICROSECOND: Self = Self(1_000);
+    pub const NANOSECOND: Self = Self(1);
+}
+
+pub(super) fn get_utc_zone() -> Tz {
+    "+00:00".parse().expect("the offset is valid")
+}
+
+/// A timestamp with a zone is an instant, so UTC keeps its value where the name is unknown.
+pub(super) fn parse_zone(name: &str) -> Tz {
+    name.parse().unwrap_or_else(|_| get_utc_zone())
+}
+
+/// `nanos` counts from 1970-01-01T00:00:00.
+pub(super) fn format_timestamp(nanos: i128, zone: Option<Tz>) -> String {
+    let cycle_count = nanos.div_euclid(NANOS_PER_CYCLE);
+    let skipped_cycle_count = if cycle_count.abs() > MAX_CYCLE_COUNT { cycle_count } else { 0 };
+    let nanos = nanos - skipped_cycle_count * NANOS_PER_CYCLE;
+    let (seconds, fraction) =
+        (nanos.div_euclid(NANOS_PER_SECOND), nanos.rem_euclid(NANOS_PER_SECOND));
+    let time =
+        DateTime::from_timestamp(seconds as i64, fraction as u32).expect("the year is in range");
+    let text = match zone.map(|zone| time.with_timezone(&zone)) {
+        None => format!("{}T{}", time.date_naive(), time.time()),
+        // An offset in RFC 3339 has no seconds.
+        Some(local)
+            if skipped_cycle_count == 0 && local.offset().fix().local_minus_utc() % 60 == 0 =>
+        {
+            local.to_rfc3339_opts(SecondsFormat::AutoSi, true)
+        }
+        Some(_) => time.to_rfc3339_opts(SecondsFormat::AutoSi, true),
+    };
+    match skipped_cycle_count {
+        0 => text,
+        _ => format!("{:+}{}", i128::from(time.year()) + 400 * skipped_cycle_count, &text[4..]),
+    }
+}
+
+pub(super) fn format_date(day: i128) -> String {
+    format_timestamp(day * NANOS_PER_DAY, None).trim_end_matches("T00:00:00").to_owned()
+}
+
+/// DuckDB has the time 24:00:00.
+pub(super) fn format_time(nanos: i128) -> String {
+    let (sign, nanos) = (if nanos < 0 { "-" } else { "" }, nanos.abs());
+    let (seconds, fraction) = (nanos / NANOS_PER_SECOND, nanos % NANOS_PER_SECOND);
+    let (hour, minute, second) = (seconds / 3600, seconds / 60 % 60, seconds % 60);
+    let text = format!("{sign}{hour:02}:{minute:02}:{second:02}.{fraction:09}");
+    text.trim_end_matches("000").trim_end_matches('.').to_owned()
+}
+
+pub(super) fn format_duration(nanos: i128) -> String {
+    match nanos {
+        0 => "P0D".to_owned(),
+        ..0 => format!("-PT{}S", format_seconds(-nanos)),
+        _ => format!("PT{}S", format_seconds(nanos)),
+    }
+}
+
+pub(super) fn format_interval(month_count: i32, day_count: i32, milliseconds: i32) -> String {
+    let seconds = format_seconds(i128::from(milliseconds) * TimeUnit::MILLISECOND.0);
+    format!("P{month_count}M{day_count}DT{seconds}S")
+}
+
+fn format_seconds(nanos: i128) -> String {
+    let (sign, nanos) = (if nanos < 0 { "-" } else { "" }, nanos.abs());
+    let text = format!("{sign}{}.{:09}", nanos / NANOS_PER_SECOND, nanos % NANOS_PER_SECOND);
+    text.trim_end_matches('0').trim_end_matches('.').to_owned()
+}

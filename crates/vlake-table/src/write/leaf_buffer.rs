@@ -1,0 +1,134 @@
+//! Copies the levels and physical values of a leaf from one Parquet file to another.
+
+use parquet::basic::Type as PhysicalType;
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_typed_column_reader};
+use parquet::data_type::{
+    AsBytes, BoolType, ByteArrayType, DataType, DoubleType, FixedLenByteArrayType, FloatType,
+    Int32Type, Int64Type, Int96Type,
+};
+use parquet::errors::{ParquetError, Result as ParquetResult};
+use parquet::file::writer::SerializedRowGroupWriter;
+use parquet::schema::types::ColumnDescPtr;
+
+use super::vector_chunk::{FlatValues, encode_vector_chunk};
+use crate::InputRules;
+
+pub(super) type RowGroupWriter<'a> = SerializedRowGroupWriter<'a, Vec<u8>>;
+
+pub(super) fn write_chunk<T: DataType>(
+    row_group: &mut RowGroupWriter<'_>,
+    values: &[T::T],
+    definitions: &[i16],
+    repetitions: &[i16],
+) -> ParquetResult<()> {
+    let mut column = row_group.next_column()?.expect("the schema has every leaf");
+    let [definitions, repetitions] =
+        [definitions, repetitions].map(|levels| (!levels.is_empty()).then_some(levels));
+    column.typed::<T>().write_batch(values, definitions, repetitions)?;
+    column.close()
+}
+
+/// The entries of one leaf for the rows of a piece.
+pub(super) trait LeafBuffer {
+    fn start_chunk(&mut self, reader: ColumnReader);
+
+    /// Returns the size of the rows' values and nulls.
+    fn read_rows(&mut self, row_count: usize) -> ParquetResult<usize>;
+
+    /// Empties the buffer.
+    fn write_chunk(
+        &mut self,
+        rules: &InputRules,
+        row_count: usize,
+        row_group: &mut RowGroupWriter<'_>,
+    ) -> ParquetResult<()>;
+}
+
+pub(super) fn create_buffer(column: ColumnDescPtr) -> Box<dyn LeafBuffer> {
+    let create = match column.physical_type() {
+        PhysicalType::BOOLEAN => TypedBuffer::<BoolType>::create,
+        PhysicalType::INT32 => TypedBuffer::<Int32Type>::create,
+        PhysicalType::INT64 => TypedBuffer::<Int64Type>::create,
+        PhysicalType::INT96 => TypedBuffer::<Int96Type>::create,
+        PhysicalType::FLOAT => TypedBuffer::<FloatType>::create,
+        PhysicalType::DOUBLE => TypedBuffer::<DoubleType>::create,
+        PhysicalType::BYTE_ARRAY => TypedBuffer::<ByteArrayType>::create,
+        PhysicalType::FIXED_LEN_BYTE_ARRAY => TypedBuffer::<FixedLenByteArrayType>::create,
+    };
+    create(column)
+}
+
+struct TypedBuffer<T: DataType> {
+    column: ColumnDescPtr,
+    reader: Option<ColumnReaderImpl<T>>,
+    values: Vec<T::T>,
+    definitions: Vec<i16>,
+    repetitions: Vec<i16>,
+}
+
+impl<T: DataType> TypedBuffer<T> {
+    fn create(column: ColumnDescPtr) -> Box<dyn LeafBuffer> {
+        let (reader, values, definitions, repetitions) = Default::default();
+        Box::new(Self { column, reader, values, definitions, repetitions })
+    }
+
+    /// Returns `None` unless this is the vector column, and every row has all its floats.
+    fn get_flat_vectors(&self, rules: &InputRules, row_count: usize) -> Option<FlatValues> {
+        let (dimension, value_count) = (rules.settings.dimension, self.values.len());
+        let is_regular = self.column.path().parts()[0] == rules.settings.vector_column
+            && !matches!(
+                T::get_physical_type(),
+                PhysicalType::BYTE_ARRAY | PhysicalType::INT32 | PhysicalType::BOOLEAN
+            )
+            && self.column.max_rep_level() == 1
+            && [self.repetitions.len(), row_count * dimension] == [value_count; 2]
+            && self.repetitions.iter().step_by(dimension).all(|&level| level == 0);
+        let value_size_bytes = self.values.first().filter(|_| is_regular)?.as_bytes().len();
+        let mut bytes = Vec::with_capacity(value_count * value_size_bytes);
+        self.values.iter().for_each(|value| bytes.extend_from_slice(value.as_bytes()));
+        (value_size_bytes > 0).then(|| FlatValues {
+            buffer: bytes.into(),
+            row_size_bytes: dimension * value_size_bytes,
+        })
+    }
+}
+
+impl<T: DataType> LeafBuffer for TypedBuffer<T> {
+    fn start_chunk(&mut self, reader: ColumnReader) {
+        self.reader = Some(get_typed_column_reader(reader));
+    }
+
+    fn read_rows(&mut self, row_count: usize) -> ParquetResult<usize> {
+        let Self { reader, values, definitions, repetitions, .. } = self;
+        let reader = reader.as_mut().expect("a chunk is started");
+        let (read_row_count, value_count, entry_count) =
+            reader.read_records(row_count, Some(definitions), Some(repetitions), values)?;
+        if read_row_count != row_count {
+            return Err(ParquetError::General(format!(
+                "column {} has fewer rows than the file",
+                self.column.path()
+            )));
+        }
+        let value_sizes =
+            values[values.len() - value_count..].iter().map(|value| value.as_bytes().len().max(1));
+        Ok(value_sizes.sum::<usize>() + entry_count - value_count)
+    }
+
+    fn write_chunk(
+        &mut self,
+        rules: &InputRules,
+        row_count: usize,
+        row_group: &mut RowGroupWriter<'_>,
+    ) -> ParquetResult<()> {
+        if let Some(vectors) = self.get_flat_vectors(rules, row_count) {
+            let (chunk, description) = encode_vector_chunk(self.column.clone(), &[vectors], rules)?;
+            row_group.append_column(&chunk, description)?;
+        } else {
+            write_chunk::<T>(row_group, &self.values, &self.definitions, &self.repetitions)?;
+        }
+        self.values.clear();
+        self.definitions.clear();
+        self.repetitions.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,248 @@
+//! Splits a Parquet file into smaller ones, and adds the columns that it does not store.
+//!
+//! Levels and physical values are copied under the same schema. So every type keeps its value, also
+//! those that a conversion to Arrow would change or refuse.
+
+use std::sync::Arc;
+
+use arrow_schema::{DataType as ArrowType, Field, Schema};
+use bytes::Bytes;
+use parquet::arrow::{ARROW_SCHEMA_META_KEY, ArrowSchemaConverter, encode_arrow_schema};
+use parquet::data_type::{ByteArray, ByteArrayType, DataType, Int64Type};
+use parquet::errors::{ParquetError, Result as ParquetResult};
+use parquet::file::metadata::{FileMetaData, KeyValue};
+use parquet::file::properties::WriterPropertiesPtr;
+use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::{SchemaDescriptor, Type};
+use vlake_core::{Error, Result};
+
+use super::leaf_buffer::{LeafBuffer, RowGroupWriter, create_buffer, write_chunk};
+use super::parquet::create_properties;
+use crate::InputRules;
+use crate::errors::catch_decoder_panic;
+use crate::inspect::{decode_footer, locate_footer};
+use crate::schema::{FileSchema, PANDAS_KEY, RangeIndex, visit_arrow_schema};
+
+/// Rows are read in steps, by which a piece can exceed its size.
+const MAX_STEP_ROW_COUNT: usize = 32;
+
+/// A column with one value in all rows.
+#[derive(Clone, Debug)]
+pub enum ConstantColumn {
+    Integer { name: String, value: Option<i64> },
+    Text { name: String, value: Option<String> },
+}
+
+enum AddedColumn {
+    Constant(ConstantColumn),
+    Index(RangeIndex),
+}
+
+/// Yields Parquet files, each with the position of its first row. A file that is small and needs no
+/// further column is yielded as it is.
+pub struct ParquetSplitter<R: ChunkReader> {
+    rules: InputRules,
+    size_bytes: usize,
+    reader: SerializedFileReader<R>,
+    unchanged_content: Option<Bytes>,
+    output_schema: SchemaDescriptor,
+    properties: WriterPropertiesPtr,
+    buffers: Vec<Box<dyn LeafBuffer>>,
+    added_columns: Vec<AddedColumn>,
+    next_row_group: usize,
+    /// Those of the current row group that are not read yet.
+    unread_row_count: usize,
+    next_position: u64,
+}
+
+impl<R: ChunkReader + 'static> ParquetSplitter<R> {
+    /// The decoded values of a piece take about `size_bytes`. A column of the file takes precedence
+    /// over one of `constants`.
+    pub fn new(
+        rules: &InputRules,
+        file: R,
+        constants: &[ConstantColumn],
+        size_bytes: usize,
+    ) -> Result<Self> {
+        catch_decoder_panic(|| Self::open(rules, file, constants, size_bytes))
+    }
+
+    fn open(
+        rules: &InputRules,
+        file: R,
+        constants: &[ConstantColumn],
+        size_bytes: usize,
+    ) -> Result<Self> {
+        let read_range =
+            |start, end| file.get_bytes(start, (end - start) as usize).map_err(convert_error);
+        let footer =
+            locate_footer(&read_range(file.len().saturating_sub(8), file.len())?, file.len())?;
+        let metadata = decode_footer(&read_range(footer.start, footer.end)?)?;
+        let file_metadata = metadata.file_metadata();
+        let schema = FileSchema::parse(file_metadata)?;
+        let constants = constants.iter().cloned().map(AddedColumn::Constant);
+        let mut added_columns: Vec<_> = constants
+            .filter(|column| !schema.list_names().contains(&&**column.get_field().name()))
+            .collect();
+
+        let decoded_bytes =
+            metadata.row_groups().iter().map(|group| group.total_byte_size() as u64);
+        let vector_bytes =
+            (file_metadata.num_rows() as u64).saturating_mul(4 * rules.settings.dimension as u64);
+        let sizes = [file.len(), decoded_bytes.fold(0, u64::saturating_add), vector_bytes];
+        let is_unchanged =
+            added_columns.is_empty() && sizes.iter().all(|&size| size <= size_bytes as u64);
+        let unchanged_content = is_unchanged.then(|| read_range(0, file.len())).transpose()?;
+
+        added_columns.extend(schema.range_indexes.iter().cloned().map(AddedColumn::Index));
+        let added_schema =
+            Schema::new(added_columns.iter().map(AddedColumn::get_field).collect::<Vec<_>>());
+        let output_schema = extend_schema(file_metadata, &added_schema).map_err(convert_error)?;
+        let properties = create_properties(rules, &output_schema)
+            .set_key_value_metadata(Some(extend_metadata(file_metadata, &added_schema)?));
+        Ok(Self {
+            rules: rules.clone(),
+            size_bytes,
+            buffers: file_metadata
+                .schema_descr()
+                .columns()
+                .iter()
+                .cloned()
+                .map(create_buffer)
+                .collect(),
+            next_row_group: if is_unchanged { metadata.num_row_groups() } else { 0 },
+            reader: SerializedFileReader::new(file).map_err(convert_error)?,
+            unchanged_content,
+            output_schema,
+            properties: properties.build().into(),
+            added_columns,
+            unread_row_count: 0,
+            next_position: 0,
+        })
+    }
+
+    /// Fills the buffers, and returns their row count.
+    fn read_rows(&mut self) -> ParquetResult<usize> {
+        let (mut row_count, mut size_bytes, mut step_row_count) = (0, 0, 1);
+        while size_bytes < self.size_bytes {
+            if self.unread_row_count == 0 {
+                if self.next_row_group == self.reader.num_row_groups() {
+                    break;
+                }
+                let row_group = self.reader.get_row_group(self.next_row_group)?;
+                (self.next_row_group, self.unread_row_count) =
+                    (self.next_row_group + 1, row_group.metadata().num_rows().try_into()?);
+                for (index, buffer) in
+                    self.buffers.iter_mut().enumerate().filter(|_| self.unread_row_count > 0)
+                {
+                    buffer.start_chunk(row_group.get_column_reader(index)?);
+                }
+                continue;
+            }
+            let count = self.unread_row_count.min(step_row_count);
+            let step_bytes = self.buffers.iter_mut().map(|buffer| buffer.read_rows(count));
+            let step_bytes = step_bytes.sum::<ParquetResult<usize>>()?.max(count);
+            self.unread_row_count -= count;
+            (row_count, size_bytes) = (row_count + count, size_bytes + step_bytes);
+            let fitting_row_count =
+                self.size_bytes.saturating_sub(size_bytes) / (step_bytes / count);
+            step_row_count = fitting_row_count.clamp(1, MAX_STEP_ROW_COUNT.min(2 * count));
+        }
+        Ok(row_count)
+    }
+
+    fn encode_piece(&mut self) -> ParquetResult<Option<(u64, Bytes)>> {
+        let row_count = self.read_rows()?;
+        if row_count == 0 {
+            return Ok(None);
+        }
+        let positions = self.next_position..self.next_position + row_count as u64;
+        self.next_position = positions.end;
+        let root = self.output_schema.root_schema_ptr();
+        let mut file = SerializedFileWriter::new(Vec::new(), root, self.properties.clone())?;
+        let mut row_group = file.next_row_group()?;
+        for buffer in &mut self.buffers {
+            buffer.write_chunk(&self.rules, row_count, &mut row_group)?;
+        }
+        for column in &self.added_columns {
+            match column {
+                AddedColumn::Constant(ConstantColumn::Integer { value, .. }) => {
+                    write_flat_chunk::<Int64Type>(&mut row_group, positions.clone().map(|_| *value))
+                }
+                AddedColumn::Constant(ConstantColumn::Text { value, .. }) => {
+                    let value = value.as_deref().map(ByteArray::from);
+                    write_flat_chunk::<ByteArrayType>(
+                        &mut row_group,
+                        positions.clone().map(|_| value.clone()),
+                    )
+                }
+                AddedColumn::Index(index) => {
+                    let values = positions.clone().map(|position| Some(index.get_value(position)));
+                    write_flat_chunk::<Int64Type>(&mut row_group, values)
+                }
+            }?;
+        }
+        row_group.close()?;
+        Ok(Some((positions.start, file.into_inner()?.into())))
+    }
+}
+
+impl<R: ChunkReader + 'static> Iterator for ParquetSplitter<R> {
+    type Item = Result<(u64, Bytes)>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        match self.unchanged_content.take() {
+            Some(content) => Some(Ok((0, content))),
+            None => catch_decoder_panic(|| self.encode_piece().map_err(convert_error)).transpose(),
+        }
+    }
+}
+
+impl AddedColumn {
+    fn get_field(&self) -> Field {
+        match self {
+            Self::Constant(ConstantColumn::Text { name, .. }) => {
+                Field::new(name, ArrowType::Utf8, true)
+            }
+            Self::Constant(ConstantColumn::Integer { name, .. })
+            | Self::Index(RangeIndex { name, .. }) => Field::new(name, ArrowType::Int64, true),
+        }
+    }
+}
+
+fn extend_schema(metadata: &FileMetaData, added: &Schema) -> ParquetResult<SchemaDescriptor> {
+    let (root, added) = (metadata.schema(), ArrowSchemaConverter::new().convert(added)?);
+    let fields = [root.get_fields(), added.root_schema().get_fields()].concat();
+    Ok(SchemaDescriptor::new(Arc::new(
+        Type::group_type_builder(root.name()).with_fields(fields).build()?,
+    )))
+}
+
+/// The pandas metadata describes the whole file, so a piece does not get it.
+fn extend_metadata(metadata: &FileMetaData, added: &Schema) -> Result<Vec<KeyValue>> {
+    let mut entries = metadata.key_value_metadata().cloned().unwrap_or_default();
+    entries.retain(|entry| entry.key != PANDAS_KEY);
+    // A schema with a type that the library lacks stays as it is.
+    if let Some(Ok(mut schema)) =
+        visit_arrow_schema(metadata, arrow_ipc::convert::try_fb_to_schema)?
+    {
+        schema.fields = schema.fields.iter().chain(&added.fields).cloned().collect();
+        schema.metadata.remove(PANDAS_KEY);
+        entries.retain(|entry| entry.key != ARROW_SCHEMA_META_KEY);
+        entries.push(KeyValue::new(ARROW_SCHEMA_META_KEY.to_owned(), encode_arrow_schema(&schema)));
+    }
+    Ok(entries)
+}
+
+fn write_flat_chunk<T: DataType>(
+    row_group: &mut RowGroupWriter<'_>,
+    values: impl Iterator<Item = Option<T::T>> + Clone,
+) -> ParquetResult<()> {
+    let definitions: Vec<i16> = values.clone().map(|value| value.is_some().into()).collect();
+    write_chunk::<T>(row_group, &values.flatten().collect::<Vec<_>>(), &definitions, &[])
+}
+
+fn convert_error(error: ParquetError) -> Error {
+    Error::invalid_argument("the Parquet file cannot be read").with_source(error)
+}

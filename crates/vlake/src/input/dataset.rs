@@ -1,0 +1,61 @@
+//! Local directories of files: their listing, their Hive partitions, and lake tables among them.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use vlake_table::{
+    ConstantColumn, MAX_METADATA_NAME_COUNT, METADATA_DIRECTORIES, Partition, is_dataset_file,
+    parse_partitions, reject_metadata_file,
+};
+use walkdir::WalkDir;
+
+use super::InputFile;
+
+/// Opens each of `paths`, or the Parquet files below it. Each file gets the partition columns of its
+/// path, and a column has one type in all files.
+pub fn open_dataset(paths: &[PathBuf]) -> Result<Vec<InputFile>> {
+    let mut file_paths = Vec::new();
+    for path in paths {
+        file_paths.extend(if path.is_dir() { list_directory(path)? } else { vec![path.clone()] });
+    }
+    reject_table_files(&file_paths)?;
+    let list_partitions = |path: &PathBuf| parse_partitions(&path.to_string_lossy());
+    let text_partitions = file_paths.iter().flat_map(list_partitions).filter(Partition::is_text);
+    let text_names: BTreeSet<String> = text_partitions.map(|partition| partition.name).collect();
+    let convert_partition = |partition: Partition| match text_names.contains(&partition.name) {
+        true => ConstantColumn::Text { name: partition.name, value: partition.value },
+        false => ConstantColumn::Integer { value: partition.parse_integer(), name: partition.name },
+    };
+    let open_file = |path: &PathBuf| {
+        let constants = list_partitions(path).into_iter().map(convert_partition).collect();
+        Ok(InputFile { constants, ..InputFile::open(path)? })
+    };
+    file_paths.iter().map(open_file).collect()
+}
+
+fn list_directory(directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in WalkDir::new(directory).follow_links(true).sort_by_file_name() {
+        let entry = entry.with_context(|| format!("cannot list {}", directory.display()))?;
+        let relative_path = entry.path().strip_prefix(directory)?.to_string_lossy();
+        if entry.file_type().is_file() && is_dataset_file(&relative_path) {
+            paths.push(entry.into_path());
+        }
+    }
+    ensure!(!paths.is_empty(), "directory {} has no Parquet file", directory.display());
+    Ok(paths)
+}
+
+/// Looks for table metadata in every directory above the files, once symbolic links are resolved.
+fn reject_table_files(paths: &[PathBuf]) -> Result<()> {
+    let paths: Vec<PathBuf> = paths.iter().filter_map(|path| path.canonicalize().ok()).collect();
+    let roots: BTreeSet<&Path> = paths.iter().flat_map(|path| path.ancestors().skip(1)).collect();
+    for directory in roots.iter().flat_map(|root| METADATA_DIRECTORIES.map(|name| root.join(name)))
+    {
+        for entry in directory.read_dir().into_iter().flatten().take(MAX_METADATA_NAME_COUNT) {
+            reject_metadata_file(&entry?.path().to_string_lossy())?;
+        }
+    }
+    Ok(())
+}
