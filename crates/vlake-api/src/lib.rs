@@ -22,12 +22,15 @@ pub use search::{
 };
 pub use table::{
     CreateTableRequest, FileInfo, FileList, GcResponse, ListFilesRequest, ListSnapshotsRequest,
-    ListStoreFilesRequest, RebuildProgress, RebuildResponse, Sample, SampleRequest, SampledRow,
-    SnapshotInfo, SnapshotList, StoreFile, StoreFileList, TableStatus, VerifyResponse,
+    ListStoreFilesRequest, RebuildError, RebuildProgress, RebuildResponse, Sample, SampleRequest,
+    SampledRow, SnapshotInfo, SnapshotList, StoreFile, StoreFileList, TableStatus, VerifyRequest,
+    VerifyResponse,
 };
 pub use vector::{Vector, VectorEncoding};
 pub use vlake_core::{IdType, Metric, RowFormat, RowId, SnapshotId};
-pub use write::{AddFilesRequest, DeleteRequest, DeleteResponse, WriteParameters, WriteResponse};
+pub use write::{
+    AddFilesRequest, DeleteRequest, DeleteResponse, FlushResponse, WriteParameters, WriteResponse,
+};
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 
@@ -37,6 +40,8 @@ pub const MAX_BATCH_VECTOR_COUNT: usize = 1_000;
 pub const MAX_DELETE_ID_COUNT: usize = 1_000_000;
 pub const MAX_PATH_COUNT: usize = 100_000;
 pub const MAX_COLUMN_COUNT: usize = 1_000;
+/// `verify` stops at this many.
+pub const MAX_PROBLEM_COUNT: usize = 1_000;
 /// The largest `limit` of a listing.
 pub const MAX_PAGE_SIZE: usize = 10_000;
 

@@ -76,6 +76,9 @@ pub struct TableStatus {
     /// Files that the index does not cover yet. Queries scan them exactly.
     pub uncovered_file_count: u64,
     pub uncovered_row_count: u64,
+    /// Rows that are saved, and become visible once they are indexed. No other count includes them.
+    #[serde(default)]
+    pub pending_row_count: u64,
     /// Deleted ids that the index has not applied yet.
     pub tombstone_count: u64,
     /// Null before the first index generation.
@@ -83,6 +86,15 @@ pub struct TableStatus {
     pub index_size_bytes: u64,
     /// Null unless a rebuild is requested or running.
     pub rebuild: Option<RebuildProgress>,
+    /// The latest failure of a rebuild, until one is published. The index nodes keep trying.
+    pub rebuild_error: Option<RebuildError>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RebuildError {
+    /// The snapshot that recorded it.
+    pub snapshot: u64,
+    pub message: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -107,12 +119,22 @@ pub struct GcResponse {
     pub deleted_object_count: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct VerifyRequest {
+    /// `start`, or the `next_cursor` of the previous part. Without it, one call checks everything.
+    pub cursor: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VerifyResponse {
     pub snapshot: u64,
     pub checked_object_count: u64,
     /// Each names a missing or corrupt object, or a broken invariant. Empty if the table is intact.
     pub problems: Vec<String>,
+    /// Null after the last part.
+    pub next_cursor: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]

@@ -15,6 +15,10 @@ pub struct WriteParameters {
     /// Leaves out the rows whose vector is null, in place of refusing the write.
     #[serde(default, skip_serializing_if = "is_default")]
     pub skip_null_vectors: bool,
+    /// Returns once the rows are saved. They become visible with the next rebuild, which begins at
+    /// once, and `flush` waits for that. For loads of over a quarter of a table.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub defer: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -23,6 +27,12 @@ pub struct AddFilesRequest {
     /// Parquet files that are already in the store, relative to it.
     #[serde(deserialize_with = "deserialize_truncated::<MAX_PATH_COUNT, _, _>")]
     pub paths: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FlushResponse {
+    /// A snapshot that has the rows of all writes that returned before the call.
+    pub snapshot: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -35,7 +45,7 @@ pub struct DeleteRequest {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WriteResponse {
-    /// The first snapshot that has the rows.
+    /// The first snapshot that has the rows. For a deferred write, the one that saved them.
     pub snapshot: u64,
     pub row_count: u64,
 }

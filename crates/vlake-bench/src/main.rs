@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod build;
+mod bulk_load;
 mod catalog;
 mod cold_reads;
 mod data;
@@ -33,6 +34,8 @@ enum Command {
     MemoryLimit(paths::memory_limit::Arguments),
     /// Appends one part of a table's rows to a running cluster.
     Load(live::load::Arguments),
+    /// Searches a local cluster while a bulk load fills or multiplies its table.
+    BulkLoad(bulk_load::Arguments),
     /// Measures the time, CPU and peak memory of index builds on a local cluster.
     Build(build::Arguments),
     /// Measures the index bytes that a long ingest writes, in simulated time.
@@ -55,6 +58,7 @@ fn main() -> Result<()> {
         Command::Paths(arguments) => paths::run_benchmark(&arguments),
         Command::MemoryLimit(arguments) => paths::memory_limit::run_benchmark(&arguments),
         Command::Load(arguments) => live::load::load_part(&arguments),
+        Command::BulkLoad(arguments) => bulk_load::run_benchmark(&arguments),
         Command::Build(arguments) => build::run_benchmark(&arguments),
         Command::Amplification(arguments) => build::amplification::run_benchmark(&arguments),
         Command::Commits(arguments) => catalog::commits::run_benchmark(&arguments),

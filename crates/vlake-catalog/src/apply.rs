@@ -100,12 +100,11 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             register_paths(state, if *is_registration { files } else { &[] })?;
             let row_count = count_rows(files);
             let route = state.route_write(limits, row_count);
-            require!(route.is_some(), "the index has no room for {row_count} rows");
-            if route == Some(WriteRoute::Direct) {
+            if route == WriteRoute::Direct {
                 return write_files(state, files, replaced_ids.as_ref());
             }
             let (file_ids, replaced_ids) = (append_files(state, files)?, replaced_ids.clone());
-            let is_deferred = route == Some(WriteRoute::Deferred);
+            let is_deferred = route == WriteRoute::Deferred;
             state.pending.push(PendingWrite { file_ids, row_count, is_deferred, replaced_ids });
         }
         Operation::ReleaseWrite { first_file_id, files } => {

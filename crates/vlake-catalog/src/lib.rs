@@ -68,5 +68,5 @@ pub use types::{
     BaseExtension, BaseRun, Build, BuildFailure, BuildOutput, DataFile, DeltaRun, FoldRound,
     Generation, ObjectRef, RunObject, TableSettings,
 };
-pub use verify::VerifyReport;
+pub use verify::{VerifyReport, VerifyScope};
 pub use write_permit::WritePermit;

@@ -34,7 +34,7 @@ pub enum Operation {
     RecordColumns { file_ids: Range<FileId>, columns: Vec<Column> },
 
     /// An append, an upsert (with `replaced_ids`) or a registration, which stays pending if searches
-    /// cannot scan its rows within `limits`. It conflicts while the index has no room for them.
+    /// cannot scan its rows within `limits`.
     GatedWrite {
         files: Vec<DataFile>,
         replaced_ids: Option<Arc<[RowId]>>,

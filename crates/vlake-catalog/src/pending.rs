@@ -21,7 +21,7 @@ use vlake_core::{FileId, RowId};
 pub struct BacklogLimits {
     /// The budget of the exact scan.
     pub max_uncovered_row_count: u64,
-    /// Bounds the rows of deltas, uncovered files and queued writes together.
+    /// The budget of the deltas. A larger write needs a new generation.
     pub max_delta_row_count: u64,
 }
 

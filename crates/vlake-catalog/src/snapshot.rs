@@ -97,8 +97,8 @@ impl Snapshot {
         &self.get_state().pending
     }
 
-    /// What a `GatedWrite` of `row_count` rows would do on this snapshot. `None` is a conflict.
-    pub fn route_write(&self, limits: &BacklogLimits, row_count: u64) -> Option<WriteRoute> {
+    /// What a `GatedWrite` of `row_count` rows would do on this snapshot.
+    pub fn route_write(&self, limits: &BacklogLimits, row_count: u64) -> WriteRoute {
         self.get_state().route_write(limits, row_count)
     }
 

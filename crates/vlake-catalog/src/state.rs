@@ -153,25 +153,15 @@ impl State {
         self.row_count.saturating_sub(covered.unwrap_or(0))
     }
 
-    /// `None` while the index has no room for a write of `row_count` rows. Whether the deltas or the
-    /// queue are full does not depend on `row_count`, so small writes cannot starve a large one.
-    pub fn route_write(&self, limits: &BacklogLimits, row_count: u64) -> Option<WriteRoute> {
-        let (scan_budget, generation) = (limits.max_uncovered_row_count, self.generation.as_ref());
-        let (uncovered, queued) =
-            (self.get_uncovered_row_count(), self.pending.get_queued_row_count());
-        let unfolded = generation.map_or(0, |generation| generation.estimate_unfolded_rows());
-        if row_count == 0 {
-            Some(WriteRoute::Direct)
-        } else if row_count > generation.map_or(0, |_| limits.max_delta_row_count).max(scan_budget)
-        {
-            Some(WriteRoute::Deferred)
-        } else if unfolded + uncovered + queued > limits.max_delta_row_count {
-            None
-        } else if uncovered + row_count <= scan_budget {
-            Some(WriteRoute::Direct)
+    pub fn route_write(&self, limits: &BacklogLimits, row_count: u64) -> WriteRoute {
+        let scan_budget = limits.max_uncovered_row_count;
+        let delta_budget = self.generation.as_ref().map_or(0, |_| limits.max_delta_row_count);
+        if row_count > scan_budget.max(delta_budget) {
+            WriteRoute::Deferred
+        } else if row_count > scan_budget.saturating_sub(self.get_uncovered_row_count()) {
+            WriteRoute::Queued
         } else {
-            // Later files are covered only after the queued ones, so the queue stays short.
-            (generation.is_some() && queued / 2 <= scan_budget).then_some(WriteRoute::Queued)
+            WriteRoute::Direct
         }
     }
 

@@ -10,11 +10,12 @@ use crate::command::Change;
 use crate::keys::KeyChunk;
 use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::path_table::PathTable;
+use crate::paths::find_file_object_kind;
 use crate::reachability::{Extent, Reachability};
 use crate::restore::restore_file_list;
 use crate::state::{ObjectUse, State};
 use crate::tombstones::TombstoneBatch;
-use crate::{DataFile, DeletionVectors, Snapshot, Table};
+use crate::{DataFile, DeletionVectors, ObjectKind, Snapshot, Table};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifyReport {
@@ -26,6 +27,13 @@ pub struct VerifyReport {
     pub damaged_paths: BTreeSet<Arc<str>>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VerifyScope {
+    All,
+    /// For a caller that checks the data files in ranges, with [`Table::check_object_size`].
+    WithoutDataFiles,
+}
+
 /// The objects that failed their check.
 type Failures = Vec<(ObjectUse, Error)>;
 
@@ -34,6 +42,16 @@ impl Table {
     /// the catalog's own objects decode and the log has no gap. Restores damaged chunks of the file
     /// list from the log.
     pub async fn verify(&self) -> Result<VerifyReport> {
+        self.verify_objects(VerifyScope::All).await
+    }
+
+    pub async fn check_object_size(&self, path: &Arc<str>, size_bytes: u64) -> Result<()> {
+        let object = ObjectUse { path: path.clone(), size_bytes: Some(size_bytes) };
+        check_object(&self.inner.log.objects, &object).await
+    }
+
+    /// As [`Self::verify`], for the objects of `scope`.
+    pub async fn verify_objects(&self, scope: VerifyScope) -> Result<VerifyReport> {
         let head = self.get_fresh_head().await;
         let mut problems = self.inner.log.describe_gaps(self.inner.head.get_id()).await?;
         let mut head = match head {
@@ -49,7 +67,7 @@ impl Table {
         let mut report = VerifyReport { snapshot, object_count: 0, problems, damaged_paths };
         let mut suspects: Option<Failures> = None;
         loop {
-            let checked = self.check_snapshots(&head, suspects.as_ref(), &mut report).await;
+            let checked = self.check_snapshots(&head, scope, suspects.as_ref(), &mut report).await;
             let oldest_snapshot = head.get_oldest_snapshot();
             head = self.get_fresh_head().await?;
             // GC may have deleted what only a snapshot that has expired meanwhile referenced.
@@ -79,6 +97,7 @@ impl Table {
     async fn check_snapshots(
         &self,
         head: &Snapshot,
+        scope: VerifyScope,
         suspects: Option<&Failures>,
         report: &mut VerifyReport,
     ) -> Result<Failures> {
@@ -88,7 +107,14 @@ impl Table {
         let objects =
             objects.map(|(path, size)| (ObjectUse { path: path.clone(), size_bytes: *size }, true));
         let first_batch = stream::iter([Ok(objects.collect::<Vec<_>>())]);
-        let mut batches = first_batch.chain(reachability.stream_file_objects(None));
+        let file_objects = reachability.stream_file_objects(None).map_ok(|mut batch| {
+            batch.retain(|(object, _)| {
+                scope == VerifyScope::All
+                    || find_file_object_kind(&object.path) == Some(ObjectKind::FileIndex)
+            });
+            batch
+        });
+        let mut batches = first_batch.chain(file_objects);
         let (mut failures, mut object_count) = (Failures::new(), 0);
         while let Some(batch) = batches.try_next().await? {
             let retained =

@@ -30,6 +30,11 @@ pub use crate::window::UploadWindow;
 
 pub type Result<T, E = ClientError> = std::result::Result<T, E>;
 
+/// A load is deferred if it has over this many bytes of vectors and this share of the table's rows.
+/// One rebuild then costs less than deltas and repeated folds.
+const MIN_DEFERRED_SIZE_BYTES: u64 = 64 << 20;
+const MIN_DEFERRED_SHARE: f64 = 0.25;
+
 /// A client of one node. Clones share a connection pool.
 #[derive(Clone)]
 pub struct Client {
@@ -53,6 +58,20 @@ impl Client {
     /// A client that sends `write_parameters` with its appends, upserts and registrations.
     pub fn with_write_parameters(&self, write_parameters: WriteParameters) -> Self {
         Self { write_parameters, ..self.clone() }
+    }
+
+    /// The client for a load of about `row_count` rows into `table`. For a large one, its writes
+    /// return before their rows are visible. End the load with [`Self::flush_writes`].
+    pub async fn start_load(&self, table: &TableStatus, row_count: u64) -> Result<Self> {
+        let is_large = row_count * (table.dimension * size_of::<f32>()) as u64
+            > MIN_DEFERRED_SIZE_BYTES
+            && row_count as f64 > MIN_DEFERRED_SHARE * table.row_count as f64;
+        let defer = is_large && self.has_index_node().await?;
+        Ok(self.with_write_parameters(WriteParameters { defer, ..self.write_parameters }))
+    }
+
+    pub fn defers_writes(&self) -> bool {
+        self.write_parameters.defer
     }
 
     pub fn get_url(&self) -> &str {
@@ -110,6 +129,11 @@ impl Client {
         self.connection.write(request, idempotency_key).await
     }
 
+    /// Waits until the rows that are pending now are visible.
+    pub async fn flush_writes(&self, table: &str) -> Result<FlushResponse> {
+        self.connection.fetch_json(self.create_post(table, "flush")).await
+    }
+
     pub async fn delete(
         &self,
         table: &str,
@@ -140,9 +164,30 @@ impl Client {
         self.connection.fetch_json(self.create_post(table, "gc")).await
     }
 
-    /// Checks every object that a retained snapshot references.
+    /// Checks every object that a retained snapshot references, with one request for each part.
     pub async fn verify_table(&self, table: &str) -> Result<VerifyResponse> {
-        self.connection.fetch_json(self.create_post(table, "verify")).await
+        self.verify_table_with_progress(table, |_| ()).await
+    }
+
+    /// As [`Self::verify_table`], and passes the report so far to `observe` after each part.
+    pub async fn verify_table_with_progress(
+        &self,
+        table: &str,
+        observe: impl Fn(&VerifyResponse),
+    ) -> Result<VerifyResponse> {
+        let mut report = VerifyResponse { next_cursor: Some("start".into()), ..Default::default() };
+        while let cursor @ Some(_) = report.next_cursor.take() {
+            let request = self.create_post(table, "verify").query(&VerifyRequest { cursor });
+            let mut part: VerifyResponse = self.connection.fetch_json(request).await?;
+            part.problems.retain(|problem| !report.problems.contains(problem));
+            report.problems.extend(part.problems);
+            report.checked_object_count += part.checked_object_count;
+            report.snapshot = part.snapshot;
+            report.next_cursor =
+                part.next_cursor.filter(|_| report.problems.len() < MAX_PROBLEM_COUNT);
+            observe(&report);
+        }
+        Ok(report)
     }
 
     pub async fn list_snapshots(
@@ -172,6 +217,11 @@ impl Client {
 
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
         self.connection.fetch_json(self.create_get(&["v1", "cluster"])).await
+    }
+
+    pub async fn has_index_node(&self) -> Result<bool> {
+        let nodes = self.get_cluster_status().await?.nodes;
+        Ok(nodes.iter().any(|node| node.roles.iter().any(|role| role == "index")))
     }
 
     /// Whether this node is up and should get traffic. Never retries.

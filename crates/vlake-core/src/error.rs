@@ -44,10 +44,13 @@ pub enum Resource {
     Peers,
     Store,
     Committer,
+    /// The rows that a table's index has not yet absorbed.
+    Index,
 }
 
 impl Resource {
-    pub const ALL: [Self; 5] = [Self::Cpu, Self::Memory, Self::Peers, Self::Store, Self::Committer];
+    pub const ALL: [Self; 6] =
+        [Self::Cpu, Self::Memory, Self::Peers, Self::Store, Self::Committer, Self::Index];
 
     pub fn get_label(self) -> &'static str {
         match self {
@@ -56,6 +59,7 @@ impl Resource {
             Self::Peers => "peers",
             Self::Store => "store",
             Self::Committer => "committer",
+            Self::Index => "index",
         }
     }
 }

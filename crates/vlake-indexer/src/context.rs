@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use vlake_catalog::{ObjectRef, Operation, Snapshot, Table};
 use vlake_cluster::{Address, Cluster, Role, View};
@@ -13,6 +13,7 @@ use vlake_index::Model;
 use vlake_storage::Store;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::models::ModelCache;
 use crate::rebuild::request_repair;
 use crate::resources::ResourcePool;
 use crate::run::read_model;
@@ -31,6 +32,9 @@ pub struct NodeContext {
     pub foreground: ResourcePool,
     /// Its transfers yield to a congested store.
     pub background: ResourcePool,
+    pub models: ModelCache,
+    /// Bounds the builds that this node runs alone, each of which holds a model between its steps.
+    pub local_builds: Arc<Semaphore>,
     /// The table uuid and name of each kind of work whose latest attempt failed.
     pub failing_work: parking_lot::Mutex<BTreeSet<(u128, &'static str)>>,
 }
@@ -62,23 +66,25 @@ pub struct Context {
     /// Held from a rebuild's last catch-up to its publication. A queued write that became visible in
     /// that time would be uncovered in the new generation.
     pub swap_lock: Mutex<()>,
-    /// The current generation's model, with its path.
-    model: Mutex<Option<(Arc<str>, Arc<Model>)>>,
+    /// Lets concurrent work share one read of the model.
+    model_lock: Mutex<()>,
+}
+
+impl Drop for Context {
+    fn drop(&mut self) {
+        self.node.models.remove_table(self.uuid);
+        self.node.failing_work.lock().retain(|(uuid, _)| *uuid != self.uuid);
+    }
 }
 
 impl Context {
     pub fn new(node: Arc<NodeContext>, table: Table, uuid: u128) -> Self {
-        Self { node, table, uuid, swap_lock: Mutex::new(()), model: Mutex::new(None) }
+        Self { node, table, uuid, swap_lock: Mutex::new(()), model_lock: Mutex::new(()) }
     }
 
     /// The cached head. Fails if the name now belongs to another table.
     pub fn get_head(&self) -> Result<Snapshot> {
-        let head = self.table.get_cached_head()?;
-        if head.get_uuid() != self.uuid {
-            let message = format!("table {:?} was dropped", self.table.get_name());
-            return Err(Error::new(ErrorKind::TableNotFound, message));
-        }
-        Ok(head)
+        get_head(&self.table, self.uuid)
     }
 
     /// Reads lazily loaded catalog state from the head, and starts again if that snapshot expires.
@@ -143,13 +149,13 @@ impl Context {
 
     /// Returns the model of the current generation, which is stored as `object`.
     pub async fn get_model(&self, object: &ObjectRef) -> Result<Arc<Model>> {
-        let mut cached = self.model.lock().await;
-        if let Some((_, model)) = cached.as_ref().filter(|(path, _)| *path == object.path) {
-            return Ok(model.clone());
+        let _guard = self.model_lock.lock().await;
+        if let Some(model) = self.node.models.get_model(object) {
+            return Ok(model);
         }
         let model = self.read_model(object).await;
         let model = self.check_damage(model, std::slice::from_ref(&object.path)).await?;
-        *cached = Some((object.path.clone(), model.clone()));
+        self.node.models.insert_model(self.uuid, object.clone(), model.clone());
         Ok(model)
     }
 
@@ -186,6 +192,16 @@ impl Context {
     ) -> Option<F::Output> {
         timeout(duration, call(self.node.observer.as_deref()?)).await.ok()
     }
+}
+
+/// The cached head of `table`, if it still has `uuid`.
+pub fn get_head(table: &Table, uuid: u128) -> Result<Snapshot> {
+    let head = table.get_cached_head()?;
+    if head.get_uuid() != uuid {
+        let message = format!("table {:?} was dropped", table.get_name());
+        return Err(Error::new(ErrorKind::TableNotFound, message));
+    }
+    Ok(head)
 }
 
 /// The index node that does a table's work with `seed`: 0 for the whole table, and then each shard.

@@ -184,7 +184,7 @@ impl IndexerOptions {
             block_size_bytes: 2 << 10,
             max_delta_count: 3,
             min_bulk_size_bytes: 32 * cluster_size_bytes as u64,
-            max_merge_size_bytes: 64 * cluster_size_bytes as u64,
+            max_merge_size_bytes: 256 * cluster_size_bytes as u64,
             min_fold_row_count: cluster_row_count,
             max_tombstone_age: Duration::from_secs(10),
             first_generation_row_count: 2 * cluster_row_count,

@@ -17,6 +17,9 @@ const MIN_TASK_SIZE_BYTES: usize = 56 << 20;
 const MIN_OVERLAPPED_TASK_SIZE_BYTES: usize = 192 << 20;
 /// One upload to S3 carries about half of what a thread produces. See journal/build-overlap.md.
 const UPLOADS_PER_THREAD: usize = 2;
+/// The parts that an upload has in flight take this share of a task, up to the size below.
+const UPLOAD_MEMORY_DIVISOR: usize = 8;
+const MAX_UPLOAD_SIZE_BYTES: usize = 128 << 20;
 /// Above this size a task is no faster, and a crash loses more work.
 const MAX_TASK_SIZE_BYTES: usize = 1 << 30;
 /// Spills in memory take at most three quarters of a pool's capacity beyond this size.
@@ -37,6 +40,7 @@ pub const READS_PER_SOURCE: usize = 2;
 #[derive(Clone, Copy)]
 pub struct TaskMemory {
     size_bytes: usize,
+    upload_size_bytes: usize,
 }
 
 impl TaskMemory {
@@ -108,7 +112,7 @@ impl ResourcePool {
         let useful_count = (capacity_bytes / MIN_OVERLAPPED_TASK_SIZE_BYTES)
             .min(UPLOADS_PER_THREAD * thread_count)
             .max(2 + thread_count / 4);
-        let min_size_bytes = MIN_TASK_SIZE_BYTES + get_upload_buffer_size_bytes(&*self.store);
+        let min_size_bytes = MIN_TASK_SIZE_BYTES + get_min_upload_size_bytes(&*self.store);
         (capacity_bytes / min_size_bytes).clamp(1, useful_count)
     }
 
@@ -157,8 +161,11 @@ impl ResourcePool {
 
     /// A small task writes too little to fill the upload's buffer.
     fn subtract_upload(&self, size_bytes: usize) -> TaskMemory {
-        let upload_size_bytes = get_upload_buffer_size_bytes(&*self.store).min(size_bytes / 3);
-        TaskMemory { size_bytes: size_bytes - upload_size_bytes }
+        let upload_size_bytes = (size_bytes / UPLOAD_MEMORY_DIVISOR)
+            .min(MAX_UPLOAD_SIZE_BYTES)
+            .max(get_min_upload_size_bytes(&*self.store))
+            .min(size_bytes / 3);
+        TaskMemory { size_bytes: size_bytes - upload_size_bytes, upload_size_bytes }
     }
 
     /// Waits for the memory of one task that reads about `input_size_bytes`.
@@ -186,7 +193,7 @@ impl ResourcePool {
 }
 
 /// Two parts in flight, and one that is being filled.
-fn get_upload_buffer_size_bytes(store: &dyn Store) -> usize {
+fn get_min_upload_size_bytes(store: &dyn Store) -> usize {
     3 * store.get_min_part_size_bytes()
 }
 
@@ -222,7 +229,7 @@ pub struct Job<F> {
 
 impl Resources {
     pub fn create_upload(&self, store: &Arc<dyn Store>, path: &str) -> Upload {
-        Upload::new(&self.environment, store.clone(), path, get_upload_buffer_size_bytes(&**store))
+        Upload::new(&self.environment, store.clone(), path, self.memory.upload_size_bytes)
     }
 
     /// For a job of milliseconds. Background work yields to every other thread of the machine.
@@ -303,7 +310,10 @@ mod tests {
         let store = Arc::new(MemoryStore::new());
         let pool =
             ResourcePool::new(Environment::for_test(0), store, Priority::Background, 240 << 20);
-        let measure_task = async || pool.reserve(u64::MAX).await.memory.size_bytes >> 20;
+        let measure_task = async || {
+            let memory = pool.reserve(u64::MAX).await.memory;
+            (memory.size_bytes + memory.upload_size_bytes) >> 20
+        };
         let held = pool.hold_memory(40 << 20);
         assert_eq!(measure_task().await, 100);
         let excess = pool.hold_memory(1 << 30);

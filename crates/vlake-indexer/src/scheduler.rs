@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::RemoteHandle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::timeout;
 use vlake_catalog::{Catalog, Snapshot, Table};
 use vlake_cluster::Cluster;
@@ -12,11 +12,15 @@ use vlake_core::{Environment, ErrorKind, Priority, Result};
 use vlake_storage::{PacedStore, Pacing, Store};
 
 use crate::context::{Context, NodeContext};
+use crate::models::ModelCache;
 use crate::resources::ResourcePool;
-use crate::{IndexObserver, IndexerOptions, delta, fold, merge, rebuild};
+use crate::{IndexObserver, IndexerOptions, delta, fold, health, merge, rebuild};
 
 /// The foreground pool gets one part in this many of the memory.
 const FOREGROUND_MEMORY_DIVISOR: usize = 8;
+const MODEL_MEMORY_DIVISOR: usize = 8;
+/// A small build mostly waits for the store and for the query nodes.
+const LOCAL_BUILDS_PER_THREAD: usize = 4;
 
 /// The indexing work of one node. Dropping it stops the work.
 pub struct Indexer {
@@ -41,6 +45,10 @@ impl Indexer {
         let foreground_size_bytes = options.memory_bytes / FOREGROUND_MEMORY_DIVISOR;
         let background_size_bytes = options.memory_bytes - foreground_size_bytes;
         let node = Arc::new(NodeContext {
+            models: ModelCache::new(options.memory_bytes / MODEL_MEMORY_DIVISOR),
+            local_builds: Arc::new(Semaphore::new(
+                LOCAL_BUILDS_PER_THREAD * environment.get_compute().get_thread_count(),
+            )),
             foreground: create_pool(store.clone(), Priority::Foreground, foreground_size_bytes),
             background: create_pool(paced_store, Priority::Background, background_size_bytes),
             environment: environment.clone(),
@@ -50,6 +58,7 @@ impl Indexer {
             options,
             failing_work: Default::default(),
         });
+        health::register_service(&node, catalog.clone());
         let table_created = Arc::new(Notify::new());
         let task = environment.spawn_scoped(run_discovery(node, catalog, table_created.clone()));
         Self { table_created, _task: task }
@@ -123,12 +132,13 @@ async fn count_held_memory(context: Arc<Context>) {
             let model_size_bytes =
                 head.get_generation().map_or(0, |current| current.model.size_bytes);
             // A rebuild adds a model of up to twice the size.
-            let model_count = if head.get_build().is_some() { 3 } else { 1 };
+            let model_count = if head.get_build().is_some() { 2 } else { 0 };
             // A commit can rebuild the tombstones' hash table, and GC can decode their ids again.
             // Each is half of their size.
             context.table.measure_tombstone_bytes()
                 + head.get_tombstone_size_bytes() / 2
                 + model_count * model_size_bytes as usize
+                + context.node.models.get_model_size_bytes(head.get_uuid()) as usize
         });
         let _held = context.node.background.hold_memory(size_bytes);
         changes.wait_for_change().await;

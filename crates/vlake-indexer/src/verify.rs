@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, StreamExt};
 use vlake_catalog::{Snapshot, Table};
-use vlake_core::{Environment, Error, Priority, Result};
+use vlake_core::{Environment, Error, FileId, Priority, Result};
 use vlake_index::Model;
 use vlake_storage::Store;
 
@@ -15,15 +15,42 @@ use crate::run::{Merger, get_all_clusters, read_model};
 const MEMORY_SIZE_BYTES: usize = 32 << 20;
 const RUN_CONCURRENCY: usize = 4;
 
-/// Checks the checksums and entry counts of the index of `snapshot`, and returns each damaged
-/// object's path and error. Damage to the current generation also requests a rebuild.
-pub async fn verify_index(
+/// A position among a generation's runs that stays meaningful while they are replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RunCursor {
+    /// The base run of this shard.
+    Base(u32),
+    /// The delta that has this file id.
+    Delta(FileId),
+}
+
+/// Checks the checksums and entry counts of the model of `snapshot` and of its runs from `start`, until
+/// they reach `max_size_bytes`. Returns each damaged object's path and error, and the next run. Damage
+/// to the current generation also requests a rebuild.
+pub async fn verify_runs(
     environment: &Environment,
     store: &Arc<dyn Store>,
     table: &Table,
     snapshot: &Snapshot,
-) -> Result<Vec<(Arc<str>, Error)>> {
-    let Some(generation) = snapshot.get_generation() else { return Ok(Vec::new()) };
+    start: RunCursor,
+    max_size_bytes: u64,
+) -> Result<(Vec<(Arc<str>, Error)>, Option<RunCursor>)> {
+    let Some(generation) = snapshot.get_generation() else { return Ok((Vec::new(), None)) };
+    let bases = (0..).zip(generation.bases.iter());
+    let bases = bases.map(|(shard, base)| (RunCursor::Base(shard), &base.object, base.row_count));
+    let deltas = generation.deltas.iter();
+    let deltas = deltas.map(|it| (RunCursor::Delta(it.file_ids.end - 1), &it.object, it.row_count));
+    let mut runs = bases.chain(deltas).skip_while(|(cursor, ..)| *cursor < start);
+    // The model is read again for each part, so it must not dominate.
+    let mut free_bytes = max_size_bytes.max(generation.model.size_bytes);
+    let mut part = Vec::new();
+    while free_bytes > 0
+        && let Some(run) = runs.next()
+    {
+        free_bytes = free_bytes.saturating_sub(run.1.size_bytes);
+        part.push(run);
+    }
+    let next_cursor = runs.next().map(|(cursor, ..)| cursor);
     let outcomes = match read_model(environment, &**store, &generation.model).await {
         Err(error) => vec![(&generation.model.path, Err(error))],
         Ok(model) => {
@@ -34,12 +61,8 @@ pub async fn verify_index(
                 MEMORY_SIZE_BYTES,
             );
             let (pool, model) = (&pool, &model);
-            let bases =
-                generation.bases.iter().map(|base| (Run::Base, &base.object, base.row_count));
-            let deltas =
-                generation.deltas.iter().map(|delta| (Run::Delta, &delta.object, delta.row_count));
-            let checks: Vec<_> = bases
-                .chain(deltas)
+            let checks: Vec<_> = part
+                .into_iter()
                 .map(|(kind, object, row_count)| async move {
                     (&object.path, verify_run(pool, model, kind, object, row_count).await)
                 })
@@ -59,26 +82,21 @@ pub async fn verify_index(
     if !problems.is_empty() {
         request_repair(table, &generation.model.path).await?;
     }
-    Ok(problems)
-}
-
-enum Run {
-    Base,
-    Delta,
+    Ok((problems, next_cursor))
 }
 
 async fn verify_run(
     pool: &ResourcePool,
     model: &Arc<Model>,
-    kind: Run,
+    kind: RunCursor,
     object: &vlake_catalog::RunObject,
     expected_count: u64,
 ) -> Result<()> {
     let resources = pool.reserve(object.size_bytes).await;
     let clusters = get_all_clusters(model);
     let (base, deltas) = match kind {
-        Run::Base => (Some(object), &[][..]),
-        Run::Delta => (None, std::slice::from_ref(object)),
+        RunCursor::Base(_) => (Some(object), &[][..]),
+        RunCursor::Delta(_) => (None, std::slice::from_ref(object)),
     };
     let entry_count =
         Merger::open(&resources, model, base, deltas, clusters).await?.count_entries().await?;

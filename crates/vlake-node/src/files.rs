@@ -68,8 +68,7 @@ impl Node {
         let limit = resolve_limit(request.limit, 1_000, MAX_PAGE_SIZE)?;
         let file_count = snapshot.get_next_file_id();
         let start = request.offset.unwrap_or(0).min(file_count.into()) as FileId;
-        let file_ids = start..file_count.min(start.saturating_add(limit as FileId));
-        let files = file_ids.clone().zip(snapshot.get_files(file_ids).await?);
+        let files = snapshot.get_visible_files(start..file_count, limit).await?;
         let descriptions = stream::iter(files).map(|(file_id, file)| async move {
             let deleted_rows = match request.omit_deleted_rows {
                 true => Vec::new(),
@@ -80,18 +79,19 @@ impl Node {
             };
             let (path, row_count) =
                 (file.path.to_string(), (file.row_count + file.skipped_row_count).into());
-            Ok::<_, Error>(FileInfo { path, size_bytes: file.size_bytes, row_count, deleted_rows })
+            let info = FileInfo { path, size_bytes: file.size_bytes, row_count, deleted_rows };
+            Ok::<_, Error>((file_id, info))
         });
         let mut descriptions = descriptions.buffered(READ_CONCURRENCY);
-        let (mut files, mut deleted_row_count) = (Vec::new(), 0);
+        let (mut files, mut deleted_row_count, mut end) = (Vec::new(), 0, start);
         while deleted_row_count < MAX_PAGE_DELETED_ROW_COUNT
-            && let Some(file) = descriptions.try_next().await?
+            && let Some((file_id, file)) = descriptions.try_next().await?
         {
             deleted_row_count += file.deleted_rows.len();
             files.push(file);
+            end = file_id + 1;
         }
-        let end = u64::from(start) + files.len() as u64;
-        let next_offset = (end < file_count.into()).then_some(end);
+        let next_offset = (snapshot.count_visible_files(end) > 0).then_some(end.into());
         Ok(FileList { snapshot: snapshot.get_id(), files, next_offset })
     }
 

@@ -11,6 +11,7 @@ mod options;
 mod sample;
 mod search;
 mod tables;
+mod verify;
 mod writes;
 
 use std::sync::Arc;
@@ -26,7 +27,7 @@ use vlake_cluster::{Cluster, Member, MemberState, Role, Transport};
 use vlake_core::{
     CallTimer, Deadline, Environment, Error, ErrorKind, MemoryBudget, Result, SnapshotId,
 };
-use vlake_indexer::Indexer;
+use vlake_indexer::{IndexGate, Indexer};
 use vlake_query::{QueryEngine, QueryOptions};
 use vlake_storage::{LimitedStore, Store, StoreClass};
 use vlake_table::{ColumnBudgets, Reader, Writer};
@@ -49,6 +50,7 @@ struct Shared {
     cluster: Cluster,
     catalog: Catalog,
     writer: Writer,
+    index_gate: IndexGate,
     query_engine: QueryEngine,
     search_counters: SearchCounters,
     result_budget: MemoryBudget,
@@ -116,6 +118,7 @@ impl Node {
             Some(warmer.clone()),
             options.table,
         );
+        let index_gate = IndexGate::new(cluster.clone(), options.indexer.clone());
         cluster.join(MemberState::Warming).await;
 
         let is_index_node = roles.contains(&Role::Index);
@@ -155,6 +158,7 @@ impl Node {
             cluster,
             catalog,
             writer,
+            index_gate,
             query_engine,
             search_counters: SearchCounters::register(),
             result_budget,

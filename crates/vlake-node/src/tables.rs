@@ -1,8 +1,8 @@
 //! Creates, drops and describes tables.
 
 use vlake_api::{
-    CreateTableRequest, ListSnapshotsRequest, MAX_PAGE_SIZE, RebuildProgress, SnapshotInfo,
-    SnapshotList, TableStatus,
+    CreateTableRequest, ListSnapshotsRequest, MAX_PAGE_SIZE, RebuildError, RebuildProgress,
+    SnapshotInfo, SnapshotList, TableStatus,
 };
 use vlake_catalog::{Generation, IdempotencyKey, Snapshot, SnapshotSummary, TableSettings};
 use vlake_core::Result;
@@ -79,14 +79,19 @@ impl Node {
             retention_seconds: settings.retention_seconds,
             snapshot: head.get_id(),
             oldest_snapshot: head.get_oldest_snapshot(),
-            file_count: head.get_next_file_id().into(),
+            file_count: head.count_visible_files(0),
             row_count: head.get_row_count(),
-            uncovered_file_count: (head.get_next_file_id() - head.get_covered_end()).into(),
+            uncovered_file_count: head.count_visible_files(head.get_covered_end()),
             uncovered_row_count: head.get_uncovered_row_count(),
+            pending_row_count: head.get_pending_writes().get_row_count(),
             tombstone_count: head.get_tombstone_count() as u64,
             generation: generation.map(|generation| generation.number),
             index_size_bytes: generation.map_or(0, |generation| sum_object_sizes(generation)),
             rebuild: self.describe_rebuild(head).await,
+            rebuild_error: head.get_build_failure().map(|failure| RebuildError {
+                snapshot: failure.snapshot,
+                message: failure.message.to_string(),
+            }),
         }
     }
 

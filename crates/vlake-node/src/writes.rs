@@ -1,11 +1,12 @@
 //! Appends, upserts, registrations and deletes.
 
 use bytes::Bytes;
-use vlake_api::{DeleteResponse, RowFormat, WriteResponse};
+use vlake_api::{DeleteResponse, FlushResponse, RowFormat, WriteResponse};
 use vlake_core::{Result, RowId};
-use vlake_table::{Write, WriteOptions};
+use vlake_indexer::DeferringGate;
+use vlake_table::{Write, WriteGate, WriteOptions};
 
-use crate::{Node, run_call};
+use crate::{Node, Shared, run_call};
 
 impl Node {
     pub async fn append(
@@ -49,14 +50,28 @@ impl Node {
         Ok(DeleteResponse { snapshot: response.snapshot })
     }
 
+    /// Returns once the rows are visible or, with `options.is_deferred`, once they are saved.
     async fn write(
         &self,
         table: &str,
         write: Write,
         options: impl Into<WriteOptions>,
     ) -> Result<WriteResponse> {
-        let table = run_call("opening the table", self.shared.catalog.open_table(table)).await?;
-        let outcome = self.shared.writer.write(&table, write, options).await?;
-        Ok(WriteResponse { snapshot: outcome.snapshot, row_count: outcome.row_count })
+        let options = options.into();
+        let is_deferred = options.is_deferred;
+        let Shared { catalog, writer, index_gate, .. } = &*self.shared;
+        let table = run_call("opening the table", catalog.open_table(table)).await?;
+        let gate: &dyn WriteGate = if is_deferred { &DeferringGate } else { index_gate };
+        let mut receipt = writer.write_through_gate(&table, write, options, gate).await?;
+        if !is_deferred {
+            receipt = index_gate.wait_until_visible(&table, receipt).await?;
+        }
+        Ok(WriteResponse { snapshot: receipt.snapshot, row_count: receipt.row_count })
+    }
+
+    /// Waits until the rows that are pending now are visible.
+    pub async fn flush_writes(&self, table: &str) -> Result<FlushResponse> {
+        let (table, head) = self.open_snapshot(table, None).await?;
+        Ok(FlushResponse { snapshot: self.shared.index_gate.flush_writes(&table, &head).await? })
     }
 }

@@ -31,7 +31,10 @@ struct ModelRow<'a> {
 impl<'a> Model<'a> {
     pub fn replay(history: &'a History, snapshot: SnapshotId, metric: Metric) -> Self {
         let mut rows: BTreeMap<i64, Vec<ModelRow>> = BTreeMap::new();
-        for (write_index, record) in history.writes.iter().enumerate() {
+        // A pending write takes effect after writes that were sent later.
+        let mut writes: Vec<_> = history.writes.iter().enumerate().collect();
+        writes.sort_by_key(|(_, record)| record.snapshot.unwrap_or(SnapshotId::MAX));
+        for (write_index, record) in writes {
             let is_certain = match history.is_applied(record, snapshot) {
                 Some(false) => continue,
                 is_applied => is_applied.is_some(),

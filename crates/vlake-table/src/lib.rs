@@ -44,6 +44,6 @@ pub use scan::{
 };
 pub use vlake_core::RowFormat;
 pub use write::{
-    ConstantColumn, ParquetSplitter, RowCounts, Write, WriteObserver, WriteOptions, WriteOutcome,
-    Writer, convert_rows, validate_rows,
+    CommitPermit, ConstantColumn, ParquetSplitter, RowCounts, Write, WriteGate, WriteObserver,
+    WriteOptions, Writer, convert_rows, validate_rows,
 };

@@ -10,11 +10,12 @@ from vlake._errors import (
     UnavailableError,
     VlakeError,
 )
-from vlake._table import RebuildProgress, Table, TableStatus, WriteResult
+from vlake._table import RebuildFailure, RebuildProgress, Table, TableStatus, WriteResult
 
 __all__ = [
     "Connection",
     "InvalidArgumentError",
+    "RebuildFailure",
     "RebuildProgress",
     "SnapshotExpiredError",
     "Table",

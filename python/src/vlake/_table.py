@@ -3,7 +3,8 @@
 import base64
 import os
 import time
-from collections.abc import Iterable, Mapping, Sequence
+import uuid
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, fields
 from typing import Any, TypeVar
 from urllib.parse import quote
@@ -13,7 +14,7 @@ import numpy.typing as npt
 import pyarrow as pa
 
 from vlake._arrow import ARROW_STREAM_TYPE, Rows, convert_results, encode_rows
-from vlake._errors import InvalidArgumentError
+from vlake._errors import InvalidArgumentError, UnavailableError, VlakeError
 from vlake._transport import Transport, encode_json
 
 _MAX_BATCH_VECTOR_COUNT = 1000
@@ -40,6 +41,14 @@ class RebuildProgress:
 
 
 @dataclass(frozen=True)
+class RebuildFailure:
+    """Why a rebuild failed, and the snapshot that recorded it. The index nodes keep trying."""
+
+    snapshot: int
+    message: str
+
+
+@dataclass(frozen=True)
 class TableStatus:
     """A table's settings and its newest snapshot. `row_count` includes deleted rows."""
 
@@ -60,9 +69,11 @@ class TableStatus:
     generation: int | None
     index_size_bytes: int
     rebuild: RebuildProgress | None
+    rebuild_error: RebuildFailure | None = None
+    pending_row_count: int = 0
 
 
-_Record = TypeVar("_Record", WriteResult, RebuildProgress, TableStatus)
+_Record = TypeVar("_Record", WriteResult, RebuildProgress, RebuildFailure, TableStatus)
 
 
 def _parse_record(record_type: type[_Record], response: dict[str, Any]) -> _Record:
@@ -74,7 +85,9 @@ def _parse_record(record_type: type[_Record], response: dict[str, Any]) -> _Reco
 def parse_status(response: dict[str, Any]) -> TableStatus:
     """Convert the response of the create and status calls."""
     rebuild = response["rebuild"] and _parse_record(RebuildProgress, response["rebuild"])
-    return _parse_record(TableStatus, response | {"rebuild": rebuild})
+    error = response.get("rebuild_error")
+    error = error and _parse_record(RebuildFailure, error)
+    return _parse_record(TableStatus, response | {"rebuild": rebuild, "rebuild_error": error})
 
 
 def get_table_path(name: str) -> str:
@@ -103,24 +116,37 @@ class Table:
     def __repr__(self) -> str:
         return f"vlake.Table({self.name!r})"
 
-    def append(self, rows: Rows, *, idempotency_key: str | None = None) -> WriteResult:
+    def append(
+        self, rows: Rows, *, defer: bool = False, idempotency_key: str | None = None
+    ) -> WriteResult:
         """Add `rows` as one data file of at most 256 MiB. Ids are not checked for duplicates.
 
         `rows` is an Arrow table, a pandas or Polars frame, a list of dicts, or a dict of columns in
-        which the vectors may be a NumPy matrix.
+        which the vectors may be a NumPy matrix. With `defer`, the call returns once the rows are
+        saved, and they become visible with the next rebuild. End such a load with `flush`.
         """
-        return self._write_rows("append", rows, idempotency_key)
+        return self._write_rows("append?defer=true" if defer else "append", rows, idempotency_key)
 
     def upsert(self, rows: Rows, *, idempotency_key: str | None = None) -> WriteResult:
         """Add `rows` like `append`, and hide every older row with one of their ids."""
         return self._write_rows("upsert", rows, idempotency_key)
 
     def add_files(
-        self, paths: Iterable[str | os.PathLike[str]], *, idempotency_key: str | None = None
+        self,
+        paths: Iterable[str | os.PathLike[str]],
+        *,
+        defer: bool = False,
+        idempotency_key: str | None = None,
     ) -> WriteResult:
-        """Register Parquet files in place. `paths` are relative to the store."""
+        """Register Parquet files in place. `paths` are relative to the store. See `append`."""
         request = {"paths": [os.fspath(path) for path in _convert_list("paths", paths)]}
-        return self._write_json("files", request, idempotency_key)
+        call = "files?defer=true" if defer else "files"
+        key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
+        return self._repeat_while_pending(lambda: self._write_json(call, request, key))
+
+    def flush(self) -> WriteResult:
+        """Wait until the rows of all deferred writes are visible."""
+        return self._repeat_while_pending(lambda: self._write_json("flush", None, None))
 
     def delete(
         self, ids: Iterable[int] | Iterable[str], *, idempotency_key: str | None = None
@@ -174,22 +200,44 @@ class Table:
         """Return the settings and the state of the newest snapshot."""
         return parse_status(self._transport.read(self._path))
 
-    def request_rebuild(self) -> None:
-        """Request an index generation with new centroids. The indexer also does so by itself."""
-        self._transport.write(f"{self._path}/rebuild")
+    def request_rebuild(self, *, wait: bool = False, timeout: float | None = None) -> None:
+        """Request an index generation with new centroids. The indexer also does so by itself.
+
+        With `wait`, return when it is published, and raise like `wait_until_indexed`.
+        """
+        snapshot = self._transport.write(f"{self._path}/rebuild")["snapshot"]
+        if wait:
+            self._poll_status(
+                lambda status: status.rebuild is None or status.row_count == 0, snapshot, timeout
+            )
 
     def wait_until_indexed(self, timeout: float | None = None) -> TableStatus:
         """Wait until the index covers the files that the table has now.
 
-        Searches find every committed row without it. Raise `TimeoutError` after `timeout` seconds.
+        Searches find every committed row without it. Raise `TimeoutError` after `timeout` seconds,
+        and `VlakeError` if a rebuild fails meanwhile.
         """
-        start_time = time.monotonic()
         status = self.get_status()
         file_count = status.file_count if status.row_count > 0 else 0
         if file_count > 0 and status.generation is None and status.rebuild is None:
             # A small table gets no index unless one is requested.
             self.request_rebuild()
-        while status.file_count - status.uncovered_file_count < file_count:
+        return self._poll_status(
+            lambda status: status.file_count - status.uncovered_file_count >= file_count,
+            status.snapshot,
+            timeout,
+        )
+
+    def _poll_status(
+        self, is_done: Callable[[TableStatus], bool], start_snapshot: int, timeout: float | None
+    ) -> TableStatus:
+        """Ignore a failure of a rebuild that was recorded up to `start_snapshot`."""
+        start_time = time.monotonic()
+        while not is_done(status := self.get_status()):
+            if status.rebuild_error and status.rebuild_error.snapshot > start_snapshot:
+                raise VlakeError(
+                    f"the rebuild of table {self.name!r} failed: {status.rebuild_error.message}"
+                )
             elapsed_seconds = time.monotonic() - start_time
             if timeout is not None and elapsed_seconds > timeout:
                 raise TimeoutError(
@@ -197,8 +245,16 @@ class Table:
                     f"{timeout} s"
                 )
             time.sleep(min(0.01 + elapsed_seconds / 10, _MAX_POLL_INTERVAL_SECONDS))
-            status = self.get_status()
         return status
+
+    def _repeat_while_pending(self, write: Callable[[], WriteResult]) -> WriteResult:
+        """Indexing a bulk load can outlast the timeouts of a call."""
+        while True:
+            try:
+                return write()
+            except UnavailableError:
+                if self.get_status().pending_row_count == 0:
+                    raise
 
     def _write_rows(self, call: str, rows: Rows, idempotency_key: str | None) -> WriteResult:
         response = self._transport.write(
@@ -210,7 +266,7 @@ class Table:
         return _parse_record(WriteResult, response)
 
     def _write_json(self, call: str, request: object, idempotency_key: str | None) -> WriteResult:
-        body = encode_json(request)
+        body = None if request is None else encode_json(request)
         response = self._transport.write(
             f"{self._path}/{call}", body, idempotency_key=idempotency_key
         )

@@ -110,7 +110,7 @@ class Transport:
         headers |= self._headers
         deadline = time.monotonic() + self._retry_timeout
         backoff_seconds = _MIN_BACKOFF_SECONDS
-        is_upload = path.endswith(("/append", "/upsert"))
+        is_upload = path.partition("?")[0].endswith(("/append", "/upsert"))
 
         def send_request(node: _Node, queued_at: float) -> tuple[int, bytes]:
             nonlocal deadline

@@ -39,6 +39,15 @@ pub struct ClusterArguments {
     port: Option<usize>,
 }
 
+impl ClusterArguments {
+    pub fn find_binary(&self) -> Result<PathBuf> {
+        match &self.vlake {
+            Some(path) => Ok(path.clone()),
+            None => Ok(std::env::current_exe()?.with_file_name("vlake")),
+        }
+    }
+}
+
 /// The query nodes come first.
 pub struct LocalCluster<'a> {
     arguments: &'a ClusterArguments,
@@ -99,10 +108,7 @@ impl<'a> LocalCluster<'a> {
     }
 
     fn spawn_node(&mut self, index: usize) -> Result<()> {
-        let binary = match &self.arguments.vlake {
-            Some(path) => path.clone(),
-            None => std::env::current_exe()?.with_file_name("vlake"),
-        };
+        let binary = self.arguments.find_binary()?;
         let node = &mut self.nodes[index];
         let roles = match (node.is_query_node, self.arguments.all_roles) {
             (true, true) => "query,ingest,index",

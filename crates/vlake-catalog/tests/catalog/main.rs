@@ -7,6 +7,7 @@ mod harness;
 mod lifecycle;
 mod log_damage;
 mod model;
+mod pending;
 mod rules;
 mod snapshots;
 mod toy_index;

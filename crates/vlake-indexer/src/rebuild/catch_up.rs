@@ -12,7 +12,7 @@ use vlake_index::Model;
 
 use super::tasks::Step;
 use super::{Phase, Rebuild};
-use crate::backlog::{FilePrefix, compute_max_delta_rows};
+use crate::backlog::{FilePrefix, compute_backlog_limits, compute_max_delta_rows};
 use crate::delta::{CreatePath, announce_delta, build_delta, build_deltas};
 use crate::rows::{Boundary, estimate_cost, split_rows};
 
@@ -99,7 +99,8 @@ impl Rebuild {
         Ok(())
     }
 
-    /// Adds deltas on this node, without claims or markers, until a round is short.
+    /// Adds deltas on this node, without claims or markers, until a round is short. Cold owners get
+    /// one round, because further files arrive while they load.
     pub(super) async fn catch_up_locally(
         &self,
         model: &Arc<Model>,
@@ -110,7 +111,8 @@ impl Rebuild {
         loop {
             let started_at = Instant::now();
             let row_count = self.add_deltas(model, output, owners).await? as f64;
-            if started_at.elapsed() <= MAX_LAST_ROUND_DURATION || row_count >= max_row_count {
+            let is_short = started_at.elapsed() <= MAX_LAST_ROUND_DURATION;
+            if owners == Owners::Cold || is_short || row_count >= max_row_count {
                 return Ok(());
             }
             max_row_count = MAX_ROUND_RATIO * row_count;
@@ -125,7 +127,11 @@ impl Rebuild {
     ) -> Result<MutexGuard<'_, ()>> {
         self.catch_up_locally(model, output, Owners::Warm).await?;
         let guard = self.context.swap_lock.lock().await;
-        if self.context.get_head()?.get_covered_end() > self.get_covered_files(output).file_id_end {
+        let (head, covered) = (self.context.get_head()?, self.get_covered_files(output));
+        let files =
+            self.select_catch_up_files(&head, self.get_base_files(&output.extension), covered);
+        let limits = compute_backlog_limits(&self.context.node.options, &head);
+        if files.row_count.saturating_sub(covered.row_count) > limits.max_uncovered_row_count {
             self.add_deltas(model, output, Owners::Warm).await?;
         }
         Ok(guard)

@@ -8,6 +8,7 @@
 //! runs the same steps and finds their outputs in the store.
 
 mod catch_up;
+mod claims;
 #[cfg(test)]
 mod decoder_tests;
 mod failures;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 pub use progress::{Phase, Progress, read_progress};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
 pub use trigger::request_repair;
 use vlake_catalog::{BaseExtension, Build, BuildOutput, ObjectKind, Operation, Snapshot};
@@ -52,6 +54,8 @@ struct Rebuild {
     snapshot: Snapshot,
     progress: ProgressReporter,
     failures: Arc<FailureTracker>,
+    /// Present if the build is not shared.
+    _permit: Option<OwnedSemaphorePermit>,
     spill_store: Arc<dyn Store>,
     /// Present if `spill_store` is in memory.
     spill_reservations: Option<Mutex<Vec<SpillReservation>>>,
@@ -149,7 +153,7 @@ async fn wait_for_stall(context: &Context, scratch_directory: &str) -> Error {
     let mut previous_count = None;
     loop {
         sleep(stall_timeout).await;
-        let count = tasks::count_markers(&*context.node.store, scratch_directory).await.ok();
+        let count = claims::count_markers(&*context.node.store, scratch_directory).await.ok();
         if count.is_some() && count == previous_count {
             return Error::unavailable(format!("no task completed in {stall_timeout:?}"));
         }
@@ -166,9 +170,10 @@ impl Rebuild {
         failures: &Arc<FailureTracker>,
     ) -> Result<Arc<Self>> {
         let plan = Plan::new(build, head.get_settings())?;
-        let mut spill_reservation = None;
+        let (mut spill_reservation, mut permit) = (None, None);
         if !plan.is_shared {
             context.wait_until(|| context.is_leader()).await;
+            permit = context.node.local_builds.clone().acquire_owned().await.ok();
             if let Some(size_bytes) = plan.spill_size_bytes {
                 spill_reservation = context.node.background.reserve_spills(size_bytes).await;
             }
@@ -187,6 +192,7 @@ impl Rebuild {
                 head.get_scratch_directory(build.id),
             ),
             failures: failures.clone(),
+            _permit: permit,
             spill_store,
             spill_reservations: spill_reservation.map(|reservation| Mutex::new(vec![reservation])),
         }))

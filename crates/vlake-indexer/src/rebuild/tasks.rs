@@ -1,10 +1,5 @@
 //! Shares the tasks of one step among the index nodes, through the store.
 //!
-//! ```text
-//! tasks/STEP/INDEX.ATTEMPT   a claim: empty, and written again while its task runs
-//! tasks/STEP/INDEX.done      a marker: the task's output
-//! ```
-//!
 //! A node claims a task by put-if-absent. If it sees a claim unchanged for `claim_timeout` on its
 //! own clock, it claims the next attempt. Every attempt writes objects of its own and the first
 //! marker wins, so a task that runs twice costs only time, and all nodes use the same output.
@@ -14,25 +9,23 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, OptionFuture, RemoteHandle};
-use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 use vlake_catalog::Snapshot;
+use vlake_core::Result;
 use vlake_core::envelope::Format;
-use vlake_core::{Error, Result};
-use vlake_storage::{ObjectMetadata, PutOutcome, Store};
 
+use super::claims::{Claim, Listing, read_listing};
 use super::{Phase, Rebuild, WORK};
 use crate::backlog::FilePrefix;
-use crate::resources::{REQUEST_CONCURRENCY, Resources};
+use crate::resources::Resources;
 
 pub(super) const MARKER_FORMAT: Format =
     Format { name: "task marker", magic: *b"VLTM", version: 1 };
-const MARKER_EXTENSION: &str = "done";
 /// A node that waits for others lists the step at intervals that grow between these bounds.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -132,7 +125,7 @@ impl<'a, T: Output> StepRunner<'a, T> {
         let is_shared = self.rebuild.plan.is_shared;
         let start_interval = self.compute_start_interval();
         let mut running: FuturesUnordered<RemoteHandle<_>> = FuturesUnordered::new();
-        let mut reservation = None;
+        let (mut reservation, mut poll) = (None, None::<RemoteHandle<_>>);
         let (mut next_poll, mut poll_interval) = (Instant::now(), MIN_POLL_INTERVAL);
         let mut next_start = Instant::now();
         self.fill_queue();
@@ -159,9 +152,15 @@ impl<'a, T: Output> StepRunner<'a, T> {
                         next_poll = next_poll.min(Instant::now() + poll_interval);
                     }
                 }
-                () = wait_until(next_poll), if is_shared => {
+                () = wait_until(next_poll), if is_shared && poll.is_none() => {
+                    let is_done = self.states.iter().map(|state| matches!(state, TaskState::Done(_)));
+                    let read = read_listing(node.store.clone(), self.directory.clone(), is_done.collect());
                     let started_at = Instant::now();
-                    self.read_states().await?;
+                    poll = Some(node.environment.spawn_scoped(async move { (read.await, started_at) }));
+                }
+                Some((listing, started_at)) = OptionFuture::from(poll.as_mut()) => {
+                    poll = None;
+                    self.record_listing(listing)?;
                     let has_queue = !self.queue.is_empty();
                     poll_interval = match has_queue {
                         true => MAX_POLL_INTERVAL,
@@ -212,12 +211,13 @@ impl<'a, T: Output> StepRunner<'a, T> {
         if !self.rebuild.plan.is_shared {
             return node.environment.spawn_scoped(async move { (index, task.await.map(Some)) });
         }
-        let claim = Claim {
-            store: node.store.clone(),
-            path: format!("{}/{index}.{attempt}", self.directory),
-            marker_path: self.get_marker_path(index),
-            renewal_interval: node.options.claim_timeout / 3,
-        };
+        let claim = Claim::new(
+            node.store.clone(),
+            &self.directory,
+            index,
+            attempt,
+            node.options.claim_timeout,
+        );
         node.environment.spawn_scoped(async move { (index, claim.run_task(task).await) })
     }
 
@@ -256,36 +256,15 @@ impl<'a, T: Output> StepRunner<'a, T> {
         }
     }
 
-    /// Reads the other nodes' claims and markers. A transient failure leaves that to the next poll.
-    async fn read_states(&mut self) -> Result<()> {
-        match self.try_read_states().await {
-            Err(error) if !error.is_damage() => {
-                tracing::warn!(step = self.step.name, %error, "cannot read the rebuild's tasks");
-                Ok(())
-            }
-            outcome => outcome,
-        }
-    }
-
-    async fn try_read_states(&mut self) -> Result<()> {
-        let store = &*self.rebuild.context.node.store;
-        let mut claims = BTreeMap::new();
-        let mut marker_reads = Vec::new();
-        for ObjectMetadata { path, modified_at, .. } in store.list_all(&self.directory).await? {
-            let Some((index, extension)) = parse_task_path(&path) else { continue };
-            if matches!(self.states.get(index), None | Some(TaskState::Done(_))) {
-                continue;
-            }
-            if let Ok(attempt) = extension.parse::<u32>() {
-                let latest = claims.entry(index).or_insert((attempt, modified_at));
-                *latest = (attempt, modified_at).max(*latest);
-            } else if extension == MARKER_EXTENSION {
-                marker_reads.push(read_marker(store, index, path));
-            }
-        }
+    /// A transient failure leaves the other nodes' claims and markers to the next poll.
+    fn record_listing(&mut self, listing: Result<Listing<T>>) -> Result<()> {
+        let (claims, markers) = match listing {
+            Ok(Listing { claims, markers }) => (claims, markers),
+            Err(error) => (BTreeMap::new(), vec![Err(error)]),
+        };
         for (index, (attempt, modified_at)) in claims {
             match self.states[index] {
-                TaskState::Running => {}
+                TaskState::Running | TaskState::Done(_) => {}
                 TaskState::Claimed { attempt: known_attempt, modified_at: known_time, .. }
                     if (known_attempt, known_time) == (attempt, modified_at) => {}
                 _ => {
@@ -294,16 +273,17 @@ impl<'a, T: Output> StepRunner<'a, T> {
                 }
             }
         }
-        let mut markers = stream::iter(marker_reads).buffer_unordered(REQUEST_CONCURRENCY);
-        let outcome = async {
-            while let Some((index, output)) = markers.try_next().await? {
-                self.record_output(index, output);
+        for marker in markers {
+            match marker {
+                Ok((index, output)) => self.record_output(index, output),
+                Err(error) if error.is_damage() => return Err(error),
+                Err(error) => {
+                    tracing::warn!(step = self.step.name, %error, "cannot read the rebuild's tasks")
+                }
             }
-            Ok(())
-        };
-        let outcome = outcome.await;
+        }
         self.fill_queue();
-        outcome
+        Ok(())
     }
 
     /// Queues the tasks without a live claim in random order, so that nodes rarely collide.
@@ -319,69 +299,11 @@ impl<'a, T: Output> StepRunner<'a, T> {
         self.queue = self.states.iter().enumerate().filter_map(get_attempt).collect();
         self.queue.shuffle(&mut node.environment.create_rng());
     }
-
-    fn get_marker_path(&self, index: usize) -> String {
-        format!("{}/{index}.{MARKER_EXTENSION}", self.directory)
-    }
 }
 
 /// Unlike `sleep_until`, is ready at once for a deadline in the current timer tick.
 async fn wait_until(deadline: Instant) {
     if deadline > Instant::now() {
         sleep_until(deadline).await;
-    }
-}
-
-fn parse_task_path(path: &str) -> Option<(usize, &str)> {
-    let (index, extension) = path.rsplit_once('/')?.1.split_once('.')?;
-    Some((index.parse().ok()?, extension))
-}
-
-async fn read_marker<T: Output>(
-    store: &dyn Store,
-    index: usize,
-    path: String,
-) -> Result<(usize, T)> {
-    // If a power failure undid the marker, the task would run again with another output, although
-    // later steps already depend on this one.
-    let ((), bytes) = futures::try_join!(store.sync(&path), store.get(&path))?;
-    let output = MARKER_FORMAT.decode(&bytes).map_err(|error: Error| error.with_context(&path))?;
-    Ok((index, output))
-}
-
-pub(super) async fn count_markers(store: &dyn Store, scratch_directory: &str) -> Result<usize> {
-    let objects = store.list_all(&format!("{scratch_directory}/tasks")).await?;
-    Ok(objects.iter().filter(|object| object.path.ends_with(MARKER_EXTENSION)).count())
-}
-
-struct Claim {
-    store: Arc<dyn Store>,
-    path: String,
-    marker_path: String,
-    renewal_interval: Duration,
-}
-
-impl Claim {
-    /// Returns the output of `task` if this attempt got both the claim and the marker.
-    async fn run_task<T: Output>(self, task: BoxFuture<'_, Result<T>>) -> Result<Option<T>> {
-        if self.store.put_if_absent(&self.path, Bytes::new()).await? == PutOutcome::Rejected {
-            return Ok(None);
-        }
-        let output = tokio::select! {
-            biased;
-            output = task => output?,
-            never = self.renew_forever() => match never {},
-        };
-        let outcome =
-            self.store.put_if_absent(&self.marker_path, MARKER_FORMAT.encode(&output)).await?;
-        Ok((outcome == PutOutcome::Created).then_some(output))
-    }
-
-    async fn renew_forever(&self) -> std::convert::Infallible {
-        loop {
-            sleep(self.renewal_interval).await;
-            // A failed renewal can only cause a duplicate attempt.
-            self.store.put(&self.path, Bytes::new()).await.ok();
-        }
     }
 }

@@ -41,6 +41,8 @@ pub(super) fn is_outgrown(options: &IndexerOptions, head: &Snapshot, build: &Bui
 pub(super) struct Trigger {
     /// The base runs that were last found balanced.
     balanced_bases: Option<Arc<[BaseRun]>>,
+    /// A model's path and training error, so that an idle table needs no model.
+    training_error: Option<(Arc<str>, f64)>,
 }
 
 impl Trigger {
@@ -75,7 +77,7 @@ impl Trigger {
         }
         let Some(generation) = head.get_generation() else {
             // Tombstones count too, because they retire only through a generation.
-            let scan_cost = head.get_row_count()
+            let scan_cost = FilePrefix::from_all_files(head).row_count
                 + FILE_COST_ROW_COUNT * u64::from(head.get_next_file_id())
                 + head.get_tombstone_count() as u64;
             return Ok((scan_cost >= options.first_generation_row_count).then_some("first"));
@@ -89,7 +91,7 @@ impl Trigger {
             Some("backlog")
         } else if growth_factor < options.min_rebuild_growth_factor {
             None
-        } else if has_drifted(context, generation).await? {
+        } else if self.has_drifted(context, generation).await? {
             Some("drift")
         } else {
             self.is_imbalanced(context, generation).await?.then_some("imbalance")
@@ -114,12 +116,17 @@ impl Trigger {
         self.balanced_bases = (!is_imbalanced).then(|| generation.bases.clone());
         Ok(is_imbalanced)
     }
-}
 
-async fn has_drifted(context: &Context, generation: &Generation) -> Result<bool> {
-    let training_error = context.get_model(&generation.model).await?.get_training_error();
-    let max_error = context.node.options.max_drift_factor * training_error;
-    Ok(generation.added_squared_error_sum > max_error * generation.added_row_count as f64)
+    async fn has_drifted(&mut self, context: &Context, generation: &Generation) -> Result<bool> {
+        let path = &generation.model.path;
+        let training_error = match &self.training_error {
+            Some((known_path, error)) if known_path == path => *error,
+            _ => context.get_model(&generation.model).await?.get_training_error(),
+        };
+        self.training_error = Some((path.clone(), training_error));
+        let max_error = context.node.options.max_drift_factor * training_error;
+        Ok(generation.added_squared_error_sum > max_error * generation.added_row_count as f64)
+    }
 }
 
 async fn sum_squared_cluster_sizes(context: &Context, base: &BaseRun) -> Result<f64> {

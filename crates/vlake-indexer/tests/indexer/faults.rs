@@ -1,5 +1,6 @@
 //! Nodes that die, pause or see store errors, and objects that are damaged.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -10,7 +11,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
-use vlake_indexer::{IndexerOptions, verify_index};
+use vlake_indexer::{IndexerOptions, RunCursor, verify_runs};
 use vlake_storage::{Fault, LatencyProfile, RequestKind};
 
 use crate::harness::{Harness, IndexNode, create_manual_options};
@@ -260,8 +261,19 @@ async fn damaged_artifact_is_found_and_rebuilt() {
         harness.wait_for_generation(1).await;
         node.kill();
         let (head, generation) = (harness.get_head(), harness.get_generation());
-        let verify = || verify_index(&harness.environment, &harness.store, &harness.table, &head);
-        assert!(verify().await.unwrap().is_empty());
+        // Each part ends after about two runs.
+        let verify = async || {
+            let Harness { environment, store, table, .. } = &harness;
+            let (mut problems, mut cursor) = (BTreeMap::new(), Some(RunCursor::Base(0)));
+            while let Some(start) = cursor {
+                let found;
+                (found, cursor) =
+                    verify_runs(environment, store, table, &head, start, 40_000).await.unwrap();
+                problems.extend(found);
+            }
+            Vec::from_iter(problems)
+        };
+        assert!(verify().await.is_empty());
 
         let path = [
             &generation.model.path,
@@ -270,7 +282,7 @@ async fn damaged_artifact_is_found_and_rebuilt() {
         ][target];
         damage_object(&harness, path).await;
         if is_verified {
-            let problems = verify().await.unwrap();
+            let problems = verify().await;
             let [(damaged_path, error)] = &problems[..] else { panic!("{problems:?}") };
             assert!(damaged_path == path && error.to_string().contains(&**path), "{problems:?}");
         } else {

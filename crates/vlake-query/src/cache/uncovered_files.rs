@@ -128,14 +128,15 @@ pub(crate) async fn list_files<'a>(cache: &Cache, view: &'a View) -> Result<&'a 
     }
     let list = || async {
         let (snapshot, start) = (&view.snapshot, view.snapshot.get_covered_end());
-        let max_end = start.saturating_add(cache.resources.options.max_cached_file_count);
-        let records = snapshot.get_files(start..snapshot.get_next_file_id().min(max_end)).await?;
+        let (file_ids, limit) =
+            (start..snapshot.get_next_file_id(), cache.resources.options.max_cached_file_count);
+        let files = snapshot.get_visible_files(file_ids, limit as usize).await?;
         let create_file = |(id, record)| UncoveredFile {
             id,
             slot: get_file_slot(cache, snapshot.get_uuid(), &record),
             record,
         };
-        Result::<_>::Ok((start..).zip(records).map(create_file).collect())
+        Result::<_>::Ok(files.into_iter().map(create_file).collect())
     };
     Ok(Box::pin(view.uncovered_files.get_or_try_init(list)).await?)
 }

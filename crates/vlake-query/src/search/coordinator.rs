@@ -307,7 +307,7 @@ async fn add_columns(
 
 fn create_stats(context: &Context<'_>, snapshot: &Snapshot) -> SearchStats {
     SearchStats {
-        uncovered_file_count: (snapshot.get_next_file_id() - snapshot.get_covered_end()).into(),
+        uncovered_file_count: snapshot.count_visible_files(snapshot.get_covered_end()),
         storage_read_count: context.get_read_count(),
         ..SearchStats::default()
     }

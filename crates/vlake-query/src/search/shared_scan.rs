@@ -145,7 +145,7 @@ pub(crate) async fn search_file_range(
     let mut results = vec![Vec::new(); vectors.len()];
     for start in file_ids.clone().step_by(LISTED_FILE_COUNT as usize) {
         let listed_ids = start..file_ids.end.min(start.saturating_add(LISTED_FILE_COUNT));
-        let files = listed_ids.clone().zip(view.snapshot.get_files(listed_ids).await?).collect();
+        let files = view.snapshot.get_visible_files(listed_ids, usize::MAX).await?;
         let listed_results = search_files(searcher, context, view, files, vectors, k).await?;
         for (neighbors, others) in results.iter_mut().zip(listed_results) {
             merge_neighbors(neighbors, others, k);

@@ -43,7 +43,11 @@ pub(crate) async fn scan_uncovered_files(
         return Ok(());
     }
     let files = list_files(&searcher.cache, view).await?;
-    let listed_end = view.snapshot.get_covered_end() + files.len() as FileId;
+    let is_truncated = files.len() == searcher.resources.options.max_cached_file_count as usize;
+    let listed_end = match is_truncated {
+        true => files.last().map_or(0, |file| file.id + 1),
+        false => file_ids.end,
+    };
     let files = &files[files.partition_point(|file| file.id < file_ids.start)..];
     let max_distance = neighbors.get(k - 1).map_or(f64::INFINITY, |last| last.distance);
     let work = FileWork { searcher, context, view, vector, k, max_distance };
@@ -59,6 +63,11 @@ pub(crate) async fn scan_uncovered_files(
         merge_neighbors(neighbors, results.await?.remove(0), k);
     }
     Ok(())
+}
+
+/// The ids of pending files are missing from `files`.
+fn find_listed_file(files: &[UncoveredFile], id: FileId) -> Option<&UncoveredFile> {
+    Some(&files[files.binary_search_by_key(&id, |file| file.id).ok()?])
 }
 
 #[derive(Clone, Copy)]
@@ -115,18 +124,16 @@ impl FileWork<'_> {
 
     async fn scan_on_pool(&self, files: &[&UncoveredFile]) -> Result<Vec<Neighbor>> {
         let Self { context, view, k, max_distance, .. } = *self;
-        let (vector, covered_end) =
-            (Arc::<[f32]>::from(self.vector), view.snapshot.get_covered_end());
+        let vector = Arc::<[f32]>::from(self.vector);
         let mut jobs = Vec::new();
         for group in split_by_size(files, JOB_VALUE_COUNT, |file| self.count_values(file)) {
-            let indexes: Vec<_> =
-                group.iter().map(|file| (file.id - covered_end) as usize).collect();
+            let file_ids: Vec<_> = group.iter().map(|file| file.id).collect();
             let (view, vector) = (view.clone(), vector.clone());
             jobs.push(context.compute(move || {
                 let files = view.uncovered_files.get().expect("the files are listed");
                 scan_loaded(
                     &view,
-                    indexes.iter().map(|&index| &files[index]),
+                    file_ids.iter().map(|&id| find_listed_file(files, id).expect("it is listed")),
                     &vector,
                     k,
                     max_distance,
@@ -160,8 +167,7 @@ impl Work for FileWork<'_> {
         let Self { searcher, context, view, k, .. } = *self;
         let listed_files = list_files(&searcher.cache, view).await?;
         let find_file = |id: FileId| {
-            let index = id.checked_sub(view.snapshot.get_covered_end());
-            let file = index.and_then(|index| listed_files.get(index as usize));
+            let file = find_listed_file(listed_files, id);
             file.ok_or_else(|| Error::unavailable(format!("node does not list file_id {id}")))
         };
         let files = file_ids.into_iter().map(find_file).collect::<Result<Vec<_>>>()?;

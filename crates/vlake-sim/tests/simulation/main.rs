@@ -4,6 +4,7 @@
 //! checked against the model, and the cluster must make progress afterwards. The races that need
 //! only the catalog are in that crate's tests.
 
+mod bulk_races;
 mod corruption;
 mod index_races;
 mod inspection_races;

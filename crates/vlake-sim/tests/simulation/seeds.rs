@@ -1,6 +1,7 @@
 //! A fixed set of random runs. `cargo run --release -p vlake-sim -- --help` runs any other.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rayon::prelude::*;
 use vlake_sim::{Config, CrashMode, CrashPoint, run_crash_scenario, run_random_scenario};
@@ -48,6 +49,27 @@ fn promises_hold_under_random_faults() {
         assert!(totals.get(name) > Some(&0), "no run reached {name}");
     }
     assert_recall(&totals);
+}
+
+/// With a scan budget of a few rows, most writes are pending before they are visible.
+#[test]
+fn promises_hold_for_pending_writes_under_random_faults() {
+    let run_seed = |seed: u64| {
+        let mut config = Config::generate(seed);
+        let indexer = &mut config.options.indexer;
+        indexer.max_uncovered_value_count =
+            [0, 4][seed as usize % 2] * config.table.dimension as u64;
+        indexer.min_bulk_size_bytes = 0;
+        indexer.fold_ratio = 0.08;
+        indexer.bulk_stall_timeout = Duration::from_secs(1);
+        let report = run_random_scenario(config);
+        assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
+        report.counters
+    };
+    let counters: Vec<_> = (1000..1040).into_par_iter().map(run_seed).collect();
+    for name in ["vlake_released_rows_total", "vlake_indexer_rebuilds_total/load"] {
+        assert!(counters.iter().any(|it| it.get(name) > Some(&0)), "no run reached {name}");
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@
 mod admission;
 mod arrow;
 mod cpu_queue;
+mod gate;
 mod input;
 mod json;
 mod leaf_buffer;
@@ -28,7 +29,7 @@ use vlake_catalog::{
 };
 use vlake_core::{
     CallTimer, Deadline, Environment, Error, ErrorKind, MemoryBudget, Priority, Result, RowFormat,
-    RowId, SnapshotId,
+    RowId,
 };
 use vlake_storage::Store;
 use xxhash_rust::xxh3::Xxh3;
@@ -36,6 +37,8 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::TableOptions;
 use admission::Admission;
 use cpu_queue::CpuQueue;
+use gate::OpenGate;
+pub use gate::{CommitPermit, WriteGate};
 pub use input::{RowCounts, convert_rows, validate_rows};
 use prepare::{PreparedRows, PreparedWrite};
 pub use split::{ConstantColumn, ParquetSplitter};
@@ -60,18 +63,14 @@ pub struct WriteOptions {
     pub idempotency_key: Option<String>,
     /// Leaves out the rows whose vector is null, in place of refusing the write.
     pub skips_null_vectors: bool,
+    /// Asks the node for a gate that leaves the rows to the next rebuild.
+    pub is_deferred: bool,
 }
 
 impl From<Option<String>> for WriteOptions {
     fn from(idempotency_key: Option<String>) -> Self {
-        Self { idempotency_key, skips_null_vectors: false }
+        Self { idempotency_key, ..Self::default() }
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct WriteOutcome {
-    pub snapshot: SnapshotId,
-    pub row_count: u64,
 }
 
 /// Receives hints, which may be lost.
@@ -116,7 +115,18 @@ impl Writer {
         table: &Table,
         write: Write,
         options: impl Into<WriteOptions>,
-    ) -> Result<WriteOutcome> {
+    ) -> Result<Receipt> {
+        self.write_through_gate(table, write, options.into(), &OpenGate).await
+    }
+
+    /// As [`Self::write`], but `gate` may delay the commit, and leave its rows pending.
+    pub async fn write_through_gate(
+        &self,
+        table: &Table,
+        write: Write,
+        options: WriteOptions,
+        gate: &dyn WriteGate,
+    ) -> Result<Receipt> {
         // The files of a registration have any size.
         let timer = CallTimer::new(
             write
@@ -125,7 +135,7 @@ impl Writer {
         );
         let size_bytes = write.get_size_bytes().unwrap_or(0);
         timer.add_work(Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND));
-        let steps = Box::pin(self.run_steps(&timer, table, write, options.into()));
+        let steps = Box::pin(self.run_steps(&timer, table, write, options, gate));
         timer.run_operation("write", steps).await
     }
 
@@ -135,8 +145,9 @@ impl Writer {
         table: &Table,
         write: Write,
         options: WriteOptions,
-    ) -> Result<WriteOutcome> {
-        let WriteOptions { idempotency_key, skips_null_vectors } = options;
+        gate: &dyn WriteGate,
+    ) -> Result<Receipt> {
+        let WriteOptions { idempotency_key, skips_null_vectors, .. } = options;
         let received_at = Instant::now();
         let (write, key) = match idempotency_key {
             None => (write, None),
@@ -153,7 +164,7 @@ impl Writer {
             let head = table.get_fresh_head().await.map_err(Err)?;
             let Some(key) = &key else { return Ok(head) };
             match table.find_receipt(&head, key).await.map_err(Err)? {
-                Some(receipt) => Err(Ok(receipt.into())),
+                Some(receipt) => Err(Ok(receipt)),
                 None => Ok(head),
             }
         };
@@ -170,16 +181,22 @@ impl Writer {
         let (head, key) = (&head, key.as_ref());
         let staging = Box::pin(async {
             let prepared = self.prepare_write(timer, head, write, skips_null_vectors).await?;
-            Ok((self.stage_operation(table, head, &prepared).await?, prepared))
+            Ok((self.stage_operation(table, head, &prepared, gate).await?, prepared))
         });
-        let commit = |(operation, prepared)| {
-            Box::pin(self.commit_write(table, head.clone(), operation, prepared, key))
+        let commit = |(operation, prepared): (Operation, _)| {
+            Box::pin(async move {
+                let permit = match operation.count_rows() {
+                    0 => CommitPermit::default(),
+                    count => timer.run_as_work(gate.admit_commit(table, head, count)).await?,
+                };
+                self.commit_write(table, head.clone(), operation, prepared, key, permit).await
+            })
         };
         let receipt = match admitted {
             Some(admitted) => admitted.run_steps(staging, commit).await?,
             None => commit(staging.await?).await?,
         };
-        Ok(receipt.into())
+        Ok(receipt)
     }
 
     /// `operation` is `prepared`, as staged for `head`.
@@ -190,13 +207,15 @@ impl Writer {
         operation: Operation,
         prepared: PreparedWrite,
         key: Option<&IdempotencyKey>,
+        permit: CommitPermit,
     ) -> Result<Receipt> {
         let (uuid, mut staged_operation) = (head.get_uuid(), Some(operation));
         for _ in 0..MAX_ATTEMPT_COUNT {
             let operation = match staged_operation.take() {
                 Some(operation) => operation,
-                None => self.stage_operation(table, &head, &prepared).await?,
+                None => self.stage_operation(table, &head, &prepared, &OpenGate).await?,
             };
+            let operation = permit.limits.into_iter().fold(operation, Operation::with_limits);
             match table.commit_with_key(&head, operation, key).await {
                 Err(error) if error.kind() == ErrorKind::Fenced => {
                     metrics::counter!("vlake_fenced_writes_total").increment(1);
@@ -220,12 +239,13 @@ impl Writer {
         table: &Table,
         head: &Snapshot,
         prepared: &PreparedWrite,
+        gate: &dyn WriteGate,
     ) -> Result<Operation> {
         let rows = match prepared {
             PreparedWrite::Operation(operation) => return Ok(operation.clone()),
             PreparedWrite::Rows(rows) => rows,
         };
-        let files = vec![self.stage_rows(table, head, rows).await?];
+        let files = vec![self.stage_rows(table, head, rows, gate).await?];
         Ok(match rows.replaced_ids.clone() {
             None => Operation::Append { files },
             Some(ids) => Operation::Upsert { ids, files },
@@ -237,6 +257,7 @@ impl Writer {
         table: &Table,
         head: &Snapshot,
         rows: &PreparedRows,
+        gate: &dyn WriteGate,
     ) -> Result<DataFile> {
         let index = rows.index.as_ref().map(|content| ObjectRef {
             path: head.create_staged_path(ObjectKind::FileIndex),
@@ -250,7 +271,9 @@ impl Writer {
             self.store.put(&index.path, content.clone()).await
         };
         let send_hint = async {
-            if let Some(observer) = &self.observer {
+            if let Some(observer) = &self.observer
+                && gate.is_visible_at_once(head, file.row_count.into())
+            {
                 let hint = observer.observe_file(table, &file, rows.content.clone());
                 tokio::time::timeout(self.options.hint_timeout, hint).await.ok();
             }
@@ -295,11 +318,5 @@ impl Write {
             }),
         }
         hasher.digest128()
-    }
-}
-
-impl From<Receipt> for WriteOutcome {
-    fn from(receipt: Receipt) -> Self {
-        Self { snapshot: receipt.snapshot, row_count: receipt.row_count }
     }
 }

@@ -17,9 +17,7 @@ use vlake_api::ColumnValues;
 use vlake_catalog::{Catalog, CatalogOptions, DataFile, Table, TableSettings};
 use vlake_core::{Environment, MemoryBudget, Result, RowId};
 use vlake_storage::{InstrumentedStore, MemoryStore, RequestKind, Store};
-use vlake_table::{
-    ColumnBudgets, ColumnRead, Reader, RowFormat, TableOptions, Write, WriteOutcome, Writer,
-};
+use vlake_table::{ColumnBudgets, ColumnRead, Reader, RowFormat, TableOptions, Write, Writer};
 
 pub struct Fixture {
     pub store: Arc<InstrumentedStore>,
@@ -52,7 +50,7 @@ impl Fixture {
         Self { store, catalog, table, writer, reader }
     }
 
-    pub async fn write(&self, write: Write) -> Result<WriteOutcome> {
+    pub async fn write(&self, write: Write) -> Result<vlake_catalog::Receipt> {
         self.writer.write(&self.table, write, None).await
     }
 

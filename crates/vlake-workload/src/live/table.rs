@@ -10,7 +10,7 @@ use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, Int64Array, Record
 use arrow_ipc::writer::StreamWriter;
 use arrow_schema::{DataType, Field};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_client::{
@@ -105,6 +105,7 @@ impl LiveTable {
     pub async fn load_rows(&mut self, rows: Range<usize>, file_row_count: usize) -> Result<()> {
         let (end, available) = (rows.end, self.dataset.get_row_count());
         ensure!(end <= available, "row count {end} exceeds the data set's {available} rows");
+        let clients = self.start_load(rows.len()).await?;
         let table = &*self;
         let append_file = |start: usize| async move {
             let rows = start..end.min(start + file_row_count);
@@ -112,19 +113,39 @@ impl LiveTable {
         };
         let snapshots = stream::iter(rows.step_by(file_row_count)).map(append_file);
         let snapshots: Vec<_> = snapshots.buffer_unordered(CONCURRENCY).try_collect().await?;
-        self.history.record_append(end, snapshots.into_iter().max().unwrap_or(0));
-        Ok(())
+        self.finish_load(clients, end, snapshots).await
     }
 
     /// Registers Parquet files of the store that hold the data set's first `row_count` rows.
     pub async fn register_files(&mut self, paths: &[String], row_count: usize) -> Result<()> {
-        let clients = self.clients.iter().cycle();
-        let calls = (paths.chunks(REGISTRATION_FILE_COUNT).zip(clients))
+        let clients = self.start_load(row_count).await?;
+        let calls = (paths.chunks(REGISTRATION_FILE_COUNT).zip(self.clients.iter().cycle()))
             .map(|(paths, client)| client.add_files(self.get_name(), paths.to_vec(), None));
-        let responses: Vec<_> =
-            stream::iter(calls).buffered(self.clients.len()).try_collect().await?;
-        let snapshot = responses.iter().map(|response| response.snapshot).max();
-        self.history.record_append(row_count, snapshot.unwrap_or(0));
+        let responses = stream::iter(calls).buffered(self.clients.len());
+        let snapshots = responses.map_ok(|response| response.snapshot).try_collect().await?;
+        self.finish_load(clients, row_count, snapshots).await
+    }
+
+    /// Switches to the clients for a load of `row_count` rows, and returns the usual ones.
+    async fn start_load(&mut self, row_count: usize) -> Result<Vec<Client>> {
+        let status = self.get_status().await?;
+        let loaders =
+            self.clients.iter().map(|client| client.start_load(&status, row_count as u64));
+        let loaders = future::try_join_all(loaders).await?;
+        Ok(std::mem::replace(&mut self.clients, loaders))
+    }
+
+    /// Waits until the rows below `row_end`, whose writes returned `snapshots`, are visible.
+    async fn finish_load(
+        &mut self,
+        clients: Vec<Client>,
+        row_end: usize,
+        mut snapshots: Vec<SnapshotId>,
+    ) -> Result<()> {
+        if std::mem::replace(&mut self.clients, clients).iter().any(Client::defers_writes) {
+            snapshots.push(self.clients[0].flush_writes(self.get_name()).await?.snapshot);
+        }
+        self.history.record_append(row_end, snapshots.into_iter().max().unwrap_or(0));
         Ok(())
     }
 

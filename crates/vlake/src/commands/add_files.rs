@@ -9,7 +9,7 @@ use serde_json::json;
 use vlake_client::{Client, ListFilesRequest, ListStoreFilesRequest, MAX_PAGE_SIZE};
 
 use super::Command;
-use super::bulk::BulkArguments;
+use super::bulk::{BulkArguments, BulkSummary, flush_writes, retry_refusals};
 use super::output::{Output, create_progress_bar};
 use super::tables::list_all_files;
 
@@ -30,6 +30,8 @@ pub struct AddFiles {
 impl Command for AddFiles {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
         let client = &self.bulk.configure_client(client);
+        // The pending files of an interrupted run are not listed until they are visible.
+        flush_writes(client, &self.table).await?;
         let table = client.get_table_status(&self.table).await?;
         let mut file_sizes = BTreeMap::new();
         for prefix in &self.prefixes {
@@ -40,19 +42,23 @@ impl Command for AddFiles {
         file_sizes.retain(|path, _| !registered.contains(path));
         let (file_count, skipped_count) = (file_sizes.len(), found_count - file_sizes.len());
 
+        let row_count =
+            file_sizes.values().sum::<u64>() / (table.dimension * size_of::<f32>()) as u64;
+        let writer = client.start_load(&table, row_count).await?;
         let bar = create_progress_bar("files", file_count as u64);
         let batches = group_files(file_sizes, self.bulk.get_batch_size_bytes() as u64);
-        let commits = stream::iter(batches).map(async |paths| {
+        let commits = stream::iter(batches).map(async |paths: Vec<String>| {
             let path_count = paths.len() as u64;
-            let response = client.add_files(&self.table, paths, None).await?;
+            let response =
+                retry_refusals(|| writer.add_files(&self.table, paths.clone(), None)).await?;
             bar.inc(path_count);
             Ok(response)
         });
-        let summary = self.bulk.run_commits(client, &table, commits).await.with_context(|| {
+        let summary = self.bulk.run_commits(&table, commits).await.with_context(|| {
             format!("stopped after {} of {file_count} files; run again to resume", bar.position())
         })?;
         drop(bar);
-        let (snapshot, row_count) = (summary.snapshot, summary.row_count);
+        let BulkSummary { snapshot, row_count, .. } = summary.finish(&writer, &self.table).await?;
         let value = json!({
             "snapshot": snapshot,
             "row_count": row_count,

@@ -1,18 +1,21 @@
-//! What `ingest` and `add-files` share: concurrent commits that are paced by the index.
+//! What `ingest` and `add-files` share: concurrent commits, which a large load defers to one rebuild.
 
 use std::num::NonZero;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::{Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
 use tokio::time::sleep;
-use vlake_client::{Client, TableStatus, WriteParameters, WriteResponse};
+use vlake_client::{Client, ErrorCode, TableStatus, WriteParameters, WriteResponse};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+use super::output::create_progress_bar;
+use super::status::format_rebuild;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Args)]
 pub struct BulkArguments {
@@ -25,10 +28,9 @@ pub struct BulkArguments {
     /// The number of commits in flight
     #[arg(long, default_value = "4")]
     pub concurrency: NonZero<usize>,
-    /// On a table that has an index, wait while more vector data than this is not yet in it.
-    /// Every search scans that data
-    #[arg(long, value_name = "SIZE", default_value = "32MiB")]
-    max_uncovered_size: ByteSize,
+    /// Has no effect: the nodes limit the rows that are not yet indexed
+    #[arg(long = "max-uncovered-size", value_name = "SIZE", hide = true)]
+    _max_uncovered_size: Option<ByteSize>,
 }
 
 #[derive(Serialize)]
@@ -39,9 +41,24 @@ pub struct BulkSummary {
     pub commit_count: u64,
 }
 
+impl BulkSummary {
+    /// Waits for the rows if `writer` has deferred them.
+    pub async fn finish(mut self, writer: &Client, table: &str) -> Result<Self> {
+        if writer.defers_writes() {
+            let flush = flush_writes(writer, table).await;
+            self.snapshot =
+                flush.context("all rows are saved, and become visible once they are indexed")?;
+        }
+        Ok(self)
+    }
+}
+
 impl BulkArguments {
     pub fn configure_client(&self, client: &Client) -> Client {
-        client.with_write_parameters(WriteParameters { skip_null_vectors: self.skip_null_vectors })
+        client.with_write_parameters(WriteParameters {
+            skip_null_vectors: self.skip_null_vectors,
+            defer: false,
+        })
     }
 
     pub fn get_batch_size_bytes(&self) -> usize {
@@ -51,18 +68,10 @@ impl BulkArguments {
     /// Runs `commits` and stops at the first error. `table` is the status before the first one.
     pub async fn run_commits(
         &self,
-        client: &Client,
         table: &TableStatus,
         commits: impl Stream<Item = impl Future<Output = Result<WriteResponse>>>,
     ) -> Result<BulkSummary> {
-        let is_paced = table.generation.is_some();
-        let responses = commits.map(|commit| async {
-            if is_paced {
-                self.wait_until_indexed(client, &table.name).await?;
-            }
-            commit.await
-        });
-        let mut responses = pin!(responses.buffer_unordered(self.concurrency.get()));
+        let mut responses = pin!(commits.buffer_unordered(self.concurrency.get()));
         let mut summary = BulkSummary { snapshot: table.snapshot, row_count: 0, commit_count: 0 };
         while let Some(response) = responses.try_next().await? {
             summary.snapshot = summary.snapshot.max(response.snapshot);
@@ -71,21 +80,49 @@ impl BulkArguments {
         }
         Ok(summary)
     }
+}
 
-    async fn wait_until_indexed(&self, client: &Client, table: &str) -> Result<()> {
-        loop {
-            let status = client.get_table_status(table).await?;
-            let size_bytes =
-                status.uncovered_row_count * (status.dimension * size_of::<f32>()) as u64;
-            if size_bytes <= self.max_uncovered_size.0 || !has_index_node(client).await? {
-                return Ok(());
+/// Repeats `write` for as long as the node refuses it, as it does while the index absorbs earlier rows.
+pub async fn retry_refusals<F>(write: impl Fn() -> F) -> Result<WriteResponse>
+where
+    F: Future<Output = vlake_client::Result<WriteResponse>>,
+{
+    loop {
+        match write().await {
+            Err(error) if error.get_code() == Some(ErrorCode::Overloaded) => {
+                sleep(POLL_INTERVAL).await
             }
-            sleep(POLL_INTERVAL).await;
+            response => return Ok(response?),
         }
     }
 }
 
-pub async fn has_index_node(client: &Client) -> Result<bool> {
-    let nodes = client.get_cluster_status().await?.nodes;
-    Ok(nodes.iter().any(|node| node.roles.iter().any(|role| role == "index")))
+/// Shows the progress until the table's pending rows are visible. Returns a snapshot that has them.
+pub async fn flush_writes(client: &Client, table: &str) -> Result<u64> {
+    let flush = async {
+        loop {
+            // A proxy may end this long call. If the node is gone, the status call fails.
+            match client.flush_writes(table).await {
+                Err(error) if error.is_retryable() => sleep(POLL_INTERVAL).await,
+                response => return Ok(response?.snapshot),
+            }
+        }
+    };
+    let show_progress = async {
+        let bar = create_progress_bar("index", 100);
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let status = client.get_table_status(table).await?;
+            bar.set_position(status.rebuild.as_ref().map_or(0.0, |it| it.progress * 100.0) as u64);
+            bar.set_message(format!(
+                "{} rows pending; {}",
+                status.pending_row_count,
+                format_rebuild(&status)
+            ));
+        }
+    };
+    tokio::select! {
+        snapshot = flush => snapshot,
+        failure = show_progress => failure,
+    }
 }

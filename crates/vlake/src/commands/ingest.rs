@@ -15,7 +15,7 @@ use vlake_client::{Client, TableStatus};
 use vlake_table::{InputRules, RowCounts};
 
 use super::Command;
-use super::bulk::BulkArguments;
+use super::bulk::{BulkArguments, retry_refusals};
 use super::output::{Output, create_progress_bar};
 use crate::input::{Batch, FileFormat, IdSource, InputFile, open_dataset};
 
@@ -78,21 +78,27 @@ impl Command for Ingest {
             .idempotency_key
             .take()
             .unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let writer = client.start_load(&table, if self.upsert { 0 } else { row_count }).await?;
         let bar = create_progress_bar("commit", row_count);
         let commit_batch = async |(index, batch): (usize, Result<(usize, Batch)>)| {
             let (file_index, batch) = batch?;
             let Batch { format, content, .. } =
                 input.files[file_index].add_constants(batch, &input.rules)?;
             let key = format!("{key}/{index}");
+            let (table, key) = (&self.table, Some(key.as_str()));
             let response = match self.upsert {
-                true => client.upsert(&self.table, format, content, Some(&key)).await?,
-                false => client.append(&self.table, format, content, Some(&key)).await?,
+                true => {
+                    retry_refusals(|| client.upsert(table, format, content.clone(), key)).await?
+                }
+                false => {
+                    retry_refusals(|| writer.append(table, format, content.clone(), key)).await?
+                }
             };
             bar.inc(response.row_count);
             Ok(response)
         };
         let commits = input.stream_batches().enumerate().map(&commit_batch);
-        let summary = self.bulk.run_commits(client, &table, commits).await.with_context(|| {
+        let summary = self.bulk.run_commits(&table, commits).await.with_context(|| {
             // The default of --first-id applies only while the table is empty.
             let has_npy = input.files.iter().any(|file| file.format == FileFormat::Npy);
             let id_flag = if has_npy && !self.has_id_flag() { " --first-id 0" } else { "" };
@@ -102,6 +108,7 @@ impl Command for Ingest {
             )
         })?;
         drop(bar);
+        let summary = summary.finish(&writer, &self.table).await?;
         let mut value = serde_json::to_value(&summary)?;
         value["skipped_row_count"] = skipped_row_count.into();
         output.print(&value, |_| {

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use tokio::time::sleep;
-use vlake_client::{Client, LatencyProfile, StoreLatency};
+use vlake_client::{Client, LatencyProfile, StoreLatency, VerifyResponse};
 
 use super::Command;
-use super::bulk::has_index_node;
 use super::output::{Output, create_progress_bar};
 use super::status::format_rebuild;
 use crate::exit::CheckFailure;
@@ -34,12 +33,21 @@ impl Command for Rebuild {
         let bar = create_progress_bar("rebuild", 100);
         let status = loop {
             let status = client.get_table_status(&self.table).await?;
+            if let Some(error) =
+                status.rebuild_error.as_ref().filter(|it| it.snapshot > response.snapshot)
+            {
+                bail!("the rebuild failed, and the index nodes keep trying: {}", error.message);
+            }
             let Some(rebuild) = &status.rebuild else { break status };
-            ensure!(status.row_count > 0, "the rebuild waits until table {} has rows", self.table);
-            let is_possible = has_index_node(client).await?;
+            ensure!(
+                status.row_count + status.pending_row_count > 0,
+                "the rebuild waits until table {} has rows",
+                self.table
+            );
+            let is_possible = client.has_index_node().await?;
             ensure!(is_possible, "the rebuild waits until a node has the index role");
             bar.set_position((rebuild.progress * 100.0) as u64);
-            bar.set_message(format_rebuild(Some(rebuild)));
+            bar.set_message(format_rebuild(&status));
             sleep(POLL_INTERVAL).await;
         };
         drop(bar);
@@ -71,8 +79,14 @@ pub struct Verify {
 
 impl Command for Verify {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let bar = create_progress_bar("verify", 1);
-        let report = client.verify_table(&self.table).await?;
+        // A table with a damaged log has no status.
+        let file_count = client.get_table_status(&self.table).await.map_or(0, |it| it.file_count);
+        let bar = create_progress_bar("verify", file_count);
+        let show_progress = |report: &VerifyResponse| {
+            bar.set_length(file_count.max(report.checked_object_count));
+            bar.set_position(report.checked_object_count);
+        };
+        let report = client.verify_table_with_progress(&self.table, show_progress).await?;
         drop(bar);
         output.print(&report, |report| {
             let (count, snapshot) = (report.checked_object_count, report.snapshot);

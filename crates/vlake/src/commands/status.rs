@@ -8,7 +8,7 @@ use clap::Args;
 use futures::future::try_join_all;
 use indicatif::HumanDuration;
 use serde_json::json;
-use vlake_client::{Client, RebuildProgress, TableStatus};
+use vlake_client::{Client, TableStatus};
 
 use super::Command;
 use super::output::{Output, format_table};
@@ -50,7 +50,7 @@ fn format_summary(table: &TableStatus) -> Vec<String> {
         table.file_count.to_string(),
         format_coverage(table),
         format_generation(table),
-        format_rebuild(table.rebuild.as_ref()),
+        format_rebuild(table),
     ]
 }
 
@@ -64,12 +64,14 @@ fn format_details(table: &TableStatus) -> String {
         ("snapshots", format!("{} to {}", table.oldest_snapshot, table.snapshot)),
         ("retention", format!("{} s", table.retention_seconds)),
         ("stored", format!("{} rows in {} files", table.row_count, table.file_count)),
+        ("pending", format!("{} rows", table.pending_row_count)),
         ("uncovered", uncovered),
         ("covered", format_coverage(table)),
         ("tombstones", table.tombstone_count.to_string()),
         ("generation", format_generation(table)),
         ("index size", ByteSize(table.index_size_bytes).to_string()),
-        ("rebuild", format_rebuild(table.rebuild.as_ref())),
+        ("rebuild", format_rebuild(table)),
+        ("rebuild error", table.rebuild_error.as_ref().map_or("none", |it| &it.message).to_owned()),
     ];
     format_table(["table", &table.name], rows.map(|(name, value)| vec![name.to_owned(), value]))
 }
@@ -85,9 +87,12 @@ fn format_generation(table: &TableStatus) -> String {
     table.generation.map_or("none".to_owned(), |number| number.to_string())
 }
 
-pub fn format_rebuild(rebuild: Option<&RebuildProgress>) -> String {
-    let Some(rebuild) = rebuild else { return "none".to_owned() };
-    let text = format!("{} {:.0}%", rebuild.phase, rebuild.progress * 100.0);
+pub fn format_rebuild(table: &TableStatus) -> String {
+    let Some(rebuild) = &table.rebuild else {
+        return if table.rebuild_error.is_some() { "failed" } else { "none" }.to_owned();
+    };
+    let prefix = if table.rebuild_error.is_some() { "retrying, " } else { "" };
+    let text = format!("{prefix}{} {:.0}%", rebuild.phase, rebuild.progress * 100.0);
     match rebuild.remaining_seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()) {
         Some(remaining) => format!("{text}, {} left", HumanDuration(remaining)),
         None => text,

@@ -67,8 +67,8 @@ impl UncoveredCommits {
             histogram!("vlake_index_lag_seconds").record(seen_at.elapsed());
         }
         let known_end = self.0.back().map_or(covered_end, |(end, _)| *end);
-        if head.get_next_file_id() > known_end {
-            self.0.push_back((head.get_next_file_id(), Instant::now()));
+        if let Some(file_ids) = head.list_visible_ranges(known_end..head.get_next_file_id()).pop() {
+            self.0.push_back((file_ids.end, Instant::now()));
         }
     }
 

@@ -63,6 +63,7 @@ pub fn create_router(services: Arc<Services>) -> Router {
         .routes(routes!(append))
         .routes(routes!(upsert))
         .routes(routes!(add_files, list_files))
+        .routes(routes!(flush_writes))
         .routes(routes!(delete))
         .routes(routes!(search))
         .routes(routes!(search_batch))
@@ -95,7 +96,7 @@ async fn check_and_label_route(path: MatchedPath, request: Request, next: Next) 
     let route = path.as_str();
     let call = route.rsplit('/').next().unwrap_or_default();
     let takes_query = !route.starts_with("/v1/")
-        || ["files", "snapshots", "sample", "append", "upsert"].contains(&call);
+        || ["files", "snapshots", "sample", "append", "upsert", "verify"].contains(&call);
     let mut response = if !query.is_empty() && !takes_query {
         let message =
             format!("{} {route} takes no query string, but has {query:?}", request.method());
@@ -220,6 +221,19 @@ async fn add_files(
     Ok(Json(services.node.add_files(&table, request.paths, options).await?))
 }
 
+/// Waits until the rows that are pending now are visible.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/flush", params(TablePath),
+    responses((status = 200, description = "OK", body = FlushResponse), Errors),
+)]
+async fn flush_writes(
+    services: Context,
+    TableName(table): TableName,
+    _: EmptyBody,
+) -> ApiResult<Json<FlushResponse>> {
+    Ok(Json(services.node.flush_writes(&table).await?))
+}
+
 /// Lists a snapshot's data files and their deleted rows.
 #[utoipa::path(
     get, path = "/v1/tables/{table}/files", params(TablePath, ListFilesRequest),
@@ -308,15 +322,16 @@ async fn collect_garbage(
 
 /// Checks the table's stored objects.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/verify", params(TablePath),
+    post, path = "/v1/tables/{table}/verify", params(TablePath, VerifyRequest),
     responses((status = 200, description = "OK", body = VerifyResponse), Errors),
 )]
 async fn verify_table(
     services: Context,
     TableName(table): TableName,
+    Parameters(request): Parameters<VerifyRequest>,
     _: EmptyBody,
 ) -> ApiResult<Json<VerifyResponse>> {
-    Ok(Json(services.node.verify_table(&table).await?))
+    Ok(Json(services.node.verify_part(&table, request).await?))
 }
 
 /// Lists the readable snapshots.

@@ -1,0 +1,104 @@
+//! Writes that are invisible until an index operation or a release.
+
+use vlake_catalog::{BacklogLimits, Operation, Receipt, Snapshot};
+use vlake_core::{ErrorKind, RowIdRef};
+
+use crate::harness::*;
+
+const LIMITS: BacklogLimits = BacklogLimits { max_uncovered_row_count: 2, max_delta_row_count: 4 };
+
+/// Upserts `ids`, with one file for each.
+async fn upsert_gated(node: &Node, ids: &[i64]) -> Receipt {
+    let mut files = Vec::new();
+    for id in ids {
+        files.push(node.get_index().stage_file(&node.get_head().await, &[*id]).await.unwrap());
+    }
+    let operation = Operation::Upsert { ids: create_ids(ids.iter().copied()), files };
+    node.commit(operation.with_limits(LIMITS)).await.unwrap()
+}
+
+fn is_hidden(head: &Snapshot, id: i64, file_id: u32) -> bool {
+    head.is_hidden(RowIdRef::Int64(id), file_id)
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_write_takes_effect_with_the_delta_that_covers_all_of_it() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    node.append(&[1]).await;
+    node.rebuild().await;
+    let receipt = upsert_gated(&node, &[1, 2, 3]).await;
+    node.delete(&[2]).await;
+    node.append(&[3]).await;
+    node.force_checkpoint(&fixture.options).await;
+
+    let node = fixture.start_node().await;
+    let head = node.get_head().await;
+    assert_eq!((head.get_row_count(), head.list_visible_ranges(0..5)), (2, vec![0..1, 4..5]));
+    assert!(!is_hidden(&head, 1, 0));
+    assert_eq!(node.table.find_visible_receipt(&head, receipt).await.unwrap(), None);
+    let split = node.get_index().stage_delta(&head, 1..3).await.unwrap();
+    assert_eq!(get_error_kind(node.commit(split).await), Some(ErrorKind::Conflict));
+
+    let delta = node.get_index().stage_delta(&head, 1..4).await.unwrap();
+    let snapshot = node.commit(delta).await.unwrap().snapshot;
+    node.force_checkpoint(&fixture.options).await;
+    let visible = node.table.find_visible_receipt(&head, receipt).await.unwrap();
+    assert_eq!(visible, Some(Receipt { snapshot, ..receipt }));
+    // The upsert replaces the rows of files 0 and 4, and the earlier delete does not hide its own.
+    let rows = node.get_index().read_live_rows(&node.get_head().await).await.unwrap();
+    assert_eq!(rows.iter().map(|row| row.file_id).collect::<Vec<_>>(), [1, 2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deferred_writes_take_effect_in_order_with_the_build_that_holds_them() {
+    let node = Fixture::new().await.start_node().await;
+    upsert_gated(&node, &[1, 2, 3]).await;
+    upsert_gated(&node, &[3, 4, 5]).await;
+    assert_eq!(node.get_head().await.get_pending_writes().get_deferred_row_count(), 6);
+    node.rebuild().await;
+    let rows = node.get_index().read_live_rows(&node.get_head().await).await.unwrap();
+    assert_eq!(rows.iter().map(|row| row.file_id).collect::<Vec<_>>(), [0, 1, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn released_deferred_write_gets_new_ids_and_ends_the_build_that_has_its_old_ones() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    upsert_gated(&node, &[1, 2, 3]).await;
+    let head = node.begin_build().await.unwrap();
+    let publication = node.get_index().stage_generation(&head, &head).await.unwrap();
+    let files = head.get_files(0..3).await.unwrap();
+    let release = Operation::ReleaseWrite { first_file_id: 0, files };
+    node.commit(release.clone()).await.unwrap();
+    for operation in [release, publication] {
+        assert_eq!(get_error_kind(node.commit(operation).await), Some(ErrorKind::Conflict));
+    }
+    let head = node.get_head().await;
+    assert_eq!((head.get_row_count(), head.count_visible_files(0)), (3, 3));
+    assert!(head.get_pending_writes().get_void_files().contains(2) && !is_hidden(&head, 1, 3));
+    node.force_checkpoint(&fixture.options).await;
+    node.expire_history().await;
+    node.assert_verified().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoints_write_old_tombstones_once_and_drop_the_retired_ones() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    node.append(&Vec::from_iter(0..100)).await;
+    for start in [0, 20, 40] {
+        node.delete(&Vec::from_iter(start..start + 20)).await;
+        node.force_checkpoint(&fixture.options).await;
+    }
+    assert_eq!(fixture.list_paths(".tombstones").await.len(), 3);
+    node.expire_history().await;
+    assert_eq!(fixture.start_node().await.read_ids().await, Vec::from_iter(60..100));
+
+    node.rebuild().await;
+    node.force_checkpoint(&fixture.options).await;
+    node.force_checkpoint(&fixture.options).await;
+    node.expire_history().await;
+    assert_eq!(fixture.list_paths(".tombstones").await, [""; 0]);
+    assert_eq!(fixture.start_node().await.read_ids().await, Vec::from_iter(60..100));
+}

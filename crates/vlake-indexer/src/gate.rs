@@ -1,0 +1,283 @@
+//! Keeps writes from adding more rows than searches can scan. It runs on the node that writes.
+//!
+//! | Write | While the index is full | While its rows are pending |
+//! | --- | --- | --- |
+//! | Within the reserved rate | Commits at once | Never pending |
+//! | Within the scan's budget | Waits briefly, then gets `Overloaded` | Waits briefly, then is released |
+//! | Bulk | Waits | Waits |
+//!
+//! No write waits for indexing that makes no progress. See journal/bulk-load.md.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use vlake_catalog::{BacklogLimits, Operation, PendingWrite, Receipt, Snapshot, Table, WriteRoute};
+use vlake_cluster::Cluster;
+use vlake_core::{Error, ErrorKind, MemoryBudget, Resource, Result, SnapshotId};
+use vlake_table::{CommitPermit, WriteGate};
+
+use crate::IndexerOptions;
+use crate::backlog::compute_backlog_limits;
+use crate::context::select_leader;
+use crate::health::wait_for_stall;
+use crate::resources::REQUEST_CONCURRENCY;
+
+/// Each node may write one budget of the exact scan in this time without the gate. So the ordinary
+/// commits of a live table never wait for a bulk load, a fold or a first build.
+const RESERVED_BUDGET_INTERVAL: Duration = Duration::from_secs(8);
+/// The reserved rate of this long may be used at once.
+const RESERVED_BURST_DURATION: Duration = Duration::from_secs(2);
+/// Both leave a write within the budget the promised 3 s, and grow with its size at the rate below.
+const ROOM_TIMEOUT: Duration = Duration::from_millis(1000);
+const PENDING_TIMEOUT: Duration = Duration::from_millis(1100);
+const TIMEOUT_VALUES_PER_SECOND: f64 = 1e6;
+/// Uncovered and queued rows together stay within this many budgets of the exact scan. Later files
+/// are covered only after the queued ones, and a release makes those uncovered.
+const MAX_UNINDEXED_BUDGET_COUNT: u64 = 3;
+
+pub struct IndexGate {
+    cluster: Cluster,
+    options: IndexerOptions,
+    /// The time up to which the reserved rate is used.
+    reserved_until: Mutex<Instant>,
+    /// Counts vector components, not bytes.
+    committing_values: MemoryBudget,
+}
+
+impl IndexGate {
+    pub fn new(cluster: Cluster, options: IndexerOptions) -> Self {
+        let committing_values = MemoryBudget::new(options.max_uncovered_value_count as usize);
+        Self { cluster, options, reserved_until: Mutex::new(Instant::now()), committing_values }
+    }
+
+    /// Returns `receipt` with the first snapshot in which its rows are visible.
+    pub async fn wait_until_visible(&self, table: &Table, receipt: Receipt) -> Result<Receipt> {
+        let head = table.get_cached_head().ok();
+        let Some(seen) = head.filter(|head| head.get_created_snapshot() <= receipt.snapshot) else {
+            // The table was dropped after the commit.
+            return Ok(receipt);
+        };
+        let write = seen.get_pending_writes().find_write(receipt.first_file_id);
+        if let Some(write) = write.filter(|_| receipt.row_count > 0) {
+            let is_visible = |head: &Snapshot| {
+                head.get_pending_writes().find_write(write.file_ids.start).is_none()
+            };
+            let is_bulk = write.is_deferred || self.is_bulk(&seen, write.row_count);
+            tokio::select! {
+                biased;
+                head = wait_for_head(table, &seen, is_visible) => drop(head?),
+                () = self.wait_for_stall(&seen, is_bulk) => release_write(table, &seen, write).await?,
+                () = sleep(compute_timeout(PENDING_TIMEOUT, &seen, write.row_count)), if !is_bulk => {
+                    release_write(table, &seen, write).await?;
+                }
+            }
+        }
+        match table.find_visible_receipt(&seen, receipt).await {
+            Err(error) if error.kind() == ErrorKind::TableNotFound && write.is_none() => {
+                Ok(receipt)
+            }
+            found => found?.ok_or_else(|| Error::internal("a released write is still pending")),
+        }
+    }
+
+    /// Returns a snapshot in which all writes that are pending in `seen` are visible.
+    pub async fn flush_writes(&self, table: &Table, seen: &Snapshot) -> Result<SnapshotId> {
+        let list_writes = |head: &Snapshot| -> Vec<PendingWrite> {
+            let writes = head.get_pending_writes().iter();
+            writes.take_while(|it| it.file_ids.start < seen.get_next_file_id()).cloned().collect()
+        };
+        let is_flushed = |head: &Snapshot| {
+            let first_write = head.get_pending_writes().iter().next();
+            first_write.is_none_or(|write| write.file_ids.start >= seen.get_next_file_id())
+        };
+        tokio::select! {
+            biased;
+            head = wait_for_head(table, seen, is_flushed) => return Ok(head?.get_id()),
+            () = self.wait_for_stall(seen, true) => {}
+        }
+        let writes = stream::iter(list_writes(&get_head(table, seen)?));
+        let releases = writes.map(|write| async move { release_write(table, seen, &write).await });
+        releases.buffer_unordered(REQUEST_CONCURRENCY).try_collect::<()>().await?;
+        Ok(get_head(table, seen)?.get_id())
+    }
+
+    fn is_bulk(&self, seen: &Snapshot, row_count: u64) -> bool {
+        count_values(seen, row_count) > self.options.max_uncovered_value_count
+    }
+
+    async fn wait_for_stall(&self, seen: &Snapshot, is_bulk: bool) {
+        let timeout = if is_bulk { self.options.bulk_stall_timeout } else { Duration::ZERO };
+        wait_for_stall(&self.cluster, seen, timeout).await;
+    }
+
+    /// The end of the reserved rate's use after `row_count` more rows, if they fit in it.
+    fn add_reserved_rows(
+        &self,
+        until: Instant,
+        head: &Snapshot,
+        row_count: u64,
+    ) -> Option<Instant> {
+        let budget = self.options.max_uncovered_value_count.max(1);
+        let share = (count_values(head, row_count) as f64 / budget as f64).min(1.0);
+        let now = Instant::now();
+        let end = now.max(until) + RESERVED_BUDGET_INTERVAL.mul_f64(share);
+        (end <= now + RESERVED_BURST_DURATION).then_some(end)
+    }
+
+    fn has_index_node(&self, head: &Snapshot) -> bool {
+        select_leader(&self.cluster, head.get_uuid(), 0).is_some()
+    }
+
+    /// Whether the write is visible with its commit, and searches can carry it.
+    fn is_within_limits(&self, head: &Snapshot, row_count: u64) -> bool {
+        let limits = compute_backlog_limits(&self.options, head);
+        head.route_write(&limits, row_count) == WriteRoute::Direct
+            && has_room(head, &limits, row_count)
+    }
+
+    /// Whether the write may be committed without limits. Counts it against the reserved rate if so.
+    fn take_exemption(&self, head: &Snapshot, row_count: u64) -> bool {
+        if !self.has_index_node(head) {
+            return true;
+        }
+        let mut until = self.reserved_until.lock();
+        let end = self.add_reserved_rows(*until, head, row_count);
+        let end = end.filter(|_| !self.is_within_limits(head, row_count));
+        end.map(|end| *until = end).is_some()
+    }
+
+    async fn wait_for_room(
+        &self,
+        table: &Table,
+        seen: &Snapshot,
+        row_count: u64,
+    ) -> Result<CommitPermit> {
+        let mut heads = None;
+        loop {
+            if self.take_exemption(&get_head(table, seen)?, row_count) {
+                return Ok(CommitPermit::default());
+            }
+            // The head does not show the commits in flight, so their size is bounded.
+            let reservation =
+                self.committing_values.reserve(count_values(seen, row_count) as usize).await;
+            let head = get_head(table, seen)?;
+            let limits = compute_backlog_limits(&self.options, &head);
+            if has_room(&head, &limits, row_count) {
+                return Ok(CommitPermit { limits: Some(limits), reservation: Some(reservation) });
+            }
+            drop(reservation);
+            let heads = heads.get_or_insert_with(|| table.watch_head());
+            heads
+                .wait_for(|newer| newer.as_ref().is_none_or(|it| it.get_id() > head.get_id()))
+                .await
+                .ok();
+        }
+    }
+}
+
+#[async_trait]
+impl WriteGate for IndexGate {
+    fn is_visible_at_once(&self, head: &Snapshot, row_count: u64) -> bool {
+        self.is_within_limits(head, row_count)
+            || !self.has_index_node(head)
+            || self.add_reserved_rows(*self.reserved_until.lock(), head, row_count).is_some()
+    }
+
+    async fn admit_commit(
+        &self,
+        table: &Table,
+        seen: &Snapshot,
+        row_count: u64,
+    ) -> Result<CommitPermit> {
+        let is_bulk = self.is_bulk(seen, row_count);
+        tokio::select! {
+            biased;
+            permit = self.wait_for_room(table, seen, row_count) => permit,
+            () = self.wait_for_stall(seen, is_bulk) => Ok(CommitPermit::default()),
+            () = sleep(compute_timeout(ROOM_TIMEOUT, seen, row_count)), if !is_bulk => {
+                let message = format!("the index has no room yet for {row_count} more rows");
+                Err(Error::overloaded(Resource::Index, message))
+            }
+        }
+    }
+}
+
+/// Defers every write: its rows become visible with the next generation.
+pub struct DeferringGate;
+
+#[async_trait]
+impl WriteGate for DeferringGate {
+    fn is_visible_at_once(&self, _: &Snapshot, _: u64) -> bool {
+        false
+    }
+
+    async fn admit_commit(&self, _: &Table, _: &Snapshot, _: u64) -> Result<CommitPermit> {
+        Ok(CommitPermit { limits: Some(BacklogLimits::ZERO), reservation: None })
+    }
+}
+
+/// Whether the deltas and the queue are full does not depend on `row_count`, so that small writes
+/// cannot starve a large one.
+fn has_room(head: &Snapshot, limits: &BacklogLimits, row_count: u64) -> bool {
+    let unindexed =
+        head.get_uncovered_row_count() + head.get_pending_writes().get_queued_row_count();
+    let unfolded =
+        head.get_generation().map_or(0, |generation| generation.estimate_unfolded_rows());
+    head.route_write(limits, row_count) == WriteRoute::Deferred
+        || (unindexed / MAX_UNINDEXED_BUDGET_COUNT <= limits.max_uncovered_row_count
+            && unindexed + unfolded <= limits.max_delta_row_count)
+}
+
+fn compute_timeout(min_timeout: Duration, seen: &Snapshot, row_count: u64) -> Duration {
+    min_timeout
+        + Duration::from_secs_f64(count_values(seen, row_count) as f64 / TIMEOUT_VALUES_PER_SECOND)
+}
+
+fn count_values(seen: &Snapshot, row_count: u64) -> u64 {
+    row_count * seen.get_settings().dimension as u64
+}
+
+/// The cached head, unless the table of `seen` was dropped.
+fn get_head(table: &Table, seen: &Snapshot) -> Result<Snapshot> {
+    crate::context::get_head(table, seen.get_uuid())
+}
+
+async fn wait_for_head(
+    table: &Table,
+    seen: &Snapshot,
+    condition: impl Fn(&Snapshot) -> bool,
+) -> Result<Snapshot> {
+    let mut heads = table.watch_head();
+    loop {
+        let head = get_head(table, seen)?;
+        if condition(&head) {
+            return Ok(head);
+        }
+        heads.changed().await.ok();
+    }
+}
+
+/// Makes `write` visible without an index, unless it is visible already.
+async fn release_write(table: &Table, seen: &Snapshot, write: &PendingWrite) -> Result<()> {
+    let head = get_head(table, seen)?;
+    let mut files = Vec::new();
+    if write.is_deferred {
+        files = head.get_files(write.file_ids.clone()).await.map_err(|error| {
+            Error::unavailable("cannot read the files of a pending write").with_source(error)
+        })?;
+    }
+    let operation = Operation::ReleaseWrite { first_file_id: write.file_ids.start, files };
+    match table.commit(&head, operation).await {
+        Ok(_) => metrics::counter!("vlake_released_rows_total").increment(write.row_count),
+        Err(error) if error.kind() == ErrorKind::Conflict => {}
+        // The write is saved, so it must not look refused.
+        Err(error) if error.kind() == ErrorKind::Overloaded => {
+            return Err(Error::unavailable("cannot release a pending write").with_source(error));
+        }
+        Err(error) => return Err(error),
+    }
+    Ok(())
+}

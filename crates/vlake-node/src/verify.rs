@@ -1,0 +1,195 @@
+//! Checks a table's stored objects, in parts whose size does not grow with the table.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use vlake_api::{MAX_PROBLEM_COUNT, VerifyRequest, VerifyResponse};
+use vlake_catalog::{DataFile, Snapshot, Table, VerifyScope};
+use vlake_core::{Error, ErrorKind, FileId, Result};
+use vlake_indexer::{RunCursor, verify_runs};
+
+use crate::{Node, Shared, explain_expiry};
+
+const FILE_CONCURRENCY: usize = 16;
+/// A part ends with the object that reaches one of these limits.
+const PART_SIZE_BYTES: u64 = 1 << 30;
+const PART_FILE_COUNT: usize = 4096;
+
+/// Where a part begins.
+#[derive(Clone, Copy)]
+enum Cursor {
+    Catalog,
+    Runs(RunCursor),
+    Files(FileId),
+}
+
+impl Cursor {
+    fn parse(text: &str) -> Result<Self> {
+        let numbered = text.split_once('-').and_then(|(kind, id)| Some((kind, id.parse().ok()?)));
+        match numbered {
+            None if text == "start" => Ok(Self::Catalog),
+            Some(("shard", shard)) => Ok(Self::Runs(RunCursor::Base(shard))),
+            Some(("delta", file_id)) => Ok(Self::Runs(RunCursor::Delta(file_id))),
+            Some(("file", file_id)) => Ok(Self::Files(file_id)),
+            _ => Err(Error::invalid_argument(format!(
+                "cursor {text:?} is neither \"start\" nor a next_cursor"
+            ))),
+        }
+    }
+
+    fn format(self) -> String {
+        match self {
+            Self::Catalog => "start".to_owned(),
+            Self::Runs(RunCursor::Base(shard)) => format!("shard-{shard}"),
+            Self::Runs(RunCursor::Delta(file_id)) => format!("delta-{file_id}"),
+            Self::Files(file_id) => format!("file-{file_id}"),
+        }
+    }
+}
+
+/// The state of one call.
+struct Verification<'a> {
+    node: &'a Node,
+    table: Table,
+    response: VerifyResponse,
+    /// Reported already, and not read again.
+    damaged_paths: BTreeSet<Arc<str>>,
+}
+
+impl Node {
+    /// Checks that the objects of all retained snapshots exist, and reads those of the newest.
+    pub async fn verify_table(&self, table: &str) -> Result<VerifyResponse> {
+        self.verify_part(table, VerifyRequest::default()).await
+    }
+
+    /// As [`Self::verify_table`], but only one part if `request` has a cursor.
+    pub async fn verify_part(&self, table: &str, request: VerifyRequest) -> Result<VerifyResponse> {
+        let cursor = request.cursor.as_deref().map(Cursor::parse).transpose()?;
+        let table = self.shared.catalog.open_log(table).await?;
+        let (response, damaged_paths) = Default::default();
+        let verification = Verification { node: self, table, response, damaged_paths };
+        verification.run(cursor).await.map_err(|error| explain_expiry(error, None))
+    }
+}
+
+impl Verification<'_> {
+    async fn run(mut self, first_cursor: Option<Cursor>) -> Result<VerifyResponse> {
+        let mut next_cursor = first_cursor.or(Some(Cursor::Catalog));
+        let mut seen = self.table.get_fresh_head().await.ok().map(|head| head.get_uuid());
+        while let Some(cursor) = next_cursor {
+            next_cursor = match cursor {
+                Cursor::Catalog => self.check_catalog().await?,
+                Cursor::Runs(cursor) => {
+                    self.check_runs(&self.read_head(&mut seen).await?, cursor).await?
+                }
+                Cursor::Files(start) => {
+                    self.check_files(&self.read_head(&mut seen).await?, start).await?
+                }
+            };
+            if first_cursor.is_some() || self.response.problems.len() >= MAX_PROBLEM_COUNT {
+                break;
+            }
+        }
+        self.response.problems.truncate(MAX_PROBLEM_COUNT);
+        self.response.next_cursor = first_cursor.and(next_cursor).map(Cursor::format);
+        Ok(self.response)
+    }
+
+    /// `uuid` is that of the call's first head.
+    async fn read_head(&self, uuid: &mut Option<u128>) -> Result<Snapshot> {
+        let head = self.table.get_fresh_head().await?;
+        check_uuid(&head, *uuid.get_or_insert(head.get_uuid()))?;
+        Ok(head)
+    }
+
+    async fn check_catalog(&mut self) -> Result<Option<Cursor>> {
+        let report = self.table.verify_objects(VerifyScope::WithoutDataFiles).await?;
+        (self.response.snapshot, self.damaged_paths) = (report.snapshot, report.damaged_paths);
+        (self.response.checked_object_count, self.response.problems) =
+            (report.object_count, report.problems);
+        // A damaged log may have no readable snapshot.
+        let is_readable = self.response.problems.is_empty() || self.table.get_cached_head().is_ok();
+        Ok(is_readable.then_some(Cursor::Runs(RunCursor::Base(0))))
+    }
+
+    async fn check_runs(&mut self, head: &Snapshot, cursor: RunCursor) -> Result<Option<Cursor>> {
+        let Shared { environment, store, .. } = &*self.node.shared;
+        let (failures, next_cursor) =
+            verify_runs(environment, store, &self.table, head, cursor, PART_SIZE_BYTES).await?;
+        for (path, error) in failures {
+            if self.damaged_paths.insert(path) {
+                self.response.problems.push(error.to_string());
+            }
+        }
+        self.response.snapshot = head.get_id();
+        Ok(Some(next_cursor.map_or(Cursor::Files(0), Cursor::Runs)))
+    }
+
+    async fn check_files(&mut self, head: &Snapshot, start: FileId) -> Result<Option<Cursor>> {
+        let void_files = head.get_pending_writes().get_void_files();
+        let file_ids = void_files.list_gaps(start..head.get_next_file_id()).flatten();
+        let file_ids: Vec<FileId> = file_ids.take(PART_FILE_COUNT).collect();
+        let checks = stream::iter(file_ids).map(|id| self.check_file(head.get_uuid(), id));
+        let mut checks = checks.buffered(FILE_CONCURRENCY);
+        let (mut outcomes, mut size_bytes) = (Vec::new(), 0);
+        while size_bytes < PART_SIZE_BYTES
+            && let Some(outcome) = checks.next().await
+        {
+            let (file_id, outcome) = outcome?;
+            size_bytes += outcome.as_ref().map_or(0, |size_bytes| *size_bytes);
+            outcomes.push((file_id, outcome));
+        }
+        drop(checks);
+        let end = outcomes.last().map_or(head.get_next_file_id(), |(file_id, _)| file_id + 1);
+        let response = &mut self.response;
+        response.snapshot = head.get_id();
+        response.checked_object_count += outcomes.len() as u64;
+        for problem in outcomes.into_iter().filter_map(|(_, outcome)| outcome.err()) {
+            // All files of a damaged chunk of the file list have the same problem.
+            if !response.problems.contains(&problem) {
+                response.problems.push(problem);
+            }
+        }
+        Ok((end < head.get_next_file_id()).then_some(Cursor::Files(end)))
+    }
+
+    /// Returns the file's size or its problem. Starts again if the head expires meanwhile, and GC
+    /// deletes the file index.
+    async fn check_file(
+        &self,
+        uuid: u128,
+        file_id: FileId,
+    ) -> Result<(FileId, Result<u64, String>)> {
+        loop {
+            let head = self.table.get_cached_head()?;
+            check_uuid(&head, uuid)?;
+            let check = async { self.read_file(&head, head.get_file(file_id).await?).await };
+            let error = match check.await {
+                Ok(size_bytes) => return Ok((file_id, Ok(size_bytes))),
+                Err(error) => self.table.explain_read_error(&head, error).await,
+            };
+            if error.is_damage() {
+                return Ok((file_id, Err(error.to_string())));
+            }
+            if error.kind() != ErrorKind::SnapshotExpired {
+                return Err(error);
+            }
+        }
+    }
+
+    async fn read_file(&self, head: &Snapshot, mut file: DataFile) -> Result<u64> {
+        file.index.take_if(|index| self.damaged_paths.contains(&index.path));
+        self.table.check_object_size(&file.path, file.size_bytes).await?;
+        self.node.create_reader(head).verify_file(&file).await?;
+        Ok(file.size_bytes)
+    }
+}
+
+fn check_uuid(head: &Snapshot, uuid: u128) -> Result<()> {
+    if head.get_uuid() != uuid {
+        let message = format!("table {:?} was dropped during verify", head.get_table_name());
+        return Err(Error::new(ErrorKind::TableNotFound, message));
+    }
+    Ok(())
+}

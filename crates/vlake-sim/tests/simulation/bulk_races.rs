@@ -1,0 +1,210 @@
+//! Writes that are indexed before they are visible, against other writes, swaps and stalls.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use vlake_catalog::Snapshot;
+use vlake_core::SnapshotId;
+use vlake_sim::{Config, Query, Simulation, StoreCondition, Write};
+
+use crate::support::*;
+
+const SCAN_BUDGET_ROW_COUNT: u64 = 16;
+/// Above the budget, and below a quarter of [`LOADED_IDS`].
+const QUEUED_IDS: Range<i64> = 1000..1040;
+const DEFERRED_IDS: Range<i64> = 1000..1400;
+
+fn limit_backlog(config: &mut Config) {
+    let indexer = &mut config.options.indexer;
+    indexer.max_uncovered_value_count = SCAN_BUDGET_ROW_COUNT * config.table.dimension as u64;
+    indexer.min_bulk_size_bytes = 0;
+    indexer.bulk_stall_timeout = 4 * SECOND;
+    config.table.retention_seconds = 60;
+    config.client_timeout = 60 * SECOND;
+}
+
+async fn wait_until_pending(simulation: &Simulation) -> Result<Snapshot> {
+    let has_pending = |head: &Snapshot| head.get_pending_writes().get_row_count() > 0;
+    simulation.wait_for_head("the write is pending", has_pending).await
+}
+
+/// The rows of `snapshot` that searches scan exactly.
+async fn count_uncovered_rows(simulation: &Simulation, snapshot: SnapshotId) -> Result<u64> {
+    let node = simulation.get_machine(0).get_node().expect("machine 0 runs");
+    let table = node.get_catalog().open_table(vlake_sim::TABLE).await?;
+    Ok(table.get_snapshot(snapshot).await?.get_uncovered_row_count())
+}
+
+#[test]
+fn bulk_write_takes_effect_after_the_writes_that_commit_while_it_is_indexed() {
+    for (ids, directory, extension) in
+        [(QUEUED_IDS, "/staged/", ".delta"), (DEFERRED_IDS, "/builds/", ".base")]
+    {
+        run_scenario(limit_backlog, async |simulation| {
+            let (trap, hold) = hold_request(simulation, match_put(directory, extension));
+            // It replaces a loaded row, and one that is appended while it is pending.
+            let rows = simulation.generate_rows(ids.clone().chain([5, 500]));
+            let write_others = async {
+                trap.wait_for_hit().await?;
+                append_rows(simulation, 500..503).await;
+                let deleted = delete_rows(simulation, 1000..1010).await;
+                if ids == DEFERRED_IDS {
+                    // Deltas skip the deferred files.
+                    wait_until_covered(simulation).await?;
+                }
+                simulation.search_every_machine().await?;
+                let response = simulation.get_machine(0).search(Query::default()).await?;
+                assert_eq!(response.results.len(), 203);
+                drop(hold);
+                anyhow::Ok(deleted)
+            };
+            let ((snapshot, _), deleted) =
+                futures::join!(simulation.write(Write::Upsert(rows)), write_others);
+            assert!(snapshot > deleted?);
+            assert!(count_uncovered_rows(simulation, snapshot).await? <= 3);
+            let response = simulation.get_machine(1).search(Query::default()).await?;
+            assert_eq!(response.results.len(), 203 + ids.clone().count());
+            assert_eq!(simulation.get_counter("vlake_released_rows_total"), 0);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn generation_swap_publishes_the_queued_write_whose_delta_it_outdates() {
+    run_scenario(limit_backlog, async |simulation| {
+        let (base_trap, base_hold) = hold_request(simulation, match_put("/builds/", ".base"));
+        simulation.request_rebuild().await;
+        base_trap.wait_for_hit().await?;
+        // The delta of the old generation is never stored.
+        let (delta_trap, _delta_hold) = hold_request(simulation, match_put("/staged/", ".delta"));
+        let swap = async {
+            delta_trap.wait_for_hit().await?;
+            drop(base_hold);
+            anyhow::Ok(())
+        };
+        let (snapshot, swap) = futures::join!(append_rows(simulation, QUEUED_IDS), swap);
+        swap?;
+        assert_eq!(get_generation_number(&simulation.read_head().await?), 2);
+        assert_eq!(count_uncovered_rows(simulation, snapshot).await?, 0);
+        assert_eq!(simulation.get_counter("vlake_released_rows_total"), 0);
+        simulation.search_every_machine().await
+    });
+}
+
+#[test]
+fn bulk_writes_complete_between_rebuilds_that_run_back_to_back() {
+    run_scenario(limit_backlog, async |simulation| {
+        let rebuild = async {
+            for number in 2.. {
+                simulation.request_rebuild().await;
+                wait_for_generation(simulation, number).await?;
+            }
+            anyhow::Ok(())
+        };
+        let write = async {
+            let mut start = 1000;
+            for row_count in [40, 40, 150, 40, 40, 40, 200, 40] {
+                let snapshot = append_rows(simulation, start..start + row_count).await;
+                assert_eq!(count_uncovered_rows(simulation, snapshot).await?, 0);
+                start += row_count;
+            }
+            anyhow::Ok(())
+        };
+        tokio::select! {
+            biased;
+            outcome = write => outcome?,
+            outcome = rebuild => outcome?,
+        }
+        assert_eq!(simulation.get_counter("vlake_released_rows_total"), 0);
+        simulation.search_every_machine().await
+    });
+}
+
+#[test]
+fn bulk_write_commits_without_an_index_when_indexing_stops() {
+    for (ids, is_paused) in
+        [(QUEUED_IDS, true), (QUEUED_IDS, false), (DEFERRED_IDS, true), (DEFERRED_IDS, false)]
+    {
+        run_scenario(limit_backlog, async |simulation| {
+            let extension = if ids == QUEUED_IDS { ".delta" } else { ".base" };
+            let (trap, hold) = hold_request(simulation, match_put("/objects/", extension));
+            let stop_indexing = async {
+                wait_until_pending(simulation).await?;
+                trap.wait_for_hit().await?;
+                append_rows(simulation, 500..502).await;
+                if ids == DEFERRED_IDS {
+                    // The coverage passes the deferred files, which then need new ids.
+                    wait_until_covered(simulation).await?;
+                }
+                for machine in [2, 3].map(|index| simulation.get_machine(index)) {
+                    match is_paused {
+                        true => machine.pause(),
+                        false => machine.set_store_condition(StoreCondition::Unreachable),
+                    }
+                }
+                anyhow::Ok(Instant::now())
+            };
+            let writer = simulation.get_machine(0);
+            let write = writer.write_once(Write::Register(simulation.generate_rows(ids.clone())));
+            let (snapshot, stopped_at) = futures::join!(write, stop_indexing);
+            assert!(stopped_at?.elapsed() < 7 * SECOND);
+            let row_count = ids.clone().count() as u64;
+            assert_eq!(simulation.get_counter("vlake_released_rows_total"), row_count);
+            assert!(count_uncovered_rows(simulation, snapshot?).await? >= row_count);
+            // Later writes within the budget wait for nothing either.
+            writer.write_once(Write::Append(simulation.generate_rows(600..615))).await?;
+            let response = simulation.get_machine(0).search(Query::default()).await?;
+            assert_eq!(response.results.len() as u64, 217 + row_count);
+            drop(hold);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn deferred_write_survives_a_restart_of_every_node_and_is_not_repeated() {
+    run_scenario(limit_backlog, async |simulation| {
+        let restart = async {
+            wait_until_pending(simulation).await?;
+            simulation.fail_power();
+            simulation.clear_faults();
+            anyhow::Ok(())
+        };
+        let write = simulation.write(Write::Register(simulation.generate_rows(DEFERRED_IDS)));
+        let ((snapshot, is_first_attempt), restart) = futures::join!(write, restart);
+        restart?;
+        assert!(!is_first_attempt);
+        assert_eq!(count_uncovered_rows(simulation, snapshot).await?, 0);
+        assert_eq!(simulation.read_head().await?.get_row_count(), 600);
+        simulation.search_every_machine().await
+    });
+}
+
+#[test]
+fn many_appending_clients_keep_the_backlog_bounded() {
+    run_scenario(limit_backlog, async |simulation| {
+        let append = async |client: i64| {
+            for start in [1000 + 10 * client, 1005 + 10 * client] {
+                append_rows(simulation, start..start + 5).await;
+            }
+        };
+        let check_backlog = async {
+            while let head = simulation.read_head().await?
+                && head.get_row_count() < 840
+            {
+                let generation = head.get_generation().unwrap();
+                // Three budgets, one in flight on each of two nodes, and their reserved rates.
+                assert!(head.get_uncovered_row_count() <= 6 * SCAN_BUDGET_ROW_COUNT);
+                let max_row_count = generation.count_base_rows() / 4 + 3 * SCAN_BUDGET_ROW_COUNT;
+                assert!(generation.estimate_unfolded_rows() <= max_row_count, "{generation:?}");
+                sleep(SECOND / 50).await;
+            }
+            anyhow::Ok(())
+        };
+        futures::join!(join_all((0..64).map(append)), check_backlog).1?;
+        simulation.search_every_machine().await
+    });
+}

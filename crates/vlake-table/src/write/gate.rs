@@ -1,0 +1,42 @@
+//! The hook by which the index limits what writes add to a table.
+
+use async_trait::async_trait;
+use vlake_catalog::{BacklogLimits, Snapshot, Table};
+use vlake_core::{Reservation, Result};
+
+#[async_trait]
+pub trait WriteGate: Send + Sync {
+    /// Whether a write of `row_count` rows will probably be visible with its commit. Query nodes get
+    /// no other file in advance.
+    fn is_visible_at_once(&self, head: &Snapshot, row_count: u64) -> bool;
+
+    /// Waits until a staged write of `row_count` rows may be committed to the table of `seen`.
+    async fn admit_commit(
+        &self,
+        table: &Table,
+        seen: &Snapshot,
+        row_count: u64,
+    ) -> Result<CommitPermit>;
+}
+
+/// Held until the commit ends.
+#[derive(Default)]
+pub struct CommitPermit {
+    /// Without them the rows are visible with the commit.
+    pub limits: Option<BacklogLimits>,
+    pub reservation: Option<Reservation>,
+}
+
+/// Admits every write as it is.
+pub(super) struct OpenGate;
+
+#[async_trait]
+impl WriteGate for OpenGate {
+    fn is_visible_at_once(&self, _: &Snapshot, _: u64) -> bool {
+        true
+    }
+
+    async fn admit_commit(&self, _: &Table, _: &Snapshot, _: u64) -> Result<CommitPermit> {
+        Ok(CommitPermit::default())
+    }
+}
