@@ -2,7 +2,9 @@
 //!
 //! Started work passes a resource many times, so a backlog there would delay it on every pass, and
 //! refusing it would waste what it has cost. New work therefore waits once, here, until the resource
-//! has room. The queue sheds when its delay stands above the target. See journal/overload-control.md.
+//! has room. The queue sheds when its delay stands above the target and requests arrive faster than
+//! they start. So it answers a burst, or the backlog of a stall, and keeps the delay short in an
+//! overload. See journal/overload-control.md.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -17,6 +19,10 @@ use crate::{Error, Resource, Result, StandingDelay};
 const INTERVAL_WINDOW_SIZE: u32 = 64;
 /// Until that average is known, a queue of this many requests for each turn counts as late.
 const INITIAL_LENGTH_PER_TURN: u32 = 16;
+/// Shedding begins at this multiple of the target, so that a node near its capacity can queue.
+const ONSET_FACTOR: u32 = 2;
+/// A standing delay above this is shed even if the queue drains. It leaves a call 2 s for its work.
+const MAX_DELAY: Duration = Duration::from_secs(1);
 
 pub struct StartQueue {
     resource: Resource,
@@ -31,6 +37,26 @@ struct State {
     /// The last start, or the arrival at an empty queue.
     advanced_at: Instant,
     mean_interval: Duration,
+    /// The arrivals less the starts. It decays with half the target delay as its time constant.
+    growth: f64,
+    growth_updated_at: Instant,
+}
+
+impl State {
+    fn add_growth(&mut self, change: f64) {
+        let now = Instant::now();
+        let age = (now - self.growth_updated_at).div_duration_f64(self.detector.get_target() / 2);
+        (self.growth, self.growth_updated_at) = (self.growth * (-age).exp() + change, now);
+    }
+
+    /// Decides on a request that has waited for `delay`, or would, while `waiter_count` are queued.
+    fn should_shed(&mut self, delay: Duration, waiter_count: usize) -> bool {
+        let queue_delay = delay.max(self.mean_interval * waiter_count as u32);
+        let divisor = if self.detector.is_overloaded() { 1 } else { ONSET_FACTOR };
+        self.detector.record_delay(queue_delay / divisor)
+            && delay > self.detector.get_target()
+            && (self.growth > 0.0 || delay > MAX_DELAY)
+    }
 }
 
 struct Waiter<'a>(&'a StartQueue);
@@ -45,7 +71,14 @@ impl StartQueue {
     /// `turn_count` is the number of requests that may start at once.
     pub fn new(resource: Resource, turn_count: usize, detector: StandingDelay) -> Self {
         let mean_interval = detector.get_target() / (INITIAL_LENGTH_PER_TURN * turn_count as u32);
-        let state = State { detector, advanced_at: Instant::now(), mean_interval };
+        let now = Instant::now();
+        let state = State {
+            detector,
+            advanced_at: now,
+            mean_interval,
+            growth: 0.0,
+            growth_updated_at: now,
+        };
         Self {
             resource,
             turns: Semaphore::new(turn_count),
@@ -55,22 +88,30 @@ impl StartQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiter_count.load(Ordering::Relaxed) == 0
+        self.count_waiters() == 0
+    }
+
+    fn count_waiters(&self) -> usize {
+        self.waiter_count.load(Ordering::Relaxed)
     }
 
     /// Refuses a request at its arrival if it would be shed after its wait, which costs less. The
     /// estimate uses the queue's length, so a stall with few requests refuses none.
     pub fn check_capacity(&self) -> Result<()> {
-        let waiter_count = self.waiter_count.load(Ordering::Relaxed) as u32;
+        let waiter_count = self.count_waiters();
         if waiter_count == 0 {
             return Ok(());
         }
         let mut state = self.state.lock();
-        let expected_delay = state.mean_interval * waiter_count;
-        let is_shed = expected_delay > state.detector.get_target()
-            && state.detector.record_delay(expected_delay);
+        let expected_delay = state.mean_interval * waiter_count as u32;
+        if expected_delay <= state.detector.get_target()
+            || !state.should_shed(expected_delay, waiter_count)
+        {
+            return Ok(());
+        }
+        state.add_growth(1.0);
         drop(state);
-        if is_shed { Err(self.create_refusal(expected_delay)) } else { Ok(()) }
+        Err(self.create_refusal(expected_delay))
     }
 
     /// Waits in arrival order, and then for `has_room`. Returns the time until its turn. Only a
@@ -81,20 +122,27 @@ impl StartQueue {
         has_room: impl Future<Output = ()>,
     ) -> Result<Duration> {
         let arrived_at = Instant::now();
-        if self.waiter_count.fetch_add(1, Ordering::Relaxed) == 0 {
-            self.state.lock().advanced_at = arrived_at;
+        {
+            let mut state = self.state.lock();
+            state.add_growth(1.0);
+            if self.waiter_count.fetch_add(1, Ordering::Relaxed) == 0 {
+                state.advanced_at = arrived_at;
+            }
         }
         let _waiter = Waiter(self);
         let _turn = self.turns.acquire().await;
         let delay = arrived_at.elapsed();
-        if self.state.lock().detector.record_delay(delay) && may_shed {
+        if self.state.lock().should_shed(delay, self.count_waiters()) && may_shed {
             return Err(self.create_refusal(delay));
         }
         has_room.await;
         let (mut state, now) = (self.state.lock(), Instant::now());
         let (target, total_delay) = (state.detector.get_target(), now - arrived_at);
         // The resource has stalled, so the request is late although its turn came in time.
-        if total_delay - delay > target && state.detector.record_delay(total_delay) && may_shed {
+        if total_delay - delay > target
+            && state.should_shed(total_delay, self.count_waiters())
+            && may_shed
+        {
             return Err(self.create_refusal(total_delay));
         }
         // A stall says nothing about the rate of the resource.
@@ -102,6 +150,7 @@ impl StartQueue {
         state.mean_interval =
             (state.mean_interval * (INTERVAL_WINDOW_SIZE - 1) + interval) / INTERVAL_WINDOW_SIZE;
         state.advanced_at = now;
+        state.add_growth(-1.0);
         Ok(delay)
     }
 
@@ -143,11 +192,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn burst_that_drains_within_the_interval_is_not_shed() {
+    async fn burst_is_shed_only_beyond_the_maximum_delay() {
         let queue = create_queue();
-        for _ in 0..3 {
-            assert!(offer_requests(&queue, 110, Duration::ZERO).await.iter().all(Option::is_some));
-        }
+        let (burst, steady_load) = (
+            offer_requests(&queue, 500, Duration::ZERO),
+            offer_requests(&queue, 700, 2 * MILLISECOND),
+        );
+        let (burst_delays, steady_delays) = tokio::join!(burst, steady_load);
+        assert!(burst_delays.iter().chain(&steady_delays).all(Option::is_some));
+        let delays = offer_requests(&queue, 3000, Duration::ZERO).await;
+        assert_eq!(delays.into_iter().flatten().max(), Some(MAX_DELAY));
     }
 
     #[tokio::test(start_paused = true)]

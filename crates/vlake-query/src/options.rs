@@ -43,7 +43,7 @@ pub struct QueryOptions {
     pub table_discovery_interval: Duration,
     /// The target delay of the CPU queue. In an overload, no new query waits longer.
     pub max_queue_delay: Duration,
-    /// That queue is overloaded when its delay has stayed above the target for this long.
+    /// That queue is overloaded when its delay has stayed above twice the target for this long.
     pub overload_interval: Duration,
     /// The time from a query's arrival to its deadline, unless its work is larger by itself.
     pub call_timeout: Duration,
@@ -80,8 +80,8 @@ impl Default for QueryOptions {
             peer_penalty: Duration::from_millis(500),
             retry_interval: Duration::from_secs(1),
             table_discovery_interval: Duration::from_secs(10),
-            max_queue_delay: Duration::from_millis(40),
-            overload_interval: Duration::from_millis(200),
+            max_queue_delay: Duration::from_millis(35),
+            overload_interval: Duration::from_millis(120),
             call_timeout: Deadline::CALL_TIMEOUT,
             max_concurrent_query_count: 16_384,
             max_scanned_value_count: 1 << 33,
