@@ -4,6 +4,7 @@ pub mod cluster;
 mod events;
 mod final_checks;
 pub mod load;
+mod overload;
 mod setup;
 pub mod traffic;
 
@@ -28,7 +29,7 @@ use crate::data::{DataArguments, FloatType};
 /// The search for the peak rate ends when its bounds are within this factor.
 const PEAK_PRECISION: f64 = 1.06;
 const TYPICAL_TRIAL_COUNT: u64 = 10;
-/// A node that has refused searches keeps a shorter queue for this long, which would fail the next trial.
+/// A node that has refused searches keeps a shorter queue for a moment, which would fail the next trial.
 const RECOVERY_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -66,6 +67,10 @@ pub struct Arguments {
     /// The run offers this multiple of the peak rate.
     #[arg(long, default_value_t = 1.0, requires = "find_peak")]
     peak_factor: f64,
+    /// In place of the run, offers three times the peak rate for --seconds and then 70% of it, first
+    /// of searches and then of appends. Only the searches in between run beside rebuilds.
+    #[arg(long, requires_all = ["find_peak", "no_rebuilds", "query_nodes"])]
+    overload: bool,
     /// Offers --rate for this long first, while the nodes move their shards. Not reported.
     #[arg(long, default_value_t = 0)]
     warmup_seconds: u64,
@@ -179,6 +184,14 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     if let Some(max_p99_ms) = arguments.find_peak {
         let peak = find_peak_rate(arguments, &mut table, max_p99_ms).await?;
         (peak_qps, options.queries_per_second) = (Some(peak), peak * arguments.peak_factor);
+    }
+    if let Some(peak_rate) = peak_qps.filter(|_| arguments.overload) {
+        let indexes = 0..cluster.get_query_addresses().len();
+        let clients: Vec<_> =
+            indexes.map(|index| cluster.connect_node(index)).collect::<Result<_>>()?;
+        let output = overload::measure_overload(arguments, &clients, &mut table, peak_rate).await?;
+        println!("{}", serde_json::to_string(&output)?);
+        return Ok(());
     }
     let initial_counters = Counters::read(&cluster).await;
     let initial_usage = cluster.read_usage();

@@ -30,7 +30,9 @@ use vlake_client::VectorEncoding;
 pub use self::history::History;
 use self::queries::QueryMix;
 use self::readiness::Readiness;
-pub use self::report::{Latencies, LatencySummary, NodeReport, Report, SearchSummary};
+pub use self::report::{
+    Latencies, LatencySummary, NodeReport, Report, SearchSummary, Window, summarize_windows,
+};
 pub use self::row_check::RowReport;
 use self::sender::SearchLog;
 pub use self::table::{LiveTable, Target, create_record_batch};
@@ -44,6 +46,8 @@ pub const K: usize = 10;
 pub struct LoadOptions {
     pub seed: u64,
     pub queries_per_second: f64,
+    /// From this time on, the searches arrive at this rate instead.
+    pub later_rate: Option<(Duration, f64)>,
     pub duration: Duration,
     /// The share of searches that are cross-modal, if the data set has such queries.
     pub cross_modal_fraction: f64,
@@ -70,6 +74,7 @@ impl Default for LoadOptions {
         Self {
             seed: 0,
             queries_per_second: 2000.0,
+            later_rate: None,
             duration: Duration::from_secs(300),
             cross_modal_fraction: 0.2,
             viral_fraction: 0.0,

@@ -92,7 +92,7 @@ pub struct SearchSummary {
     pub latency: LatencySummary,
 }
 
-fn summarize_windows(windows: &[Window]) -> SearchSummary {
+pub fn summarize_windows(windows: &[Window]) -> SearchSummary {
     let mut sum = Window::default();
     windows.iter().for_each(|window| sum.merge(window));
     SearchSummary {

@@ -93,12 +93,14 @@ async fn follow_schedule(run: Arc<Run>, thread_index: usize) -> SearchLog {
     let (options, sender) = (&run.options, Rc::new(Sender::new(run.clone())));
     let seed = options.seed.wrapping_mul(1 << 20).wrapping_add(thread_index as u64 + 1);
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-    let mean_interval = options.thread_count as f64 / options.queries_per_second;
     let query_count = options.queries_per_second * options.duration.as_secs_f64();
     let mut tasks = JoinSet::new();
     let mut offset_seconds = 0.0;
     loop {
-        offset_seconds += mean_interval * rng.sample::<f64, _>(Exp1);
+        let later_rate =
+            options.later_rate.filter(|(start, _)| offset_seconds >= start.as_secs_f64());
+        let rate = later_rate.map_or(options.queries_per_second, |(_, rate)| rate);
+        offset_seconds += options.thread_count as f64 / rate * rng.sample::<f64, _>(Exp1);
         if offset_seconds >= options.duration.as_secs_f64() {
             break;
         }

@@ -1,0 +1,185 @@
+//! `vlake-bench live --overload`: three times the peak rate, then 70% of it, for searches and appends.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use serde::Serialize;
+use tokio::time::{Instant, sleep, sleep_until};
+use vlake_client::{Client, ClientError, CreateTableRequest, RowFormat};
+use vlake_workload::live::{
+    LiveTable, LoadOptions, Report, SearchSummary, Window, summarize_windows,
+};
+
+use super::{Arguments, create_load_options};
+use crate::data::{FloatType, write_parquet};
+
+const OVERLOAD_FACTOR: f64 = 3.0;
+const NORMAL_FACTOR: f64 = 0.7;
+const RECOVERY_SECONDS: u64 = 5;
+/// The writers of each node that find the peak rate of appends.
+const WRITERS_PER_NODE: usize = 32;
+const APPEND_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Serialize)]
+pub struct Output {
+    searches: Overload,
+    /// At 70% of the peak, with rebuilds back to back.
+    searches_during_rebuilds: SearchSummary,
+    published_generation_count: usize,
+    appends: Overload,
+}
+
+#[derive(Serialize)]
+struct Overload {
+    peak_rate: f64,
+    /// The accepted calls a second in the overload, over the peak rate.
+    goodput_share: f64,
+    /// Of the accepted calls: in the first second of the overload, and in the worst later one.
+    first_second_p99_ms: f64,
+    worst_later_p99_ms: f64,
+    /// Calls that got neither an answer nor 429.
+    failed_count: u64,
+    /// The refusals in each second after the overload.
+    recovery_refusal_counts: Vec<u64>,
+}
+
+impl Overload {
+    /// `timeline` has one element for each second of the overload and of the recovery.
+    fn new(peak_rate: f64, timeline: &[SearchSummary]) -> Self {
+        let (overload, recovery) = timeline.split_at(timeline.len() - RECOVERY_SECONDS as usize);
+        let answered_count: u64 = overload.iter().map(|second| second.answered_count).sum();
+        let later_p99s = overload[1..].iter().map(|second| second.latency.p99_ms);
+        Self {
+            peak_rate,
+            goodput_share: answered_count as f64 / overload.len() as f64 / peak_rate,
+            first_second_p99_ms: overload[0].latency.p99_ms,
+            worst_later_p99_ms: later_p99s.fold(0.0, f64::max),
+            failed_count: timeline.iter().map(|second| second.failed_count).sum(),
+            recovery_refusal_counts: recovery.iter().map(|second| second.refused_count).collect(),
+        }
+    }
+}
+
+pub async fn measure_overload(
+    arguments: &Arguments,
+    clients: &[Client],
+    table: &mut LiveTable,
+    peak_rate: f64,
+) -> Result<Output> {
+    let options = create_load_options(arguments, table);
+    let overload_options = LoadOptions {
+        queries_per_second: OVERLOAD_FACTOR * peak_rate,
+        later_rate: Some((options.duration, NORMAL_FACTOR * peak_rate)),
+        duration: options.duration + Duration::from_secs(RECOVERY_SECONDS),
+        ..options.clone()
+    };
+    let searches =
+        Overload::new(peak_rate, &run_searches(table, &overload_options).await?.timeline);
+    let (duration, queries_per_second) = (options.duration, NORMAL_FACTOR * peak_rate);
+    let rebuild_options =
+        LoadOptions { queries_per_second, rebuilds_continuously: true, ..options };
+    let report = run_searches(table, &rebuild_options).await?;
+    table.wait_until_indexed().await?;
+    Ok(Output {
+        searches,
+        searches_during_rebuilds: report.searches,
+        published_generation_count: report.publication_times.len(),
+        appends: measure_appends(arguments, clients, duration).await?,
+    })
+}
+
+async fn run_searches(table: &mut LiveTable, options: &LoadOptions) -> Result<Report> {
+    let recording = table.run_load(options).await?;
+    let report = table.check_recording(recording);
+    eprint!("at {:.0}/s:\n{report}", options.queries_per_second);
+    ensure!(report.violations.is_empty(), "{}", report.violations.join("\n"));
+    Ok(report)
+}
+
+/// Appends one file of `--file-rows` rows again and again to a table of its own.
+async fn measure_appends(
+    arguments: &Arguments,
+    clients: &[Client],
+    duration: Duration,
+) -> Result<Overload> {
+    let (dataset, mut content) = (arguments.data.open_dataset()?, Vec::new());
+    write_parquet(&dataset, 0..arguments.file_rows.get(), FloatType::Float32, &mut content)?;
+    let (content, table) =
+        (bytes::Bytes::from(content), format!("{}-appends", arguments.target.table));
+    clients[0].create_table(&CreateTableRequest::new(&table, dataset.get_dimension())).await?;
+    let accepted_count = Cell::new(0);
+    let append = |index: usize| {
+        let (client, table, content) =
+            (clients[index % clients.len()].clone(), table.clone(), content.clone());
+        let call =
+            tokio::spawn(
+                async move { client.append(&table, RowFormat::Parquet, content, None).await },
+            );
+        let accepted_count = &accepted_count;
+        async move {
+            let result = call.await.expect("the client does not panic");
+            accepted_count.update(|count| count + u64::from(result.is_ok()));
+            result.map(drop)
+        }
+    };
+
+    let trial_time = Duration::from_secs(arguments.trial_seconds);
+    let started_at = Instant::now();
+    let run_writer = async |index| {
+        while started_at.elapsed() < trial_time {
+            match append(index).await {
+                Ok(()) => {}
+                Err(ClientError::Api { status: 429, .. }) => sleep(APPEND_PAUSE).await,
+                Err(error) => bail!(error),
+            }
+        }
+        Ok(())
+    };
+    try_join_all((0..WRITERS_PER_NODE * clients.len()).map(run_writer)).await?;
+    let peak_rate = accepted_count.get() as f64 / started_at.elapsed().as_secs_f64();
+
+    let timeline = offer_appends(peak_rate, duration, append).await;
+    let overload = Overload::new(peak_rate, &timeline);
+    let (file_count, accepted_count) =
+        (clients[0].get_table_status(&table).await?.file_count, accepted_count.get());
+    ensure!(
+        (accepted_count..=accepted_count + overload.failed_count).contains(&file_count),
+        "{accepted_count} appends were accepted, but the table has {file_count} files"
+    );
+    clients[0].drop_table(&table).await?;
+    Ok(overload)
+}
+
+/// Returns the appends of each second of the schedule.
+async fn offer_appends<Append: Future<Output = Result<(), ClientError>>>(
+    peak_rate: f64,
+    duration: Duration,
+    append: impl Fn(usize) -> Append,
+) -> Vec<SearchSummary> {
+    let (started_at, end) = (Instant::now(), duration + Duration::from_secs(RECOVERY_SECONDS));
+    let send_times = std::iter::successors(Some(Duration::ZERO), |time| {
+        let factor = if *time < duration { OVERLOAD_FACTOR } else { NORMAL_FACTOR };
+        Some(*time + Duration::from_secs_f64(1.0 / (factor * peak_rate)))
+    });
+    let append = &append;
+    let send_append = |(index, time): (usize, Duration)| async move {
+        sleep_until(started_at + time).await;
+        let result = append(index).await;
+        (time.as_secs() as usize, started_at.elapsed() - time, result)
+    };
+    let mut calls: FuturesUnordered<_> =
+        send_times.take_while(|time| *time < end).enumerate().map(send_append).collect();
+    let mut windows = vec![Window::default(); end.as_secs() as usize];
+    while let Some((second, latency, result)) = calls.next().await {
+        match result {
+            Ok(()) => windows[second].record_answer(latency),
+            Err(ClientError::Api { status: 429, .. }) => windows[second].record_refusal(),
+            Err(_) => windows[second].record_failure(latency),
+        }
+    }
+    windows.chunks(1).map(summarize_windows).collect()
+}
