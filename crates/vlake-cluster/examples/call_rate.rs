@@ -37,7 +37,10 @@ fn main() {
                 Environment::for_test(0).spawn_scoped(async move {
                     let (request, mut call_count) = (Bytes::from(vec![1; size_bytes]), 0);
                     while Instant::now() < deadline {
-                        client.call(&address, request.clone(), Delivery::Immediate).await.unwrap();
+                        client
+                            .call(&address, request.clone(), Delivery::Cancellable)
+                            .await
+                            .unwrap();
                         call_count += 1;
                     }
                     call_count

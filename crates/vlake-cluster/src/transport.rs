@@ -1,7 +1,6 @@
 //! The contract between a node and the network.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,15 +10,14 @@ use vlake_core::Result;
 /// Turns a request into its response.
 pub type Handler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
-/// When a request must leave, and what it may wait for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// The class of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delivery {
-    /// The request leaves at once, and does not queue behind those of the other kinds. For the few
-    /// and small calls on which commits and membership depend.
+    /// The request does not queue behind those of searches, and its handler runs to the end. For the
+    /// few and small calls on which commits and membership depend.
     Control,
-    Immediate,
-    /// The request waits for the next multiple of this interval, to share a packet with others.
-    Batched(Duration),
+    /// The peer drops the handler if the caller gives up.
+    Cancellable,
 }
 
 /// Carries requests and responses between nodes, in any order.

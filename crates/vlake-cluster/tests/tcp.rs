@@ -12,8 +12,6 @@ use vlake_cluster::{Delivery, Handler, PEER_PORT_OFFSET, TcpTransport, Transport
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::MemoryStore;
 
-const BATCHED: Delivery = Delivery::Batched(std::time::Duration::from_millis(2));
-
 struct Endpoint {
     transport: TcpTransport,
     address: String,
@@ -60,7 +58,8 @@ async fn concurrent_calls_of_every_size_get_their_own_responses() {
     let sizes = (0..2000).chain([16_383, 16_384, 32_768, 131_072, 131_073, 5_000_000, 5_000_001]);
     join_all(sizes.map(async |size: usize| {
         let request: Bytes = (0..size).map(|index| (index * 31 + size) as u8).collect();
-        let delivery = if size.is_multiple_of(7) { Delivery::Immediate } else { BATCHED };
+        let delivery =
+            if size.is_multiple_of(7) { Delivery::Control } else { Delivery::Cancellable };
         assert!(
             client.transport.call(&server.address, request.clone(), delivery).await.unwrap()
                 == request
@@ -71,11 +70,7 @@ async fn concurrent_calls_of_every_size_get_their_own_responses() {
 
 #[tokio::test]
 async fn slow_and_cancelled_calls_do_not_delay_others() {
-    check_that_calls_are_independent(Delivery::Immediate).await;
-    check_that_calls_are_independent(BATCHED).await;
-}
-
-async fn check_that_calls_are_independent(delivery: Delivery) {
+    let delivery = Delivery::Cancellable;
     let (store, gate) = (MemoryStore::new(), Arc::new(Semaphore::new(0)));
     let (handler, mut requests) = create_gated_handler(&gate);
     let (client, server) =
@@ -102,9 +97,7 @@ async fn dropped_call_ends_its_handler_unless_it_is_a_control_call() {
     let (handler, mut requests) = create_gated_handler(&gate);
     let (client, server) =
         (create_echo_endpoint(&store).await, create_endpoint(&store, 0, handler).await);
-    for (delivery, expected_count) in
-        [(Delivery::Immediate, 1), (BATCHED, 1), (Delivery::Control, 0)]
-    {
+    for (delivery, expected_count) in [(Delivery::Cancellable, 1), (Delivery::Control, 0)] {
         let call = |request: &'static str| {
             client.transport.call(&server.address, request.into(), delivery)
         };
@@ -127,7 +120,7 @@ async fn control_call_does_not_wait_for_the_connection_of_scans() {
     // A proxy that never reads its first connection, and forwards the second.
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = format!("127.0.0.1:{}", proxy.local_addr().unwrap().port() - PEER_PORT_OFFSET);
-    let mut scan = client.transport.call(&address, "scan".into(), BATCHED);
+    let mut scan = client.transport.call(&address, "scan".into(), Delivery::Cancellable);
     let _stalled = tokio::select! {
         biased;
         _ = &mut scan => panic!("the proxy has forwarded nothing"),
@@ -160,7 +153,7 @@ async fn call_fails_when_the_peer_stops_and_succeeds_after_its_restart() {
         drop(transport);
     };
     let (response, ()) = tokio::join!(
-        client.transport.call(&address, "gated".into(), Delivery::Immediate),
+        client.transport.call(&address, "gated".into(), Delivery::Cancellable),
         stop_server
     );
     let error = response.unwrap_err();
@@ -169,7 +162,7 @@ async fn call_fails_when_the_peer_stops_and_succeeds_after_its_restart() {
 
     let _restarted = create_endpoint(&store, peer_port, handler).await;
     assert_eq!(
-        client.transport.call(&address, "again".into(), Delivery::Immediate).await.unwrap(),
+        client.transport.call(&address, "again".into(), Delivery::Cancellable).await.unwrap(),
         "again"
     );
 }
@@ -182,7 +175,7 @@ async fn clients_without_the_secret_never_reach_the_handler() {
     let other_cluster = create_echo_endpoint(&MemoryStore::new()).await;
     let error = other_cluster
         .transport
-        .call(&server.address, "request".into(), Delivery::Immediate)
+        .call(&server.address, "request".into(), Delivery::Cancellable)
         .await
         .unwrap_err();
     assert!(error.to_string().contains("certificate"), "{error}");

@@ -29,11 +29,9 @@ pub struct QueryOptions {
     pub max_load_bytes_per_thread: usize,
     /// How long a superseded snapshot keeps its cached objects after its last query.
     pub release_delay: Duration,
-    /// With at least this many queries in flight, their calls to a peer wait for each other.
-    pub min_batched_query_count: usize,
     /// The shortest wait for an owner before its replica gets the same request.
     pub min_hedge_delay: Duration,
-    /// How long a query waits for owners, over all its rounds, before it also reads the store.
+    /// How long an owner may be silent before its work also goes to a cold replica or the store.
     pub fallback_delay: Duration,
     /// How long a peer that failed or was late is the last choice.
     pub peer_penalty: Duration,
@@ -74,7 +72,6 @@ impl Default for QueryOptions {
             read_size_bytes: 8 << 20,
             max_load_bytes_per_thread: 16 << 20,
             release_delay: Duration::from_secs(3),
-            min_batched_query_count: 8,
             min_hedge_delay: Duration::from_millis(10),
             fallback_delay: Duration::from_secs(1),
             peer_penalty: Duration::from_millis(500),

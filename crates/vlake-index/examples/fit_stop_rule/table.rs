@@ -11,7 +11,7 @@ use vlake_workload::{Dataset, GroundTruth, QueryClass, RowSource, Vectors};
 use crate::index::Index;
 
 /// Calls are counted for this many nodes, which own the shards in turn.
-const NODE_COUNT: u32 = 8;
+const OWNER_COUNT: u32 = 8;
 /// What calibration aims at.
 pub const TARGET_RECALL: f64 = 0.967;
 const TRUE_NEIGHBOR_COUNT: usize = 210;
@@ -222,10 +222,10 @@ impl Table {
         let (mut measurement, mut round_count) = (Measurement::default(), 0.0);
         while let Some(round) = search.plan_round(&mut query) {
             let owners =
-                round.probes.iter().map(|probe| model.get_shard(probe.cluster) % NODE_COUNT);
+                round.probes.iter().map(|probe| model.get_shard(probe.cluster) % OWNER_COUNT);
             let owner_count = owners.fold(0u32, |mask, owner| mask | 1 << owner).count_ones();
             // The coordinator is one of the owners, and does not call itself.
-            measurement.call_count += f64::from(owner_count) * (1.0 - 1.0 / f64::from(NODE_COUNT));
+            measurement.call_count += f64::from(owner_count) * (1.0 - 1.0 / f64::from(OWNER_COUNT));
             measurement.cluster_count += round.probes.len() as f64;
             round_count += 1.0;
             let result = query.execute(&round, &self.index.list_parts(&round), &is_hidden);

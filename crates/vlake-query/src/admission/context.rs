@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use tokio::time::Instant;
 use vlake_core::{CallTimer, Deadline, Priority, Result};
 
 use super::Resources;
@@ -20,6 +20,7 @@ const READ_BYTES_PER_SECOND: f64 = 64e6;
 pub(crate) struct Context<'a> {
     pub resources: &'a Arc<Resources>,
     pub priority: Priority,
+    pub started_at: Instant,
     timer: CallTimer,
     /// Whether a queue may refuse the query. False for work that has started elsewhere.
     may_shed: bool,
@@ -27,23 +28,22 @@ pub(crate) struct Context<'a> {
     read_turn: ReadTurn,
     read_count: AtomicU64,
     cpu_nanos: AtomicU64,
-    fan_out_time: Mutex<Option<Duration>>,
 }
 
 impl<'a> Context<'a> {
     /// For work that has no deadline, and that no queue refuses.
     pub fn new(resources: &'a Arc<Resources>, priority: Priority) -> Self {
-        let (is_long_scan, read_count, cpu_nanos, fan_out_time) = Default::default();
+        let (is_long_scan, read_count, cpu_nanos) = Default::default();
         Self {
             resources,
             priority,
+            started_at: Instant::now(),
             timer: CallTimer::new(Deadline::NONE),
             may_shed: false,
             is_long_scan,
             read_turn: ReadTurn::default(),
             read_count,
             cpu_nanos,
-            fan_out_time,
         }
     }
 
@@ -112,15 +112,6 @@ impl<'a> Context<'a> {
 
     pub fn get_read_count(&self) -> u64 {
         self.read_count.load(Ordering::Relaxed)
-    }
-
-    /// How long the query's rounds have waited for owners. `None` until one of them has ended.
-    pub fn get_fan_out_time(&self) -> Option<Duration> {
-        *self.fan_out_time.lock()
-    }
-
-    pub fn add_fan_out_time(&self, duration: Duration) {
-        *self.fan_out_time.lock().get_or_insert_default() += duration;
     }
 
     /// Whether a scan of `value_count` vector components should run in the calling task.

@@ -7,14 +7,14 @@ use tokio::time::Instant;
 use vlake_core::{Compute, Error, Resource, Result, StartQueue};
 
 use super::cpu_queue::CpuQueue;
-use super::round_window::RoundWindow;
+use super::peer_limit::PeerLimit;
 use crate::QueryOptions;
 
 const SERVING_DURATION: Duration = Duration::from_secs(1);
 
 pub(crate) struct Admission {
     pub cpu_queue: CpuQueue,
-    pub round_window: RoundWindow,
+    pub peer_limit: PeerLimit,
     peer_queue: StartQueue,
     running_count: AtomicUsize,
     max_running_count: usize,
@@ -38,7 +38,8 @@ impl Admission {
         Self {
             peer_queue: StartQueue::new(Resource::Peers, compute.get_thread_count(), detector),
             cpu_queue: CpuQueue::new(compute, options),
-            round_window: RoundWindow::new(),
+            // A search waits in the peers' queues twice: in its seed round and in the next.
+            peer_limit: PeerLimit::new(options.max_queue_delay / 2),
             running_count: AtomicUsize::new(0),
             max_running_count: options.max_concurrent_query_count,
             started_at: Instant::now(),
@@ -65,9 +66,9 @@ impl Admission {
 
     /// Waits until a search may start. Only one that `may_shed` fails.
     pub async fn wait_for_turn(&self, may_shed: bool) -> Result<()> {
-        if !self.peer_queue.is_empty() || self.round_window.is_full() {
+        if !self.peer_queue.is_empty() || self.peer_limit.is_full() {
             let has_room = async {
-                self.round_window.wait_for_capacity().await;
+                self.peer_limit.wait_for_capacity().await;
                 // The search before this one takes its permit meanwhile.
                 tokio::task::yield_now().await;
             };
@@ -97,6 +98,6 @@ impl Admission {
 
     /// Whether the owners, or the links to them, are out of capacity.
     pub fn are_peers_overloaded(&self) -> bool {
-        !self.peer_queue.is_empty() || self.round_window.is_congested()
+        !self.peer_queue.is_empty() || self.peer_limit.is_overloaded()
     }
 }

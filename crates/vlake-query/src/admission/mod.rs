@@ -3,8 +3,8 @@
 mod context;
 mod cpu_queue;
 mod gate;
+mod peer_limit;
 mod read_budget;
-mod round_window;
 
 use std::sync::Arc;
 
@@ -13,8 +13,8 @@ use vlake_core::{Deadline, Environment, Error, Resource};
 
 pub(crate) use self::context::Context;
 use self::gate::Admission;
+pub(crate) use self::peer_limit::RoundPermit;
 use self::read_budget::ReadBudget;
-pub(crate) use self::round_window::RoundPermit;
 use crate::QueryOptions;
 
 /// What all queries and background tasks of a node compete for.

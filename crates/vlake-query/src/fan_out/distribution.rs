@@ -1,11 +1,15 @@
 //! Sends the items of one step of a query to their owners, and routes around slow or dead ones.
 //!
-//! Each chosen peer gets one request. If it fails or is late, its items go to their next owners,
-//! and the first complete answer wins. An item with no owner left is done on this node. The first
-//! hedge goes only to owners that have the items loaded: a late answer is faster than a cold one.
+//! Each chosen peer gets one request, and the first complete answer for its items wins:
 //!
-//! Hedges and store reads are for owners that have failed. If the owners are only busy, both would
-//! add to their load, so the search waits, and is refused if that takes too long.
+//! | The owner | Its items also go to | From the retry budget |
+//! | --- | --- | --- |
+//! | is late | a replica that has them loaded | yes |
+//! | refuses the call | a replica | yes |
+//! | answers later calls for `fallback_delay` | a replica, or else this node and the store | yes |
+//! | fails, or answers nothing for that long | the same | no |
+//!
+//! So busy owners get little additional load, and failed ones cost no refusal.
 //!
 //! An item that this node scans from its disk lists the node among its owners. It is the first
 //! choice, and a slow disk is routed around like a slow peer.
@@ -21,13 +25,12 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use vlake_cluster::{Address, Delivery};
-use vlake_core::{Error, ErrorKind, Priority, Resource, Result};
+use vlake_cluster::Address;
+use vlake_core::{ErrorKind, Priority, Result};
 
 use super::Peers;
 use super::peer_loads::Call;
-use super::placement::OwnerTable;
-use crate::admission::{Context, Resources, RoundPermit};
+use crate::admission::{Context, RoundPermit};
 
 /// Ends calls that hang. Their callers have given up long before.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
@@ -35,31 +38,11 @@ pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
 /// A request is hedged when it has taken this many times the median, which a slow peer cannot raise.
 const HEDGE_LATENCY_FACTOR: u32 = 4;
 
-/// An owner that must read the store gets a hedge after this part of `fallback_delay`.
-const COLD_HEDGE_DIVISOR: u32 = 4;
+/// A late call is examined this many times in each `fallback_delay`.
+const CHECKS_PER_FALLBACK_DELAY: u32 = 8;
 
-/// A search that has used up `fallback_delay` still gives each call up to this part of it.
-const MIN_WAIT_DIVISOR: u32 = 8;
-
-/// Background work waits up to this many times `fallback_delay` for an owner that answers other calls.
+/// Background work waits this many times `fallback_delay` for an owner that answers later calls.
 const BACKGROUND_WAIT_FACTOR: u32 = 10;
-
-/// More peers get fewer calls each, so a batch takes longer to fill. This holds a node to 4,000
-/// request packets a second, in a cluster of up to 32. See journal/peer-transport.md.
-const NODES_PER_BATCH_MILLISECOND: usize = 4;
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(8);
-
-/// A packet costs more CPU time than a short scan. With few searches in flight, none would share it.
-pub(crate) fn select_delivery(resources: &Resources, owners: &OwnerTable) -> Delivery {
-    if resources.admission.get_running_count() < resources.options.min_batched_query_count {
-        return Delivery::Immediate;
-    }
-    let milliseconds = (owners.node_count / NODES_PER_BATCH_MILLISECOND) as u64;
-    Delivery::Batched(
-        Duration::from_millis(milliseconds).clamp(MIN_BATCH_INTERVAL, MAX_BATCH_INTERVAL),
-    )
-}
 
 /// Work that any node can do for any subset of its items.
 pub(crate) trait Work: Sync {
@@ -124,7 +107,10 @@ fn assign_items<'a, W: Work>(
             (is_cold, is_degraded, is_penalized, is_distant, is_remote, load_cost)
         };
         let untried_owners = owners.iter().filter(|peer| !tried_peers.contains(peer));
-        let Some(peer) = untried_owners.min_by_key(compute_cost) else {
+        let first_owner = untried_owners.clone().next();
+        let has_choice = untried_owners.clone().nth(1).is_some();
+        let peer = if has_choice { untried_owners.min_by_key(compute_cost) } else { first_owner };
+        let Some(peer) = peer else {
             local_items.push(item);
             continue;
         };
@@ -146,19 +132,12 @@ pub(crate) async fn distribute_work<'a, W: Work>(
     if items.iter().all(|(_, owners)| owners.is_empty()) {
         return Ok(vec![work.run_locally(list_items::<W>(&items)).await?]);
     }
-    let (resources, waited) = (context.resources, context.get_fan_out_time());
     let permit = match context.priority {
-        Priority::Foreground => Some(resources.admission.round_window.acquire_permit().await),
+        Priority::Foreground => Some(context.resources.admission.peer_limit.acquire_permit().await),
         Priority::Background => None,
     };
-    // All rounds of a query share one `fallback_delay`.
-    let started_at = Instant::now();
-    let deadline =
-        started_at + resources.options.fallback_delay.saturating_sub(waited.unwrap_or_default());
-    let distribution = Distribution { peers, context, work, deadline, permit: Mutex::new(permit) };
-    let outputs = distribution.call_owners(items, Vec::new(), Attempt::First).await;
-    context.add_fan_out_time(started_at.elapsed());
-    outputs
+    let distribution = Distribution { peers, context, work, permit: Mutex::new(permit) };
+    distribution.call_owners(items, Vec::new(), Attempt::First).await
 }
 
 fn list_items<W: Work>(items: &[OwnedItem<'_, W>]) -> Vec<W::Item> {
@@ -178,8 +157,6 @@ struct Distribution<'a, W> {
     peers: &'a Peers,
     context: &'a Context<'a>,
     work: &'a W,
-    /// When the query has waited `fallback_delay` for owners.
-    deadline: Instant,
     /// Released early if an owner is silent or fails: that wait puts no load on the network.
     permit: Mutex<Option<RoundPermit<'a>>>,
 }
@@ -255,8 +232,8 @@ impl<'a, W: Work> Distribution<'a, W> {
         weight: f64,
     ) -> Outputs<W> {
         let context = self.context;
-        let (options, window) =
-            (&context.resources.options, &context.resources.admission.round_window);
+        let (options, limit) =
+            (&context.resources.options, &context.resources.admission.peer_limit);
         let is_foreground = context.priority == Priority::Foreground;
         let lacks_replica = |(_, owners): &&OwnedItem<'a, W>| {
             owners.iter().all(|owner| tried_peers.contains(&owner))
@@ -270,11 +247,19 @@ impl<'a, W: Work> Distribution<'a, W> {
         let call = self.start_call(peer);
         let mut primary = pin!(async {
             let read_count = context.get_read_count();
-            let (output, declined_items) = self.offer_items(&call, &group, required_items).await?;
-            let latency = call.record_answer(context.priority);
-            if is_foreground && !call.is_local {
-                window.record_call(latency, weight, context.get_read_count() > read_count);
+            let reply = self.offer_items(&call, &group, required_items).await;
+            if reply.is_err() {
+                call.record_error();
             }
+            let queue_delay = match &reply {
+                Err(error) if error.kind() == ErrorKind::Overloaded => Duration::MAX,
+                Err(error) => return Err(error.clone()),
+                Ok(_) => call.record_answer(context.priority),
+            };
+            if is_foreground && !call.is_local {
+                limit.record_call(queue_delay, weight, context.get_read_count() > read_count);
+            }
+            let (output, declined_items) = reply?;
             if declined_items.is_empty() {
                 return Ok(vec![output]);
             }
@@ -294,7 +279,12 @@ impl<'a, W: Work> Distribution<'a, W> {
         match outcome {
             Some(Ok(outputs)) => Ok(outputs),
             // Reading the store instead would add load to a cluster that has too much.
-            Some(Err(error)) if error.kind() == ErrorKind::Overloaded && !has_replica => Err(error),
+            Some(Err(error))
+                if error.kind() == ErrorKind::Overloaded
+                    && !(has_replica && self.peers.loads.try_retry()) =>
+            {
+                Err(error)
+            }
             Some(Err(error)) => {
                 tracing::debug!(%peer, %error, "owner failed");
                 metrics::counter!("vlake_query_failovers_total").increment(1);
@@ -325,16 +315,11 @@ impl<'a, W: Work> Distribution<'a, W> {
         }
     }
 
+    /// The delay grows with the median, so calls that queue together are not hedged.
     fn get_hedge_delay(&self) -> Duration {
-        self.peers.loads.lock_state().median_latency * HEDGE_LATENCY_FACTOR
-    }
-
-    /// The end of a wait of `delay` from `start`. Past the deadline, a call of the usual latency
-    /// still ends first, or one failed owner would make the search read every shard from the store.
-    fn limit_wait(&self, start: Instant, delay: Duration) -> Instant {
+        let delay = self.peers.loads.lock_state().median_latency * HEDGE_LATENCY_FACTOR;
         let options = &self.context.resources.options;
-        let min_delay = self.get_hedge_delay().min(options.fallback_delay / MIN_WAIT_DIVISOR);
-        self.deadline.min(start + delay).max(start + min_delay.max(options.min_hedge_delay))
+        delay.min(options.fallback_delay).max(options.min_hedge_delay)
     }
 
     /// Runs beside `call`. Returns the outputs of the warm owners, or `None` when the items should
@@ -345,70 +330,64 @@ impl<'a, W: Work> Distribution<'a, W> {
         has_replica: bool,
         call_warm_owners: impl FnOnce() -> BoxFuture<'s, Outputs<W>>,
     ) -> Result<Option<Vec<W::Output>>> {
-        let options = &self.context.resources.options;
         let count_hedge = || metrics::counter!("vlake_query_hedges_total").increment(1);
-        if self.context.priority == Priority::Background {
-            for _ in 0..BACKGROUND_WAIT_FACTOR {
-                sleep(options.fallback_delay).await;
-                if !call.is_peer_answering(options.fallback_delay) {
-                    break;
-                }
-            }
-            count_hedge();
-            return Ok(None);
-        }
-        self.wait_for_hedge_delay(call).await;
-        if !has_replica {
-            self.wait_for_queue(call, self.limit_wait(call.started_at, options.fallback_delay))
-                .await?;
-            call.penalize_peer(options.peer_penalty);
-            count_hedge();
-            return Ok(None);
-        }
-        call.penalize_late_peer(options.peer_penalty);
-        self.wait_for_queue(call, Instant::now()).await?;
-        count_hedge();
-        let due_at = self.limit_wait(Instant::now(), options.fallback_delay / COLD_HEDGE_DIVISOR);
-        tokio::select! {
-            biased;
-            outputs = call_warm_owners() => outputs.map(Some),
-            result = self.wait_for_queue(call, due_at) => result.map(|()| None),
-        }
-    }
-
-    /// The delay grows with the median, so calls that queue together are not hedged.
-    async fn wait_for_hedge_delay(&self, call: &Call<'_>) {
-        loop {
-            let due_at = self.limit_wait(call.started_at, self.get_hedge_delay());
-            if due_at <= Instant::now() {
-                return;
-            }
-            sleep_until(due_at).await;
+        while call.started_at.elapsed() < self.get_hedge_delay() {
+            sleep_until(call.started_at + self.get_hedge_delay()).await;
             // After a stall of this node, the answer may be in the socket already.
             yield_now().await;
         }
+        let options = &self.context.resources.options;
+        let hedge = async {
+            if !has_replica || self.context.priority == Priority::Background {
+                return future::pending().await;
+            }
+            call.penalize_late_peer(options.peer_penalty);
+            while !self.peers.loads.try_retry() {
+                sleep(options.fallback_delay / CHECKS_PER_FALLBACK_DELAY).await;
+            }
+            count_hedge();
+            call_warm_owners().await
+        };
+        tokio::select! {
+            biased;
+            outputs = hedge => outputs.map(Some),
+            () = self.wait_until_stalled(call) => {
+                count_hedge();
+                Ok(None)
+            }
+        }
     }
 
-    /// Waits until `due_at`, and then while the owner is busy rather than failed and the peers are
-    /// overloaded. Refuses the search if that lasts for a second `fallback_delay`.
-    async fn wait_for_queue(&self, call: &Call<'_>, due_at: Instant) -> Result<()> {
-        let Resources { options, admission, .. } = &**self.context.resources;
+    /// Returns when `call` is not just waiting in a queue that advances.
+    async fn wait_until_stalled(&self, call: &Call<'_>) {
+        let options = &self.context.resources.options;
+        let check_interval = options.fallback_delay / CHECKS_PER_FALLBACK_DELAY;
+        let (max_wait, max_silence) = match self.context.priority {
+            // All calls of a search share one `fallback_delay`, which leaves it time to read the store.
+            Priority::Foreground => {
+                let age = call.started_at - self.context.started_at;
+                (options.fallback_delay, options.fallback_delay.saturating_sub(age))
+            }
+            Priority::Background => {
+                (options.fallback_delay * BACKGROUND_WAIT_FACTOR, options.fallback_delay)
+            }
+        };
         loop {
-            let (is_queued, now) = (call.is_queued(), Instant::now());
-            if !is_queued {
+            let (silence, usual_silence) =
+                (call.get_peer_silence(), check_interval.max(self.get_hedge_delay()));
+            if silence >= usual_silence {
                 self.permit.lock().take();
             }
-            let mut check_at = now + options.fallback_delay / MIN_WAIT_DIVISOR;
-            if now < due_at {
-                check_at = check_at.min(due_at);
-            } else if !(is_queued && admission.are_peers_overloaded()) {
-                return Ok(());
-            } else if now >= self.deadline + options.fallback_delay {
-                let message =
-                    format!("owners have not answered for {:?}", 2 * options.fallback_delay);
-                return Err(Error::overloaded(Resource::Peers, message));
+            let Some(remaining_time) =
+                max_silence.max(usual_silence).checked_sub(silence).filter(|time| !time.is_zero())
+            else {
+                return call.penalize_peer(options.peer_penalty);
+            };
+            let is_lost = call.started_at.elapsed() >= max_wait && call.is_overtaken();
+            if is_lost && self.peers.loads.try_retry() {
+                return;
             }
-            sleep_until(check_at).await;
+            sleep(check_interval.min(remaining_time)).await;
         }
     }
 }

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use vlake_cluster::{Address, Cluster, Role, Service, View};
 use vlake_core::{Error, Result};
 
-pub(crate) use self::distribution::{CALL_TIMEOUT, Work, distribute_work, select_delivery};
+pub(crate) use self::distribution::{CALL_TIMEOUT, Work, distribute_work};
 use self::long_calls::LongCalls;
 pub(crate) use self::long_calls::LongService;
 use self::peer_loads::PeerLoads;

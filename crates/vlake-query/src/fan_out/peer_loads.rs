@@ -1,4 +1,4 @@
-//! What this node has seen of its calls to each peer: their number, their latency and their failures.
+//! What this node has seen of its calls to each peer, and its budget for repeating them.
 
 use std::time::Duration;
 
@@ -13,18 +13,19 @@ use vlake_core::Priority;
 const LATENCY_STEP_DIVISOR: u32 = 16;
 const MIN_LATENCY_STEP: Duration = Duration::from_micros(10);
 
-/// For this long, a much faster answer does not replace a slow one as the measure of the queue.
-const SLOW_ANSWER_DURATION: Duration = Duration::from_millis(125);
-
 /// Each answer changes its peer's cost factor by this ratio: up if it took longer than the median, and
 /// else down. The shares of the peers thus move until their calls are equally fast.
 const COST_FACTOR_STEP: f64 = 1.0 + 1.0 / 256.0;
 const MAX_COST_FACTOR: f64 = 4.0;
-/// A peer without an answer for this long has the factor 1 again.
-const COST_FACTOR_LIFETIME: Duration = Duration::from_secs(1);
+/// A peer's cost factor and silence are forgotten after this long without an answer or a call.
+const OBSERVATION_LIFETIME: Duration = Duration::from_secs(1);
 
 /// A late peer is the last choice for this many times as long as it has been silent.
 const PENALTY_FACTOR: u32 = 4;
+
+/// The retry budget allows a burst of this many repeated calls, and then one for so many answers.
+const MAX_RETRY_COUNT: u32 = 128;
+const ANSWERS_PER_RETRY: u32 = 20;
 
 #[derive(Default)]
 pub(crate) struct PeerLoads(Mutex<LoadState>);
@@ -34,22 +35,43 @@ pub(crate) struct LoadState {
     peers: FxHashMap<Address, PeerLoad>,
     /// Of foreground calls to all peers. One slow peer cannot raise it.
     pub median_latency: Duration,
-    /// The time and the latency of a recent one.
-    slow_answer: Option<(Instant, Duration)>,
+    /// The answers that must arrive before the retry budget is full again.
+    retry_debt: u32,
 }
 
-#[derive(Default)]
 struct PeerLoad {
     call_count: usize,
     penalized_until: Option<Instant>,
-    answered_at: Option<Instant>,
+    /// The last answer, or the first call after a pause in the calls.
+    silent_since: Instant,
+    /// When the last call was answered or given up.
+    ended_at: Instant,
+    /// The latest start of a call that the peer has answered.
+    answered_start: Option<Instant>,
+    min_latency: Duration,
     cost_factor: f64,
 }
 
 impl PeerLoad {
+    fn new(now: Instant) -> Self {
+        Self {
+            call_count: 0,
+            penalized_until: None,
+            silent_since: now,
+            ended_at: now,
+            answered_start: None,
+            min_latency: Duration::MAX,
+            cost_factor: 1.0,
+        }
+    }
+
+    fn record_reply(&mut self, started_at: Instant, now: Instant) {
+        (self.cost_factor, self.silent_since) = (self.get_cost_factor(now), now);
+        self.answered_start = self.answered_start.max(Some(started_at));
+    }
+
     fn get_cost_factor(&self, now: Instant) -> f64 {
-        let is_current = self.answered_at.is_some_and(|time| now - time < COST_FACTOR_LIFETIME);
-        if is_current { self.cost_factor } else { 1.0 }
+        if now - self.silent_since < OBSERVATION_LIFETIME { self.cost_factor } else { 1.0 }
     }
 }
 
@@ -83,72 +105,83 @@ impl PeerLoads {
     }
 
     pub fn start_call<'a>(&'a self, peer: &'a Address, is_local: bool) -> Call<'a> {
-        self.0.lock().peers.entry(peer.clone()).or_default().call_count += 1;
-        Call { loads: self, peer, is_local, started_at: Instant::now() }
+        let (now, mut state) = (Instant::now(), self.0.lock());
+        let load = state.peers.entry(peer.clone()).or_insert_with(|| PeerLoad::new(now));
+        let has_answered_all = load.silent_since >= load.ended_at;
+        if load.call_count == 0 && (has_answered_all || now - load.ended_at >= OBSERVATION_LIFETIME)
+        {
+            (load.cost_factor, load.silent_since) = (load.get_cost_factor(now), now);
+        }
+        load.call_count += 1;
+        Call { loads: self, peer, is_local, started_at: now }
+    }
+
+    /// Takes one repeated call from the retry budget. Returns false if that is empty.
+    pub fn try_retry(&self) -> bool {
+        let retry_debt = &mut self.0.lock().retry_debt;
+        let has_budget = *retry_debt < MAX_RETRY_COUNT * ANSWERS_PER_RETRY;
+        *retry_debt += u32::from(has_budget) * ANSWERS_PER_RETRY;
+        has_budget
     }
 }
 
 impl Call<'_> {
-    /// Returns the call's latency.
+    fn update_load<T>(&self, update: impl FnOnce(&mut PeerLoad) -> T) -> T {
+        update(self.loads.0.lock().peers.get_mut(self.peer).expect("no peer is removed"))
+    }
+
+    /// Returns how much longer the call took than the peer's fastest one.
     pub fn record_answer(&self, priority: Priority) -> Duration {
-        let (mut state, now) = (self.loads.0.lock(), Instant::now());
+        let (now, state) = (Instant::now(), &mut *self.loads.0.lock());
         let latency = now - self.started_at;
-        let is_slow = latency > state.median_latency;
+        let (median, load) = (&mut state.median_latency, state.peers.get_mut(self.peer));
+        let (is_slow, load) = (latency > *median, load.expect("no peer is removed"));
+        load.record_reply(self.started_at, now);
         // Most local scans run inline, and say nothing about the latency of a call.
-        let is_measured = priority == Priority::Foreground && (is_slow || !self.is_local);
-        if is_measured {
-            let median = &mut state.median_latency;
+        if priority == Priority::Foreground && (is_slow || !self.is_local) {
             let step = MIN_LATENCY_STEP.max(*median / LATENCY_STEP_DIVISOR);
             *median = latency.clamp(median.saturating_sub(step), *median + step);
-            let is_faster = |(time, slow_latency)| {
-                now - time < SLOW_ANSWER_DURATION && 2 * latency < slow_latency
-            };
-            if !state.slow_answer.is_some_and(is_faster) {
-                state.slow_answer = Some((now, latency));
-            }
+            load.cost_factor *= if is_slow { COST_FACTOR_STEP } else { COST_FACTOR_STEP.recip() };
+            load.cost_factor = load.cost_factor.clamp(MAX_COST_FACTOR.recip(), MAX_COST_FACTOR);
         }
-        if let Some(peer) = state.peers.get_mut(self.peer) {
-            let step = if is_slow { COST_FACTOR_STEP } else { COST_FACTOR_STEP.recip() };
-            let factor = peer.get_cost_factor(now) * if is_measured { step } else { 1.0 };
-            peer.cost_factor = factor.clamp(MAX_COST_FACTOR.recip(), MAX_COST_FACTOR);
-            peer.answered_at = Some(now);
-        }
-        latency
+        state.retry_debt = state.retry_debt.saturating_sub(1);
+        load.min_latency = load.min_latency.min(latency);
+        latency - load.min_latency
     }
 
-    /// Whether the peer has answered another call within the last `interval`.
-    pub fn is_peer_answering(&self, interval: Duration) -> bool {
-        let answered_at = self.loads.0.lock().peers.get(self.peer).and_then(|it| it.answered_at);
-        answered_at.is_some_and(|time| time.elapsed() < interval)
+    /// An error ends the peer's silence, but says nothing about its latency.
+    pub fn record_error(&self) {
+        self.update_load(|load| load.record_reply(self.started_at, Instant::now()));
     }
 
-    /// Whether the call waits in a queue that advances: other answers arrive, and are about as late.
-    /// Those of any peer count, because the queue may be on this node's link. The answers to
-    /// abandoned calls are not seen, so a gap may be as long as the queue.
-    pub fn is_queued(&self) -> bool {
-        self.loads.0.lock().slow_answer.is_some_and(|(time, latency)| {
-            time.elapsed() < latency && 2 * latency >= time - self.started_at
-        })
+    /// How long this node has waited for any answer from the peer.
+    pub fn get_peer_silence(&self) -> Duration {
+        self.update_load(|load| load.silent_since.elapsed())
+    }
+
+    /// Whether the peer has answered a later call. If not, this one may only be in a queue.
+    pub fn is_overtaken(&self) -> bool {
+        self.update_load(|load| load.answered_start > Some(self.started_at))
     }
 
     /// A short stall must not shift the peer's share to the other nodes for all of `max_penalty`.
     pub fn penalize_late_peer(&self, max_penalty: Duration) {
-        let answered_at = self.loads.0.lock().peers.get(self.peer).and_then(|it| it.answered_at);
-        let silence = answered_at.map_or(max_penalty, |time| time.min(self.started_at).elapsed());
-        self.penalize_peer(max_penalty.min(silence * PENALTY_FACTOR));
+        let delay = self.get_peer_silence().max(self.started_at.elapsed());
+        self.penalize_peer(max_penalty.min(delay * PENALTY_FACTOR));
     }
 
     pub fn penalize_peer(&self, penalty: Duration) {
-        if let Some(peer) = self.loads.0.lock().peers.get_mut(self.peer) {
-            peer.penalized_until = Some(Instant::now() + penalty);
-        }
+        self.update_load(|load| load.penalized_until = Some(Instant::now() + penalty));
     }
 }
 
 impl Drop for Call<'_> {
     fn drop(&mut self) {
-        if let Some(peer) = self.loads.0.lock().peers.get_mut(self.peer) {
-            peer.call_count -= 1;
-        }
+        self.update_load(|load| {
+            load.call_count -= 1;
+            // An answered call ends with its answer.
+            let is_answered = load.answered_start >= Some(self.started_at);
+            load.ended_at = if is_answered { load.silent_since } else { Instant::now() };
+        });
     }
 }

@@ -78,8 +78,6 @@ pub(crate) struct ShardOwners(ArcSwap<Vec<Arc<OwnerTable>>>);
 pub(crate) struct OwnerTable {
     view_version: u64,
     table_uuid: u128,
-    /// The query nodes in this node's zone.
-    pub node_count: usize,
     pub placements: Vec<Placement>,
 }
 
@@ -99,14 +97,7 @@ impl ShardOwners {
         let placements = (owners.iter().zip(&assignees))
             .map(|(owners, assignees)| Placement::new(peers, owners, assignees))
             .collect();
-        let nodes = members.filter_members(Role::Query);
-        let nodes = nodes.filter(|node| node.zone == *peers.cluster.get_zone());
-        let table = Arc::new(OwnerTable {
-            view_version: members.version,
-            table_uuid,
-            node_count: nodes.count(),
-            placements,
-        });
+        let table = Arc::new(OwnerTable { view_version: members.version, table_uuid, placements });
         self.0.store(Arc::new(current_tables.cloned().chain([table.clone()]).collect()));
         table
     }

@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use vlake_catalog::Snapshot;
 use vlake_cluster::{Address, Delivery, Service};
-use vlake_core::{Error, Priority, Result, SnapshotId};
+use vlake_core::{Deadline, Error, Priority, Result, SnapshotId};
 use vlake_index::{Round, RoundResult, ShardId};
 
 use super::Searcher;
 use super::executor::Executor;
-use crate::admission::Context;
+use crate::admission::{Context, Resources};
 use crate::cache::{IndexView, TableState};
-use crate::fan_out::{Peers, Placement, Work, distribute_work, select_delivery};
+use crate::fan_out::{Peers, Placement, Work, distribute_work};
 
 const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.execute_round.v5");
 
@@ -24,12 +25,28 @@ pub(crate) struct QueryHeader {
     pub snapshot: SnapshotId,
     /// Little-endian `f32` values.
     vector: Bytes,
+    /// `None` for background work.
+    deadline: Option<Deadline>,
 }
 
 impl QueryHeader {
-    pub fn new(table: &str, snapshot: SnapshotId, vector: &[f32]) -> Self {
+    pub fn new(context: &Context<'_>, snapshot: &Snapshot, vector: &[f32]) -> Self {
         let bytes: Vec<_> = vector.iter().map(|value| value.to_le_bytes()).collect();
-        Self { table: table.into(), snapshot, vector: bytes.into_flattened().into() }
+        Self {
+            table: snapshot.get_table_name().into(),
+            snapshot: snapshot.get_id(),
+            vector: bytes.into_flattened().into(),
+            deadline: (context.priority == Priority::Foreground).then(|| context.get_deadline()),
+        }
+    }
+
+    /// Returns the context in which an owner serves the request.
+    pub fn create_context<'a>(&self, resources: &'a Arc<Resources>) -> Context<'a> {
+        let Some(deadline) = self.deadline else {
+            return Context::new(resources, Priority::Background);
+        };
+        resources.admission.record_arrival();
+        Context::for_search(resources, deadline, false)
     }
 
     pub fn decode_vector(&self) -> Vec<f32> {
@@ -49,7 +66,6 @@ struct RoundRequest {
     /// Selects an unpublished generation, for its calibration, in place of the snapshot's own.
     /// The owner uses its last hint of it, which is close enough to measure recall.
     pending_model: Option<Arc<str>>,
-    is_background: bool,
     /// The shards that have no other owner. The owner declines others that it has not loaded yet.
     required_shards: Vec<ShardId>,
     round: Round,
@@ -85,9 +101,9 @@ pub(super) async fn distribute_round(
         }
     };
     let shards = round.list_shards(&executor.model).map(locate_shard).collect();
-    let delivery = select_delivery(context.resources, &owners);
     let placements = &owners.placements;
-    let work = RoundWork { peers, delivery, placements, context, executor, round };
+    let header = QueryHeader::new(context, &index.snapshot, &executor.vector);
+    let work = RoundWork { peers, placements, context, executor, header, round };
     let mut results = distribute_work(peers, context, &work, shards).await?.into_iter();
     let mut merged = results.next().unwrap_or_default();
     results.for_each(|result| merged.merge(result));
@@ -99,13 +115,15 @@ struct RoundWork<'a> {
     context: &'a Context<'a>,
     executor: &'a Executor,
     placements: &'a [Placement],
-    delivery: Delivery,
+    header: QueryHeader,
     round: Round,
 }
 
 impl RoundWork<'_> {
+    /// `shards` are sorted.
     fn create_round(&self, shards: &[ShardId]) -> Round {
-        self.round.select(|cluster| shards.contains(&self.executor.model.get_shard(cluster)))
+        self.round
+            .select(|cluster| shards.binary_search(&self.executor.model.get_shard(cluster)).is_ok())
     }
 }
 
@@ -127,22 +145,17 @@ impl Work for RoundWork<'_> {
         shards: Vec<ShardId>,
         required_shards: Vec<ShardId>,
     ) -> Result<RoundOutput> {
-        let IndexView { snapshot, generation, is_pending, .. } = &*self.executor.index;
+        let IndexView { generation, is_pending, .. } = &*self.executor.index;
         let request = RoundRequest {
-            header: QueryHeader::new(
-                snapshot.get_table_name(),
-                snapshot.get_id(),
-                &self.executor.vector,
-            ),
+            header: self.header.clone(),
             pending_model: is_pending.then(|| generation.model.path.clone()),
-            is_background: self.context.priority == Priority::Background,
             required_shards,
             round: self.create_round(&shards),
         };
         let (reply, cpu_time) = self
             .peers
             .cluster
-            .call_with_delivery(peer, &SCAN_ROUND, &request, self.delivery)
+            .call_with_delivery(peer, &SCAN_ROUND, &request, Delivery::Cancellable)
             .await?;
         self.context.count_reads(reply.read_count);
         self.context.add_cpu_time(cpu_time);
@@ -162,10 +175,8 @@ pub(crate) fn register_service(searcher: &Arc<Searcher>) {
 }
 
 async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<RoundReply> {
-    let RoundRequest { header, pending_model, is_background, required_shards, mut round } = request;
-    if !is_background {
-        searcher.resources.admission.record_arrival();
-    }
+    let RoundRequest { header, pending_model, required_shards, mut round } = request;
+    let context = header.create_context(&searcher.resources);
     let table = searcher.cache.open_table(&header.table).await?;
     let index = match pending_model {
         None => table.load_view(&searcher.cache, header.snapshot).await?.index.clone(),
@@ -176,8 +187,6 @@ async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<R
     let index = index.ok_or_else(|| {
         Error::unavailable(format!("node has no such generation for snapshot {}", header.snapshot))
     })?;
-    let priority = if is_background { Priority::Background } else { Priority::Foreground };
-    let context = Context::new(&searcher.resources, priority);
     let mut declined_shards = Vec::new();
     let scan = async {
         let executor = Executor::load(&context, &index, &header.decode_vector()).await?;
@@ -194,7 +203,8 @@ async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<R
         result.prune_samples(sample_count);
         Ok(result)
     };
-    let result = scan
+    let result = context
+        .run_until_deadline(scan)
         .await
         .inspect_err(|error| table.report_index_error(&searcher.resources, &index, error))?;
     metrics::counter!("vlake_query_peer_scans_total").increment(1);

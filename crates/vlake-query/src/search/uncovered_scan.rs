@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future;
 use serde::{Deserialize, Serialize};
 use vlake_cluster::{Address, Delivery, Service};
-use vlake_core::{Error, FileId, Neighbor, Priority, Result};
+use vlake_core::{Error, FileId, Neighbor, Result};
 use vlake_table::{ExactResult, ExactSearch, merge_neighbors};
 
 use super::Searcher;
@@ -20,7 +20,7 @@ use crate::cache::uncovered_files::{
 use crate::cache::{View, split_by_size};
 use crate::fan_out::{Work, distribute_work, select_remote_owners};
 
-const SCAN_FILES: Service<FilesRequest, Reply<Vec<Neighbor>>> = Service::new("query.scan_files.v1");
+const SCAN_FILES: Service<FilesRequest, Reply<Vec<Neighbor>>> = Service::new("query.scan_files.v2");
 
 /// An 8-bit code costs this many times as much to scan as the index's 1-bit code, and the index
 /// skips most cells of a cluster.
@@ -188,12 +188,11 @@ impl Work for FileWork<'_> {
 
     async fn run_on_peer(&self, peer: &Address, file_ids: Vec<FileId>) -> Result<Vec<Neighbor>> {
         let Self { searcher, context, view, vector, k, max_distance } = *self;
-        let header =
-            QueryHeader::new(view.snapshot.get_table_name(), view.snapshot.get_id(), vector);
+        let header = QueryHeader::new(context, &view.snapshot, vector);
         let request = FilesRequest { header, k, max_distance, file_ids };
         let cluster = &searcher.peers.cluster;
         let reply =
-            cluster.call_with_delivery(peer, &SCAN_FILES, &request, Delivery::Immediate).await?;
+            cluster.call_with_delivery(peer, &SCAN_FILES, &request, Delivery::Cancellable).await?;
         context.count_reads(reply.read_count);
         Ok(reply.output)
     }
@@ -232,11 +231,9 @@ async fn serve_files(
     request: FilesRequest,
 ) -> Result<Reply<Vec<Neighbor>>> {
     let FilesRequest { header, k, max_distance, file_ids } = request;
-    searcher.resources.admission.record_arrival();
     let table = searcher.cache.open_table(&header.table).await?;
     let view = table.load_view(&searcher.cache, header.snapshot).await?;
-    let (context, vector) =
-        (Context::new(&searcher.resources, Priority::Foreground), header.decode_vector());
+    let (context, vector) = (header.create_context(&searcher.resources), header.decode_vector());
     let work = FileWork {
         searcher: &searcher,
         context: &context,
@@ -245,7 +242,7 @@ async fn serve_files(
         k,
         max_distance,
     };
-    let output = work.run_locally(file_ids).await?;
+    let output = context.run_until_deadline(work.run_locally(file_ids)).await?;
     metrics::counter!("vlake_query_peer_scans_total").increment(1);
     Ok(Reply { output, read_count: context.get_read_count() })
 }

@@ -12,6 +12,7 @@ use vlake_storage::MemoryStore;
 
 use super::*;
 use crate::QueryOptions;
+use crate::admission::Resources;
 
 const ROUND_COUNT: usize = 3;
 const PROPAGATION_TIME: Duration = Duration::from_millis(2);
@@ -226,11 +227,13 @@ async fn wait_between_rounds_does_not_count_towards_the_fallback_delay() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn search_past_the_fallback_delay_waits_for_a_call_of_the_usual_latency() {
+async fn search_after_a_silence_of_its_owners_waits_for_a_call_of_the_usual_latency() {
     let (node, owners) = (&start_coordinator(), Owners::new(Duration::from_millis(35)));
     owners.run_searches(node, 60, Duration::from_millis(200)).await;
     let context = Context::new(&node.resources, Priority::Foreground);
-    context.add_fan_out_time(node.resources.options.fallback_delay);
+    let _unanswered =
+        owners.addresses.each_ref().map(|peer| node.peers.loads.start_call(peer, false));
+    sleep(2 * node.resources.options.fallback_delay).await;
     owners.run_round(node, &context, Duration::ZERO).await.unwrap();
     assert_eq!(owners.get_store_read_count(), 0);
 }

@@ -1,35 +1,30 @@
 //! Calls multiplexed over mutually authenticated TLS connections.
 //!
-//! ```text
-//! frame: | payload size: u32 | call id: u64 | payload |     (little-endian)
-//! ```
-//!
-//! The side that connects sends requests, and the other answers each under its call id. One task
-//! drives a connection, and sends all queued frames with one system call. An odd call id marks a
-//! [`Delivery::Batched`] call: its request waits for the next tick, and its response for the other
-//! responses of the batch, but at most for 2 ms. A frame whose call id has [`CANCELLATION_FLAG`] drops
-//! the handler of that call. See journal/peer-transport.md.
+//! The side that connects sends requests, and the other answers each under its call id. A frame whose
+//! call id has [`CANCELLATION_FLAG`] drops the handler of that call. See journal/peer-transport.md.
+
+mod frames;
 
 use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{AbortHandle, abortable, try_join};
+use futures::future::{AbortHandle, abortable};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::sync::CancellationToken;
 use vlake_core::{Environment, Error, ErrorKind, Result};
 use vlake_storage::Store;
 
+use self::frames::{Frame, Outbox, exchange_frames};
 use crate::secret::{SERVER_NAME, Secret};
 use crate::{Address, Delivery, Handler, Transport};
 
@@ -39,51 +34,13 @@ pub const PEER_PORT_OFFSET: u16 = 1000;
 const BUFFER_SIZE_BYTES: usize = 32 << 10;
 /// Larger requests use a connection of their own, so that they delay no others.
 const BULK_THRESHOLD_BYTES: usize = 128 << 10;
-const QUEUE_FRAME_COUNT: usize = 256;
-const BULK_QUEUE_FRAME_COUNT: usize = 1;
 /// Includes the handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection without acknowledgements for this long is closed. Otherwise TCP's backoff would
 /// outlast a partition by up to two minutes.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Of cancellations, and of the responses to a batch.
-const DEFERRED_DELIVERY: Delivery = Delivery::Batched(Duration::from_millis(2));
 const CANCELLATION_FLAG: u64 = 1 << 63;
-
-struct Frame {
-    call_id: u64,
-    payload: Bytes,
-}
-
-/// The frames that wait to be written to one connection.
-struct Outbox {
-    queue: mpsc::Sender<(Frame, Delivery)>,
-    /// Ends the wait for a tick.
-    flush_request: Notify,
-}
-
-impl Outbox {
-    fn new(frame_count: usize) -> (Self, mpsc::Receiver<(Frame, Delivery)>) {
-        let (queue, frames) = mpsc::channel(frame_count);
-        (Self { queue, flush_request: Notify::new() }, frames)
-    }
-
-    /// Drops the frame if the connection has closed.
-    async fn send(&self, frame: Frame, delivery: Delivery) {
-        self.queue.send((frame, delivery)).await.ok();
-        if delivery <= Delivery::Immediate || self.queue.capacity() == 0 {
-            self.flush_request.notify_waiters();
-        }
-    }
-}
-
-/// All connections share their ticks, so a search that calls several peers waits only once.
-fn get_next_tick(interval: Duration) -> Instant {
-    static FIRST_TICK: LazyLock<Instant> = LazyLock::new(Instant::now);
-    let tick_count = FIRST_TICK.elapsed().as_micros() / interval.as_micros().max(1) + 1;
-    *FIRST_TICK + Duration::from_micros((tick_count * interval.as_micros()) as u64)
-}
 
 /// Dropping the transport closes its listener and connections.
 pub struct TcpTransport {
@@ -143,7 +100,7 @@ impl Drop for CallGuard<'_> {
         if is_unanswered && self.delivery != Delivery::Control {
             let frame = Frame { call_id: self.call_id | CANCELLATION_FLAG, payload: Bytes::new() };
             // If the queue is full, the handler runs to its end.
-            self.connection.outbox.queue.try_send((frame, DEFERRED_DELIVERY)).ok();
+            self.connection.outbox.try_send(frame).ok();
         }
     }
 }
@@ -168,19 +125,15 @@ impl TcpTransport {
 
     fn get_connection(&self, address: &str, channel: Channel) -> Arc<Connection> {
         let mut connections = self.connections[channel as usize].lock();
-        if let Some(connection) =
-            connections.get(address).filter(|known| !known.outbox.queue.is_closed())
+        if let Some(connection) = connections.get(address).filter(|known| !known.outbox.is_closed())
         {
             return connection.clone();
         }
-        connections.retain(|_, connection| !connection.outbox.queue.is_closed());
-        let is_bulk = channel == Channel::Bulk;
-        let (outbox, frames) =
-            Outbox::new(if is_bulk { BULK_QUEUE_FRAME_COUNT } else { QUEUE_FRAME_COUNT });
-        let connection = Arc::new(Connection { outbox, calls: Mutex::default() });
+        connections.retain(|_, connection| !connection.outbox.is_closed());
+        let connection = Arc::new(Connection { outbox: Outbox::new(), calls: Mutex::default() });
         let address = Address::from(address);
         connections.insert(address.clone(), connection.clone());
-        self.tasks.spawn(connection.clone().run(self.connector.clone(), address, frames));
+        self.tasks.spawn(connection.clone().run(self.connector.clone(), address));
         connection
     }
 }
@@ -229,7 +182,7 @@ impl Transport for TcpTransport {
         let channel = match delivery {
             _ if request.len() > BULK_THRESHOLD_BYTES => Channel::Bulk,
             Delivery::Control => Channel::Control,
-            Delivery::Immediate | Delivery::Batched(_) => Channel::Scan,
+            Delivery::Cancellable => Channel::Scan,
         };
         self.get_connection(address, channel).call(request, delivery).await
     }
@@ -243,35 +196,30 @@ impl Connection {
             if let Some(error) = &calls.error {
                 return Err(error.clone());
             }
-            let call_id = 2 * calls.next_id + u64::from(delivery > Delivery::Immediate);
+            let call_id = calls.next_id;
             calls.next_id += 1;
             calls.waiters.insert(call_id, sender);
             call_id
         };
         let _guard = CallGuard { connection: self, call_id, delivery };
         // If the connection has closed, it has also dropped `sender`.
-        self.outbox.send(Frame { call_id, payload }, delivery).await;
+        self.outbox.send(Frame { call_id, payload }).await;
         receiver.await.map_err(|_| {
             self.calls.lock().error.clone().expect("waiters are dropped after the error is set")
         })
     }
 
-    async fn run(
-        self: Arc<Self>,
-        connector: TlsConnector,
-        address: Address,
-        mut frames: mpsc::Receiver<(Frame, Delivery)>,
-    ) {
+    async fn run(self: Arc<Self>, connector: TlsConnector, address: Address) {
         let exchange = async {
             let stream = timeout(CONNECT_TIMEOUT, connect(connector, &address)).await??;
-            exchange_frames(stream, &self.outbox, &mut frames, |frame| {
+            exchange_frames(stream, &self.outbox, |frame| {
                 let waiter = self.calls.lock().waiters.remove(&frame.call_id);
                 waiter.map(|waiter| waiter.send(frame.payload));
             })
             .await
         };
-        let error = exchange.await.expect_err("the connection owns a sender of its queue");
-        frames.close();
+        let error = exchange.await.expect_err("the exchange ends only with an error");
+        self.outbox.close();
         let mut calls = self.calls.lock();
         calls.error =
             Some(Error::unavailable(format!("cannot reach {address}")).with_source(error));
@@ -294,8 +242,6 @@ async fn connect(
 /// The side of a connection that answers calls.
 struct Server {
     outbox: Outbox,
-    /// The batched calls that are being handled.
-    batched_count: AtomicUsize,
     /// Of all calls that are being handled, by call id.
     handlers: Mutex<FxHashMap<u64, AbortHandle>>,
 }
@@ -307,25 +253,24 @@ async fn serve_connection(
     handler: Handler,
 ) -> io::Result<()> {
     let stream = timeout(CONNECT_TIMEOUT, acceptor.accept(configure_socket(socket)?)).await??;
-    let (outbox, mut frames) = Outbox::new(QUEUE_FRAME_COUNT);
-    let (batched_count, handlers) = Default::default();
-    let server = Arc::new(Server { outbox, batched_count, handlers });
-    exchange_frames(stream, &server.outbox, &mut frames, |Frame { call_id, payload }| {
+    let server = Arc::new(Server { outbox: Outbox::new(), handlers: Mutex::default() });
+    exchange_frames(stream, &server.outbox, |Frame { call_id, payload }| {
         if call_id & CANCELLATION_FLAG != 0 {
             let handle = server.handlers.lock().remove(&(call_id ^ CANCELLATION_FLAG));
             return handle.iter().for_each(AbortHandle::abort);
         }
-        let (server, is_batched) = (server.clone(), call_id % 2 == 1);
+        let server = server.clone();
         let (response, handle) = abortable(handler(payload));
         server.handlers.lock().insert(call_id, handle);
-        server.batched_count.fetch_add(is_batched.into(), Ordering::Relaxed);
         environment.spawn(async move {
             let response = response.await;
             server.handlers.lock().remove(&call_id);
-            let is_last = !is_batched || server.batched_count.fetch_sub(1, Ordering::Relaxed) == 1;
-            if let Ok(payload) = response {
-                let delivery = if is_last { Delivery::Immediate } else { DEFERRED_DELIVERY };
-                server.outbox.send(Frame { call_id, payload }, delivery).await;
+            // The size of a frame has 32 bits. The caller cannot decode an empty response.
+            if let Ok(mut payload) = response {
+                if u32::try_from(payload.len()).is_err() {
+                    payload.clear();
+                }
+                server.outbox.send(Frame { call_id, payload }).await;
             }
         });
     })
@@ -342,56 +287,4 @@ fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     #[cfg(target_os = "linux")]
     options.set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
     Ok(BufReader::with_capacity(BUFFER_SIZE_BYTES, socket))
-}
-
-/// Sends `outgoing` and passes incoming frames to `deliver`, until the stream fails.
-async fn exchange_frames(
-    stream: impl AsyncRead + AsyncWrite,
-    outbox: &Outbox,
-    outgoing: &mut mpsc::Receiver<(Frame, Delivery)>,
-    deliver: impl FnMut(Frame),
-) -> io::Result<()> {
-    let (reader, writer) = tokio::io::split(stream);
-    try_join(read_frames(reader, deliver), write_frames(writer, outbox, outgoing)).await.map(drop)
-}
-
-async fn read_frames(
-    mut reader: impl AsyncRead + Unpin,
-    mut deliver: impl FnMut(Frame),
-) -> io::Result<()> {
-    loop {
-        let (size_bytes, call_id) = (reader.read_u32_le().await?, reader.read_u64_le().await?);
-        let mut payload = vec![0; size_bytes as usize];
-        reader.read_exact(&mut payload).await?;
-        deliver(Frame { call_id, payload: payload.into() });
-    }
-}
-
-async fn write_frames(
-    writer: impl AsyncWrite + Unpin,
-    outbox: &Outbox,
-    frames: &mut mpsc::Receiver<(Frame, Delivery)>,
-) -> io::Result<()> {
-    let mut writer = BufWriter::with_capacity(BUFFER_SIZE_BYTES, writer);
-    let mut batch = Vec::new();
-    while frames.recv_many(&mut batch, QUEUE_FRAME_COUNT).await > 0 {
-        // Created first, so that it sees the request of any frame that is not in `batch`.
-        let flush_request = outbox.flush_request.notified();
-        batch.extend(std::iter::from_fn(|| frames.try_recv().ok()));
-        if let Some(Delivery::Batched(interval)) = batch.iter().map(|(_, delivery)| *delivery).min()
-        {
-            timeout_at(get_next_tick(interval), flush_request).await.ok();
-        } else {
-            // The tasks that are ready to run may queue more frames.
-            tokio::task::yield_now().await;
-        }
-        batch.extend(std::iter::from_fn(|| frames.try_recv().ok()));
-        for (Frame { call_id, payload }, _) in batch.drain(..) {
-            writer.write_u32_le(payload.len().try_into().map_err(io::Error::other)?).await?;
-            writer.write_u64_le(call_id).await?;
-            writer.write_all(&payload).await?;
-        }
-        writer.flush().await?;
-    }
-    Ok(())
 }
