@@ -10,6 +10,7 @@ use vlake_core::{CallTimer, Deadline, Priority, Result};
 use super::Resources;
 use super::cpu_queue::CostPermit;
 use super::read_budget::ReadTurn;
+use super::stages::StageTimer;
 
 /// What a search's own work may take before it counts as larger by itself: the 99th percentile of a
 /// read from S3, and the rate of one such read. Streamed vectors have 4 bytes a component.
@@ -21,6 +22,7 @@ pub(crate) struct Context<'a> {
     pub resources: &'a Arc<Resources>,
     pub priority: Priority,
     pub started_at: Instant,
+    pub stages: StageTimer,
     timer: CallTimer,
     /// Whether a queue may refuse the query. False for work that has started elsewhere.
     may_shed: bool,
@@ -34,10 +36,12 @@ impl<'a> Context<'a> {
     /// For work that has no deadline, and that no queue refuses.
     pub fn new(resources: &'a Arc<Resources>, priority: Priority) -> Self {
         let (is_long_scan, read_count, cpu_nanos) = Default::default();
+        let started_at = Instant::now();
         Self {
             resources,
             priority,
-            started_at: Instant::now(),
+            started_at,
+            stages: StageTimer::new(started_at),
             timer: CallTimer::new(Deadline::NONE),
             may_shed: false,
             is_long_scan,

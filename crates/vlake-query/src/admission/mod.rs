@@ -5,6 +5,7 @@ mod cpu_queue;
 mod gate;
 mod peer_limit;
 mod read_budget;
+mod stages;
 
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ pub(crate) use self::context::Context;
 use self::gate::Admission;
 pub(crate) use self::peer_limit::RoundPermit;
 use self::read_budget::ReadBudget;
+pub(crate) use self::stages::Stage;
 use crate::QueryOptions;
 
 /// What all queries and background tasks of a node compete for.

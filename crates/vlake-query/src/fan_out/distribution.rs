@@ -30,7 +30,7 @@ use vlake_core::{ErrorKind, Priority, Result};
 
 use super::Peers;
 use super::peer_loads::Call;
-use crate::admission::{Context, RoundPermit};
+use crate::admission::{Context, RoundPermit, Stage};
 
 /// Ends calls that hang. Their callers have given up long before.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
@@ -132,10 +132,12 @@ pub(crate) async fn distribute_work<'a, W: Work>(
     if items.iter().all(|(_, owners)| owners.is_empty()) {
         return Ok(vec![work.run_locally(list_items::<W>(&items)).await?]);
     }
+    let stage = context.stages.start_stage(Stage::Queue);
     let permit = match context.priority {
         Priority::Foreground => Some(context.resources.admission.peer_limit.acquire_permit().await),
         Priority::Background => None,
     };
+    context.stages.start_stage(stage);
     let distribution = Distribution { peers, context, work, permit: Mutex::new(permit) };
     distribution.call_owners(items, Vec::new(), Attempt::First).await
 }

@@ -1,5 +1,6 @@
 //! Drives the rounds of one index search.
 
+use std::iter;
 use std::sync::Arc;
 
 use vlake_core::{Error, Neighbor, Priority, Result};
@@ -7,7 +8,7 @@ use vlake_index::{Query, Search};
 
 use super::executor::Executor;
 use super::remote_round::distribute_round;
-use crate::admission::Context;
+use crate::admission::{Context, Stage};
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::Peers;
 
@@ -34,7 +35,8 @@ pub(crate) async fn search_index(
     let executor = Executor::load(context, index, vector).await.inspect_err(report_error)?;
     let mut query = Query::new(&executor.model, vector);
     let mut search = Search::new(&query, k, effort);
-    loop {
+    context.stages.start_stage(Stage::Local);
+    for stage in iter::once(Stage::SeedRound).chain(iter::repeat(Stage::LaterRounds)) {
         let next_round;
         if context.priority == Priority::Foreground {
             next_round = search.plan_round(&mut query);
@@ -47,9 +49,13 @@ pub(crate) async fn search_index(
         let Some(round) = next_round else { break };
         let result = match executor.execute_in_memory(context, &mut query, &round) {
             Some(result) => result,
-            None => Box::pin(distribute_round(peers, context, table, &executor, round))
-                .await
-                .inspect_err(report_error)?,
+            None => {
+                context.stages.start_stage(stage);
+                let result =
+                    Box::pin(distribute_round(peers, context, table, &executor, round)).await;
+                context.stages.start_stage(Stage::Local);
+                result.inspect_err(report_error)?
+            }
         };
         search.add_result(result);
     }

@@ -12,7 +12,7 @@ use super::Searcher;
 use super::index_search::Answer;
 use super::uncovered_scan::scan_uncovered_files;
 use super::view_search::search_view;
-use crate::admission::Context;
+use crate::admission::{Context, Stage};
 use crate::cache::{TableState, View};
 
 /// Searches a snapshot that includes every commit that returned before the call. The outer error is
@@ -43,8 +43,9 @@ pub(crate) async fn search_fresh_head(
             break (table.get_view(&searcher.cache, &probe.await?), None);
         };
         // It is dropped with this iteration: it may hold locks that the next search needs.
-        let mut speculation =
-            pin!(future::maybe_done(search_view(searcher, context, table, &cached, vector, k)));
+        let search = search_view(searcher, context, table, &cached, vector, k);
+        let search = search.inspect(|_| _ = context.stages.start_stage(Stage::Probe));
+        let mut speculation = pin!(future::maybe_done(search));
         let head = tokio::select! {
             biased;
             head = &mut probe => head?,
@@ -64,6 +65,8 @@ pub(crate) async fn search_fresh_head(
         speculation.as_mut().await;
         break (view, speculation.take_output().map(|answer| (cached.clone(), answer)));
     };
+    let is_repeated = !may_restart || reusable.is_none();
+    context.stages.start_stage(Stage::UncoveredFiles);
     let answer = match reusable {
         Some((scanned, Ok(mut answer))) => {
             let new_files = scanned.snapshot.get_next_file_id()..view.snapshot.get_next_file_id();
@@ -82,6 +85,7 @@ pub(crate) async fn search_fresh_head(
         // An error on an older snapshot may mean only that it has expired.
         _ => Box::pin(search_view(searcher, context, table, &view, vector, k)).await,
     };
+    context.stages.record_metrics(is_repeated);
     Ok((view, answer))
 }
 

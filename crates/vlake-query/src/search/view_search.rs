@@ -10,7 +10,7 @@ use super::Searcher;
 use super::data_files::rescore_neighbors;
 use super::index_search::{Answer, search_index};
 use super::uncovered_scan::scan_uncovered_files;
-use crate::admission::Context;
+use crate::admission::{Context, Stage};
 use crate::cache::uncovered_files::is_short_remote_scan;
 use crate::cache::{TableState, View};
 
@@ -30,9 +30,11 @@ pub(crate) async fn search_view(
         let mut answer =
             search_index(&searcher.peers, context, table, index, vector, k, effort).await?;
         if answer.is_ambiguous {
+            context.stages.start_stage(Stage::Rescoring);
             Box::pin(rescore_neighbors(context, view, vector, &mut answer.neighbors)).await?;
             answer.neighbors.truncate(k);
         }
+        context.stages.start_stage(Stage::UncoveredFiles);
         Ok(answer)
     };
     let file_ids = snapshot.get_covered_end()..snapshot.get_next_file_id();
