@@ -11,7 +11,7 @@ mod model;
 mod run;
 mod search;
 
-pub use model::{Branch, IndexOptions, Model, ShardMap, SourceRow, Transform};
+pub use model::{Branch, IndexOptions, MAX_PRECISION, Model, ShardMap, SourceRow, Transform};
 pub use run::{
     BlockDirectory, BlockInfo, BlockWriter, Entries, Entry, EntryReader, Overlay, RefineSection,
     ScanSection, SectionKind, Segment, SegmentDirectory, SegmentInfo, SegmentReader,

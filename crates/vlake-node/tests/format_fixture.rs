@@ -110,7 +110,7 @@ async fn stored_tables_are_verified_and_searched() {
         assert_eq!(table.snapshots.each_ref().map(|it| it.generation), [1, generation.number]);
         assert!(generation.bases.len() > 1);
         let model = Model::decode(&store.get(&generation.model.path).await.unwrap()).unwrap();
-        let has_projection = json!(model)["transform"]["projection"].is_object();
+        let has_projection = json!(model)["transform"]["scan_space"]["projection"].is_object();
         if table.name == "projected" {
             assert!(has_projection && generation.count_delta_rows() > 0);
         } else {

@@ -77,7 +77,7 @@ fn measure_bandwidth(
         let mut create_job = || {
             let blocks =
                 &memory[rng.random_range(0..memory.len() / cell_size) * cell_size..][..cell_size];
-            ScanJob { blocks, first_index: 0, base_score: 0.0, margin: 0.0 }
+            ScanJob { blocks, ..ScanJob::default() }
         };
         (0..BATCH_COUNT).for_each(|_| process(&[(); BATCH_CELL_COUNT].map(|()| create_job())));
     };

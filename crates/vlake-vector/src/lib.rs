@@ -4,6 +4,7 @@
 //! The instruction set is chosen at run time. Search kernels give identical results on all of them,
 //! so an answer does not depend on the processor of the node that computed it.
 
+mod distance;
 mod float;
 #[allow(unsafe_code)]
 mod kernels;
@@ -16,6 +17,7 @@ mod rotation;
 mod scan_code;
 mod select;
 
+pub use distance::DistanceFunction;
 pub use float::{
     ScaledCode, compute_decoded_dot, compute_decoded_squared_distance, compute_dot,
     compute_dot_f64, compute_scaled_squared_distance_f64, compute_squared_distance,

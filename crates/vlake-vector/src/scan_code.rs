@@ -8,7 +8,8 @@
 //!
 //! Dimensions fill a code from its lowest bit. A code stands for a vector of *levels* with a mean
 //! square of about 1, and a row's bound is
-//! `base_score + offset + factor * (dot(query, levels) + margin)`.
+//! `base_score + offset + |factor| * (dot(query, levels) + margin)`. A negative factor marks an
+//! *outlier*, for which a scan has a second margin.
 
 use std::mem;
 
@@ -43,6 +44,13 @@ impl Bf16 {
         Self(((value.to_bits().wrapping_add(0x8000) >> 16) as u16).to_le_bytes())
     }
 
+    /// The least value that is not below `value`.
+    #[inline]
+    pub fn round_up(value: f32) -> Self {
+        let increment = if value > 0.0 { 0xffff } else { 0 };
+        Self((((value.to_bits() + increment) >> 16) as u16).to_le_bytes())
+    }
+
     #[inline(always)]
     pub fn widen(self) -> f32 {
         f32::from_bits(u32::from(u16::from_le_bytes(self.0)) << 16)
@@ -64,13 +72,14 @@ pub struct LookupTables {
 }
 
 /// Consecutive blocks that share a centroid.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct ScanJob<'a> {
     pub blocks: &'a [u8],
     /// The index that hits report for the first row.
     pub first_index: u32,
     pub base_score: f32,
     pub margin: f32,
+    pub outlier_margin: f32,
 }
 
 /// The rows that passed a scan's threshold. The vectors extend beyond `len`, because kernels store
@@ -84,9 +93,15 @@ pub struct Hits {
 
 impl ScanCodec {
     pub fn new(dimension: usize, bit_count: usize) -> Self {
-        assert!(dimension.is_multiple_of(DIMENSION_ALIGNMENT) && matches!(bit_count, 1 | 2));
-        assert!(dimension * bit_count <= 4096, "16-bit sums would overflow");
+        assert!(Self::is_valid(dimension, bit_count));
         Self { dimension, bit_count }
+    }
+
+    /// A longer code would overflow the kernels' 16-bit sums.
+    pub fn is_valid(dimension: usize, bit_count: usize) -> bool {
+        matches!(bit_count, 1 | 2)
+            && dimension.is_multiple_of(DIMENSION_ALIGNMENT)
+            && (1..=4096 / bit_count).contains(&dimension)
     }
 
     pub fn get_dimension(&self) -> usize {
@@ -103,15 +118,15 @@ impl ScanCodec {
     }
 
     /// Appends the code of `residual` as row `row` of its cell. `compute_factors` gets the levels and
-    /// returns the row's factor and offset. Returns those as they were stored.
+    /// returns the row's factor and offset, which are also the result.
     pub fn push_row(
         &self,
         blocks: &mut Vec<u8>,
         row: usize,
         residual: &[f32],
         levels: &mut [f32],
-        compute_factors: impl FnOnce(&[f32]) -> (f32, f32),
-    ) -> (f32, f32) {
+        compute_factors: impl FnOnce(&[f32]) -> (Bf16, Bf16),
+    ) -> (Bf16, Bf16) {
         let (block_size, row) = (self.get_block_size_bytes(), row % BLOCK_ROW_COUNT);
         if row == 0 {
             blocks.resize(blocks.len() + block_size - 64, 0);
@@ -128,9 +143,8 @@ impl ScanCodec {
             encode_levels::<4>(residual, TWO_BIT_THRESHOLD * deviation, levels, code_bytes);
         }
         let (factor, offset) = compute_factors(levels);
-        let (factor, offset) = (Bf16::round(factor), Bf16::round(offset));
         factors[4 * row..][..4].copy_from_slice([factor.0, offset.0].as_flattened());
-        (factor.widen(), offset.widen())
+        (factor, offset)
     }
 
     pub fn create_tables(&self, query: &[f32]) -> LookupTables {
@@ -292,6 +306,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn rounding_up_never_lowers_a_value() {
+        for value in [-3.3, -1.0, -1e-30, 0.0, 1e-30, 1.0, 1.001, 3.3f32] {
+            let excess = Bf16::round_up(value).widen() - value;
+            assert!((0.0..=value.abs() / 128.0).contains(&excess), "{value}");
+        }
+    }
+
+    #[test]
     fn scan_returns_the_dot_product_with_the_levels() {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(3);
         let mut sample = || (0..128).map(|_| rng.random_range(-1.0..1.0)).collect::<Vec<f32>>();
@@ -300,12 +322,20 @@ mod tests {
             let (mut blocks, mut levels, mut expected) = (Vec::new(), vec![0.0; 128], Vec::new());
             for row in 0..40 {
                 let residual = sample();
-                codec.push_row(&mut blocks, row, &residual, &mut levels, |_| (2.0, 1.0));
+                let (factor, margin) = if row % 3 == 0 { (-2.0, 30.0) } else { (2.0, 0.5) };
+                let factors = (Bf16::round(factor), Bf16::round(1.0));
+                codec.push_row(&mut blocks, row, &residual, &mut levels, |_| factors);
                 assert!(levels.iter().zip(&residual).all(|(level, value)| level * value >= 0.0));
-                expected.push(10.0 + 1.0 + 2.0 * (compute_dot(&query, &levels) + 0.5));
+                expected.push(10.0 + 1.0 + 2.0 * (compute_dot(&query, &levels) + margin));
             }
             let (tables, mut hits) = (codec.create_tables(&query), Hits::default());
-            let job = ScanJob { blocks: &blocks, first_index: 0, base_score: 10.0, margin: 0.5 };
+            let job = ScanJob {
+                blocks: &blocks,
+                first_index: 0,
+                base_score: 10.0,
+                margin: 0.5,
+                outlier_margin: 30.0,
+            };
             tables.scan(&[job], f32::MIN, &mut hits);
             assert_eq!(hits.iter().len(), 40);
             for (bound, row) in hits.iter() {

@@ -100,7 +100,7 @@ fn train_model(rows: &impl RowSource, dimension: usize) -> Model {
     let chunk_count = (cluster_count * CENTROID_SAMPLE_COUNT).div_ceil(CHUNK_ROW_COUNT).max(2);
     let read_sample = |index: usize| read_chunk(rows, index * row_count / chunk_count);
     let transform_rows = [read_sample(0), read_sample(chunk_count - 1)].concat();
-    let transform = Transform::train(Metric::Cosine, dimension, &transform_rows, 1);
+    let transform = Transform::train(Metric::Cosine, dimension, &transform_rows, 0, 1);
     let chunks: Vec<Vec<f32>> = (0..chunk_count)
         .into_par_iter()
         .map(|index| transform.apply(&read_sample(index)))

@@ -1,9 +1,12 @@
 //! Turns rows into entries, a batch at a time, so that rows share the loads of the centroids.
 
+use bytemuck::cast_slice;
 use vlake_core::{FileId, RowIdRef};
 use vlake_vector::{CodeMatrix, Match, Panels, ScaledCode, compute_dot, quantize_two_levels};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Model;
+use crate::run::{Detail, DetailKind};
 use crate::{ClusterId, Entries, Entry};
 
 /// A row is assigned to the nearest cluster of this many nearest branches. See
@@ -43,15 +46,22 @@ impl Model {
         let clusters = self.assign_clusters(&points);
         let mut codes = vec![0; 2 * dimension];
         let (code, fine_code) = codes.split_at_mut(dimension);
-        let mut squared_error_sum = 0.0;
-        for ((&SourceRow { id, file_id, row, .. }, cluster), residual) in
+        let (mut squared_error_sum, mut padded_vector) = (0.0, vec![0.0; dimension]);
+        for ((&SourceRow { id, file_id, row, vector }, cluster), residual) in
             rows.iter().zip(clusters).zip(points.chunks_exact_mut(dimension))
         {
             self.get_centroid(cluster).negate().add_to(residual);
             let scale = quantize_two_levels(residual, code, fine_code);
             squared_error_sum += f64::from(compute_dot(residual, residual));
             let residual = ScaledCode { scale, code };
-            entries.push(Entry { cluster, file_id, row, id, residual, fine_code });
+            let detail = if self.get_detail_kind(cluster) == DetailKind::Vector {
+                padded_vector[..vector.len()].copy_from_slice(vector);
+                Detail::Vector(cast_slice(&padded_vector))
+            } else {
+                embed_hash(vector, fine_code);
+                Detail::Fine(cast_slice(fine_code))
+            };
+            entries.push(Entry { cluster, file_id, row, id, residual, detail });
         }
         squared_error_sum
     }
@@ -89,6 +99,16 @@ impl Model {
         }
         nearest.into_iter().map(|(_, cluster)| cluster).collect()
     }
+}
+
+/// Replaces the lowest bits of the first eight values by a hash of `vector`. A search treats rows with
+/// equal codes as copies, so vectors that differ by less than a step must not get equal codes.
+fn embed_hash(vector: &[f32], fine_code: &mut [i8]) {
+    let hash = xxh3_64(cast_slice(vector)).to_le_bytes();
+    fine_code
+        .iter_mut()
+        .zip(hash)
+        .for_each(|(value, byte)| *value = *value & !1 | (byte & 1) as i8);
 }
 
 /// Returns a `(branch, row)` for each branch of each row's beam, in order, by a counting sort.

@@ -1,6 +1,8 @@
 //! Everything that a generation fixes at training time.
 
 mod encode;
+mod format_v1;
+mod scan_space;
 mod transform;
 mod tree;
 
@@ -17,14 +19,22 @@ use vlake_core::{Error, Result};
 use vlake_vector::ScaledCode;
 
 pub use self::encode::SourceRow;
+pub(crate) use self::scan_space::ScanSpace;
 pub(crate) use self::transform::DistanceScale;
 pub use self::transform::Transform;
 pub use self::tree::Branch;
 pub(crate) use self::tree::Centroids;
+use crate::run::DetailKind;
 use crate::{ClusterId, Entries, ShardId};
 
-const FORMAT: Format = Format { name: "index model", magic: *b"VLMD", version: 1 };
+const FORMAT: Format = Format { name: "index model", magic: *b"VLMD", version: 2 };
 
+/// The highest [`IndexOptions::precision`].
+pub const MAX_PRECISION: u8 = 2;
+
+/// Up to this dimension, each row has a short code: at most 48 bytes, which make rescoring rare around
+/// deleted rows. See journal/code-precision.md.
+const MAX_SHORT_CODE_DIMENSION: usize = 192;
 const MAX_SEGMENT_ROW_COUNT: usize = 16_384;
 const MAX_SEGMENT_ENTRY_BYTES: usize = 16 << 20;
 
@@ -34,11 +44,15 @@ pub struct IndexOptions {
     pub cluster_row_count: usize,
     /// The target size of a cell.
     pub cell_row_count: usize,
+    /// At 0, precision follows the data. At 1, scan codes have two bits for every dimension, and every
+    /// row keeps its fine code. At 2, every row keeps its vector instead. A rebuild raises it if the
+    /// generation cannot reach the recall target, because it costs 2 to 6 times the bytes.
+    pub precision: u8,
 }
 
 impl Default for IndexOptions {
     fn default() -> Self {
-        Self { cluster_row_count: 2000, cell_row_count: 32 }
+        Self { cluster_row_count: 2000, cell_row_count: 32, precision: 0 }
     }
 }
 
@@ -66,6 +80,9 @@ pub struct Model {
     /// For each cluster id, its branch and its index there.
     locations: Vec<(u32, u32)>,
     shard_count: usize,
+    pub(crate) has_short_codes: bool,
+    /// Whether any cluster keeps its rows' vectors.
+    has_vectors: bool,
     sample_queries: Vec<f32>,
 }
 
@@ -97,6 +114,10 @@ impl Model {
         }
         let shard_count = shard_count.clamp(1, locations.len());
         Self {
+            has_short_codes: options.precision == 0
+                && transform.get_point_dimension() <= MAX_SHORT_CODE_DIMENSION,
+            has_vectors: options.precision >= MAX_PRECISION
+                || branches.iter().any(|branch| branch.keeps_vectors.contains(&true)),
             transform,
             options,
             root,
@@ -113,7 +134,8 @@ impl Model {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let model = Some(FORMAT.decode(bytes)?).filter(Self::is_consistent);
+        let model = Some(FORMAT.decode_or_upgrade(bytes, format_v1::Model::upgrade)?)
+            .filter(Self::is_consistent);
         model.ok_or_else(|| Error::corrupt("index model has parts that do not fit together"))
     }
 
@@ -123,7 +145,9 @@ impl Model {
             let is_located = |(child, id): (u32, &ClusterId)| {
                 self.locations.get(*id as usize) == Some(&(index, child))
             };
-            branch.clusters.has_shape(ids.len(), dimension) && (0..).zip(ids).all(is_located)
+            branch.clusters.has_shape(ids.len(), dimension)
+                && branch.keeps_vectors.len() == ids.len()
+                && (0..).zip(ids).all(is_located)
         };
         self.transform.is_consistent()
             && self.root.has_shape(self.branches.len(), dimension)
@@ -181,9 +205,10 @@ impl Model {
         self.sample_queries.chunks_exact(self.transform.get_dimension())
     }
 
-    /// The size of one entry in [`Entries`] or a block, without the bytes of a string id.
+    /// The largest size of one entry in [`Entries`] or a block, without the bytes of a string id.
     pub fn get_entry_size_bytes(&self) -> usize {
-        Entries::get_entry_size_bytes(self.transform.get_point_dimension())
+        let detail_kind = if self.has_vectors { DetailKind::Vector } else { DetailKind::Fine };
+        Entries::get_entry_size_bytes(self.transform.get_point_dimension(), detail_kind)
     }
 
     /// A cluster with more entries is written as several segments. [`crate::Segment::build`] needs
@@ -199,6 +224,22 @@ impl Model {
         let point_count: usize = self.branches.iter().map(|branch| branch.point_count).sum();
         self.branches.iter().map(|branch| branch.squared_error_sum).sum::<f64>()
             / point_count as f64
+    }
+
+    /// Whether the model has format version 1, whose codes are less safe than those of a rebuild.
+    pub fn is_outdated(&self) -> bool {
+        self.transform.scan_space.row_rotation.is_none()
+    }
+
+    /// The detail that a new entry of `cluster` has.
+    pub(crate) fn get_detail_kind(&self, cluster: ClusterId) -> DetailKind {
+        let is_marked = |&(branch, child): &(u32, u32)| {
+            self.branches[branch as usize].keeps_vectors[child as usize]
+        };
+        let keeps_vectors = self.has_vectors
+            && (self.options.precision >= MAX_PRECISION
+                || self.locations.get(cluster as usize).is_some_and(is_marked));
+        if keeps_vectors { DetailKind::Vector } else { DetailKind::Fine }
     }
 
     pub(crate) fn get_centroid(&self, cluster: ClusterId) -> ScaledCode<'_> {

@@ -1,26 +1,14 @@
-//! The two vector spaces of a generation.
+//! The vector space of a generation.
 //!
 //! A *point* is a table vector that was normalized (under cosine), centered, scaled to a typical norm
-//! of 1, padded and randomly rotated. Centroids and refine codes live in that space. The *scan space*
-//! is the subspace in which points vary most around their centroids; cells and scan codes live there.
+//! of 1, padded and randomly rotated. Centroids and refine codes live in that space.
 
 use serde::{Deserialize, Serialize};
 use vlake_core::{MAX_DIMENSION, Metric};
-use vlake_vector::{
-    CodeMatrix, DIMENSION_ALIGNMENT, Panels, QuantizedQuery, Rotation, ScaledCode, ScanCodec,
-    compute_dot, compute_dot_f64, compute_principal_axes, measure_axis_variances, train_kmeans,
-    vectorize,
-};
+use vlake_vector::{DIMENSION_ALIGNMENT, Rotation, ScanCodec, compute_dot_f64, vectorize};
 
-/// The share of the variance that the scan space keeps. See journal/scan-codes.md.
-const RETAINED_VARIANCE: f32 = 0.93;
-const MIN_SCAN_DIMENSION: usize = 192;
-const MAX_SCAN_DIMENSION: usize = 512;
-/// A scan code has two bits a dimension if one would give fewer bits than this.
-const MIN_SCAN_BIT_COUNT: usize = 192;
-/// Fewer rows do not determine a subspace; more add nothing.
-const PROJECTION_SAMPLE_ROW_COUNTS: std::ops::Range<usize> = 1024..8192;
-const PROJECTION_BATCH_ROW_COUNT: usize = 32;
+use super::scan_space::{MAX_SAMPLE_ROW_COUNT, ScanSpace};
+
 const MEDIAN_SAMPLE_ROW_COUNT: usize = 255;
 /// Larger coordinates are clamped, so that squares stay finite in `f32`.
 const MAX_COORDINATE: f64 = 1e12;
@@ -28,13 +16,12 @@ const MAX_COORDINATE: f64 = 1e12;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Transform {
     pub(crate) metric: Metric,
-    center: Vec<f32>,
-    scale: f64,
+    pub(super) center: Vec<f32>,
+    pub(super) scale: f64,
     /// The median norm of the table's vectors.
-    typical_norm: f64,
-    rotation: Rotation,
-    /// Orthonormal axes of the scan space. Without them, it is the whole point space.
-    projection: Option<CodeMatrix>,
+    pub(super) typical_norm: f64,
+    pub(super) rotation: Rotation,
+    pub(crate) scan_space: ScanSpace,
 }
 
 /// Converts a query's scores to distances.
@@ -49,8 +36,13 @@ pub(crate) struct DistanceScale {
 
 impl DistanceScale {
     /// In the table's metric.
-    pub fn get_distance(&self, score: f32) -> f64 {
-        self.offset - self.factor * f64::from(score)
+    pub fn get_distance(&self, score: f64) -> f64 {
+        self.offset - self.factor * score
+    }
+
+    /// The inverse of [`Self::get_distance`].
+    pub fn get_score(&self, distance: f64) -> f64 {
+        (self.offset - distance) / self.factor
     }
 
     /// In the point space. Under dot, as if the query and the row had the typical norm.
@@ -60,30 +52,36 @@ impl DistanceScale {
 }
 
 impl Transform {
-    /// `sample` holds at least one row-major vector; 8,192 are enough.
-    pub fn train(metric: Metric, dimension: usize, sample: &[f32], seed: u64) -> Self {
+    /// `sample` holds at least one row-major vector; 8,192 are enough. `precision` is that of
+    /// [`crate::IndexOptions`].
+    pub fn train(
+        metric: Metric,
+        dimension: usize,
+        sample: &[f32],
+        precision: u8,
+        seed: u64,
+    ) -> Self {
         let (center, scale) = measure_center_and_scale(metric, dimension, sample);
-        let rotation = Rotation::new(dimension.next_multiple_of(DIMENSION_ALIGNMENT), seed);
+        let point_dimension = dimension.next_multiple_of(DIMENSION_ALIGNMENT);
+        let rotation = Rotation::new(point_dimension, seed);
         let rows = take_evenly(sample, dimension, MEDIAN_SAMPLE_ROW_COUNT);
         let typical_norm =
             find_median(rows.map(|row| compute_dot_f64(row, row).sqrt()).collect()).unwrap_or(1.0);
-        let mut transform =
-            Self { metric, center, scale, typical_norm, rotation, projection: None };
-        transform.projection = transform.train_projection(sample, seed);
+        let scan_space = ScanSpace::new(point_dimension, precision > 0, seed);
+        let mut transform = Self { metric, center, scale, typical_norm, rotation, scan_space };
+        if precision == 0 {
+            let rows = take_evenly(sample, dimension, MAX_SAMPLE_ROW_COUNT);
+            let points = transform.apply_to_rows(rows);
+            transform.scan_space = transform.scan_space.reduce_dimension(points, seed);
+        }
         transform
     }
 
     pub(super) fn is_consistent(&self) -> bool {
         let dimension = self.get_point_dimension();
-        let is_projection_valid = |axes: &CodeMatrix| {
-            let count = axes.get_row_count();
-            (1..=MAX_SCAN_DIMENSION).contains(&count)
-                && count.is_multiple_of(DIMENSION_ALIGNMENT)
-                && axes.has_shape(count, dimension)
-        };
         (1..=MAX_DIMENSION).contains(&dimension)
             && self.rotation.has_dimension(dimension)
-            && self.projection.as_ref().is_none_or(is_projection_valid)
+            && self.scan_space.is_consistent(dimension)
     }
 
     pub fn get_dimension(&self) -> usize {
@@ -175,66 +173,7 @@ impl Transform {
     }
 
     pub(crate) fn get_scan_codec(&self) -> ScanCodec {
-        let dimension =
-            self.projection.as_ref().map_or(self.get_point_dimension(), CodeMatrix::get_row_count);
-        ScanCodec::new(dimension, if dimension < MIN_SCAN_BIT_COUNT { 2 } else { 1 })
-    }
-
-    /// Writes the coordinates of `point` in the scan space.
-    pub(crate) fn project(&self, point: &[f32], coordinates: &mut [f32]) {
-        match &self.projection {
-            Some(projection) => projection.multiply(&QuantizedQuery::new(point), coordinates),
-            None => coordinates.copy_from_slice(point),
-        }
-    }
-
-    /// Returns the row-major coordinates of `points` in the scan space.
-    pub(crate) fn project_codes<'a>(
-        &self,
-        points: impl ExactSizeIterator<Item = ScaledCode<'a>>,
-    ) -> Vec<f32> {
-        let scan_dimension = self.get_scan_codec().get_dimension();
-        let mut coordinates = vec![0.0; points.len() * scan_dimension];
-        let Some(projection) = &self.projection else {
-            let rows = coordinates.chunks_exact_mut(scan_dimension);
-            points.zip(rows).for_each(|(point, row)| point.add_to(row));
-            return coordinates;
-        };
-        let mut axes = Panels::new(self.get_point_dimension());
-        (0..scan_dimension).for_each(|axis| axes.push(projection.get_row(axis)));
-        let (mut points, mut batch) = (points, CodeMatrix::new(self.get_point_dimension()));
-        for rows in coordinates.chunks_mut(PROJECTION_BATCH_ROW_COUNT * scan_dimension) {
-            batch.clear();
-            points.by_ref().take(PROJECTION_BATCH_ROW_COUNT).for_each(|point| batch.push(point));
-            axes.add_products(&batch, rows);
-        }
-        coordinates
-    }
-
-    /// Fits axes on three quarters of the sample, and counts on the rest how many are needed.
-    fn train_projection(&self, sample: &[f32], seed: u64) -> Option<CodeMatrix> {
-        let dimension = self.get_point_dimension();
-        let row_count = (sample.len() / self.get_dimension()).min(PROJECTION_SAMPLE_ROW_COUNTS.end);
-        let max_axis_count =
-            MAX_SCAN_DIMENSION.min(dimension * 2 / 3 / DIMENSION_ALIGNMENT * DIMENSION_ALIGNMENT);
-        if row_count < PROJECTION_SAMPLE_ROW_COUNTS.start || max_axis_count < MIN_SCAN_DIMENSION {
-            return None;
-        }
-        let rows = take_evenly(sample, self.get_dimension(), row_count);
-        let mut directions = Vec::with_capacity(row_count * dimension);
-        rows.for_each(|row| directions.extend(self.apply(row)));
-        replace_by_residual_directions(&mut directions, dimension, seed);
-        let (fitted, held_out) = directions.split_at(row_count * 3 / 4 * dimension);
-        let axes = compute_principal_axes(fitted, dimension, max_axis_count, seed);
-        let variances = measure_axis_variances(held_out, &axes, dimension);
-        let required_variance = RETAINED_VARIANCE * compute_dot(held_out, held_out);
-        let axis_count = (MIN_SCAN_DIMENSION..=max_axis_count)
-            .step_by(DIMENSION_ALIGNMENT)
-            .find(|&count| variances[..count].iter().sum::<f32>() > required_variance)?;
-        Some(CodeMatrix::quantize(
-            &mix_axes(&axes[..axis_count * dimension], dimension, seed),
-            dimension,
-        ))
+        self.scan_space.get_codec()
     }
 }
 
@@ -245,13 +184,17 @@ fn get_normalization(metric: Metric, vector: &[f32]) -> f64 {
     }
 }
 
-fn take_evenly(rows: &[f32], dimension: usize, max_count: usize) -> impl Iterator<Item = &[f32]> {
+fn take_evenly(
+    rows: &[f32],
+    dimension: usize,
+    max_count: usize,
+) -> impl ExactSizeIterator<Item = &[f32]> {
     let row_count = rows.len() / dimension;
     let count = max_count.min(row_count);
     (0..count).map(move |index| &rows[index * row_count / count * dimension..][..dimension])
 }
 
-fn find_median(mut values: Vec<f64>) -> Option<f64> {
+pub(super) fn find_median(mut values: Vec<f64>) -> Option<f64> {
     let middle = values.len() / 2;
     (!values.is_empty()).then(|| *values.select_nth_unstable_by(middle, f64::total_cmp).1)
 }
@@ -276,33 +219,4 @@ fn measure_center_and_scale(metric: Metric, dimension: usize, sample: &[f32]) ->
         find_median(squared_distances.filter(|&value| value > 1e-14 * squared_norm).collect())
             .unwrap_or(if squared_norm > 0.0 { squared_norm } else { 1.0 });
     (center, 1.0 / squared_radius.sqrt())
-}
-
-/// Scan codes describe residuals, so variation between clusters must not count, nor one huge row.
-fn replace_by_residual_directions(points: &mut [f32], dimension: usize, seed: u64) {
-    let clustering = train_kmeans(points, dimension, 16, 3, seed);
-    for (point, cluster) in points.chunks_exact_mut(dimension).zip(clustering.assignments) {
-        let centroid = &clustering.centroids[cluster as usize * dimension..];
-        point.iter_mut().zip(centroid).for_each(|(value, centroid)| *value -= centroid);
-        let norm = compute_dot(point, point).sqrt().max(1e-9);
-        point.iter_mut().for_each(|value| *value /= norm);
-    }
-}
-
-/// Rotates the axes within their span, so that each has the same variance and a sign bit is worth
-/// the same on each.
-fn mix_axes(axes: &[f32], dimension: usize, seed: u64) -> Vec<f32> {
-    let rotation = Rotation::new(axes.len() / dimension, seed);
-    let mut mixed = axes.to_vec();
-    for column_index in 0..dimension {
-        let mut column: Vec<f32> =
-            axes[column_index..].iter().step_by(dimension).copied().collect();
-        rotation.apply(&mut column);
-        mixed[column_index..]
-            .iter_mut()
-            .step_by(dimension)
-            .zip(column)
-            .for_each(|(slot, value)| *slot = value);
-    }
-    mixed
 }

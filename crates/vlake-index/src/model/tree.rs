@@ -3,13 +3,19 @@
 use serde::{Deserialize, Serialize};
 use vlake_vector::{
     Clustering, CodeMatrix, Match, Panels, QuantizedQuery, compute_mean, compute_squared_distance,
-    prefetch, refine_kmeans, train_kmeans, vectorize,
+    get_sort_key, prefetch, refine_kmeans, train_kmeans, vectorize,
 };
 
 use super::Transform;
 
 const KMEANS_ITERATION_COUNT: usize = 10;
 const REFINEMENT_ITERATION_COUNT: usize = 2;
+/// Fine codes cannot order rows that are nearer to each other than this share of their distance from the
+/// centroid, which is about 100 times such a code's error. See journal/code-precision.md.
+const MIN_RESOLVED_DISTANCE_RATIO: f32 = 4e-3;
+/// A cluster keeps its rows' vectors if this share of its training points have such a neighbor. Searches
+/// rescore rarer ones from the data files.
+const MIN_UNRESOLVED_SHARE: f32 = 0.25;
 
 /// The children of one tree node. A centroid is defined as its 8-bit form.
 #[derive(Clone, Serialize, Deserialize)]
@@ -21,8 +27,16 @@ pub(crate) struct Centroids {
 }
 
 impl Centroids {
-    pub(super) fn new(centroids: &[f32], radii: Vec<f32>) -> Self {
-        let codes = CodeMatrix::quantize(centroids, centroids.len() / radii.len());
+    /// `radii` refer to `centroids` before they are quantized.
+    pub(super) fn new(centroids: &[f32], mut radii: Vec<f32>) -> Self {
+        let dimension = centroids.len() / radii.len();
+        let codes = CodeMatrix::quantize(centroids, dimension);
+        for (row, (radius, centroid)) in
+            radii.iter_mut().zip(centroids.chunks_exact(dimension)).enumerate()
+        {
+            *radius = radius
+                .hypot(compute_squared_distance(centroid, &codes.get_row(row).decode()).sqrt());
+        }
         Self { half_squared_norms: codes.compute_half_squared_norms(), codes, radii }
     }
 
@@ -81,6 +95,8 @@ pub struct Branch {
     pub(super) center: Vec<f32>,
     pub(super) radius: f32,
     pub(crate) clusters: Centroids,
+    /// For each cluster, whether its entries have the rows' vectors in place of fine codes.
+    pub(super) keeps_vectors: Vec<bool>,
     pub(super) point_count: usize,
     pub(super) squared_error_sum: f64,
 }
@@ -121,10 +137,12 @@ impl Branch {
             .iter()
             .map(|(sum, count)| sum / count * (count + 1.0) / f64::max(count - 1.0, 1.0));
         let radii = variances.clone().map(|variance| variance.sqrt() as f32).collect();
+        let clusters = Centroids::new(&clustering.centroids, radii);
         Self {
             center,
             radius: (branch_error / point_count as f64).sqrt() as f32,
-            clusters: Centroids::new(&clustering.centroids, radii),
+            keeps_vectors: mark_unresolved_clusters(points, &clustering.assignments, &clusters),
+            clusters,
             point_count,
             squared_error_sum: variances
                 .zip(&errors)
@@ -136,4 +154,28 @@ impl Branch {
     pub fn get_cluster_count(&self) -> usize {
         self.clusters.len()
     }
+}
+
+/// Whether each of `clusters` has many `points` that fine codes cannot order. The points are distinct.
+/// They are rotated, so any one coordinate brings such near neighbors together.
+fn mark_unresolved_clusters(
+    points: &[f32],
+    assignments: &[u32],
+    clusters: &Centroids,
+) -> Vec<bool> {
+    let points = points.chunks_exact(points.len() / assignments.len());
+    let mut members: Vec<(u32, &[f32])> = assignments.iter().copied().zip(points).collect();
+    members.sort_by_cached_key(|&(cluster, point)| (cluster, get_sort_key(point[0])));
+    let mut marks = vec![false; clusters.len()];
+    for members in members.chunk_by(|left, right| left.0 == right.0) {
+        let cluster = members[0].0 as usize;
+        let centroid = clusters.codes.get_row(cluster).decode();
+        let is_unresolved = |[(_, point), (_, next)]: &&[(u32, &[f32]); 2]| {
+            compute_squared_distance(point, next)
+                < MIN_RESOLVED_DISTANCE_RATIO.powi(2) * compute_squared_distance(point, &centroid)
+        };
+        let unresolved_count = members.array_windows().filter(is_unresolved).count();
+        marks[cluster] = unresolved_count as f32 >= MIN_UNRESOLVED_SHARE * members.len() as f32;
+    }
+    marks
 }

@@ -8,10 +8,14 @@
 //! A cell's mean is encoded in the same way, relative to the cluster's centroid. That estimate ranks
 //! the cell. The cell's *centroid* is the point nearest to the mean among the multiples of `b`, so
 //! its score follows from the same product.
+//!
+//! A row's offset is computed from its rounded factor and is itself rounded up, so that neither
+//! rounding can lower its bound by more than a negligible share of the margin.
 
 use vlake_core::Metric;
-use vlake_vector::{ScanCodec, compute_dot, compute_squared_distance};
+use vlake_vector::{Bf16, ScanCodec, compute_dot, compute_squared_distance};
 
+use crate::model::ScanSpace;
 use crate::{ClusterId, Entry, Model};
 
 /// A scan reports a hit as a cell's position times this, plus the row.
@@ -27,14 +31,16 @@ pub(crate) fn get_centroid_share(codec: ScanCodec) -> f32 {
 
 /// Rows are encoded relative to the cluster's centroid until a cell is begun.
 pub(super) struct CellEncoder<'a> {
-    model: &'a Model,
+    space: &'a ScanSpace,
     pub codec: ScanCodec,
-    /// The cluster's centroid in the scan space. Zero under dot, where no term depends on it.
+    /// The cluster's centroid in the scan space.
     cluster_centroid: Vec<f32>,
-    /// 1 if scores include `-|r|^2 / 2`, else 0.
+    /// 1 if scores include `-|r|^2 / 2`, and 0 under dot, where no term depends on a centroid.
     norm_weight: f32,
     /// The current cell's centroid minus the cluster's.
     cell_offset: Vec<f32>,
+    /// The current cell's centroid, on the axes of the rows' codes.
+    cell_centroid: Vec<f32>,
     /// What the score of that centroid has beyond the part that a search derives from the cell's code.
     cell_bias: f32,
     residual: Vec<f32>,
@@ -43,93 +49,84 @@ pub(super) struct CellEncoder<'a> {
 
 impl<'a> CellEncoder<'a> {
     pub fn new(model: &'a Model, cluster: ClusterId) -> Self {
-        let codec = model.transform.get_scan_codec();
-        let mut cluster_centroid = vec![0.0; codec.get_dimension()];
-        let is_dot = model.transform.metric == Metric::Dot;
-        if !is_dot {
-            model.transform.project(&model.get_centroid(cluster).decode(), &mut cluster_centroid);
-        }
+        let space = &model.transform.scan_space;
+        let cluster_centroid = space.project(&model.get_centroid(cluster).decode());
+        let mut cell_centroid = cluster_centroid.clone();
+        space.rotate_to_row_axes(&mut cell_centroid);
+        let zeros = vec![0.0; cluster_centroid.len()];
         Self {
-            model,
-            codec,
+            space,
+            codec: space.get_codec(),
             cluster_centroid,
-            norm_weight: f32::from(!is_dot),
-            cell_offset: vec![0.0; codec.get_dimension()],
+            norm_weight: f32::from(model.transform.metric != Metric::Dot),
+            cell_offset: zeros.clone(),
+            cell_centroid,
             cell_bias: 0.0,
-            residual: vec![0.0; model.transform.get_point_dimension()],
-            levels: vec![0.0; codec.get_dimension()],
+            residual: zeros.clone(),
+            levels: zeros,
         }
-    }
-
-    /// Writes the entry's offset from the cluster's centroid in the scan space, and returns the
-    /// squared norm of the part outside that space.
-    pub fn project_entry(&mut self, entry: &Entry<'_>, coordinates: &mut [f32]) -> f32 {
-        entry.decode_residual(&mut self.residual);
-        self.model.transform.project(&self.residual, coordinates);
-        self.measure_outside(compute_dot(&self.residual, &self.residual), coordinates)
-    }
-
-    /// The squared norm outside the scan space of a vector with `squared_norm` and `coordinates`.
-    pub fn measure_outside(&self, squared_norm: f32, coordinates: &[f32]) -> f32 {
-        if coordinates.len() == self.residual.len() {
-            return 0.0;
-        }
-        (squared_norm - compute_dot(coordinates, coordinates)).max(0.0)
     }
 
     /// Appends the code of `mean`, an offset from the cluster's centroid, as cell `cell_index`.
     /// Returns the squared distance between the mean and the cell's centroid.
     pub fn begin_cell(&mut self, blocks: &mut Vec<u8>, cell_index: usize, mean: &[f32]) -> f32 {
-        self.cell_offset.fill(0.0);
-        self.cell_bias = 0.0;
-        let (_, (factor, offset)) = self.push_code(blocks, cell_index, mean, 0.0);
+        let (centroid, weight) = (&self.cluster_centroid, self.norm_weight);
+        let (factor, offset) =
+            self.codec.push_row(blocks, cell_index, mean, &mut self.levels, |levels| {
+                let (factor, term) = fit_code(mean, compute_dot(mean, mean), centroid, levels);
+                (Bf16::round(factor), Bf16::round(-weight * term))
+            });
         let share = get_centroid_share(self.codec);
-        for (value, level) in self.cell_offset.iter_mut().zip(&self.levels) {
-            *value = share * factor * level;
+        for (index, level) in self.levels.iter().enumerate() {
+            self.cell_offset[index] = share * factor.widen() * level;
+            self.cell_centroid[index] = centroid[index] + self.cell_offset[index];
         }
+        self.space.rotate_to_row_axes(&mut self.cell_centroid);
         let cell_offset = &self.cell_offset;
-        self.cell_bias = -compute_dot(&self.cluster_centroid, cell_offset)
-            - self.norm_weight * compute_dot(cell_offset, cell_offset) / 2.0
-            - share * offset;
+        let term = compute_dot(centroid, cell_offset) + compute_dot(cell_offset, cell_offset) / 2.0;
+        self.cell_bias = -weight * term - share * offset.widen();
         compute_squared_distance(mean, cell_offset)
     }
 
-    /// Appends row `row` of the current cell, given the results of [`Self::project_entry`]. Returns
-    /// the row's squared distance from the cell's centroid.
+    /// Appends `entry` as row `row` of the current cell.
+    pub fn push_entry(&mut self, blocks: &mut Vec<u8>, row: usize, entry: &Entry<'_>) {
+        self.push_row(blocks, row, entry, &self.space.project(&entry.residual.decode()));
+    }
+
+    /// As [`Self::push_entry`], given the `coordinates` of the entry's 8-bit code in the scan space.
+    /// Returns the row's squared distance from the cell's centroid.
     pub fn push_row(
         &mut self,
         blocks: &mut Vec<u8>,
         row: usize,
+        entry: &Entry<'_>,
         coordinates: &[f32],
-        outside_squared_norm: f32,
     ) -> f32 {
-        self.push_code(blocks, row, coordinates, outside_squared_norm).0
-    }
-
-    /// Also returns the stored factor and offset.
-    fn push_code(
-        &mut self,
-        blocks: &mut Vec<u8>,
-        row: usize,
-        coordinates: &[f32],
-        outside_squared_norm: f32,
-    ) -> (f32, (f32, f32)) {
-        let (residual, cell_offset) = (&mut self.residual[..coordinates.len()], &self.cell_offset);
-        for ((residual, value), offset) in residual.iter_mut().zip(coordinates).zip(cell_offset) {
+        let entry_squared_norm = entry.residual.compute_squared_norm();
+        let outside_squared_norm = self.space.measure_outside(entry_squared_norm, coordinates);
+        let is_outlier = self.space.is_outlier(entry_squared_norm, outside_squared_norm);
+        let residual = &mut self.residual;
+        for ((residual, value), offset) in
+            residual.iter_mut().zip(coordinates).zip(&self.cell_offset)
+        {
             *residual = value - offset;
         }
+        self.space.rotate_to_row_axes(residual);
         let squared_norm = compute_dot(residual, residual) + outside_squared_norm;
-        let factors = self.codec.push_row(blocks, row, residual, &mut self.levels, |levels| {
-            let min_overlap = MIN_CODE_COSINE * (squared_norm * levels.len() as f32).sqrt();
-            let factor = squared_norm
-                / compute_dot(residual, levels).max(min_overlap).max(f32::MIN_POSITIVE);
-            let centroid_term =
-                compute_dot(&self.cluster_centroid, levels) + compute_dot(cell_offset, levels);
-            (
-                factor,
-                self.cell_bias - self.norm_weight * (factor * centroid_term + squared_norm / 2.0),
-            )
+        self.codec.push_row(blocks, row, residual, &mut self.levels, |levels| {
+            let (factor, term) = fit_code(residual, squared_norm, &self.cell_centroid, levels);
+            let offset = Bf16::round_up(self.cell_bias - self.norm_weight * term);
+            (Bf16::round(if is_outlier { -factor } else { factor }), offset)
         });
-        (squared_norm, factors)
+        squared_norm
     }
+}
+
+/// Returns the factor of the code of `residual`, which is exact as a bf16, and the term that a squared
+/// distance subtracts from the score. `squared_norm` includes the part outside the scan space.
+fn fit_code(residual: &[f32], squared_norm: f32, centroid: &[f32], levels: &[f32]) -> (f32, f32) {
+    let min_overlap = MIN_CODE_COSINE * (squared_norm * levels.len() as f32).sqrt();
+    let overlap = compute_dot(residual, levels).max(min_overlap).max(f32::MIN_POSITIVE);
+    let factor = Bf16::round(squared_norm / overlap).widen();
+    (factor, factor * compute_dot(centroid, levels) + squared_norm / 2.0)
 }

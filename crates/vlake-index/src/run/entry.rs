@@ -1,7 +1,7 @@
 //! Index entries, and a buffer of them.
 //!
 //! ```text
-//! buffered entry = | cluster: u32 | header | code | fine code, if any | string id, if any |
+//! buffered entry = | cluster: u32 | header | code | detail, if any | string id, if any |
 //! ```
 
 use std::mem::size_of;
@@ -10,11 +10,10 @@ use bytemuck::{Pod, Zeroable, cast_slice};
 use vlake_core::{FileId, RowIdRef};
 use vlake_vector::{Bf16, ScaledCode, prefetch};
 
+use super::{Detail, DetailKind};
 use crate::ClusterId;
 
 const STRING_ID_FLAG: u16 = 1 << 15;
-/// A step of the code is this many steps of the fine code.
-const FINE_STEP_COUNT: f32 = 254.0;
 /// The processor itself prefetches the rest of a longer entry.
 const MAX_PREFETCH_SIZE_BYTES: usize = 256;
 const PREFIX_SIZE_BYTES: usize = size_of::<ClusterId>() + size_of::<Header>();
@@ -28,8 +27,7 @@ pub struct Entry<'a> {
     pub id: RowIdRef<'a>,
     /// The point minus the cluster's centroid.
     pub(crate) residual: ScaledCode<'a>,
-    /// Eight more bits of the residual. Empty if a base run dropped them.
-    pub(crate) fine_code: &'a [i8],
+    pub(crate) detail: Detail<'a>,
 }
 
 /// The fixed-size fields of a stored entry.
@@ -41,16 +39,17 @@ pub(super) struct Header {
     file_id: FileId,
     row: u32,
     scale: Bf16,
-    /// [`STRING_ID_FLAG`], plus the position of the fine code counted from 1, or 0 without one.
+    /// [`STRING_ID_FLAG`], plus a number that is 0 without a detail. In a buffer or block it is the
+    /// detail's kind; in a refine section, its position counted from 1.
     flags: u16,
 }
 
 impl Header {
-    pub fn new(entry: &Entry<'_>, fine_number: u16, string_offset: usize) -> Self {
+    pub fn new(entry: &Entry<'_>, detail_number: u16, string_offset: usize) -> Self {
         let (id, flags) = match entry.id {
-            RowIdRef::Int64(id) => (id as u64, fine_number),
+            RowIdRef::Int64(id) => (id as u64, detail_number),
             RowIdRef::String(id) => {
-                ((string_offset << 32 | id.len()) as u64, fine_number | STRING_ID_FLAG)
+                ((string_offset << 32 | id.len()) as u64, detail_number | STRING_ID_FLAG)
             }
         };
         let scale = Bf16::round(entry.residual.scale);
@@ -65,8 +64,8 @@ impl Header {
     }
 
     #[inline]
-    pub fn get_fine_index(&self) -> Option<usize> {
-        usize::from(self.flags & !STRING_ID_FLAG).checked_sub(1)
+    pub fn get_detail_number(&self) -> u16 {
+        self.flags & !STRING_ID_FLAG
     }
 
     /// The offset and length of the string id; zeros for an int64 id.
@@ -81,33 +80,20 @@ impl Header {
     pub fn create_entry<'a>(
         &self,
         cluster: ClusterId,
-        [code, fine_code, string]: [&'a [u8]; 3],
+        code: &'a [u8],
+        detail: Detail<'a>,
+        string: &'a [u8],
     ) -> Option<Entry<'a>> {
         let id = match self.flags & STRING_ID_FLAG {
             0 => RowIdRef::Int64(self.id as i64),
             _ => RowIdRef::String(str::from_utf8(string).ok()?),
         };
         let residual = ScaledCode { scale: self.scale.widen(), code: cast_slice(code) };
-        Some(Entry {
-            cluster,
-            file_id: self.file_id,
-            row: self.row,
-            id,
-            residual,
-            fine_code: cast_slice(fine_code),
-        })
+        Some(Entry { cluster, file_id: self.file_id, row: self.row, id, residual, detail })
     }
 }
 
 impl<'a> Entry<'a> {
-    /// Writes the residual with all the precision that the entry has.
-    pub(crate) fn decode_residual(&self, residual: &mut [f32]) {
-        residual.fill(0.0);
-        ScaledCode { scale: self.residual.scale / FINE_STEP_COUNT, code: self.fine_code }
-            .add_to(residual);
-        self.residual.add_to(residual);
-    }
-
     pub(super) fn get_string_bytes(&self) -> &'a [u8] {
         match self.id {
             RowIdRef::Int64(_) => &[],
@@ -117,11 +103,12 @@ impl<'a> Entry<'a> {
 
     /// Appends the entry in the form that a block has.
     pub fn write(&self, bytes: &mut Vec<u8>) {
-        let header = Header::new(self, u16::from(!self.fine_code.is_empty()), 0);
+        let (detail_kind, detail) = self.detail.split();
+        let header = Header::new(self, detail_kind as u16, 0);
         bytes.extend_from_slice(&self.cluster.to_le_bytes());
         bytes.extend_from_slice(bytemuck::bytes_of(&header));
         bytes.extend_from_slice(cast_slice(self.residual.code));
-        bytes.extend_from_slice(cast_slice(self.fine_code));
+        bytes.extend_from_slice(detail);
         bytes.extend_from_slice(self.get_string_bytes());
     }
 
@@ -137,10 +124,11 @@ impl<'a> Entry<'a> {
         let (cluster, rest) = bytes.split_first_chunk()?;
         let (header, rest) = Header::split(rest)?;
         let (code, rest) = rest.split_at_checked(dimension)?;
-        let (fine_code, rest) =
-            rest.split_at_checked(header.get_fine_index().map_or(0, |_| dimension))?;
+        let detail_kind = DetailKind::from_number(header.get_detail_number())?;
+        let (detail, rest) = rest.split_at_checked(detail_kind.get_size_bytes(dimension))?;
         let (string, rest) = rest.split_at_checked(header.get_string_span().1)?;
-        Some((header.create_entry(u32::from_le_bytes(*cluster), [code, fine_code, string])?, rest))
+        let (cluster, detail) = (u32::from_le_bytes(*cluster), detail_kind.create_detail(detail));
+        Some((header.create_entry(cluster, code, detail, string)?, rest))
     }
 }
 
@@ -168,8 +156,8 @@ impl Entries {
         Some(Self { bytes, offsets, dimension })
     }
 
-    pub(crate) fn get_entry_size_bytes(dimension: usize) -> usize {
-        PREFIX_SIZE_BYTES + 2 * dimension
+    pub(crate) fn get_entry_size_bytes(dimension: usize, detail_kind: DetailKind) -> usize {
+        PREFIX_SIZE_BYTES + dimension + detail_kind.get_size_bytes(dimension)
     }
 
     pub fn push(&mut self, entry: Entry<'_>) {
@@ -196,7 +184,7 @@ impl Entries {
     #[inline]
     pub fn prefetch(&self, index: usize) {
         if let Some(&offset) = self.offsets.get(index) {
-            let end = offset + Self::get_entry_size_bytes(self.dimension);
+            let end = offset + Self::get_entry_size_bytes(self.dimension, DetailKind::Fine);
             Entry::prefetch(&self.bytes[offset..self.bytes.len().min(end)]);
         }
     }

@@ -13,23 +13,14 @@ use crate::{Entries, Entry, Model};
 pub struct Overlay {
     pub(crate) blocks: Vec<u8>,
     rows: Vec<Row>,
-    /// The last row's file, and the last of `steps`. The usual search thus reads one cache line.
-    last_step: Step,
-    /// The files that raised `max_outside_share`: rows of later files must not affect a search.
-    steps: Vec<Step>,
+    /// The last row's file, so that the usual search reads one cache line.
+    last_file_id: FileId,
 }
 
 #[derive(Clone, Copy)]
 struct Row {
     file_id: FileId,
     entry_number: u32,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Step {
-    file_id: FileId,
-    /// The largest share of a squared residual outside the scan space, up to and in `file_id`.
-    max_outside_share: f32,
 }
 
 /// Holds the entries of overlays, under numbers of its own choice.
@@ -70,43 +61,27 @@ impl Overlay {
         let mut entries = entries.peekable();
         let Some((_, first)) = entries.peek() else { return };
         let mut encoder = CellEncoder::new(model, first.cluster);
-        let mut coordinates = vec![0.0; encoder.codec.get_dimension()];
         for (entry_number, entry) in entries {
             let (file_id, row) = (entry.file_id, self.rows.len());
-            assert!(self.last_step.file_id <= file_id, "entries must be sorted by file_id");
-            let outside_squared_norm = encoder.project_entry(&entry, &mut coordinates);
-            let squared_norm =
-                encoder.push_row(&mut self.blocks, row, &coordinates, outside_squared_norm);
-            let outside_share = outside_squared_norm / squared_norm.max(f32::MIN_POSITIVE);
+            assert!(self.last_file_id <= file_id, "entries must be sorted by file_id");
+            encoder.push_entry(&mut self.blocks, row, &entry);
             self.rows.push(Row { file_id, entry_number });
-            self.last_step.file_id = file_id;
-            if outside_share > self.last_step.max_outside_share {
-                self.last_step.max_outside_share = outside_share;
-                self.steps.push(self.last_step);
-            }
+            self.last_file_id = file_id;
         }
         self.blocks.shrink_to_fit();
         self.rows.shrink_to_fit();
-        self.steps.shrink_to_fit();
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        size_of::<Self>() + self.blocks.len() + size_of_val(&*self.rows) + size_of_val(&*self.steps)
-    }
-
-    /// Returns the number of entries in files below `covered_end`, and the largest share of the
-    /// squared residual that one of them has outside the scan space.
-    #[inline]
-    pub(crate) fn measure_covered(&self, covered_end: FileId) -> (usize, f32) {
-        if self.last_step.file_id < covered_end {
-            return (self.rows.len(), self.last_step.max_outside_share);
-        }
-        let step = self.steps.iter().rfind(|step| step.file_id < covered_end);
-        (self.count_rows(covered_end), step.map_or(0.0, |step| step.max_outside_share))
+        size_of::<Self>() + self.blocks.len() + size_of_val(&*self.rows)
     }
 
     /// The number of rows in the files below `file_id_end`.
+    #[inline]
     pub fn count_rows(&self, file_id_end: FileId) -> usize {
+        if self.last_file_id < file_id_end {
+            return self.rows.len();
+        }
         self.rows.partition_point(|row| row.file_id < file_id_end)
     }
 

@@ -1,7 +1,8 @@
 //! The refine section of a segment: its entries in cell order, each readable by itself.
 //!
 //! ```text
-//! | header, code | header, code | ... | fine codes of near-duplicate rows | string ids | zeros |
+//! record  = | header | code | short code, if the model has them |
+//! section = | record | record | ... | fine codes or vectors of some rows | string ids | zeros |
 //! ```
 
 use std::mem::size_of;
@@ -13,17 +14,21 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, ReadMode, Result};
 
 use super::entry::Header;
-use super::seal_section;
+use super::{DetailKind, seal_section};
 use crate::{ClusterId, Entry, Model, SectionKind, SegmentInfo, SegmentReader};
 
-const FORMAT: Format = Format { name: "refine section", magic: *b"VLRF", version: 1 };
+const FORMAT: Format = Format { name: "refine section", magic: *b"VLRF", version: 2 };
 
 /// What is needed to locate an entry in a refine section.
 #[derive(Clone, Copy)]
 pub(crate) struct RefineLayout {
-    pub cluster: ClusterId,
-    pub row_count: u32,
-    pub dimension: u32,
+    cluster: ClusterId,
+    row_count: u32,
+    dimension: u32,
+    /// The detail in each record, which counts unless the row has a long one.
+    pub(super) record_kind: DetailKind,
+    /// The details that follow the records.
+    long_kind: DetailKind,
 }
 
 /// Verified bytes, not copied.
@@ -35,24 +40,44 @@ pub struct RefineSection {
 }
 
 impl RefineLayout {
+    pub fn new(model: &Model, cluster: ClusterId, row_count: u32) -> Self {
+        let dimension = model.transform.get_point_dimension() as u32;
+        let record_kind = if model.has_short_codes { DetailKind::Short } else { DetailKind::None };
+        let long_kind = model.get_detail_kind(cluster);
+        Self { cluster, row_count, dimension, record_kind, long_kind }
+    }
+
     #[inline]
     fn locate_record(&self, row: usize) -> Range<usize> {
-        let size = size_of::<Header>() + self.dimension as usize;
+        let dimension = self.dimension as usize;
+        let size = size_of::<Header>() + dimension + self.record_kind.get_size_bytes(dimension);
         row * size..(row + 1) * size
     }
 
-    /// The ranges of the fine code and of the string id; empty if the entry has none.
+    /// The ranges of the long detail and of the string id; empty if the entry has none.
     #[inline]
     fn locate_extras(&self, header: &Header) -> [Range<usize>; 2] {
-        let (records_end, dimension) =
-            (self.locate_record(self.row_count as usize).start, self.dimension as usize);
-        let locate_fine =
-            |index| records_end + index * dimension..records_end + (index + 1) * dimension;
+        let detail_range = match usize::from(header.get_detail_number()) {
+            0 => 0..0,
+            number => {
+                let size = self.long_kind.get_size_bytes(self.dimension as usize);
+                let end = self.locate_record(self.row_count as usize).start + number * size;
+                end - size..end
+            }
+        };
         let (string_start, string_length) = header.get_string_span();
-        [
-            header.get_fine_index().map_or(0..0, locate_fine),
-            string_start..string_start + string_length,
-        ]
+        [detail_range, string_start..string_start + string_length]
+    }
+
+    #[inline]
+    fn create_entry<'a>(&self, [record, long_detail, string]: [&'a [u8]; 3]) -> Option<Entry<'a>> {
+        let (header, codes) = Header::split(record)?;
+        let (code, record_detail) = codes.split_at(self.dimension as usize);
+        let detail = match long_detail {
+            [] => self.record_kind.create_detail(record_detail),
+            _ => self.long_kind.create_detail(long_detail),
+        };
+        header.create_entry(self.cluster, code, detail, string)
     }
 
     /// Reads one entry of a section that is not in RAM into `buffer`.
@@ -70,46 +95,50 @@ impl RefineLayout {
         buffer.clear();
         let record_end = append(buffer, self.locate_record(row))?;
         let header = *Header::split(buffer)?.0;
-        let [fine_range, string_range] = self.locate_extras(&header);
-        let fine_end = append(buffer, fine_range)?;
+        let [detail_range, string_range] = self.locate_extras(&header);
+        let detail_end = append(buffer, detail_range)?;
         append(buffer, string_range)?;
-        let code = &buffer[size_of::<Header>()..record_end];
-        header
-            .create_entry(self.cluster, [code, &buffer[record_end..fine_end], &buffer[fine_end..]])
+        let record = &buffer[..record_end];
+        self.create_entry([record, &buffer[record_end..detail_end], &buffer[detail_end..]])
     }
 }
 
 impl RefineSection {
-    pub(super) fn encode(entries: &[Entry<'_>]) -> Bytes {
-        let get_size = |entry: &Entry<'_>| {
-            size_of::<Header>() + entry.residual.code.len() + entry.fine_code.len()
+    /// Each of `rows` is an entry, and whether to keep its fine code or vector.
+    pub(super) fn encode<'a>(
+        layout: RefineLayout,
+        rows: impl Iterator<Item = (Entry<'a>, bool)> + Clone,
+    ) -> Bytes {
+        let get_long_detail = |(entry, keeps_detail): (Entry<'a>, bool)| {
+            let (kind, bytes) = entry.detail.split();
+            (keeps_detail && kind == layout.long_kind).then_some(bytes)
         };
-        let mut string_offset: usize = entries.iter().map(get_size).sum();
+        let long_details = rows.clone().filter_map(get_long_detail);
+        let mut string_offset = layout.locate_record(layout.row_count as usize).start
+            + long_details.clone().map(<[u8]>::len).sum::<usize>();
         let mut payload = Vec::with_capacity(string_offset + 128);
-        let mut fine_count = 0;
-        for entry in entries {
-            let has_fine_code = u16::from(!entry.fine_code.is_empty());
-            fine_count += has_fine_code;
-            payload.extend_from_slice(bytemuck::bytes_of(&Header::new(
-                entry,
-                has_fine_code * fine_count,
-                string_offset,
-            )));
+        let mut detail_count = 0;
+        for row @ (entry, _) in rows.clone() {
+            let has_long_detail = u16::from(get_long_detail(row).is_some());
+            detail_count += has_long_detail;
+            let header = Header::new(&entry, has_long_detail * detail_count, string_offset);
+            payload.extend_from_slice(bytemuck::bytes_of(&header));
             payload.extend_from_slice(cast_slice(entry.residual.code));
+            if layout.record_kind == DetailKind::Short {
+                entry.detail.write_short_code(layout.dimension as usize, &mut payload);
+            }
             string_offset += entry.get_string_bytes().len();
         }
-        entries.iter().for_each(|entry| payload.extend_from_slice(cast_slice(entry.fine_code)));
-        entries.iter().for_each(|entry| payload.extend_from_slice(entry.get_string_bytes()));
+        long_details.for_each(|detail| payload.extend_from_slice(detail));
+        rows.for_each(|(entry, _)| payload.extend_from_slice(entry.get_string_bytes()));
         seal_section(&FORMAT, payload, &[])
     }
 
+    /// A section of version 1 is one of version 2 whose model has neither short codes nor vectors.
     pub fn open(model: &Model, info: &SegmentInfo, bytes: Bytes) -> Result<Self> {
-        FORMAT.open(&bytes)?;
-        let dimension = model.transform.get_point_dimension() as u32;
-        let section = Self {
-            bytes,
-            layout: RefineLayout { cluster: info.cluster, row_count: info.row_count, dimension },
-        };
+        FORMAT.open_any_version(&bytes)?;
+        let section =
+            Self { bytes, layout: RefineLayout::new(model, info.cluster, info.row_count) };
         if (0..info.row_count as usize).any(|row| section.get(row).is_none()) {
             return Err(Error::corrupt(format!(
                 "refine section does not match cluster {}",
@@ -132,11 +161,9 @@ impl RefineSection {
 
     #[inline]
     pub(crate) fn get(&self, row: usize) -> Option<Entry<'_>> {
-        let (header, code) = Header::split(self.get_record_bytes(row)?)?;
-        let [fine_range, string_range] = self.layout.locate_extras(header);
-        header.create_entry(
-            self.layout.cluster,
-            [code, self.bytes.get(fine_range)?, self.bytes.get(string_range)?],
-        )
+        let record = self.get_record_bytes(row)?;
+        let [detail_range, string_range] = self.layout.locate_extras(Header::split(record)?.0);
+        let (long_detail, string) = (self.bytes.get(detail_range)?, self.bytes.get(string_range)?);
+        self.layout.create_entry([record, long_detail, string])
     }
 }

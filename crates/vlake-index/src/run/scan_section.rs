@@ -18,7 +18,7 @@ use super::segment::MAX_BUILT_CELL_ROW_COUNT;
 use super::{MAX_CELL_ROW_COUNT, seal_section};
 use crate::{Model, SegmentInfo};
 
-const FORMAT: Format = Format { name: "scan section", magic: *b"VLSC", version: 1 };
+const FORMAT: Format = Format { name: "scan section", magic: *b"VLSC", version: 2 };
 
 /// A cell's first row in the refine section and its first block, as two `u16`.
 type CellStart = [u8; 4];
@@ -59,7 +59,7 @@ impl ScanSection {
 
     pub fn open(model: &Model, info: &SegmentInfo, bytes: Bytes) -> Result<Self> {
         let block_size = model.transform.get_scan_codec().get_block_size_bytes();
-        let payload = FORMAT.open(&bytes)?;
+        let payload = FORMAT.open_any_version(&bytes)?.1;
         let create_error =
             || Error::corrupt(format!("scan section does not match cluster {}", info.cluster));
         let cell_count = u32::from_le_bytes(*payload.last_chunk().ok_or_else(create_error)?);

@@ -6,12 +6,13 @@ use vlake_vector::{ScaledCode, compute_squared_distance, get_sort_key, vectorize
 use super::cells::CellEncoder;
 use super::packing::assign_cells;
 use super::scan_section::Cell;
+use super::{DetailKind, RefineLayout};
 use crate::{ClusterId, Entries, Entry, Model, RefineSection, ScanSection};
 
 /// k-means cannot divide identical rows. Their cell is cut, because a search counts cells, not rows.
 pub(super) const MAX_BUILT_CELL_ROW_COUNT: usize = 128;
 
-/// A row keeps its fine code if one neighbor is within this many times the 8-bit code's error, or
+/// A row keeps its fine code if one neighbor is within this many times its record's error, or
 /// four are within four times that distance.
 const NEAR_DUPLICATE_ERROR_RATIO: f32 = 8.0;
 
@@ -40,7 +41,7 @@ impl Segment {
         let mut encoder = CellEncoder::new(model, cluster);
         let dimension = encoder.codec.get_dimension();
         let residuals = entries.iter().map(|entry| entry.residual);
-        let coordinates = model.transform.project_codes(residuals);
+        let coordinates = model.transform.scan_space.project_codes(residuals);
         let cell_count = entries.len().div_ceil(model.options.cell_row_count);
         let cells = assign_cells(&coordinates, dimension, cell_count, cluster.into());
         let get_coordinates = |index: usize| &coordinates[index * dimension..][..dimension];
@@ -56,22 +57,26 @@ impl Segment {
             let (cell, index) = ((key >> 48) as u32, usize::from(key as u16));
             Row { entry: entries.get(index), coordinates: get_coordinates(index), cell }
         };
-        let mut rows: Vec<Row<'_>> = keys.into_iter().map(create_row).collect();
-        drop_unneeded_fine_codes(&mut rows);
-        let sorted_entries: Vec<Entry<'_>> = rows.iter().map(|row| row.entry).collect();
-        Self {
-            cluster,
-            row_count: rows.len() as u32,
-            scan: encode_cells(&mut encoder, &rows),
-            refine: RefineSection::encode(&sorted_entries),
-        }
+        let rows: Vec<Row<'_>> = keys.into_iter().map(create_row).collect();
+        let row_count = rows.len() as u32;
+        let layout = RefineLayout::new(model, cluster, row_count);
+        // A vector replaces the fine code, and no shorter code can be derived from it.
+        let kept_details = match model.options.precision > 0
+            || model.get_detail_kind(cluster) == DetailKind::Vector
+        {
+            true => vec![true; rows.len()],
+            false => mark_near_duplicates(&rows, layout.record_kind),
+        };
+        let entries = rows.iter().map(|row| row.entry).zip(kept_details.iter().copied());
+        let refine = RefineSection::encode(layout, entries);
+        Self { cluster, row_count, scan: encode_cells(&mut encoder, &rows), refine }
     }
 }
 
 fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>]) -> Bytes {
     let dimension = encoder.codec.get_dimension();
     let (mut centroid_blocks, mut blocks, mut cells) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut mean, mut fine_coordinates) = (vec![0.0; dimension], vec![0.0; dimension]);
+    let mut mean = vec![0.0; dimension];
     let groups = rows.chunk_by(|left, right| left.cell == right.cell);
     for cell_rows in groups.flat_map(|group| group.chunks(MAX_BUILT_CELL_ROW_COUNT)) {
         let (row_count, weight) = (cell_rows.len(), 1.0 / cell_rows.len() as f32);
@@ -89,15 +94,7 @@ fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>]) -> Bytes {
         let centroid_error = encoder.begin_cell(&mut centroid_blocks, cells.len(), &mean);
         let mut squared_norm_sum = 0.0;
         for (index, row) in cell_rows.iter().enumerate() {
-            let (coordinates, outside_squared_norm) = if row.entry.fine_code.is_empty() {
-                let squared_norm = row.entry.residual.compute_squared_norm();
-                (row.coordinates, encoder.measure_outside(squared_norm, row.coordinates))
-            } else {
-                let outside_squared_norm = encoder.project_entry(&row.entry, &mut fine_coordinates);
-                (&fine_coordinates[..], outside_squared_norm)
-            };
-            squared_norm_sum +=
-                encoder.push_row(&mut blocks, index, coordinates, outside_squared_norm);
+            squared_norm_sum += encoder.push_row(&mut blocks, index, &row.entry, row.coordinates);
         }
         let radius = (weight * squared_norm_sum - centroid_error).max(0.0).sqrt();
         cells.push(Cell { radius, row_count });
@@ -105,8 +102,8 @@ fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>]) -> Bytes {
     ScanSection::encode(centroid_blocks, &cells, &blocks)
 }
 
-/// Keeps the fine code only where 8 bits could not order a row and its neighbors in `rows`.
-fn drop_unneeded_fine_codes(rows: &mut [Row<'_>]) {
+/// Whether each of `rows` is too near to its neighbors for records with `record_kind` to order them.
+fn mark_near_duplicates(rows: &[Row<'_>], record_kind: DetailKind) -> Vec<bool> {
     let mut inverse_distance_sums = vec![0.0; rows.len()];
     for step in [1, 2] {
         for (index, (row, other)) in rows.iter().zip(rows.iter().skip(step)).enumerate() {
@@ -116,13 +113,10 @@ fn drop_unneeded_fine_codes(rows: &mut [Row<'_>]) {
             inverse_distance_sums[index + step] += inverse_distance;
         }
     }
-    for (row, inverse_distance_sum) in rows.iter_mut().zip(inverse_distance_sums) {
+    let is_near_duplicate = |(row, inverse_distance_sum): (&Row<'_>, f32)| {
         let ScaledCode { scale, code } = row.entry.residual;
-        let code_error = scale * (code.len() as f32 / 12.0).sqrt();
-        let is_near_duplicate =
-            NEAR_DUPLICATE_ERROR_RATIO * code_error * inverse_distance_sum > 1.0;
-        if !is_near_duplicate {
-            row.entry.fine_code = &[];
-        }
-    }
+        let error = record_kind.compute_step(scale) * (code.len() as f32 / 12.0).sqrt();
+        NEAR_DUPLICATE_ERROR_RATIO * error * inverse_distance_sum > 1.0
+    };
+    rows.iter().zip(inverse_distance_sums).map(is_near_duplicate).collect()
 }

@@ -2,26 +2,68 @@
 
 use super::parameters::ByNovelty;
 use super::query::Query;
-use super::round::Sample;
+use super::round::{Candidate, Sample};
 
 /// Codes may cost this much recall before a query is rescored. The scores of a novel query are always
 /// close together, and most such queries must not wait for the store.
 const MAX_CODE_RECALL_LOSS: ByNovelty = ByNovelty(0.022, 0.04);
-const MIN_DENSITY_SAMPLE_COUNT: usize = 32;
+/// The same for the near-duplicates that one search has found. It exceeds the loss from a pair of them,
+/// which ordinary tables have too often.
+const MAX_GROUP_RECALL_LOSS: f32 = 0.055;
+/// A normal distribution function is near the logistic one of this times its argument.
+const LOGISTIC_SLOPE: f32 = 1.7;
 
-/// Whether the error of the 8-bit codes costs the top `k` too much recall. `samples` are sorted best
-/// first.
-pub(super) fn is_ambiguous(query: &Query<'_>, samples: &[Sample], k: usize, novelty: f32) -> bool {
-    let coarse_steps = samples.iter().map(|sample| sample.code_step).filter(|&step| step > 0.0);
-    let (step_sum, coarse_count) =
-        coarse_steps.fold((0.0, 0), |(sum, count), step| (sum + step, count + 1));
-    if coarse_count < MIN_DENSITY_SAMPLE_COUNT.max(k / 2 + 1) {
+/// Whether the codes' errors cost the top `k` too much recall. `samples` and `candidates` are sorted best
+/// first. Rows with equal keys are copies, and any of them is a right result.
+pub(super) fn is_ambiguous(
+    query: &Query<'_>,
+    samples: &[Sample],
+    candidates: &[Candidate],
+    k: usize,
+    novelty: f32,
+) -> bool {
+    let Some((results, others)) = candidates.split_at_checked(k).filter(|it| !it.1.is_empty())
+    else {
         return false;
-    }
-    // The span starts at the middle of the top k, so that a few much nearer rows do not hide it.
-    let (first, last) = (samples[k / 2].key, samples[samples.len() - 1].key);
-    let deviation = query.compute_code_deviation(step_sum / coarse_count as f32, last);
-    let rows_per_deviation = deviation * (samples.len() - k / 2) as f32 / (first - last);
+    };
+    let (scale, last_score) = (query.distance_scale, results[k - 1].score);
+    let tie_limit = query.model.transform.metric.compute_tie_limit(scale.get_distance(last_score));
+    let tie_width = (last_score - scale.get_score(tie_limit)) as f32;
+    estimate_density_loss(query, &samples[k / 2..], tie_width)
+        > MAX_CODE_RECALL_LOSS.interpolate(novelty) * k as f32
+        || estimate_group_loss(results, others, tie_width) > MAX_GROUP_RECALL_LOSS * k as f32
+}
+
+/// The mean number of wrong results of a query whose rows are as dense as `samples`. They start at the
+/// middle of the top k, so that a few much nearer rows do not hide that density.
+fn estimate_density_loss(query: &Query<'_>, samples: &[Sample], tie_width: f32) -> f32 {
+    let [first, .., last] = samples else { return 0.0 };
+    let distinct_samples = samples.chunk_by(|left, right| left.key == right.key).skip(1);
+    let deviations =
+        distinct_samples.map(|it| query.compute_code_deviation(it[0].code_step, last.key));
+    let deviation_sum: f32 = deviations.map(|deviation| (deviation - tie_width).max(0.0)).sum();
     // With normal errors, 1 / sqrt(2 pi) of the rows in one deviation cross a threshold each way.
-    0.4 * rows_per_deviation > MAX_CODE_RECALL_LOSS.interpolate(novelty) * k as f32
+    0.4 * deviation_sum / (first.key - last.key).max(f32::MIN_POSITIVE)
+}
+
+/// The expected number of `results` with fine codes that belong behind such a row of `others`. A small
+/// group hardly changes the density, but can hold most of the results.
+fn estimate_group_loss(results: &[Candidate], others: &[Candidate], tie_width: f32) -> f32 {
+    let is_fine = |row: &&Candidate| row.fine_deviation > 0.0;
+    let compute_swap_probability = |result: &Candidate, other: &Candidate| {
+        let deviation = result.fine_deviation.hypot(other.fine_deviation);
+        1.0 / (1.0 + (LOGISTIC_SLOPE * (result.key - other.key + tie_width) / deviation).exp())
+    };
+    let count_exits = |result: &Candidate| {
+        let other = others.iter().filter(is_fine).find(|other| other.key != result.key);
+        Some(compute_swap_probability(result, other?))
+    };
+    let count_entries = |other: &Candidate| {
+        let result = results.iter().filter(is_fine).rfind(|result| result.key != other.key);
+        Some(compute_swap_probability(result?, other))
+    };
+    let exit_count: f32 = results.iter().filter(is_fine).filter_map(count_exits).sum();
+    let entry_count: f32 = others.iter().filter(is_fine).filter_map(count_entries).sum();
+    // A swap needs one of each. For a group in random order, this mean is exact.
+    2.0 * exit_count * entry_count / (exit_count + entry_count).max(f32::MIN_POSITIVE)
 }

@@ -109,7 +109,7 @@ impl Forecast {
             let deviation = radius * variance.max(0.0).sqrt();
             inverse_scales[index] = LOGISTIC_DEVIATION / deviation.max(1e-20);
         }
-        let IndexOptions { cluster_row_count, cell_row_count } = query.model.options;
+        let IndexOptions { cluster_row_count, cell_row_count, .. } = query.model.options;
         let max_cell_count = MAX_CLUSTER_GROWTH * cluster_row_count as f32 / cell_row_count as f32;
         let cells_per_cluster = cells_per_cluster.min(max_cell_count);
         Some(Self { means, inverse_scales, cluster_count, cells_per_cluster })

@@ -7,6 +7,7 @@
 //! how the shards were split among nodes.
 
 mod ambiguity;
+mod bound;
 mod cached_cells;
 mod calibration;
 mod forecast;

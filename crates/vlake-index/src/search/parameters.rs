@@ -78,7 +78,6 @@ pub struct StopParameters {
     /// When users delete what searches return, the rows that those missed stay behind as the nearest. So
     /// the effort grows by itself for each of this many deleted rows that are nearer than the k-th, per k.
     pub(super) hidden_rows_per_effort: f32,
-    pub(super) max_hidden_factor: f32,
 }
 
 impl StopParameters {
@@ -125,7 +124,6 @@ impl StopParameters {
         max_flatness_of_k: 2.4,
         novel_flatness_weight: 0.22,
         drift_factor: 2.5,
-        hidden_rows_per_effort: 4.0,
-        max_hidden_factor: 5.0,
+        hidden_rows_per_effort: 3.0,
     };
 }

@@ -10,6 +10,7 @@ use vlake_core::Neighbor;
 use vlake_vector::get_sort_key;
 
 use super::ambiguity::is_ambiguous;
+use super::bound::{compute_hidden_deviation_count, widen_failed_bound};
 use super::calibration::PROMISED_K;
 use super::forecast::{CellMoments, Forecast};
 use super::parameters::StopParameters;
@@ -35,6 +36,10 @@ const FORECAST_ROW_COUNT: usize = 12;
 const MAX_SHARD_OVERSHOOT: f32 = 1.5;
 /// The targets grow by this factor for each round that ends with fewer than `k` live rows.
 const SHORTAGE_GROWTH: f32 = 3.0;
+/// A bound that was this many deviations narrower than the deleted rows require is not worth a new search.
+const MAX_DEVIATION_SHORTFALL: f32 = 0.7;
+/// The seed round meets about this share of the deleted rows that a whole search does.
+const SEED_HIDDEN_SHARE: f32 = 0.3;
 
 /// The coordinator's state of one search:
 /// `while let Some(round) = search.plan_round(&mut query) { search.add_result(result of the round) }`.
@@ -58,6 +63,10 @@ pub struct Search<'a> {
     moments: CellMoments,
     /// The number of cells for which the last minimum priority was predicted.
     requested_cell_count: f32,
+    /// The width of the bound that an attempt before a restart has found necessary.
+    min_deviation_count: f32,
+    /// Of the bounds of the rounds since then.
+    narrowest_deviation_count: f32,
     work: WorkCounts,
     /// The work before a restart.
     discarded_work: WorkCounts,
@@ -91,6 +100,8 @@ impl<'a> Search<'a> {
             sampled_cells: Vec::new(),
             moments: CellMoments::default(),
             requested_cell_count: 0.0,
+            min_deviation_count: 0.0,
+            narrowest_deviation_count: f32::INFINITY,
             work: WorkCounts::default(),
             discarded_work: WorkCounts::default(),
         }
@@ -117,7 +128,7 @@ impl<'a> Search<'a> {
             let is_seeded = self.round_count == 1;
             let min_growth =
                 if is_seeded { NEGLIGIBLE_GROWTH } else { self.rule.parameters.min_growth };
-            return self.plan_wide_round(query, min_growth);
+            return self.check_bound(query).or_else(|| self.plan_wide_round(query, min_growth));
         }
         // Too few live rows so far: the rest of the index may hold more.
         while !(self.router.is_exhausted() && self.count_unscanned_cells() == 0) {
@@ -167,7 +178,8 @@ impl<'a> Search<'a> {
     pub fn finish(self, query: &mut Query<'_>) -> Vec<Neighbor> {
         query.set_stretch(self.stretch);
         let samples = &self.samples[..self.get_sample_count().min(self.samples.len())];
-        let is_ambiguous = is_ambiguous(query, samples, self.rule.k, self.rule.novelty);
+        let is_ambiguous =
+            is_ambiguous(query, samples, &self.candidates, self.rule.k, self.rule.novelty);
         let create_neighbor = |Candidate { score, id, file_id, row, .. }| Neighbor {
             id,
             file_id,
@@ -181,11 +193,30 @@ impl<'a> Search<'a> {
         neighbors
     }
 
-    /// Routes the query again with another length, and returns its first clusters.
+    fn compute_hidden_deviation_count(&self) -> f32 {
+        let seen_share = if self.round_count == 1 { SEED_HIDDEN_SHARE } else { 1.0 };
+        compute_hidden_deviation_count(
+            self.hidden_keys.len() as f32 / seen_share / self.rule.k as f32,
+        )
+    }
+
+    /// Starts again if the results, or the deleted rows among them, show that the bound was too narrow.
+    fn check_bound(&mut self, query: &mut Query<'_>) -> Option<Round> {
+        let used_count = self.narrowest_deviation_count;
+        let required_count = self.compute_hidden_deviation_count();
+        let widened_count = widen_failed_bound(&self.candidates[..self.rule.k], used_count);
+        let is_too_narrow = required_count > used_count + MAX_DEVIATION_SHORTFALL;
+        self.min_deviation_count = widened_count.or(is_too_narrow.then_some(required_count))?;
+        let clusters = self.restart(query, self.stretch);
+        Some(self.plan_seed_round(query, clusters))
+    }
+
+    /// Routes the query again with the length `stretch`, and returns its first clusters.
     fn restart(&mut self, query: &mut Query<'_>, stretch: f32) -> Vec<u32> {
         query.set_stretch(stretch);
         let search = Self::with_parameters(query, self.k, self.rule.effort, self.rule.parameters);
-        *self = Self { discarded_work: self.get_work(), ..search };
+        let min_deviation_count = self.min_deviation_count;
+        *self = Self { discarded_work: self.get_work(), min_deviation_count, ..search };
         // Only a query that is far from all rows is stretched.
         self.rule.novelty = f32::from(stretch != 1.0);
         self.router.find_pending_clusters(query, &self.rule, &[])
@@ -237,9 +268,7 @@ impl<'a> Search<'a> {
         let cell_count = get_count(rule.parameters.seed_cell_count) as f32
             * (rule.k as f32 / PROMISED_K as f32).sqrt();
         let ranking = rule.measure_ranking(&[], f32::MIN);
-        let mut round = self.create_round(query, &nodes, ranking, f32::NEG_INFINITY, cell_count);
-        round.deviation_count += self.rule.parameters.seed_deviation_count;
-        round
+        self.create_round(query, &nodes, ranking, f32::NEG_INFINITY, cell_count)
     }
 
     /// Applies the stop rule. Returns `None` if no target exceeds the work so far by `min_growth`.
@@ -333,6 +362,13 @@ impl<'a> Search<'a> {
         let mut probes: Vec<_> = nodes.map(create_probe).collect();
         probes.sort_by_key(|probe| probe.cluster);
         self.scanned_masks.sort_unstable_by_key(CellMask::get_key);
+        let mut deviation_count = self.rule.get_deviation_count();
+        if self.round_count == 0 {
+            deviation_count += self.rule.parameters.seed_deviation_count;
+        }
+        let hidden_count = self.compute_hidden_deviation_count();
+        deviation_count = deviation_count.max(hidden_count).max(self.min_deviation_count);
+        self.narrowest_deviation_count = self.narrowest_deviation_count.min(deviation_count);
         self.round_count += 1;
         let stride = (self.requested_cell_count / SAMPLED_CELL_COUNT).clamp(1.0, 1e6) as u32;
         Round {
@@ -346,7 +382,7 @@ impl<'a> Search<'a> {
             measures_cells: self.moments.is_empty(),
             candidate_count: self.rule.k,
             sample_count: self.get_sample_count(),
-            deviation_count: self.rule.get_deviation_count(),
+            deviation_count,
             best_keys: self.candidates.iter().take(self.rule.k).map(|row| row.key).collect(),
         }
     }

@@ -2,34 +2,22 @@
 
 use std::cmp::Reverse;
 
-use vlake_core::{FileId, Metric, RowIdRef};
+use vlake_core::{FileId, Metric, RowIdRef, record_cpu_work};
 use vlake_vector::{
     BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob, compute_dot, get_sort_key, prefetch_line,
 };
 
+use super::bound::ScanErrors;
 use super::cached_cells::scan_cached_cells;
 use super::refine::{Refiner, Source};
 use super::round::{Round, RoundResult};
 use super::selection::Selection;
-use super::stop_rule::{compute_drift, compute_ramp};
 use crate::model::DistanceScale;
 use crate::run::{MAX_CELL_ROW_COUNT, get_centroid_share};
 use crate::{EntryReader, Model, Overlay, RefineSection, ScanSection, SegmentReader};
 
-/// The query's part outside the scan space meets only the little variance that rows have there, so
-/// its squared norm adds this much to a code's error, relative to the part inside.
-const OUTSIDE_ERROR_WEIGHT: f32 = 0.2;
-
 /// A round without a threshold refines its hits after this many of its nearest cells.
 const BATCH_ENDS: [usize; 3] = [4, 40, 1000];
-
-/// An overlay's drift rises over this range of its rows' largest share outside the scan space. Training
-/// rows have at most 7% there on average, and a row in a random direction at least a third.
-const OVERLAY_DRIFT_START: f32 = 0.15;
-const OVERLAY_DRIFT_END: f32 = 0.3;
-/// Drifted rows vary outside the scan space too, so their bound is this much wider, times the share of
-/// the query that lies there.
-const DRIFT_DEVIATION_COUNT: f32 = 2.4;
 
 /// A segment or overlay of the cluster `round.probes[probe_index]`.
 pub struct Part<'a> {
@@ -76,11 +64,10 @@ pub struct Query<'a> {
     pub(super) half_squared_norm: Option<f32>,
     pub(super) distance_scale: DistanceScale,
     pub(super) stretch: f32,
-    /// `point` and `distance_scale` at a stretch of 1.
-    original: (Vec<f32>, DistanceScale),
-    /// Of the query's part outside the scan space.
-    outside_squared_norm: f32,
-    pub(super) tables: LookupTables,
+    pub(super) vector: Vec<f32>,
+    pub(super) cell_tables: LookupTables,
+    row_tables: LookupTables,
+    errors: ScanErrors,
     pub(super) hits: Hits,
 }
 
@@ -95,33 +82,36 @@ struct ScanPlan<'a> {
 impl<'a> Query<'a> {
     /// `vector` has the table's dimension, is finite, and is not zero under cosine.
     pub fn new(model: &'a Model, vector: &[f32]) -> Self {
-        Self::from_point(model, model.transform.apply_to_query(vector), 1.0)
+        Self::with_stretch(model, vector, 1.0)
     }
 
     /// As [`Self::new`], but faster if the query has been stretched for `round`.
     pub fn for_round(model: &'a Model, vector: &[f32], round: &Round) -> Self {
-        Self::from_point(model, model.transform.apply_to_query(vector), round.stretch)
+        Self::with_stretch(model, vector, round.stretch)
     }
 
-    fn from_point(model: &'a Model, original: (Vec<f32>, DistanceScale), stretch: f32) -> Self {
-        let (mut point, mut distance_scale) = original.clone();
+    fn with_stretch(model: &'a Model, vector: &[f32], stretch: f32) -> Self {
+        let (mut point, mut distance_scale) = model.transform.apply_to_query(vector);
         if stretch != 1.0 {
             distance_scale = model.transform.stretch_query(&mut point, stretch);
         }
-        let codec = model.transform.get_scan_codec();
-        let mut coordinates = vec![0.0; codec.get_dimension()];
-        model.transform.project(&point, &mut coordinates);
+        let (space, squared_norm) = (&model.transform.scan_space, compute_dot(&point, &point));
+        let mut coordinates = space.project(&point);
+        let outside_squared_norm = space.measure_outside(squared_norm, &coordinates);
+        let cell_tables = space.get_codec().create_tables(&coordinates);
+        space.rotate_to_row_axes(&mut coordinates);
+        let row_tables = space.get_codec().create_tables(&coordinates);
         Self {
             model,
             half_squared_norm: (model.transform.metric != Metric::Dot)
-                .then(|| compute_dot(&point, &point) / 2.0),
-            outside_squared_norm: compute_dot(&point, &point)
-                - compute_dot(&coordinates, &coordinates),
+                .then_some(squared_norm / 2.0),
             point,
             distance_scale,
             stretch,
-            original,
-            tables: codec.create_tables(&coordinates),
+            vector: vector.to_vec(),
+            errors: ScanErrors::new(space, &row_tables, outside_squared_norm),
+            cell_tables,
+            row_tables,
             hits: Hits::default(),
         }
     }
@@ -129,7 +119,7 @@ impl<'a> Query<'a> {
     /// Gives a cosine query the length `stretch`; see [`super::stretch`].
     pub(super) fn set_stretch(&mut self, stretch: f32) {
         if stretch != self.stretch {
-            *self = Self::from_point(self.model, self.original.clone(), stretch);
+            *self = Self::with_stretch(self.model, &self.vector, stretch);
         }
     }
 
@@ -168,6 +158,7 @@ impl<'a> Query<'a> {
             self.plan_scan(round, selection, parts);
         let mut result = RoundResult::default();
         result.work.scanned_row_count = sources.iter().map(|source| source.rows.len() as u64).sum();
+        record_cpu_work(result.work.scanned_row_count * self.model.get_dimension() as u64);
 
         let mut hits = std::mem::take(&mut self.hits);
         let mut refiner = Refiner::new(self, round, parts, &sources, is_hidden);
@@ -188,7 +179,7 @@ impl<'a> Query<'a> {
         for end in batch_ends.into_iter().rev() {
             hits.clear();
             let (jobs, threshold) = (&jobs[start..end], refiner.get_threshold());
-            let mut scan = |jobs: &[ScanJob<'_>]| self.tables.scan(jobs, threshold, &mut hits);
+            let mut scan = |jobs: &[ScanJob<'_>]| self.row_tables.scan(jobs, threshold, &mut hits);
             scan(jobs);
             if has_cached_cells {
                 scan_cached_cells(self.model, parts, &sources, jobs, &mut scan)?;
@@ -211,13 +202,7 @@ impl<'a> Query<'a> {
         self.half_squared_norm.map_or(1.0, |_| (-2.0 * score).max(0.0))
     }
 
-    /// The share of the query's squared norm that lies outside the scan space.
-    fn get_outside_share(&self) -> f32 {
-        let squared_norm = compute_dot(&self.point, &self.point).max(f32::MIN_POSITIVE);
-        (self.outside_squared_norm / squared_norm).clamp(0.0, 1.0)
-    }
-
-    /// The standard deviation of the error in `score` from an 8-bit code with the step `code_step`.
+    /// The standard deviation of the error in `score` from a code with the step `code_step`.
     #[inline]
     pub(super) fn compute_code_deviation(&self, code_step: f32, score: f32) -> f32 {
         code_step * (self.get_squared_error_scale(score) / 12.0).sqrt()
@@ -231,26 +216,24 @@ impl<'a> Query<'a> {
     ) -> ScanPlan<'p> {
         let codec = self.model.transform.get_scan_codec();
         let block_size = codec.get_block_size_bytes();
-        let (code_error, centroid_share) = (codec.get_relative_error(), get_centroid_share(codec));
-        // The tables' rounding affects the scores of both the cell and the row.
-        let rounding_error = 2.0 * self.tables.get_rounding_error();
-        let drift_deviation_count = DRIFT_DEVIATION_COUNT * self.get_outside_share();
+        let centroid_share = get_centroid_share(codec);
         let capacity = selection.len() + round.probes.len();
         let (mut jobs, mut sources) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
         let mut has_cached_cells = false;
-        let mut add_job = |blocks: &'p [u8], base_score: f32, drift: f32, source: Source| {
-            let squared_distance = self.get_squared_error_scale(base_score);
-            let outside = self.outside_squared_norm.max(0.0).min(squared_distance / 2.0);
-            let distance = (squared_distance - (1.0 - OUTSIDE_ERROR_WEIGHT) * outside).sqrt();
-            let deviation_count = round.deviation_count + drift * drift_deviation_count;
-            let margin = deviation_count * (code_error * distance + rounding_error);
-            let first_index = (jobs.len() * MAX_CELL_ROW_COUNT) as u32;
-            jobs.push(ScanJob { blocks, first_index, base_score, margin });
-            sources.push(source);
-        };
         for (part_index, part) in (0..).zip(parts) {
             let probe = &round.probes[part.probe_index];
             let cluster = probe.centroid;
+            let squared_distance = self.get_squared_error_scale(cluster.score);
+            let margins = self.errors.compute_margins(round.deviation_count, squared_distance);
+            let mut add_job = |blocks: &'p [u8], base_score: f32, source: Source| {
+                let radius_ratio =
+                    source.cell.map_or(1.0, |cell| (cell.radius / cluster.radius).min(1.0));
+                let [margin, outlier_margin] = margins
+                    .compute_for_cell(self.get_squared_error_scale(base_score), radius_ratio);
+                let first_index = (jobs.len() * MAX_CELL_ROW_COUNT) as u32;
+                jobs.push(ScanJob { blocks, first_index, base_score, margin, outlier_margin });
+                sources.push(source);
+            };
             match part.rows {
                 Rows::Segment { scan, .. } => {
                     for cell in selection.get_cells(part.probe_index, scan.ordinal) {
@@ -258,21 +241,19 @@ impl<'a> Query<'a> {
                         let (rows, blocks) = scan.get_cell(cell.index as usize, block_size);
                         let base_score =
                             cluster.score + centroid_share * (cell.node.score - cluster.score);
-                        let drift = compute_drift((cell.node.radius / cluster.radius).powi(2));
                         let source = Source { part_index, rows, cell: Some(cell.node) };
-                        add_job(blocks, base_score, drift, source);
+                        add_job(blocks, base_score, source);
                     }
                 }
                 Rows::Overlay { overlay, covered_end, .. } if probe.is_new => {
-                    let (covered_count, outside_share) = overlay.measure_covered(covered_end);
-                    let drift = compute_ramp(outside_share, OVERLAY_DRIFT_START, OVERLAY_DRIFT_END);
+                    let covered_count = overlay.count_rows(covered_end);
                     for first_row in (0..covered_count).step_by(MAX_CELL_ROW_COUNT) {
                         let row_count = MAX_CELL_ROW_COUNT.min(covered_count - first_row);
                         let blocks = &overlay.blocks[first_row / BLOCK_ROW_COUNT * block_size..];
                         let blocks = &blocks[..row_count.div_ceil(BLOCK_ROW_COUNT) * block_size];
                         let rows = first_row as u32..(first_row + row_count) as u32;
                         let source = Source { part_index, rows, cell: None };
-                        add_job(blocks, cluster.score, drift, source);
+                        add_job(blocks, cluster.score, source);
                     }
                 }
                 Rows::Overlay { .. } => {}

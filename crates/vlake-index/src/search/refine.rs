@@ -1,19 +1,19 @@
-//! Scores a scan's hits with their 8-bit codes, highest bound first, while they can still enter the
+//! Scores a scan's hits with their entries, highest bound first, while they can still enter the
 //! top k.
 
 use std::ops::Range;
 
 use vlake_core::{FileId, ReadMode, RowIdRef};
 use vlake_vector::{
-    Hits, compute_decoded_dot, compute_decoded_squared_distance, compute_dot,
-    compute_squared_distance, prefetch, prefetch_line,
+    DistanceFunction, Hits, compute_decoded_dot, compute_decoded_squared_distance, compute_dot,
+    prefetch, prefetch_line,
 };
 
 use super::query::{MissingSections, Part, Query, Refine, Rows};
 use super::ranking::Node;
 use super::round::{Candidate, Round, RoundResult, Sample, select_candidates};
 use crate::Entry;
-use crate::run::{MAX_CELL_ROW_COUNT, RefineLayout};
+use crate::run::{Detail, DetailKind, MAX_CELL_ROW_COUNT, RefineLayout};
 
 /// How many bytes of codes are being fetched from RAM while as many are scored.
 const PREFETCH_SIZE_BYTES: usize = 1024;
@@ -46,7 +46,7 @@ pub(super) struct Refiner<'a> {
     unreadable_hits: Vec<(usize, usize, f32)>,
     /// The hits of the current batch whose entries the disk is reading.
     deferred_hits: Vec<(f32, u32)>,
-    decoded_point: Vec<f32>,
+    decoded_values: Vec<f32>,
     refined_row_count: u64,
 }
 
@@ -70,7 +70,7 @@ impl<'a> Refiner<'a> {
             hidden_keys: Vec::new(),
             unreadable_hits: Vec::new(),
             deferred_hits: Vec::new(),
-            decoded_point: Vec::new(),
+            decoded_values: Vec::new(),
             refined_row_count: 0,
         }
     }
@@ -195,8 +195,7 @@ impl<'a> Refiner<'a> {
             }
             Rows::Segment { refine: Refine::Resident(section), .. } => section.get(row),
             Rows::Segment { scan, refine: Refine::Cached(reader) } => {
-                let (cluster, dimension) = (probe.cluster, self.query.point.len() as u32);
-                let layout = RefineLayout { cluster, row_count: scan.row_count, dimension };
+                let layout = RefineLayout::new(self.query.model, probe.cluster, scan.row_count);
                 let entry = layout.read_entry(row, reader, mode, buffer);
                 if entry.is_none() && mode == ReadMode::NonBlocking {
                     return self.deferred_hits.push((bound, index));
@@ -210,11 +209,12 @@ impl<'a> Refiner<'a> {
         };
         self.refined_row_count += 1;
         let score = self.compute_score(&entry);
-        let key = score.min(bound);
+        let key = bound.min(score as f32);
         if (self.is_hidden)(entry.id, entry.file_id) {
             return self.hidden_keys.push(key);
         }
-        let code_step = if entry.fine_code.is_empty() { entry.residual.scale } else { 0.0 };
+        let detail_kind = entry.detail.split().0;
+        let code_step = detail_kind.compute_step(entry.residual.scale);
         self.samples.push(Sample {
             key,
             bound,
@@ -222,14 +222,15 @@ impl<'a> Refiner<'a> {
             cluster_node: probe.node,
             cell: source.cell,
         });
-        let deviation = self.query.compute_code_deviation(code_step, score);
-        let max_key = bound.min(score + CODE_DEVIATION_COUNT * deviation);
+        let deviation = self.query.compute_code_deviation(code_step, score as f32);
+        let max_key = bound.min(score as f32 + CODE_DEVIATION_COUNT * deviation);
         if max_key >= threshold {
             let Entry { file_id, row, .. } = entry;
             self.candidates.push(Candidate {
                 key,
                 score,
                 max_key,
+                fine_deviation: if detail_kind == DetailKind::Fine { deviation } else { 0.0 },
                 id: entry.id.into(),
                 file_id,
                 row,
@@ -242,23 +243,31 @@ impl<'a> Refiner<'a> {
     }
 
     #[inline]
-    fn compute_score(&mut self, entry: &Entry<'_>) -> f32 {
-        let (query, is_dot) = (&self.query.point, self.query.half_squared_norm.is_none());
-        let centroid = self.query.model.get_centroid(entry.cluster);
-        if entry.fine_code.is_empty() {
-            return match is_dot {
-                true => compute_decoded_dot(query, centroid, entry.residual),
-                false => -compute_decoded_squared_distance(query, centroid, entry.residual) / 2.0,
-            };
-        }
-        let point = &mut self.decoded_point;
-        point.resize(query.len(), 0.0);
-        entry.decode_residual(point);
-        centroid.add_to(point);
-        if is_dot {
-            compute_dot(query, point)
-        } else {
-            -compute_squared_distance(query, point) / 2.0
-        }
+    fn compute_score(&mut self, entry: &Entry<'_>) -> f64 {
+        let (query, values) = (self.query, &mut self.decoded_values);
+        let (point, residual) = (&query.point, entry.residual);
+        let centroid = query.model.get_centroid(entry.cluster);
+        f64::from(match entry.detail {
+            Detail::None if query.is_dot() => compute_decoded_dot(point, centroid, residual),
+            Detail::None => -compute_decoded_squared_distance(point, centroid, residual) / 2.0,
+            Detail::Vector(bytes) => {
+                values.resize(point.len(), 0.0);
+                bytemuck::cast_slice_mut(values).copy_from_slice(bytes);
+                let function = DistanceFunction::new(query.model.transform.metric, &query.vector);
+                let distance = function.compute_distance(&values[..query.vector.len()]);
+                return query.distance_scale.get_score(distance);
+            }
+            detail if query.is_dot() => {
+                values.clear();
+                values.resize(point.len(), 0.0);
+                detail.subtract_from(residual.scale, values);
+                compute_decoded_dot(point, centroid, residual) - compute_dot(point, values)
+            }
+            detail => {
+                values.clone_from(point);
+                detail.subtract_from(residual.scale, values);
+                -compute_decoded_squared_distance(values, centroid, residual) / 2.0
+            }
+        })
     }
 }

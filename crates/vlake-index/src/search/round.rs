@@ -14,7 +14,7 @@ use super::ranking::{Node, Ranking};
 use crate::{ClusterId, Model, ShardId};
 
 /// Bounds the candidates beyond [`Round::candidate_count`], and so the rows that are rescored.
-const MAX_AMBIGUOUS_ROW_COUNT: usize = 2000;
+const MAX_AMBIGUOUS_ROW_COUNT: usize = 20_000;
 
 /// One step of a search, in which owners open, scan and refine. [`Round::select`] splits it among them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,7 +138,7 @@ pub(super) struct Sample {
     /// bound holds only with high probability.
     pub key: f32,
     pub bound: f32,
-    /// The quantization step of the row's code; zero if it has a fine code.
+    /// The quantization step of the row's code; zero if the entry has the row's vector.
     pub code_step: f32,
     pub cluster_node: u32,
     /// `None` for a row of an overlay.
@@ -148,9 +148,12 @@ pub(super) struct Sample {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Candidate {
     pub key: f32,
-    pub score: f32,
+    /// Exact if the entry has the row's vector. It orders rows whose keys are equal after rounding.
+    pub score: f64,
     /// The highest key that the row could have without the error of its code.
     pub max_key: f32,
+    /// The standard deviation of `score` if the row has a fine code, else zero.
+    pub fine_deviation: f32,
     pub id: RowId,
     pub file_id: FileId,
     pub row: u32,
@@ -161,12 +164,14 @@ impl Candidate {
         other
             .key
             .total_cmp(&self.key)
+            .then(other.score.total_cmp(&self.score))
+            .then(other.max_key.total_cmp(&self.max_key))
             .then((self.file_id, self.row).cmp(&(other.file_id, other.row)))
     }
 }
 
 /// Sorts `candidates` best first. Keeps `count` of them, and further ones that could belong among
-/// those within the error of their codes. Returns the key of the last of those `count`, or
+/// those within the error of their codes, but at most `count` copies of a row. Returns the key of the last of those `count`, or
 /// `min_threshold` if that is higher.
 pub(super) fn select_candidates(
     candidates: &mut Vec<Candidate>,
@@ -176,9 +181,13 @@ pub(super) fn select_candidates(
     candidates.retain(|candidate| candidate.max_key >= min_threshold);
     candidates.sort_unstable_by(Candidate::compare_best_first);
     let threshold = candidates.get(count - 1).map_or(f32::MIN, |last| last.key).max(min_threshold);
-    let mut ranks = 1..;
+    let (mut rank, mut copy_count, mut previous_keys) = (0, 0, None);
     candidates.retain(|row| {
-        ranks.next() <= Some(count) || row.max_key > row.key && row.max_key >= threshold
+        rank += 1;
+        let keys = Some((row.key, row.score, row.max_key));
+        copy_count = if keys == previous_keys { copy_count + 1 } else { 1 };
+        previous_keys = keys;
+        rank <= count || copy_count <= count && row.max_key > row.key && row.max_key >= threshold
     });
     candidates.truncate(count + MAX_AMBIGUOUS_ROW_COUNT);
     threshold

@@ -149,11 +149,11 @@ impl Query<'_> {
             for &OpenedSegment { probe_index, scan } in batch {
                 let (blocks, base_score) =
                     (scan.get_centroid_blocks(), round.probes[probe_index].centroid.score);
-                jobs.push(ScanJob { blocks, first_index: 0, base_score, margin: 0.0 });
+                jobs.push(ScanJob { blocks, base_score, ..ScanJob::default() });
                 prefetch(bytemuck::cast_slice(scan.get_radii()));
             }
             self.hits.clear();
-            self.tables.scan(&jobs, f32::MIN, &mut self.hits);
+            self.cell_tables.scan(&jobs, f32::MIN, &mut self.hits);
 
             radii.clear();
             for &OpenedSegment { probe_index, scan } in batch {

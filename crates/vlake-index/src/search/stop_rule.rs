@@ -25,6 +25,9 @@ const TYPICAL_CELL_RADIUS_RATIO: f32 = 0.85;
 const DRIFT_START: f32 = 0.9;
 const DRIFT_END: f32 = 1.15;
 
+/// The share of the rows that a search misses falls as the effort to the power of minus one over this.
+const HIDDEN_EXPONENT: f32 = 0.75;
+
 pub(super) struct StopRule<'a> {
     pub parameters: &'a StopParameters,
     pub effort: f32,
@@ -37,8 +40,8 @@ pub(super) struct StopRule<'a> {
     cluster_count: f32,
     flatness: f32,
     drift: f32,
-    /// Multiplies `effort`.
-    hidden_factor: f32,
+    /// The number of deleted rows that are nearer than the k-th, per k.
+    hidden_ratio: f32,
 }
 
 impl<'a> StopRule<'a> {
@@ -53,7 +56,7 @@ impl<'a> StopRule<'a> {
             cluster_count: query.model.get_cluster_count() as f32,
             flatness: 1.0,
             drift: 0.0,
-            hidden_factor: 1.0,
+            hidden_ratio: 0.0,
         }
     }
 
@@ -89,10 +92,7 @@ impl<'a> StopRule<'a> {
         self.novelty = compute_ramp(distances.get_ratio(), start, end);
         self.flatness = self.compute_flatness(best_samples, excess_sum);
         self.drift = compute_drift(spreads.get_ratio());
-        let hidden_ratio = hidden_count as f32 / self.k as f32;
-        self.hidden_factor = parameters
-            .max_hidden_factor
-            .min(1.0 + hidden_ratio / parameters.hidden_rows_per_effort);
+        self.hidden_ratio = hidden_count as f32 / self.k as f32;
     }
 
     /// `excess_sum` is how far the samples lie above the means of their clusters.
@@ -109,9 +109,8 @@ impl<'a> StopRule<'a> {
 
     /// The width of the next round's bound, in standard deviations.
     pub fn get_deviation_count(&self) -> f32 {
-        let doubling_count = (self.effort * self.hidden_factor).log2().max(0.0);
         self.interpolate(self.parameters.deviation_count)
-            + self.parameters.deviation_count_per_doubling * doubling_count
+            + self.parameters.deviation_count_per_doubling * self.effort.log2().max(0.0)
     }
 
     /// `best_rows` are scores with their nodes, best first. `threshold` is that of [`Ranking`].
@@ -146,8 +145,10 @@ impl<'a> StopRule<'a> {
         let novel_effort = novel_effort.powf(parameters.novel_effort_exponent);
         let effort = self.interpolate(ByNovelty(self.effort, novel_effort));
         let flatness_weight = 1.0 - (1.0 - parameters.novel_flatness_weight) * self.novelty;
+        let hidden_factor =
+            (1.0 + self.hidden_ratio / parameters.hidden_rows_per_effort).powf(HIDDEN_EXPONENT);
         ranked_count.max(initial_count)
-            * (effort * self.hidden_factor).powf(rule.effort_exponent)
+            * (effort * hidden_factor).powf(rule.effort_exponent)
             * parameters.drift_factor.powf(self.drift)
             * self.flatness.powf(rule.flatness_exponent * flatness_weight)
             * self.shortage_factor
@@ -177,11 +178,11 @@ impl RadiusRatio {
 }
 
 /// The drift of cells whose squared radius is `squared_ratio` times their cluster's.
-pub(super) fn compute_drift(squared_ratio: f32) -> f32 {
+fn compute_drift(squared_ratio: f32) -> f32 {
     compute_ramp(squared_ratio, DRIFT_START, DRIFT_END)
 }
 
 /// Rises from 0 at `start` to 1 at `end`. A NaN gives 0.
-pub(super) fn compute_ramp(value: f32, start: f32, end: f32) -> f32 {
+fn compute_ramp(value: f32, start: f32, end: f32) -> f32 {
     if value > start { ((value - start) / (end - start)).min(1.0) } else { 0.0 }
 }

@@ -27,10 +27,20 @@ pub fn generate_rows(row_count: usize, dimension: usize, seed: u64) -> Vec<f32> 
     rows
 }
 
-/// Six branches, so that routing does not open all of them at once.
 pub fn train_model(metric: Metric, rows: &[f32], dimension: usize, shard_map: ShardMap) -> Model {
-    let options = IndexOptions { cluster_row_count: 100, cell_row_count: 25 };
-    let transform = Transform::train(metric, dimension, rows, 1);
+    train_model_with_precision(metric, rows, dimension, shard_map, 0)
+}
+
+/// Six branches, so that routing does not open all of them at once.
+pub fn train_model_with_precision(
+    metric: Metric,
+    rows: &[f32],
+    dimension: usize,
+    shard_map: ShardMap,
+    precision: u8,
+) -> Model {
+    let options = IndexOptions { cluster_row_count: 100, cell_row_count: 25, precision };
+    let transform = Transform::train(metric, dimension, rows, precision, 1);
     let (points, point_dimension) = (transform.apply(rows), transform.get_point_dimension());
     let clustering = train_kmeans(&points, point_dimension, 6, 5, 1);
     let branches = (0..clustering.centroids.len() / point_dimension).map(|branch| {

@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES, read_version};
 use vlake_core::{ErrorKind, Metric, Result, RowId};
 use vlake_index::{
     BlockDirectory, BlockWriter, Entries, Entry, Model, Query, RefineSection, ScanSection, Search,
@@ -76,8 +76,9 @@ fn segments_hold_every_entry_in_adjacent_aligned_ranges() {
 fn check_decoder(sealed: &Bytes, decode: impl Fn(Bytes) -> Result<()>) {
     decode(sealed.clone()).unwrap();
     let payload_size = sealed.len() - TRAILER_SIZE_BYTES;
-    let format =
-        Format { name: "", magic: *sealed[payload_size..].first_chunk().unwrap(), version: 1 };
+    let (magic, version) =
+        (*sealed[payload_size..].first_chunk().unwrap(), read_version(sealed).unwrap());
+    let format = Format { name: "", magic, version };
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(2);
     for _ in 0..1000 {
         let mut damaged = sealed.to_vec();
@@ -123,7 +124,7 @@ fn decoders_report_damage_without_panicking() {
 fn model_with_a_cell_row_count_of_zero_is_refused() {
     let sealed = create_entries(ShardMap::Neighboring).0.encode();
     let (payload, trailer) = sealed.split_at(sealed.len() - TRAILER_SIZE_BYTES);
-    let format = Format { name: "model", magic: trailer[..4].try_into().unwrap(), version: 1 };
+    let format = Format { name: "model", magic: trailer[..4].try_into().unwrap(), version: 2 };
     // The fixture's `cluster_row_count` and `cell_row_count`. Other fields can have these bytes too.
     let mut offsets =
         (1..payload.len()).filter(|&offset| payload[offset - 1..=offset] == [100, 25]);

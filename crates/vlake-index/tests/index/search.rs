@@ -6,13 +6,15 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use vlake_core::{FileId, Metric, Neighbor, ReadMode, RowId, RowIdRef};
 use vlake_index::{
-    Part, Query, Refine, Round, RoundResult, Rows, Search, SectionKind, SegmentInfo, SegmentReader,
-    ShardMap,
+    MAX_PRECISION, Part, Query, Refine, Round, RoundResult, Rows, Search, SectionKind, SegmentInfo,
+    SegmentReader, ShardMap,
 };
 use vlake_vector::{compute_dot_f64, compute_squared_distance_f64};
 use vlake_workload::{Generator, GroundTruth, Stream};
 
-use crate::fixture::{FILE_ROW_COUNT, Index, encode_rows, generate_rows, train_model};
+use crate::fixture::{
+    FILE_ROW_COUNT, Index, encode_rows, generate_rows, train_model, train_model_with_precision,
+};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Residency {
@@ -139,7 +141,17 @@ fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neigh
 }
 
 fn build_index(metric: Metric, rows: &[f32], dimension: usize, base_end: FileId) -> Index {
-    let model = train_model(metric, rows, dimension, ShardMap::Hashed);
+    build_index_with_precision(metric, rows, dimension, base_end, 0)
+}
+
+fn build_index_with_precision(
+    metric: Metric,
+    rows: &[f32],
+    dimension: usize,
+    base_end: FileId,
+    precision: u8,
+) -> Index {
+    let model = train_model_with_precision(metric, rows, dimension, ShardMap::Hashed, precision);
     let entries = encode_rows(&model, rows, dimension);
     Index::build(model, &entries, base_end)
 }
@@ -187,6 +199,32 @@ fn search_finds_the_neighbors_and_estimates_their_distances() {
 }
 
 #[test]
+fn higher_precision_gives_more_precise_distances() {
+    for (metric, dimension) in [(Metric::Cosine, 300), (Metric::L2, 40), (Metric::Dot, 150)] {
+        let (rows, queries) = (generate_rows(2000, dimension, 1), generate_rows(20, dimension, 2));
+        let measure_error = |precision| {
+            let index = build_index_with_precision(metric, &rows, dimension, 15, precision);
+            let mut error_sum = 0.0;
+            for (query, residency) in queries
+                .chunks(dimension)
+                .zip([Residency::Resident, Residency::Cached].into_iter().cycle())
+            {
+                for neighbor in run_search(&index, query, Request { residency, ..REQUEST }).0 {
+                    let row = &rows[parse_number((&neighbor.id).into()) * dimension..][..dimension];
+                    error_sum += (neighbor.distance - compute_distance(metric, query, row)).abs();
+                }
+            }
+            error_sum
+        };
+        let errors = [0, 1, MAX_PRECISION].map(measure_error);
+        assert!(
+            errors[1] < errors[0] / 20.0 && errors[2] < errors[0] / 1e8,
+            "{metric:?}: {errors:?}"
+        );
+    }
+}
+
+#[test]
 fn answer_does_not_depend_on_owners_or_on_where_sections_are() {
     let mut rows = generate_rows(5000, 300, 1);
     // Duplicates add fine codes, ties, and a cluster of several segments.
@@ -221,7 +259,7 @@ fn overlay_rows_beyond_covered_end_have_no_effect() {
 }
 
 #[test]
-fn overlay_has_a_wide_bound_only_while_its_covered_rows_leave_the_scan_space() {
+fn only_rows_that_leave_the_scan_space_get_a_wide_bound() {
     const DIMENSION: usize = 300;
     let mut rows = generate_rows(6000, DIMENSION, 1);
     let model = train_model(Metric::L2, &rows, DIMENSION, ShardMap::Hashed);
@@ -234,19 +272,21 @@ fn overlay_has_a_wide_bound_only_while_its_covered_rows_leave_the_scan_space() {
     rows.extend(generate_noisy_rows(500, 2));
     let entries = encode_rows(&model, &rows, DIMENSION);
     let (index, queries) = (Index::build(model, &entries, 10), generate_noisy_rows(50, 3));
-    let count_refined_old_rows = |covered_end| {
-        let row_count = Cell::new(0);
+    let count_refined_rows = |covered_end| {
+        let row_counts = [Cell::new(0), Cell::new(0)];
         let is_hidden = |number| {
-            row_count.update(|count| count + usize::from(number < 6000));
+            row_counts[usize::from(number >= 6000)].update(|count| count + 1);
             false
         };
         for query in queries.chunks(DIMENSION) {
             run_search(&index, query, Request { covered_end, is_hidden: &is_hidden, ..REQUEST });
         }
-        row_count.get()
+        row_counts.map(Cell::into_inner)
     };
-    let [narrow_count, wide_count] = [60, 65].map(count_refined_old_rows);
-    assert!(narrow_count * 5 < wide_count * 4, "{narrow_count} and {wide_count} rows refined");
+    let [[old_count_before, _], [old_count, new_count]] = [60, 65].map(count_refined_rows);
+    assert!(old_count * 10 < old_count_before * 11, "{old_count_before} and {old_count} refined");
+    // The new rows are fewer by a factor of 12, and farther from the queries than the old ones.
+    assert!(new_count * 12 > old_count * 3, "{new_count} new and {old_count} old rows refined");
 }
 
 #[test]
@@ -340,7 +380,9 @@ fn recall_holds_while_the_results_of_a_query_are_deleted_again_and_again() {
     let generator = Generator::new(2, 64);
     let rows = generator.generate_rows(Stream::Base, 0..100_000);
     let queries = generator.generate_rows(Stream::Query, 0..100);
-    let index = build_index(Metric::Cosine, rows.as_slice().unwrap(), 64, FileId::MAX);
+    // Fine codes order the rows as a rescore would. At this dimension, the scan codes are the usual ones.
+    let index =
+        build_index_with_precision(Metric::Cosine, rows.as_slice().unwrap(), 64, FileId::MAX, 1);
     let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, 300, |_, _| true);
     let mut match_count = 0;
     for (query_index, query) in queries.outer_iter().enumerate() {

@@ -173,14 +173,20 @@ impl Rebuild {
         let settings = self.snapshot.get_settings();
         let (metric, dimension, seed) =
             (settings.metric, settings.dimension, self.plan.parameters.seed);
+        let precision = self.plan.parameters.options.index.precision;
         let query_count = self.plan.parameters.options.sample_query_count;
         let vectors = read_sections(resources, samples, ROOT_SECTION, dimension, 1).await?;
         let train = move || {
             let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
             let mut choose_rows =
                 |count| vectors.chunks_exact(dimension).sample(&mut rng, count).concat();
-            let transform =
-                Transform::train(metric, dimension, &choose_rows(TRANSFORM_ROW_COUNT), seed);
+            let transform = Transform::train(
+                metric,
+                dimension,
+                &choose_rows(TRANSFORM_ROW_COUNT),
+                precision,
+                seed,
+            );
             let sample_queries = choose_rows(query_count);
             let points = transform.apply(&vectors);
             (Root { transform, sample_queries, centroids: Vec::new() }, points)

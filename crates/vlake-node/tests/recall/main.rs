@@ -1,5 +1,7 @@
 //! Recall through the API, with default settings, on the data that breaks vector indexes.
 
+mod composed;
+mod distribution;
 mod table;
 
 use rand::rngs::Xoshiro256PlusPlus;
@@ -189,7 +191,6 @@ async fn bursts_of_near_duplicates() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "recall is 0.895: the refine codes cannot order these rows"]
 async fn bursts_of_almost_identical_rows() {
     check_bursts(&[3e-4]).await;
 }

@@ -1,18 +1,19 @@
 //! A table on one node with default settings, beside a copy of its rows for brute force.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow_ipc::writer::StreamWriter;
 use tokio::time::{sleep, timeout};
-use vlake_api::{CreateTableRequest, RowFormat, SearchRequest, TableStatus};
+use vlake_api::{CreateTableRequest, RowFormat, SearchRequest, SearchStats, TableStatus};
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::{Environment, Metric, RowId};
 use vlake_node::{Node, NodeOptions};
 use vlake_storage::MemoryStore;
 use vlake_workload::live::create_record_batch;
-use vlake_workload::ndarray::Axis;
+use vlake_workload::ndarray::{ArrayView1, Axis};
 use vlake_workload::{GroundTruth, Vectors};
 
 const MIN_RECALL: f64 = 0.95;
@@ -125,33 +126,99 @@ impl TestTable {
         })
     }
 
-    /// Also checks that each answer has as many distinct live rows as it can, nearest first.
     pub async fn check_recall(&self, label: &str, queries: &Vectors, k: usize) {
-        let expected_count = k.min(self.rows.nrows() - self.deleted_ids.len());
-        let (mut answers, mut scanned_row_count) = (Vec::new(), 0);
+        let measurement = self.measure_recall(label, queries, k).await;
+        assert!(measurement.keeps_promise(), "{measurement}");
+    }
+
+    pub async fn measure_recall(&self, label: &str, queries: &Vectors, k: usize) -> Measurement {
+        let mut answers = Vec::new();
         for query in queries.rows() {
-            let request = SearchRequest::new(query.mapv(self.transform).to_vec(), k);
-            let response = self.node.search("t", request).await.unwrap();
-            let results = &response.results;
-            assert!(results.iter().all(|result| result.distance.is_finite()), "{label}");
-            assert!(results.is_sorted_by_key(|result| result.distance), "{label}");
-            let ids = results.iter().map(|result| match result.id {
-                RowId::Int64(id) => id,
-                RowId::String(_) => unreachable!("the table has int64 ids"),
-            });
-            let ids: Vec<i64> = ids.collect();
-            let live_ids = &BTreeSet::from_iter(ids.clone()) - &self.deleted_ids;
-            assert_eq!((ids.len(), live_ids.len()), (expected_count, expected_count), "{label}");
-            answers.push(ids);
-            scanned_row_count += response.stats.scanned_row_count;
+            answers.push(self.search(label, query, k).await);
         }
-        let recall = self.compute_truth(queries, k).compute_mean_recall(answers);
-        let mean_row_count = scanned_row_count / queries.nrows() as u64;
-        let summary = format!(
-            "{label}, {:?}: recall@{k} {recall:.3}, {mean_row_count} rows scanned",
-            self.metric
-        );
-        println!("{summary}");
-        assert!(recall >= MIN_RECALL, "{summary}");
+        Measurement::new(label, self.metric, &self.compute_truth(queries, k), answers)
+    }
+
+    /// Searches for the single row of `query` and deletes the results, `step_count` times.
+    pub async fn measure_delete_loop(
+        &mut self,
+        label: &str,
+        query: &Vectors,
+        step_count: usize,
+    ) -> Measurement {
+        // Each id's first step without the row.
+        let mut end_steps: BTreeMap<i64, usize> =
+            self.deleted_ids.iter().map(|&id| (id, 0)).collect();
+        let mut answers = Vec::new();
+        for step in 0..step_count {
+            let (ids, stats) = self.search(label, query.row(0), 10).await;
+            end_steps.extend(ids.iter().map(|&id| (id, step + 1)));
+            self.delete(ids.clone()).await;
+            answers.push((ids, stats));
+        }
+        let queries = query.select(Axis(0), &vec![0; step_count]);
+        let is_visible = |step, id| end_steps.get(&id).is_none_or(|end_step| step < *end_step);
+        let truth = GroundTruth::compute(&self.rows, &queries, self.metric, 10, is_visible);
+        Measurement::new(label, self.metric, &truth, answers)
+    }
+
+    /// Checks that the answer has as many distinct live rows as it can, nearest first.
+    async fn search(&self, label: &str, query: ArrayView1<'_, f32>, k: usize) -> Answer {
+        let request = SearchRequest::new(query.mapv(self.transform).to_vec(), k);
+        let response = self.node.search("t", request).await.unwrap();
+        let results = &response.results;
+        assert!(results.iter().all(|result| result.distance.is_finite()), "{label}");
+        assert!(results.is_sorted_by_key(|result| result.distance), "{label}");
+        let ids = results.iter().map(|result| match result.id {
+            RowId::Int64(id) => id,
+            RowId::String(_) => unreachable!("the table has int64 ids"),
+        });
+        let ids: Vec<i64> = ids.collect();
+        let live_ids = &BTreeSet::from_iter(ids.clone()) - &self.deleted_ids;
+        let expected_count = k.min(self.rows.nrows() - self.deleted_ids.len());
+        assert_eq!((ids.len(), live_ids.len()), (expected_count, expected_count), "{label}");
+        (ids, response.stats)
+    }
+}
+
+type Answer = (Vec<i64>, SearchStats);
+
+/// The recall and the cost of one class of queries.
+pub struct Measurement {
+    label: String,
+    pub recall: f64,
+    pub mean_scanned_row_count: u64,
+    /// The share of the searches that read the store.
+    pub read_share: f64,
+}
+
+impl Measurement {
+    fn new(label: &str, metric: Metric, truth: &GroundTruth, answers: Vec<Answer>) -> Self {
+        let (ids, stats): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
+        let scanned_row_count: u64 = stats.iter().map(|stats| stats.scanned_row_count).sum();
+        let read_count = stats.iter().filter(|stats| stats.storage_read_count > 0).count();
+        let measurement = Self {
+            label: format!("{label}, {metric:?}"),
+            recall: truth.compute_mean_recall(ids),
+            mean_scanned_row_count: scanned_row_count / stats.len() as u64,
+            read_share: read_count as f64 / stats.len() as f64,
+        };
+        println!("{measurement}");
+        measurement
+    }
+
+    pub fn keeps_promise(&self) -> bool {
+        self.recall >= MIN_RECALL
+    }
+}
+
+impl fmt::Display for Measurement {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { label, recall, mean_scanned_row_count, read_share } = self;
+        write!(
+            formatter,
+            "{label}: recall {recall:.3}, {mean_scanned_row_count} rows scanned, \
+             {read_share:.2} of the searches read the store"
+        )
     }
 }

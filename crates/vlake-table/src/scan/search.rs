@@ -14,10 +14,8 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
 use vlake_core::{FileId, Metric, Neighbor, RowIdRef};
-use vlake_vector::{
-    QuantizedQuery, compute_dot_f64, compute_scaled_squared_distance_f64,
-    compute_squared_distance_f64, vectorize,
-};
+pub use vlake_vector::DistanceFunction;
+use vlake_vector::{QuantizedQuery, compute_dot_f64, compute_squared_distance_f64, vectorize};
 
 use super::codes::{CodeBlock, get_code_size_bytes, subtract_center};
 use crate::{LoadedFile, VectorBatch};
@@ -30,8 +28,6 @@ const F32_TOLERANCE: f32 = 2e-6;
 const UNDERFLOW_TOLERANCE: f32 = 1e-30;
 /// Bounds the relative rounding error of an `f64` sum over the largest dimension.
 const F64_TOLERANCE: f64 = 1e-12;
-/// Below this, `1 - cos` in `f64` has fewer correct digits than an `f32`.
-const MIN_SUBTRACTED_COSINE_DISTANCE: f64 = 1e-6;
 
 /// Keeps the `k` nearest of both lists, nearest first.
 pub fn merge_neighbors(neighbors: &mut Vec<Neighbor>, others: Vec<Neighbor>, k: usize) {
@@ -39,37 +35,6 @@ pub fn merge_neighbors(neighbors: &mut Vec<Neighbor>, others: Vec<Neighbor>, k: 
         neighbors.extend(others);
         neighbors.sort_by(Neighbor::compare_distance);
         neighbors.truncate(k);
-    }
-}
-
-/// Exact distances from one query, in `f64`.
-pub struct DistanceFunction<'a> {
-    metric: Metric,
-    query: &'a [f32],
-    query_norm: f64,
-}
-
-impl<'a> DistanceFunction<'a> {
-    pub fn new(metric: Metric, query: &'a [f32]) -> Self {
-        Self { metric, query, query_norm: compute_dot_f64(query, query).sqrt() }
-    }
-
-    pub fn compute_distance(&self, vector: &[f32]) -> f64 {
-        match self.metric {
-            Metric::L2 => compute_squared_distance_f64(self.query, vector),
-            // Unlike a negation, the subtraction never gives -0.
-            Metric::Dot => 0.0 - compute_dot_f64(self.query, vector),
-            Metric::Cosine => {
-                let norm = compute_dot_f64(vector, vector).sqrt();
-                let distance = 1.0 - compute_dot_f64(self.query, vector) / (self.query_norm * norm);
-                if distance >= MIN_SUBTRACTED_COSINE_DISTANCE {
-                    return distance.min(2.0);
-                }
-                // Half the squared distance of the unit vectors is equal, and does not cancel.
-                let factors = [self.query_norm.recip(), norm.recip()];
-                compute_scaled_squared_distance_f64(self.query, vector, factors) / 2.0
-            }
-        }
     }
 }
 

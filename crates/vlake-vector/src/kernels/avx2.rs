@@ -99,7 +99,13 @@ pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, 
             let factors = cast(_mm256_slli_epi32::<16>(packed));
             let offsets = cast(_mm256_and_si256(packed, _mm256_set1_epi32(!0xffff)));
             let products = _mm256_mul_ps(_mm256_cvtepi32_ps(sums), scale);
-            let products = _mm256_add_ps(products, _mm256_set1_ps(tables.bias + job.margin));
+            let biases = _mm256_blendv_ps(
+                _mm256_set1_ps(tables.bias + job.margin),
+                _mm256_set1_ps(tables.bias + job.outlier_margin),
+                factors,
+            );
+            let products = _mm256_add_ps(products, biases);
+            let factors = _mm256_andnot_ps(_mm256_set1_ps(-0.0), factors);
             let bounds = _mm256_add_ps(_mm256_mul_ps(products, factors), offsets);
             let bounds = _mm256_add_ps(bounds, _mm256_set1_ps(job.base_score));
             let is_hit = _mm256_cmp_ps::<_CMP_GE_OQ>(bounds, _mm256_set1_ps(threshold));

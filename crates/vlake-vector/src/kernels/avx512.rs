@@ -112,11 +112,16 @@ pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, 
             sums = _mm512_dpbusd_epi32(sums, _mm512_permutexvar_epi8(transpose, values), ones);
         }
         let packed: __m512i = cast(*block.factors);
-        let factors = cast(_mm512_slli_epi32::<16>(packed));
+        let factors = _mm512_slli_epi32::<16>(packed);
         let offsets = cast(_mm512_and_si512(packed, _mm512_set1_epi32(!0xffff)));
         let products = _mm512_mul_ps(_mm512_cvtepi32_ps(sums), scale);
-        let products = _mm512_add_ps(products, _mm512_set1_ps(tables.bias + job.margin));
-        let bounds = _mm512_add_ps(_mm512_mul_ps(products, factors), offsets);
+        let biases = _mm512_mask_blend_ps(
+            _mm512_movepi32_mask(factors),
+            _mm512_set1_ps(tables.bias + job.margin),
+            _mm512_set1_ps(tables.bias + job.outlier_margin),
+        );
+        let products = _mm512_add_ps(products, biases);
+        let bounds = _mm512_add_ps(_mm512_mul_ps(products, _mm512_abs_ps(cast(factors))), offsets);
         let bounds = _mm512_add_ps(bounds, _mm512_set1_ps(job.base_score));
         let mask = _mm512_cmp_ps_mask::<_CMP_GE_OQ>(bounds, _mm512_set1_ps(threshold));
         if mask != 0 {

@@ -106,8 +106,9 @@ pub fn push_bounds(
     for (row, packed) in block.factors.as_chunks::<4>().0.iter().enumerate() {
         let packed = u32::from_le_bytes(*packed);
         let (factor, offset) = (f32::from_bits(packed << 16), f32::from_bits(packed & !0xffff));
-        let product = sums[row] as f32 * tables.scale + (tables.bias + job.margin);
-        bounds[row] = product * factor + offset + job.base_score;
+        let margin = if factor.is_sign_negative() { job.outlier_margin } else { job.margin };
+        let product = sums[row] as f32 * tables.scale + (tables.bias + margin);
+        bounds[row] = product * factor.abs() + offset + job.base_score;
         mask |= u32::from(bounds[row] >= threshold) << row;
     }
     push_hits(mask, bounds, block.first_index, hits);

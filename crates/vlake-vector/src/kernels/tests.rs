@@ -52,13 +52,20 @@ fn scans_match_the_reference() {
             let lowest = if row == 0 { 0.5 } else { -1.0 };
             let residual: Vec<f32> =
                 (0..dimension).map(|_| rng.random_range(lowest..1.0)).collect();
-            let (factor, offset) = (rng.random(), rng.random());
+            let [factor, offset] =
+                [rng.random_range(-1.0..1.0), rng.random()].map(crate::Bf16::round);
             codec.push_row(&mut blocks, row, &residual, &mut levels, |_| (factor, offset));
         }
         let (first, second) = blocks.split_at(2 * codec.get_block_size_bytes());
         let jobs = [
-            ScanJob { blocks: first, first_index: 0, base_score: 0.5, margin: 0.1 },
-            ScanJob { blocks: second, first_index: 100, base_score: -0.25, margin: 0.0 },
+            ScanJob {
+                blocks: first,
+                first_index: 0,
+                base_score: 0.5,
+                margin: 0.1,
+                outlier_margin: 0.7,
+            },
+            ScanJob { blocks: second, first_index: 100, base_score: -0.25, ..ScanJob::default() },
         ];
         let tables = codec.create_tables(&query);
         let scan = |set: InstructionSet, threshold: f32| {

@@ -1,0 +1,191 @@
+//! The *scan space*, in which cells and scan codes live: the subspace in which points vary most around
+//! their centroids, or the whole point space.
+//!
+//! A sign code's error is unbiased only if the encoded vector is independent of the code's axes. A
+//! row's residual from its cell's centroid depends on the axes of the cell's code, so rows have axes
+//! of their own. See journal/scan-bound.md.
+
+use serde::{Deserialize, Serialize};
+use vlake_vector::{
+    CodeMatrix, DIMENSION_ALIGNMENT, Panels, QuantizedQuery, Rotation, ScaledCode, ScanCodec,
+    compute_dot, compute_principal_axes, measure_axis_variances, train_kmeans,
+};
+
+use super::transform::find_median;
+
+/// The share of the variance that the scan space keeps. See journal/scan-codes.md.
+pub(super) const RETAINED_VARIANCE: f32 = 0.93;
+const MIN_DIMENSION: usize = 192;
+const MAX_DIMENSION: usize = 512;
+/// A scan code has two bits a dimension if one would give fewer bits than this.
+const MIN_CODE_BIT_COUNT: usize = 192;
+/// Fewer rows do not determine a subspace, and more add nothing.
+const MIN_SAMPLE_ROW_COUNT: usize = 1024;
+pub(super) const MAX_SAMPLE_ROW_COUNT: usize = 8192;
+const PROJECTION_BATCH_ROW_COUNT: usize = 32;
+/// A row is an outlier if it has this many times the typical squared norm outside the scan space.
+const OUTLIER_RATIO: f32 = 4.0;
+/// A share that no error of the 8-bit axes reaches, and that is too small to change a bound.
+const MIN_OUTSIDE_SHARE: f32 = 0.01;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ScanSpace {
+    pub(super) dimension: usize,
+    pub(super) bit_count: usize,
+    /// Without it, the scan space is the whole point space.
+    pub(super) projection: Option<Projection>,
+    /// From the axes of the cells' codes to those of the rows' codes. Format version 1 has none.
+    pub(super) row_rotation: Option<Rotation>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Projection {
+    /// Orthonormal.
+    pub axes: CodeMatrix,
+    /// The share of a typical residual's squared norm that lies outside the scan space.
+    pub outside_share: f32,
+    /// The same as a squared norm. It does not fall as clusters get smaller.
+    pub outside_squared_norm: f32,
+}
+
+impl ScanSpace {
+    /// The whole point space. With `is_precise`, it has two bits a dimension if a code can.
+    pub(super) fn new(dimension: usize, is_precise: bool, seed: u64) -> Self {
+        let has_two_bits = dimension < MIN_CODE_BIT_COUNT || is_precise;
+        let bit_count = if has_two_bits && ScanCodec::is_valid(dimension, 2) { 2 } else { 1 };
+        let row_rotation = Some(Rotation::new(dimension, !seed));
+        Self { dimension, bit_count, projection: None, row_rotation }
+    }
+
+    /// Returns the subspace in which the residuals of `points` vary most, or `self` if none is much
+    /// smaller. Fits axes on three quarters of the points, and counts on the rest how many are needed.
+    pub(super) fn reduce_dimension(self, mut points: Vec<f32>, seed: u64) -> Self {
+        let (dimension, row_count) = (self.dimension, points.len() / self.dimension);
+        let max_axis_count =
+            MAX_DIMENSION.min(dimension * 2 / 3 / DIMENSION_ALIGNMENT * DIMENSION_ALIGNMENT);
+        if row_count < MIN_SAMPLE_ROW_COUNT || max_axis_count < MIN_DIMENSION {
+            return self;
+        }
+        let squared_norm = replace_by_residual_directions(&mut points, dimension, seed);
+        let (fitted, held_out) = points.split_at(row_count * 3 / 4 * dimension);
+        let axes = compute_principal_axes(fitted, dimension, max_axis_count, seed);
+        let variances = measure_axis_variances(held_out, &axes, dimension);
+        let total_variance = compute_dot(held_out, held_out);
+        let measure_share = |count: usize| variances[..count].iter().sum::<f32>() / total_variance;
+        let mut axis_counts = (MIN_DIMENSION..=max_axis_count).step_by(DIMENSION_ALIGNMENT);
+        let Some(axis_count) = axis_counts.find(|&count| measure_share(count) > RETAINED_VARIANCE)
+        else {
+            return self;
+        };
+        let axes = mix_axes(&axes[..axis_count * dimension], dimension, seed);
+        let outside_share = MIN_OUTSIDE_SHARE.max(1.0 - measure_share(axis_count));
+        let projection = Projection {
+            axes: CodeMatrix::quantize(&axes, dimension),
+            outside_share,
+            outside_squared_norm: outside_share * squared_norm,
+        };
+        Self { projection: Some(projection), ..Self::new(axis_count, false, seed) }
+    }
+
+    pub(super) fn is_consistent(&self, point_dimension: usize) -> bool {
+        let dimension = self.dimension;
+        let is_projection_valid = |it: &Projection| it.axes.has_shape(dimension, point_dimension);
+        ScanCodec::is_valid(dimension, self.bit_count)
+            && self.projection.as_ref().map_or(dimension == point_dimension, is_projection_valid)
+            && self.row_rotation.as_ref().is_none_or(|rotation| rotation.has_dimension(dimension))
+    }
+
+    pub fn get_codec(&self) -> ScanCodec {
+        ScanCodec::new(self.dimension, self.bit_count)
+    }
+
+    /// The typical share of a residual's squared norm outside the scan space.
+    pub fn get_outside_share(&self) -> f32 {
+        self.projection.as_ref().map_or(0.0, |projection| projection.outside_share)
+    }
+
+    /// The squared norm outside the scan space of a vector with `squared_norm` and `coordinates`.
+    pub fn measure_outside(&self, squared_norm: f32, coordinates: &[f32]) -> f32 {
+        let measure = |_| (squared_norm - compute_dot(coordinates, coordinates)).max(0.0);
+        self.projection.as_ref().map_or(0.0, measure)
+    }
+
+    /// Whether a residual has far more outside the scan space than those of the training rows.
+    pub fn is_outlier(&self, squared_norm: f32, outside_squared_norm: f32) -> bool {
+        self.projection.as_ref().is_some_and(|typical| {
+            let limit = typical.outside_squared_norm.max(typical.outside_share * squared_norm);
+            outside_squared_norm > OUTLIER_RATIO * limit
+        })
+    }
+
+    /// Returns the coordinates of `point` on the axes of the cells' codes.
+    pub fn project(&self, point: &[f32]) -> Vec<f32> {
+        let Some(Projection { axes, .. }) = &self.projection else { return point.to_vec() };
+        let mut coordinates = vec![0.0; self.dimension];
+        axes.multiply(&QuantizedQuery::new(point), &mut coordinates);
+        coordinates
+    }
+
+    /// As [`Self::project`] for many points. The result is row-major.
+    pub fn project_codes<'a>(
+        &self,
+        mut points: impl ExactSizeIterator<Item = ScaledCode<'a>>,
+    ) -> Vec<f32> {
+        let mut coordinates = vec![0.0; points.len() * self.dimension];
+        let Some(Projection { axes, .. }) = &self.projection else {
+            let rows = coordinates.chunks_exact_mut(self.dimension);
+            points.zip(rows).for_each(|(point, row)| point.add_to(row));
+            return coordinates;
+        };
+        let point_dimension = axes.get_row(0).code.len();
+        let (mut panels, mut batch) =
+            (Panels::new(point_dimension), CodeMatrix::new(point_dimension));
+        (0..self.dimension).for_each(|axis| panels.push(axes.get_row(axis)));
+        for rows in coordinates.chunks_mut(PROJECTION_BATCH_ROW_COUNT * self.dimension) {
+            batch.clear();
+            points.by_ref().take(PROJECTION_BATCH_ROW_COUNT).for_each(|point| batch.push(point));
+            panels.add_products(&batch, rows);
+        }
+        coordinates
+    }
+
+    /// Converts `coordinates` from the axes of the cells' codes to those of the rows' codes.
+    pub fn rotate_to_row_axes(&self, coordinates: &mut [f32]) {
+        if let Some(rotation) = &self.row_rotation {
+            rotation.apply(coordinates);
+        }
+    }
+}
+
+/// Scan codes describe residuals, so variation between clusters must not count, nor one huge row.
+/// Returns the median squared norm of the residuals.
+fn replace_by_residual_directions(points: &mut [f32], dimension: usize, seed: u64) -> f32 {
+    let clustering = train_kmeans(points, dimension, 16, 3, seed);
+    let mut squared_norms = Vec::with_capacity(clustering.assignments.len());
+    for (point, cluster) in points.chunks_exact_mut(dimension).zip(clustering.assignments) {
+        let centroid = &clustering.centroids[cluster as usize * dimension..];
+        point.iter_mut().zip(centroid).for_each(|(value, centroid)| *value -= centroid);
+        let norm = compute_dot(point, point).sqrt().max(1e-9);
+        point.iter_mut().for_each(|value| *value /= norm);
+        squared_norms.push(f64::from(norm).powi(2));
+    }
+    find_median(squared_norms).unwrap_or(0.0) as f32
+}
+
+/// Rotates the axes within their span, so that each has the same variance and a sign bit is worth
+/// the same on each.
+fn mix_axes(axes: &[f32], dimension: usize, seed: u64) -> Vec<f32> {
+    let rotation = Rotation::new(axes.len() / dimension, seed);
+    let mut mixed = axes.to_vec();
+    for column_index in 0..dimension {
+        let mut column: Vec<f32> =
+            axes[column_index..].iter().step_by(dimension).copied().collect();
+        rotation.apply(&mut column);
+        mixed[column_index..]
+            .iter_mut()
+            .step_by(dimension)
+            .zip(column)
+            .for_each(|(slot, value)| *slot = value);
+    }
+    mixed
+}

@@ -1,0 +1,127 @@
+//! The recall promise as a property of every distribution and every class of queries.
+//!
+//! `VLAKE_RECALL_SEEDS=0..500` selects the random distributions, and `VLAKE_RECALL_SCALE=10`
+//! multiplies the rows and the deletes of every test.
+
+use std::env;
+use std::ops::Range;
+
+use vlake_core::Metric;
+use vlake_workload::Vectors;
+use vlake_workload::ndarray::s;
+
+use crate::distribution::{Distribution, LargeComponent, PLAIN, Sampler};
+use crate::table::{Measurement, TestTable};
+
+const QUERY_COUNT: usize = 100;
+/// At a scale of 1, a table has this many values, or [`MAX_ROW_COUNT`] rows.
+const VALUE_COUNT: usize = 8 << 20;
+const MAX_ROW_COUNT: usize = 30_000;
+/// Too few rows to start a fold.
+const DELTA_ROW_SHARE: f64 = 0.05;
+const DELETED_NEIGHBOR_COUNT: usize = 100;
+const LOOP_STEP_COUNT: usize = 100;
+
+fn get_scale() -> usize {
+    env::var("VLAKE_RECALL_SCALE").map_or(1, |scale| scale.parse().unwrap())
+}
+
+fn get_seeds() -> Range<u64> {
+    let Ok(seeds) = env::var("VLAKE_RECALL_SEEDS") else { return 0..6 };
+    let (start, end) = seeds.split_once("..").expect("VLAKE_RECALL_SEEDS has the form 0..500");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+/// Measures each class of queries on the first generation, with deltas, and among deleted rows.
+async fn measure_classes(distribution: Distribution, seed: u64) -> Vec<Measurement> {
+    println!("seed {seed}: {distribution:?}");
+    let row_count = get_scale() * MAX_ROW_COUNT.min(VALUE_COUNT / distribution.dimension);
+    let mut sampler = Sampler::new(distribution, row_count, seed);
+    let mut table = TestTable::build(distribution.metric, sampler.draw_rows(row_count)).await;
+    let queries = sampler.draw_rows(QUERY_COUNT);
+    let mut measurements = Vec::new();
+    let mut measure = async |table: &TestTable, class: &str, queries: &Vectors| {
+        let label = format!("seed {seed}, {class}");
+        measurements.push(table.measure_recall(&label, queries, 10).await);
+    };
+    measure(&table, "like the rows", &queries).await;
+    measure(&table, "foreign", &sampler.draw_foreign_queries(QUERY_COUNT)).await;
+    measure(&table, "rare dimensions", &sampler.draw_rare_queries(QUERY_COUNT)).await;
+
+    let added_row_count = (DELTA_ROW_SHARE * row_count as f64) as usize;
+    let added_rows = sampler.draw_new_groups(added_row_count + QUERY_COUNT);
+    table.append(&added_rows.slice(s![QUERY_COUNT.., ..]).to_owned()).await;
+    table.wait_until(|status| status.uncovered_row_count == 0).await;
+    measure(&table, "new groups", &added_rows.slice(s![..QUERY_COUNT, ..]).to_owned()).await;
+
+    let queries = queries.slice(s![..QUERY_COUNT / 2, ..]).to_owned();
+    let truth = table.compute_truth(&queries, DELETED_NEIGHBOR_COUNT.min(row_count / 200));
+    table.delete((0..queries.nrows()).flat_map(|index| truth.get_ids(index))).await;
+    measure(&table, "nearest rows deleted", &queries).await;
+
+    let label = format!("seed {seed}, results deleted");
+    let query = sampler.draw_rows(1);
+    measurements
+        .push(table.measure_delete_loop(&label, &query, get_scale() * LOOP_STEP_COUNT).await);
+    measurements
+}
+
+async fn check_distributions(cases: impl IntoIterator<Item = (u64, Distribution)>) {
+    let mut failures = Vec::new();
+    for (seed, distribution) in cases {
+        let measurements = measure_classes(distribution, seed).await;
+        let failed = measurements.iter().filter(|measurement| !measurement.keeps_promise());
+        failures.extend(failed.map(Measurement::to_string));
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_distributions() {
+    check_distributions(get_seeds().map(|seed| (seed, Distribution::draw(seed)))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_groups_in_many_dimensions() {
+    let groups = Distribution { group_size: 30, spread: 0.3, ..PLAIN };
+    check_distributions([
+        (1, Distribution { metric: Metric::Cosine, dimension: 768, ..groups }),
+        (2, Distribution { metric: Metric::Dot, dimension: 1024, ..groups }),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn groups_of_near_duplicates() {
+    let groups = Distribution { dimension: 128, group_size: 50, spread: 1e-4, ..PLAIN };
+    check_distributions([
+        (3, groups),
+        (4, Distribution { group_size: 12, spread: 1e-6, ..groups }),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_component_of_a_much_larger_scale() {
+    let plain = Distribution { dimension: 32, ..PLAIN };
+    check_distributions([
+        (5, Distribution { large_component: LargeComponent::Discrete(2e5), ..plain }),
+        (6, Distribution { large_component: LargeComponent::Normal(1e3), ..plain }),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn few_distinct_vectors() {
+    check_distributions([(
+        7,
+        Distribution { group_size: 6000 * get_scale(), spread: 0.0, ..PLAIN },
+    )])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rarely_used_dimensions() {
+    let rare = Distribution { dimension: 384, decay: 1.0, has_rare_dimensions: true, ..PLAIN };
+    check_distributions([(8, Distribution { metric: Metric::Cosine, ..rare })]).await;
+}
