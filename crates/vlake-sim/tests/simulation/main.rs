@@ -8,6 +8,7 @@ mod bulk_races;
 mod corruption;
 mod index_races;
 mod inspection_races;
+mod overload;
 mod query_races;
 mod seeds;
 mod support;
