@@ -162,7 +162,7 @@ impl Node {
             query_engine,
             search_counters: SearchCounters::register(),
             result_budget,
-            exact_result_budget: MemoryBudget::new(options.result_memory_bytes),
+            exact_result_budget: MemoryBudget::new(options.exact_result_memory_bytes),
             delayed_refusals: Semaphore::new(search::DELAYED_REFUSALS_PER_THREAD * thread_count),
             is_ready,
             tasks,

@@ -30,8 +30,9 @@ pub struct NodeOptions {
     pub disk_cache: Option<DiskCache>,
     /// Bounds the decoding and encoding of all writes in flight.
     pub write_memory_bytes: usize,
-    /// Bounds the results of all large searches in flight, and apart from them those of `exact` ones.
+    /// Bounds the results of all large searches in flight, apart from `exact` ones.
     pub result_memory_bytes: usize,
+    pub exact_result_memory_bytes: usize,
     pub cluster: ClusterOptions,
     pub catalog: CatalogOptions,
     pub table: TableOptions,
@@ -49,6 +50,7 @@ impl NodeOptions {
             disk_cache: None,
             write_memory_bytes: plan.write_bytes,
             result_memory_bytes: plan.result_bytes,
+            exact_result_memory_bytes: plan.exact_result_bytes,
             cluster: ClusterOptions::default(),
             catalog: CatalogOptions { cache_size_bytes: plan.catalog_bytes, ..Default::default() },
             table: TableOptions::default(),
@@ -82,8 +84,13 @@ impl NodeOptions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MemoryPlan {
     pub request_body_bytes: usize,
+    /// For the bodies of single searches.
+    pub search_body_bytes: usize,
     pub write_bytes: usize,
     pub result_bytes: usize,
+    pub exact_result_bytes: usize,
+    /// For responses that their clients have not read yet.
+    pub response_bytes: usize,
     pub catalog_bytes: usize,
     pub indexer_bytes: usize,
     pub query_bytes: usize,
@@ -94,27 +101,36 @@ impl MemoryPlan {
         let usable_bytes = (limit_bytes - limit_bytes / 6).saturating_sub(32 * MIB);
         let is_index_only = roles.iter().all(|role| *role == Role::Index);
         let (body_divisor, write_divisor) = if is_index_only { (32, 32) } else { (6, 4) };
-        let request_body_bytes = (usable_bytes / body_divisor).min(256 * MIB + usable_bytes / 64);
-        let write_bytes = (usable_bytes / write_divisor).min(512 * MIB + usable_bytes / 32);
-        let result_bytes = (usable_bytes / 32).min(256 * MIB);
-        let catalog_bytes = (usable_bytes / 32).min(1024 * MIB);
-        let request_bytes = sum_request_budgets(request_body_bytes, write_bytes, result_bytes);
-        let remaining_bytes = usable_bytes.saturating_sub(request_bytes + catalog_bytes);
+        let mut plan = Self {
+            request_body_bytes: (usable_bytes / body_divisor).min(256 * MIB + usable_bytes / 64),
+            search_body_bytes: (usable_bytes / 128).clamp(MIB, 128 * MIB),
+            write_bytes: (usable_bytes / write_divisor).min(512 * MIB + usable_bytes / 32),
+            result_bytes: (usable_bytes / 32).min(512 * MIB),
+            exact_result_bytes: (usable_bytes / 64).min(256 * MIB),
+            response_bytes: (usable_bytes / 64).min(256 * MIB),
+            catalog_bytes: (usable_bytes / 32).min(1024 * MIB),
+            indexer_bytes: 0,
+            query_bytes: 0,
+        };
+        let remaining_bytes = usable_bytes.saturating_sub(plan.sum_budgets());
         // Without the query role, the query engine only coordinates.
-        let indexer_bytes = match (roles.contains(&Role::Index), roles.contains(&Role::Query)) {
+        plan.indexer_bytes = match (roles.contains(&Role::Index), roles.contains(&Role::Query)) {
             (false, _) => 0,
             (true, false) => remaining_bytes - remaining_bytes / 8,
             (true, true) => (remaining_bytes / 2).min(256 * MIB + remaining_bytes / 8),
         };
-        let query_bytes = remaining_bytes - indexer_bytes;
-        Self {
-            request_body_bytes,
-            write_bytes,
-            result_bytes,
-            catalog_bytes,
-            indexer_bytes,
-            query_bytes,
-        }
+        plan.query_bytes = remaining_bytes - plan.indexer_bytes;
+        plan
+    }
+
+    /// With the shares for small requests.
+    fn sum_budgets(&self) -> usize {
+        let add_share = |capacity_bytes| capacity_bytes + get_small_share_bytes(capacity_bytes);
+        let body_bytes = add_share(self.request_body_bytes) + self.search_body_bytes;
+        let result_bytes =
+            add_share(self.result_bytes) + self.exact_result_bytes + add_share(self.response_bytes);
+        let table_bytes = self.catalog_bytes + self.indexer_bytes + self.query_bytes;
+        body_bytes + add_share(self.write_bytes) + result_bytes + table_bytes
     }
 }
 
@@ -124,13 +140,7 @@ pub fn create_request_budget(capacity_bytes: usize) -> MemoryBudget {
 }
 
 fn get_small_share_bytes(capacity_bytes: usize) -> usize {
-    (capacity_bytes / 8).clamp(2 * MIB, 64 * MIB)
-}
-
-/// With the shares for small requests, and the second budget for the results of `exact` searches.
-fn sum_request_budgets(body_bytes: usize, write_bytes: usize, result_bytes: usize) -> usize {
-    let add_share = |capacity_bytes| capacity_bytes + get_small_share_bytes(capacity_bytes);
-    add_share(body_bytes) + add_share(write_bytes) + add_share(result_bytes) + result_bytes
+    (capacity_bytes / 16).clamp(2 * MIB, 64 * MIB)
 }
 
 #[cfg(test)]
@@ -153,14 +163,7 @@ mod tests {
                 ];
                 assert!(budgets.iter().all(|bytes| *bytes >= 2 * MIB), "{plan:?}");
                 assert_eq!(plan.indexer_bytes > 0, roles.contains(&Role::Index));
-                let total_bytes = sum_request_budgets(
-                    plan.request_body_bytes,
-                    plan.write_bytes,
-                    plan.result_bytes,
-                ) + plan.catalog_bytes
-                    + plan.query_bytes
-                    + plan.indexer_bytes;
-                assert!(total_bytes <= limit_bytes / 6 * 5, "{plan:?}");
+                assert!(plan.sum_budgets() <= limit_bytes / 6 * 5, "{plan:?}");
             }
         }
     }

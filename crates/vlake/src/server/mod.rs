@@ -21,7 +21,7 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use vlake_cluster::TcpTransport;
-use vlake_core::{Compute, Environment};
+use vlake_core::{Compute, Environment, MemoryBudget};
 use vlake_node::{MemoryPlan, Node, NodeOptions, create_request_budget};
 use vlake_storage::{
     DiskCache, InstrumentedStore, LimitedStore, S3Options, Store, StoreClass, check_put_if_absent,
@@ -29,7 +29,7 @@ use vlake_storage::{
 };
 
 pub use self::arguments::{NodeArguments, ServeArguments};
-use self::http::{Api, Listener, Services, Tokens, load_tls_acceptor};
+use self::http::{Api, BodyBudgets, Listener, Services, Tokens, load_tls_acceptor};
 use self::injection::{Injector, SkewableHost, get_latency};
 use self::process::Limits;
 use self::process::StopRequest;
@@ -91,8 +91,13 @@ async fn serve(arguments: ServeArguments, limits: Limits) -> Result<()> {
         services = start_services(&arguments, &limits, &address, sockets.peer) => services?,
     };
     let node = services.node.clone();
-    let body_bytes = MemoryPlan::new(&arguments.roles, limits.memory_bytes).request_body_bytes;
-    let api = Api::new(services, tokens, create_request_budget(body_bytes));
+    let plan = MemoryPlan::new(&arguments.roles, limits.memory_bytes);
+    let body_budgets = BodyBudgets {
+        searches: MemoryBudget::new(plan.search_body_bytes),
+        others: create_request_budget(plan.request_body_bytes),
+        responses: create_request_budget(plan.response_bytes),
+    };
+    let api = Api::new(services, tokens, body_budgets);
     let listener =
         Listener { socket: sockets.http, tls, max_connection_count: limits.connection_count };
     let shutdown = CancellationToken::new();

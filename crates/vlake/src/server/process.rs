@@ -18,7 +18,7 @@ use super::allocator::configure_allocator;
 pub const MIN_MEMORY_LIMIT: ByteSize = ByteSize(128 * MIB);
 /// Each thread of the three pools keeps a stack, allocator pages and scratch buffers.
 const MEMORY_PER_THREAD_BYTES: usize = 32 << 20;
-/// A connection's buffers and a small body.
+/// A connection holds 16 to 26 KiB outside every budget, which comes out of the headroom.
 const MEMORY_PER_CONNECTION_BYTES: usize = 128 << 10;
 /// Commits must find a thread while uploads wait for the disk.
 const MIN_FILE_THREAD_COUNT: usize = 16;

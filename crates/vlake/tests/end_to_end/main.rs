@@ -7,6 +7,8 @@ mod cli;
 mod documentation;
 mod lifecycle;
 mod live_checks;
+#[cfg(target_os = "linux")]
+mod memory;
 mod recall;
 mod security;
 mod support;

@@ -1,9 +1,10 @@
-//! Reads request bodies within the size limit and the memory budget.
+//! Keeps the bodies of requests and responses within the size limit and the memory budgets.
 
 use std::time::Duration;
 
 use axum::http::HeaderMap;
 use axum::http::header::{CONTENT_ENCODING, EXPECT};
+use axum::response::Response;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
@@ -11,9 +12,12 @@ use tokio::time::timeout;
 use vlake_api::MAX_BODY_SIZE_BYTES;
 use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Reservation, Result};
 
-/// Bodies up to this size, which every search fits, never wait behind an upload. The connection
-/// limit bounds their memory.
+/// The body of every single search fits in this.
 pub const SMALL_BODY_SIZE_BYTES: usize = 128 << 10;
+/// A body up to this size counts as a part of its connection, whose number is limited.
+const MAX_UNRESERVED_SIZE_BYTES: usize = 8 << 10;
+/// The kernel takes a response up to this size at once.
+const MAX_UNRESERVED_RESPONSE_BYTES: u64 = 64 << 10;
 /// How long a request waits for memory before it is refused. It counts toward the promised 3 s.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A large body waits longer, because a few others of its size fill the budget of an idle node.
@@ -27,10 +31,19 @@ pub struct RequestBody {
     pub _reservation: Option<Reservation>,
 }
 
+pub struct BodyBudgets {
+    /// For small searches alone, which therefore never wait behind uploads.
+    pub searches: MemoryBudget,
+    pub others: MemoryBudget,
+    /// For responses that their clients have not read yet.
+    pub responses: MemoryBudget,
+}
+
 pub async fn read_body(
     headers: &HeaderMap,
     body: &mut Incoming,
-    budget: &MemoryBudget,
+    budgets: &BodyBudgets,
+    is_search: bool,
 ) -> Result<RequestBody> {
     if let Some(encoding) = headers.get(CONTENT_ENCODING).filter(|value| *value != "identity") {
         let message = format!("Content-Encoding {encoding:?} is not supported");
@@ -38,24 +51,76 @@ pub async fn read_body(
     }
     // Zero for a chunked body.
     let declared_size = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-    check_body_size(declared_size, budget)?;
-    let mut reservation = None;
-    if declared_size > SMALL_BODY_SIZE_BYTES {
-        reservation = Some(reserve_memory(declared_size, budget).await?);
-    }
-    let mut content = Vec::with_capacity(declared_size);
-    while let Some(chunk) = read_chunk(body).await? {
-        let size = content.len() + chunk.len();
-        if size > SMALL_BODY_SIZE_BYTES && reservation.is_none() {
+    check_body_size(declared_size, &budgets.others)?;
+    let (mut content, mut reservation) = (Vec::new(), None);
+    let mut required_size = declared_size;
+    let mut chunk = Bytes::new();
+    loop {
+        if required_size > content.capacity() {
+            let is_declared = required_size == declared_size;
+            let (size_bytes, budget) = budgets.select_size(required_size, is_declared, is_search);
+            if size_bytes > MAX_UNRESERVED_SIZE_BYTES {
+                // A task that waits while it holds a reservation can deadlock.
+                drop(reservation);
+                reservation = Some(reserve_memory(size_bytes, budget, "the body").await?);
+            }
             // Only the pages that get written become resident.
-            let max_size = MAX_BODY_SIZE_BYTES.min(budget.get_capacity_bytes());
-            reservation = Some(reserve_memory(max_size, budget).await?);
-            content.reserve_exact(max_size.saturating_sub(content.len()));
+            content.reserve_exact(size_bytes - content.len());
         }
-        check_body_size(size, budget)?;
         content.extend_from_slice(&chunk);
+        let Some(next_chunk) = read_chunk(body).await? else { break };
+        (required_size, chunk) = (content.len() + next_chunk.len(), next_chunk);
+        check_body_size(required_size, &budgets.others)?;
     }
     Ok(RequestBody { content: content.into(), _reservation: reservation })
+}
+
+impl BodyBudgets {
+    /// Returns the size to allocate for a body of at least `size_bytes`, and its budget. A chunked
+    /// body grows in three steps, because a task that waits for memory again and again can starve.
+    fn select_size(
+        &self,
+        size_bytes: usize,
+        is_declared: bool,
+        is_search: bool,
+    ) -> (usize, &MemoryBudget) {
+        let max_size_bytes = MAX_BODY_SIZE_BYTES.min(self.others.get_capacity_bytes());
+        let steps = [MAX_UNRESERVED_SIZE_BYTES, SMALL_BODY_SIZE_BYTES, max_size_bytes];
+        let step = steps.into_iter().find(|step| !is_declared && size_bytes <= *step);
+        let size_bytes = step.unwrap_or(size_bytes);
+        let is_small_search = is_search && size_bytes <= SMALL_BODY_SIZE_BYTES;
+        (size_bytes, if is_small_search { &self.searches } else { &self.others })
+    }
+}
+
+/// The content of a response with its memory, which the connection drops when it has sent it.
+struct ReservedContent {
+    content: Bytes,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for ReservedContent {
+    fn as_ref(&self) -> &[u8] {
+        &self.content
+    }
+}
+
+/// Counts a large response until it is sent, so that slow clients cannot pile them up. Only calls
+/// without an effect have such responses, so they may still be refused.
+pub async fn reserve_response(response: Response, budgets: &BodyBudgets) -> Result<Response> {
+    let size_bytes = response.body().size_hint().lower();
+    if size_bytes <= MAX_UNRESERVED_RESPONSE_BYTES {
+        return Ok(response);
+    }
+    let _reservation =
+        reserve_memory(size_bytes as usize, &budgets.responses, "the response").await?;
+    let (parts, body) = response.into_parts();
+    let content = body
+        .collect()
+        .await
+        .map_err(|error| Error::internal("cannot buffer the response").with_source(error))?;
+    let content = Bytes::from_owner(ReservedContent { content: content.to_bytes(), _reservation });
+    Ok(Response::from_parts(parts, content.into()))
 }
 
 /// Reads and drops the body of a refused request. Closing the connection instead would give a
@@ -81,9 +146,13 @@ fn check_body_size(size_bytes: usize, budget: &MemoryBudget) -> Result<()> {
     Err(Error::new(ErrorKind::TooLarge, format!("a body of {size_bytes} bytes exceeds {limit}")))
 }
 
-async fn reserve_memory(size_bytes: usize, budget: &MemoryBudget) -> Result<Reservation> {
+async fn reserve_memory(
+    size_bytes: usize,
+    budget: &MemoryBudget,
+    purpose: &str,
+) -> Result<Reservation> {
     let duration = RESERVATION_TIMEOUT.mul_f64((size_bytes as f64 / BYTES_PER_TIMEOUT).max(1.0));
-    budget.reserve_until(Deadline::expire_after(duration), size_bytes, "the body").await
+    budget.reserve_until(Deadline::expire_after(duration), size_bytes, purpose).await
 }
 
 async fn read_chunk(body: &mut Incoming) -> Result<Option<Bytes>> {

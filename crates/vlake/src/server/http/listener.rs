@@ -28,6 +28,9 @@ use super::Api;
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client that reads nothing of its response for this long is disconnected, which frees its memory.
+#[cfg(target_os = "linux")]
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
 /// Bounds a request's headers, and one read of its body.
 const MAX_BUFFER_SIZE_BYTES: usize = 64 << 10;
@@ -72,6 +75,8 @@ impl Listener {
             match self.socket.accept().await {
                 Ok((stream, _)) => {
                     stream.set_nodelay(true).ok();
+                    #[cfg(target_os = "linux")]
+                    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(WRITE_TIMEOUT)).ok();
                     return stream;
                 }
                 Err(error) => {

@@ -24,11 +24,12 @@ use metrics::{Counter, Histogram};
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::time::Instant;
 use tower::ServiceExt;
-use vlake_core::{Compute, Error, MemoryBudget, Resource, Result};
+use vlake_core::{Compute, Error, Resource, Result};
 use vlake_node::Node;
 
 pub use self::authorization::Tokens;
-use self::body::{RequestBody, SMALL_BODY_SIZE_BYTES, discard_body, read_body};
+pub use self::body::BodyBudgets;
+use self::body::{RequestBody, SMALL_BODY_SIZE_BYTES, discard_body, read_body, reserve_response};
 pub use self::listener::{Listener, load_tls_acceptor};
 use self::response::ApiError;
 use super::injection::Injector;
@@ -48,14 +49,14 @@ pub struct Api {
     services: Arc<Services>,
     router: Router,
     tokens: Tokens,
-    body_budget: MemoryBudget,
+    body_budgets: BodyBudgets,
     search_latency: Histogram,
     search_refusals: RefusalCounters,
     write_refusals: RefusalCounters,
 }
 
 impl Api {
-    pub fn new(services: Services, tokens: Tokens, body_budget: MemoryBudget) -> Self {
+    pub fn new(services: Services, tokens: Tokens, body_budgets: BodyBudgets) -> Self {
         let services = Arc::new(services);
         let router = routes::create_router(services.clone());
         let search_latency = register_latency(search::ROUTE.to_owned(), StatusCode::OK);
@@ -65,7 +66,7 @@ impl Api {
             services,
             router,
             tokens,
-            body_budget,
+            body_budgets,
             search_latency,
             search_refusals,
             write_refusals,
@@ -75,7 +76,10 @@ impl Api {
     async fn handle_request(&self, request: Request<Incoming>) -> Response {
         let started_at = Instant::now();
         let (parts, body) = request.into_parts();
-        let result = AssertUnwindSafe(self.route_request(&parts, body)).catch_unwind().await;
+        let respond = async {
+            reserve_response(self.route_request(&parts, body).await?, &self.body_budgets).await
+        };
+        let result = AssertUnwindSafe(respond).catch_unwind().await;
         let result =
             result.unwrap_or_else(|_| Err(Error::internal("the request handler panicked")));
         let response = result.map_err(ApiError::from).into_response();
@@ -120,10 +124,11 @@ impl Api {
 
     async fn admit_request(&self, parts: &Parts, body: &mut Incoming) -> Result<RequestBody> {
         self.tokens.authorize_request(parts)?;
-        if is_search(parts) {
+        let is_search = is_search(parts);
+        if is_search {
             self.services.node.check_search_admission().await?;
         }
-        read_body(&parts.headers, body, &self.body_budget).await
+        read_body(&parts.headers, body, &self.body_budgets, is_search).await
     }
 }
 
