@@ -262,22 +262,23 @@ async fn wait_for_head(
 
 /// Makes `write` visible without an index, unless it is visible already.
 async fn release_write(table: &Table, seen: &Snapshot, write: &PendingWrite) -> Result<()> {
-    let head = get_head(table, seen)?;
-    let mut files = Vec::new();
-    if write.is_deferred {
-        files = head.get_files(write.file_ids.clone()).await.map_err(|error| {
-            Error::unavailable("cannot read the files of a pending write").with_source(error)
-        })?;
-    }
-    let operation = Operation::ReleaseWrite { first_file_id: write.file_ids.start, files };
-    match table.commit(&head, operation).await {
-        Ok(_) => metrics::counter!("vlake_released_rows_total").increment(write.row_count),
-        Err(error) if error.kind() == ErrorKind::Conflict => {}
-        // The write is saved, so it must not look refused.
-        Err(error) if error.kind() == ErrorKind::Overloaded => {
-            return Err(Error::unavailable("cannot release a pending write").with_source(error));
+    // The write is saved, so no failure may look like a refusal.
+    let explain = |error: Error| match error.kind() {
+        ErrorKind::TableNotFound => error,
+        _ => Error::unavailable("cannot release a pending write").with_source(error),
+    };
+    while let head = get_head(table, seen)?
+        && head.get_pending_writes().find_write(write.file_ids.start).is_some()
+    {
+        let file_ids = if write.is_deferred { write.file_ids.clone() } else { 0..0 };
+        let files = head.get_files(file_ids).await.map_err(explain)?;
+        let operation = Operation::ReleaseWrite { first_file_id: write.file_ids.start, files };
+        match table.commit(&head, operation).await {
+            Ok(_) => metrics::counter!("vlake_released_rows_total").increment(write.row_count),
+            // It is visible already, or the same log entry has registered a build.
+            Err(error) if error.kind() == ErrorKind::Conflict => {}
+            Err(error) => return Err(explain(error)),
         }
-        Err(error) => return Err(error),
     }
     Ok(())
 }

@@ -26,8 +26,9 @@ const MAX_TASK_SIZE_BYTES: usize = 1 << 30;
 const MIN_TASK_CAPACITY_BYTES: usize = 512 << 20;
 /// Verifying and parsing this many bytes takes about 50 µs.
 const MAX_INLINE_SIZE_BYTES: usize = 512 << 10;
-/// Store requests that one task keeps in flight.
-pub const REQUEST_CONCURRENCY: usize = 32;
+/// The most store requests or jobs that one task keeps in flight. Its memory and the node's store
+/// limiter often allow fewer.
+pub const REQUEST_CONCURRENCY: usize = 128;
 /// A merge holds one read in flight and one that it is consuming, for each of its inputs.
 pub const READS_PER_SOURCE: usize = 2;
 

@@ -91,6 +91,9 @@ impl Verification<'_> {
                 break;
             }
         }
+        if let Some(uuid) = seen {
+            check_uuid(&self.table.get_cached_head()?, uuid)?;
+        }
         self.response.problems.truncate(MAX_PROBLEM_COUNT);
         self.response.next_cursor = first_cursor.and(next_cursor).map(Cursor::format);
         Ok(self.response)
