@@ -9,6 +9,7 @@ mod cold_reads;
 mod data;
 mod embedded;
 mod generate;
+mod lifetime;
 mod live;
 mod paths;
 mod static_search;
@@ -28,6 +29,8 @@ enum Command {
     Static(static_search::Arguments),
     /// Searches a cluster over HTTP during appends, deletes and rebuilds, and checks the answers.
     Live(Box<live::Arguments>),
+    /// Runs a scale model of the production table through months of writes, folds and a rebuild.
+    Lifetime(lifetime::Arguments),
     /// Times large k, batches, exact, pinned and other searches.
     Paths(paths::Arguments),
     /// Times default searches on a node whose memory is a fraction of the index.
@@ -55,6 +58,7 @@ fn main() -> Result<()> {
         Command::Generate(arguments) => generate::write_dataset(&arguments),
         Command::Static(arguments) => static_search::run_benchmark(&arguments),
         Command::Live(arguments) => live::run_benchmark(&arguments),
+        Command::Lifetime(arguments) => lifetime::run_benchmark(&arguments),
         Command::Paths(arguments) => paths::run_benchmark(&arguments),
         Command::MemoryLimit(arguments) => paths::memory_limit::run_benchmark(&arguments),
         Command::Load(arguments) => live::load::load_part(&arguments),

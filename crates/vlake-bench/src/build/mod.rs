@@ -1,7 +1,7 @@
 //! `vlake-bench build`.
 
 pub mod amplification;
-mod table;
+pub mod table;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;

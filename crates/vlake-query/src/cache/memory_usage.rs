@@ -14,6 +14,12 @@ pub struct MemoryUsage {
     pub refine_bytes: u64,
 }
 
+impl MemoryUsage {
+    pub fn get_total_bytes(&self) -> u64 {
+        self.routing_bytes + self.overlay_bytes + self.scan_bytes + self.refine_bytes
+    }
+}
+
 pub(crate) fn measure_memory(cache: &Cache) -> MemoryUsage {
     let mut usage = MemoryUsage::default();
     for slot in cache.models.list_values() {

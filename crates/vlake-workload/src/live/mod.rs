@@ -28,7 +28,7 @@ use tokio::time::Instant;
 use vlake_client::VectorEncoding;
 
 pub use self::history::History;
-use self::queries::QueryMix;
+pub use self::queries::QueryMix;
 use self::readiness::Readiness;
 pub use self::report::{
     Latencies, LatencySummary, NodeReport, Report, SearchSummary, Window, summarize_windows,

@@ -1,0 +1,92 @@
+//! One zone of the production cluster, with every size scaled like the table.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::runtime::Handle;
+use vlake_cluster::{LocalNetwork, Role};
+use vlake_core::Environment;
+use vlake_node::{MemoryPlan, Node, NodeOptions};
+use vlake_storage::{DiskCache, InstrumentedStore, RequestKind, Store};
+
+use super::{Arguments, PRODUCTION_ROW_COUNT};
+
+/// One zone of docs/sizing.md.
+const ZONE_NODE_COUNT: f64 = 8.0;
+const NODE_MEMORY_BYTES: usize = 128 << 30;
+const NODE_DISK_BYTES: f64 = 2e12;
+
+/// A day takes seconds, so no commit waits for the next delta, and garbage goes within days.
+const DELTA_INTERVAL: Duration = Duration::from_millis(10);
+const STAGING_GRACE: Duration = Duration::from_secs(30);
+
+pub struct Cluster {
+    pub query_nodes: Vec<Node>,
+    pub disk_caches: Vec<DiskCache>,
+    /// Of each query node.
+    pub memory_bytes: usize,
+    /// Has the ingest and index roles.
+    pub writer: Node,
+    writer_store: Arc<InstrumentedStore>,
+}
+
+impl Cluster {
+    /// The query nodes run on the calling runtime, and the writer on `writer_runtime`.
+    pub async fn start(
+        arguments: &Arguments,
+        store: Arc<dyn Store>,
+        cache_directory: &Path,
+        writer_runtime: &Handle,
+    ) -> Result<Self> {
+        let network = LocalNetwork::new();
+        let scale = arguments.rows as f64 / PRODUCTION_ROW_COUNT;
+        let node_scale = scale * ZONE_NODE_COUNT / arguments.query_nodes.get() as f64;
+        let memory_bytes = MemoryPlan::new(&[Role::Query], NODE_MEMORY_BYTES).query_bytes;
+        let memory_bytes = (memory_bytes as f64 * node_scale * arguments.memory_factor) as usize;
+
+        let environment = Environment::for_system(arguments.threads.get());
+        let (mut query_nodes, mut disk_caches) = (Vec::new(), Vec::new());
+        for index in 0..arguments.query_nodes.get() {
+            let address = format!("query:{index}");
+            let mut options = create_options(&address, &[Role::Query], scale);
+            let directory = cache_directory.join(index.to_string());
+            disk_caches.push(DiskCache::open(&directory, (NODE_DISK_BYTES * node_scale) as u64)?);
+            options.disk_cache = disk_caches.last().cloned();
+            options.query.memory_bytes = memory_bytes;
+            let transport = network.create_transport(&environment, &address);
+            query_nodes
+                .push(Node::start(environment.clone(), store.clone(), transport, options).await?);
+        }
+
+        let environment = Environment::for_system(arguments.index_threads.get());
+        let writer_store = Arc::new(InstrumentedStore::new(store, environment.clone()));
+        let options = create_options("writer:0", &[Role::Ingest, Role::Index], scale);
+        let store = writer_store.clone();
+        let start = async move {
+            let transport = network.create_transport(&environment, "writer:0");
+            Node::start(environment, store, transport, options).await
+        };
+        let writer = writer_runtime.spawn(start).await??;
+        Ok(Self { query_nodes, disk_caches, memory_bytes, writer, writer_store })
+    }
+
+    /// Data files and index objects.
+    pub fn count_written_bytes(&self) -> u64 {
+        let kinds = [RequestKind::Put, RequestKind::PutIfAbsent, RequestKind::UploadPiece];
+        kinds.map(|kind| self.writer_store.get_totals(kind).size_bytes).iter().sum()
+    }
+}
+
+fn create_options(address: &str, roles: &[Role], scale: f64) -> NodeOptions {
+    let scale_size = |size: &mut u64| *size = (*size as f64 * scale) as u64;
+    let mut options = NodeOptions::new(address, roles, 8 << 30);
+    options.cluster.zone = Some("a".into());
+    options.catalog.staging_grace = STAGING_GRACE;
+    options.indexer.delta_interval = DELTA_INTERVAL;
+    scale_size(&mut options.indexer.max_merge_size_bytes);
+    scale_size(&mut options.indexer.max_tombstone_count);
+    scale_size(&mut options.indexer.build.local_spill_size_bytes);
+    options
+}
