@@ -8,4 +8,5 @@ mod overlays;
 mod results;
 mod scans;
 mod snapshots;
+mod swaps;
 mod tables;
