@@ -7,6 +7,8 @@ use vlake_table::ColumnBudgets;
 pub struct QueryOptions {
     /// Bounds the caches and read buffers of all tables together.
     pub memory_bytes: usize,
+    /// Caps the index's share of `memory_bytes`, for a scale model whose files and reads keep their size.
+    pub max_index_bytes: usize,
     /// The least size of the buffers of cold reads, even beyond `memory_bytes`. One read takes a few
     /// hundred KiB, so smaller buffers would run the reads of all searches one after another.
     pub min_read_buffer_bytes: usize,
@@ -63,6 +65,7 @@ impl Default for QueryOptions {
     fn default() -> Self {
         Self {
             memory_bytes: 2 << 30,
+            max_index_bytes: usize::MAX,
             min_read_buffer_bytes: 4 << 20,
             column_budgets: ColumnBudgets::new(32 << 20, 256 << 20),
             replica_count: 2,
@@ -133,9 +136,10 @@ impl QueryOptions {
         let foreground_buffer_bytes = (share / 2).min(128 << 20);
         let buffer_bytes =
             delta_cache_bytes + read_buffer_bytes + warm_up_buffer_bytes + foreground_buffer_bytes;
+        let index_bytes = 32 * share - file_vector_bytes - file_code_bytes - buffer_bytes;
         MemoryShares {
-            index_bytes: 32 * share - file_vector_bytes - file_code_bytes - buffer_bytes,
-            min_section_cache_bytes: (2 * share).min(256 << 20),
+            index_bytes: index_bytes.min(self.max_index_bytes),
+            min_section_cache_bytes: (2 * share).min(256 << 20).min(self.max_index_bytes / 12),
             delta_cache_bytes,
             file_vector_bytes,
             file_code_bytes,

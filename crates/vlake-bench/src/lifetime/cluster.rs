@@ -8,14 +8,15 @@ use anyhow::Result;
 use tokio::runtime::Handle;
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::Environment;
-use vlake_node::{MemoryPlan, Node, NodeOptions};
+use vlake_node::{Node, NodeOptions};
 use vlake_storage::{DiskCache, InstrumentedStore, RequestKind, Store};
 
 use super::{Arguments, PRODUCTION_ROW_COUNT};
 
 /// One zone of docs/sizing.md.
 const ZONE_NODE_COUNT: f64 = 8.0;
-const NODE_MEMORY_BYTES: usize = 128 << 30;
+/// The index's share of 128 GiB.
+const NODE_INDEX_MEMORY_BYTES: f64 = 90e9;
 const NODE_DISK_BYTES: f64 = 2e12;
 
 /// A day takes seconds, so no commit waits for the next delta, and garbage goes within days.
@@ -25,7 +26,7 @@ const STAGING_GRACE: Duration = Duration::from_secs(30);
 pub struct Cluster {
     pub query_nodes: Vec<Node>,
     pub disk_caches: Vec<DiskCache>,
-    /// Of each query node.
+    /// For the index on each query node.
     pub memory_bytes: usize,
     /// Has the ingest and index roles.
     pub writer: Node,
@@ -43,8 +44,8 @@ impl Cluster {
         let network = LocalNetwork::new();
         let scale = arguments.rows as f64 / PRODUCTION_ROW_COUNT;
         let node_scale = scale * ZONE_NODE_COUNT / arguments.query_nodes.get() as f64;
-        let memory_bytes = MemoryPlan::new(&[Role::Query], NODE_MEMORY_BYTES).query_bytes;
-        let memory_bytes = (memory_bytes as f64 * node_scale * arguments.memory_factor) as usize;
+        let memory_bytes =
+            (NODE_INDEX_MEMORY_BYTES * node_scale * arguments.memory_factor) as usize;
 
         let environment = Environment::for_system(arguments.threads.get());
         let (mut query_nodes, mut disk_caches) = (Vec::new(), Vec::new());
@@ -54,7 +55,7 @@ impl Cluster {
             let directory = cache_directory.join(index.to_string());
             disk_caches.push(DiskCache::open(&directory, (NODE_DISK_BYTES * node_scale) as u64)?);
             options.disk_cache = disk_caches.last().cloned();
-            options.query.memory_bytes = memory_bytes;
+            options.query.max_index_bytes = memory_bytes;
             let transport = network.create_transport(&environment, &address);
             query_nodes
                 .push(Node::start(environment.clone(), store.clone(), transport, options).await?);

@@ -114,7 +114,7 @@ struct Day {
 #[derive(Serialize)]
 struct Report {
     upsert_share: f64,
-    /// Of one query node's engine.
+    /// For the index on one query node.
     memory_limit_bytes: usize,
     disk_limit_bytes: u64,
     /// The highest and the mean ratio of a day's CPU time to that of a fresh build.

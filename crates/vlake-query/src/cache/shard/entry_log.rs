@@ -18,7 +18,7 @@ use crate::cache::ObjectKey;
 
 /// A page is full at one part in this many of the log's size. That bounds both the number of files
 /// and the share of the open page, which is always in memory.
-const PAGE_SIZE_DIVISOR: usize = 32;
+const PAGE_SIZE_DIVISOR: usize = 128;
 
 /// Pages for the disk cache.
 pub(super) type FullPages = Vec<(CacheKey, Bytes)>;
@@ -111,7 +111,7 @@ impl EntryLog {
             numbers.push(extent.end);
             (extent.max_length, extent.end) = (extent.max_length.max(end - extent.end), end);
             let page_size_bytes = (self.page_bytes as usize / PAGE_SIZE_DIVISOR)
-                .clamp(max_page_bytes / PAGE_SIZE_DIVISOR, max_page_bytes);
+                .clamp(2 * max_page_bytes / PAGE_SIZE_DIVISOR, max_page_bytes);
             if bytes.len() >= page_size_bytes {
                 full_pages.push(self.close_page());
             }
