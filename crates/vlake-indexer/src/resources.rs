@@ -31,12 +31,15 @@ const MAX_INLINE_SIZE_BYTES: usize = 512 << 10;
 pub const REQUEST_CONCURRENCY: usize = 128;
 /// A merge holds one read in flight and one that it is consuming, for each of its inputs.
 pub const READS_PER_SOURCE: usize = 2;
+/// A merge takes memory from its jobs while its reads would be smaller than this.
+const MIN_EFFICIENT_READ_SIZE_BYTES: usize = 64 << 10;
 
 /// How a task divides the memory that its upload leaves:
 ///
 /// ```text
 /// reading rows:  | buffer: 2/3            | row jobs: 1/3 |
 /// merging runs:  | read-ahead: 1/4 | cluster jobs: 3/4    |
+/// of many runs:  | read-ahead: 1/2   | cluster jobs: 1/2  |
 /// ```
 #[derive(Clone, Copy)]
 pub struct TaskMemory {
@@ -54,11 +57,17 @@ impl TaskMemory {
         self.size_bytes / 3
     }
 
-    pub fn get_read_ahead_size_bytes(self) -> usize {
-        self.size_bytes / 4
+    pub fn get_read_ahead_size_bytes(self, source_count: usize) -> usize {
+        (source_count * READS_PER_SOURCE * MIN_EFFICIENT_READ_SIZE_BYTES)
+            .clamp(self.size_bytes / 4, self.size_bytes / 2)
     }
 
-    /// For the jobs that train clusters or build their segments.
+    /// For the jobs that build segments beside the read-ahead of `source_count` runs.
+    pub fn get_segment_job_size_bytes(self, source_count: usize) -> usize {
+        self.size_bytes - self.get_read_ahead_size_bytes(source_count)
+    }
+
+    /// For the jobs that train clusters.
     pub fn get_cluster_job_size_bytes(self) -> usize {
         self.size_bytes / 4 * 3
     }
@@ -70,7 +79,7 @@ impl TaskMemory {
 
     /// The number of runs that can be merged at once.
     pub fn get_max_fan_in(self, block_size_bytes: usize) -> usize {
-        (self.get_read_ahead_size_bytes() / (READS_PER_SOURCE * block_size_bytes)).max(2)
+        (self.size_bytes / 2 / (READS_PER_SOURCE * block_size_bytes)).max(2)
     }
 }
 

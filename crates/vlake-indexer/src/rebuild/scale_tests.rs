@@ -69,7 +69,8 @@ fn no_object_or_task_of_a_rebuild_grows_with_the_table() {
                     check_task_output(task.output_size_bytes);
                     create_spill(task.output_size_bytes)
                 };
-                partitions = collect_partitions(&tasks, tasks.iter().map(run_task).collect());
+                let merges = tasks.iter().filter(|task| task.inputs.len() > 1);
+                partitions = collect_partitions(&tasks, merges.map(run_task).collect());
                 pass_count += 1;
             }
             assert!(pass_count <= 2, "{pass_count} passes for {row_count} rows");
@@ -97,6 +98,17 @@ fn fold_of_a_large_table_has_bounded_tasks_and_is_not_begun_by_a_day_of_upserts(
         }
         assert!(compute_fold_tombstone_count(&options, row_count) > 30_000_000);
     }
+}
+
+#[test]
+fn pass_merges_few_spills_if_they_barely_exceed_the_fan_in() {
+    let plan = create_plan(100_000_000, 40 << 20, 450);
+    let spill = RunObject { path: "".into(), size_bytes: 32 << 20, directory_size_bytes: 0 };
+    let partition = Partition { shards: 0..64, spills: vec![spill; 480].into() };
+    let tasks = plan_pass(&plan.parameters, &[partition]);
+    let input_counts = tasks.iter().map(|task| task.inputs.len());
+    assert_eq!(input_counts.clone().sum::<usize>(), 480);
+    assert_eq!((tasks.len(), input_counts.filter(|count| *count > 1).sum::<usize>()), (445, 40));
 }
 
 fn count_clusters(plan: &Plan, row_count: u64) -> usize {

@@ -18,6 +18,8 @@ use crate::run::merge_block_runs;
 /// A pass leaves this many times fewer spills than one task can merge. That makes room for larger
 /// blocks, which keep their directories small and their reads large.
 const FAN_IN_DIVISOR: usize = 4;
+/// The group size of a pass that merges only as many spills as it must.
+const PARTIAL_GROUP_SIZE: usize = 8;
 
 /// The spills that hold all entries of `shards`, in row order.
 pub(super) struct Partition {
@@ -25,6 +27,7 @@ pub(super) struct Partition {
     pub spills: Arc<[RunObject]>,
 }
 
+/// With one input it needs no work.
 pub(super) struct MergeTask {
     pub shards: Range<usize>,
     pub inputs: Vec<RunObject>,
@@ -39,17 +42,18 @@ pub(super) fn plan_pass(parameters: &Parameters, partitions: &[Partition]) -> Ve
     if spill_count <= max_fan_in {
         return Vec::new();
     }
-    let group_size = (FAN_IN_DIVISOR * spill_count.div_ceil(max_fan_in)).min(max_fan_in);
+    let groups = plan_groups(spill_count, max_fan_in);
     let measure_group = |group: &[RunObject]| group.iter().map(|it| it.size_bytes).sum::<u64>();
     let mut tasks = Vec::new();
     for Partition { shards, spills } in partitions {
-        let max_group_bytes = spills.chunks(group_size).map(measure_group).max().unwrap_or(0);
+        let groups = groups.iter().map(|group| &spills[group.clone()]);
+        let max_group_bytes = groups.clone().map(measure_group).max().unwrap_or(0);
         let shard_size_bytes = max_group_bytes.div_ceil(shards.len() as u64).max(1);
         let range_size = (parameters.max_merge_size_bytes / shard_size_bytes)
             .clamp(1, shards.len() as u64) as usize;
         for start in shards.clone().step_by(range_size) {
             let range = start..shards.end.min(start + range_size);
-            tasks.extend(spills.chunks(group_size).map(|group| MergeTask {
+            tasks.extend(groups.clone().map(|group| MergeTask {
                 output_size_bytes: measure_group(group) / shards.len() as u64 * range.len() as u64,
                 shards: range.clone(),
                 inputs: group.to_vec(),
@@ -59,11 +63,30 @@ pub(super) fn plan_pass(parameters: &Parameters, partitions: &[Partition]) -> Ve
     tasks
 }
 
+/// Leaves most spills as they are if merging at most half of them reaches `max_fan_in`.
+fn plan_groups(spill_count: usize, max_fan_in: usize) -> Vec<Range<usize>> {
+    let mut group_size = PARTIAL_GROUP_SIZE.min(max_fan_in);
+    let mut merged_count = (spill_count - max_fan_in).div_ceil(group_size - 1) * group_size;
+    if merged_count > spill_count / 2 {
+        group_size = (FAN_IN_DIVISOR * spill_count.div_ceil(max_fan_in)).min(max_fan_in);
+        merged_count = spill_count;
+    }
+    let create_group = |start| start..merged_count.min(start + group_size);
+    let groups = (0..merged_count).step_by(group_size).map(create_group);
+    groups.chain((merged_count..spill_count).map(|index| index..index + 1)).collect()
+}
+
+/// `outputs` are those of the tasks with several inputs.
 pub(super) fn collect_partitions(tasks: &[MergeTask], outputs: Vec<RunObject>) -> Vec<Partition> {
     let mut outputs = outputs.into_iter();
     let collect = |tasks: &[MergeTask]| Partition {
         shards: tasks[0].shards.clone(),
-        spills: outputs.by_ref().take(tasks.len()).collect(),
+        spills: (tasks.iter())
+            .map(|task| match &task.inputs[..] {
+                [input] => input.clone(),
+                _ => outputs.next().expect("each merge has an output"),
+            })
+            .collect(),
     };
     tasks.chunk_by(|left, right| left.shards == right.shards).map(collect).collect()
 }
@@ -83,8 +106,9 @@ impl Rebuild {
             let fan_in = tasks.iter().take_while(|task| task.shards == first_task.shards).count();
             let block_size_bytes = self.context.node.options.block_size_bytes
                 * (parameters.max_fan_in / fan_in).max(1);
+            let merges: Vec<_> = tasks.iter().filter(|task| task.inputs.len() > 1).collect();
             let merge = |index: usize, resources| {
-                let MergeTask { shards, inputs, .. } = &tasks[index];
+                let MergeTask { shards, inputs, .. } = merges[index];
                 let get_clusters = |shard: usize| model.get_shard_clusters(shard as ShardId);
                 let clusters = get_clusters(shards.start).start..get_clusters(shards.end - 1).end;
                 let (model, inputs) = (model.clone(), inputs.clone());
@@ -94,8 +118,8 @@ impl Rebuild {
                         .await
                 }
             };
-            let (name, task_count) = (format!("merge-{pass}"), tasks.len());
-            let size_bytes: u64 = tasks.iter().map(|task| task.output_size_bytes).sum();
+            let (name, task_count) = (format!("merge-{pass}"), merges.len());
+            let size_bytes: u64 = merges.iter().map(|task| task.output_size_bytes).sum();
             tracing::debug!(step = name, task_count, size_bytes, "merging spills");
             let step = Step { name, phase: Phase::Assign, fractions: 0.55..0.56, task_count };
             partitions = collect_partitions(&tasks, self.run_step(step, merge).await?);

@@ -82,8 +82,8 @@ impl Merger {
         clusters: Range<ClusterId>,
     ) -> Result<Self> {
         let source_count = (block_runs.len() + usize::from(base.is_some())).max(1);
-        let read_size_bytes =
-            resources.memory.get_read_ahead_size_bytes() / (READS_PER_SOURCE * source_count);
+        let read_size_bytes = resources.memory.get_read_ahead_size_bytes(source_count)
+            / (READS_PER_SOURCE * source_count);
         let read_size_bytes = read_size_bytes.min(MAX_READ_SIZE_BYTES);
         let mut sources: Vec<BoxFuture<'static, Result<Source>>> = Vec::new();
         sources.extend(base.map(|run| {
@@ -104,6 +104,10 @@ impl Merger {
             })
             .collect();
         Ok(Self { cursors, heap })
+    }
+
+    pub fn get_source_count(&self) -> usize {
+        self.cursors.len()
     }
 
     pub async fn count_entries(self) -> Result<u64> {

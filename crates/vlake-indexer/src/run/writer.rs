@@ -136,7 +136,7 @@ pub async fn write_base_run(
     tombstones: Option<Snapshot>,
     path: Arc<str>,
 ) -> Result<WrittenBase> {
-    let capacity_bytes = resources.memory.get_cluster_job_size_bytes();
+    let capacity_bytes = resources.memory.get_segment_job_size_bytes(merger.get_source_count());
     // A fold reads whole segments, so long string ids must not make them much larger.
     let max_segment_size_bytes = (model.get_max_segment_row_count() * model.get_entry_size_bytes())
         .saturating_add(MAX_SEGMENT_ID_SIZE_BYTES)
