@@ -20,14 +20,14 @@ use vlake_index::StopParameters;
 use crate::table::{Measurement, TARGET_RECALL, Table};
 
 /// Each class must reach this recall at the effort that calibration chooses.
-const MIN_CLASS_RECALL: f64 = 0.965;
+const MIN_CLASS_RECALL: f64 = 0.967;
 /// The cost of a search grows about as its miss rate to the power of minus this.
 const MISS_ELASTICITY: f64 = 0.6;
 /// The mean calls and extra rounds of a search, with a fifth of the searches cross-modal.
-const MAX_CALL_COUNT: f64 = 8.5;
-const MAX_EXTRA_ROUND_COUNT: f64 = 0.06;
+const MAX_CALL_COUNT: f64 = 8.3;
+const MAX_EXTRA_ROUND_COUNT: f64 = 0.04;
 /// A smaller fall of the loss is taken for noise.
-const MIN_GAIN: f64 = 0.0015;
+const MIN_GAIN: f64 = 0.002;
 
 #[derive(Parser)]
 struct Arguments {
@@ -52,6 +52,10 @@ struct Arguments {
     /// Also measures the tables with one parameter changed, such as /cell/multiplier/0=30.
     #[arg(long, num_args = 1..)]
     vary: Vec<String>,
+    /// The fit keeps the parameters whose names contain one of these. The default ones matter for
+    /// kinds of data that the fit does not see, and that the recall tests check.
+    #[arg(long, num_args = 1.., default_values = ["deviation_count", "hidden", "drift"])]
+    fixed: Vec<String>,
 }
 
 fn main() -> Result<()> {
@@ -75,7 +79,7 @@ fn main() -> Result<()> {
     }
     for pass in 0..arguments.passes {
         let step = 1.0 + 0.3 / (1.0 + pass as f64 / 2.0);
-        descend_once(&tables, &mut parameters, step);
+        descend_once(&tables, &mut parameters, step, &arguments.fixed);
         println!("after pass {pass}: {parameters}");
         report_tables(&mut tables, &parameters, arguments.min_effort);
     }
@@ -91,14 +95,16 @@ fn parse_parameters(parameters: &Value) -> StopParameters {
 }
 
 /// Multiplies or divides each parameter by `step`, for as long as that lowers the loss.
-fn descend_once(tables: &[Table], parameters: &mut Value, step: f64) {
+fn descend_once(tables: &[Table], parameters: &mut Value, step: f64, fixed_names: &[String]) {
     let compute_total_loss = |parameters: &Value| {
         let parameters = parse_parameters(parameters);
         let losses = tables.iter().map(|table| compute_loss(table, &parameters));
         losses.sum::<f64>() / tables.len() as f64
     };
     let mut loss = compute_total_loss(parameters);
-    for pointer in list_pointers(parameters, "") {
+    let mut pointers = list_pointers(parameters, "");
+    pointers.retain(|pointer| !fixed_names.iter().any(|name| pointer.contains(name)));
+    for pointer in pointers {
         // An exponent changes a target by much more than a factor does.
         let is_sensitive = ["exponent", "deviation_count/", "range"].map(|s| pointer.contains(s));
         let step = if is_sensitive.contains(&true) { step.powf(0.35) } else { step };
@@ -141,14 +147,14 @@ fn compute_loss(table: &Table, parameters: &StopParameters) -> f64 {
         let miss_rate = (1.0 - measurement.recall).max(1.0 - TARGET_RECALL - 0.004);
         let log_cost = measurement.estimate_cost(table.dimension).ln();
         loss += class.weight * (log_cost + MISS_ELASTICITY * miss_rate.ln());
-        loss += penalize(miss_rate, 1.0 - MIN_CLASS_RECALL);
+        loss += 3.0 * penalize(miss_rate, 1.0 - MIN_CLASS_RECALL);
     }
     let mix = |get: fn(&Measurement) -> f64| {
         let cross_modal = measurements.iter().find(|(class, _)| class.name == "cross-modal");
         0.8 * get(&measurements[0].1) + 0.2 * get(&cross_modal.unwrap_or(&measurements[0]).1)
     };
     loss + 20.0 * penalize(mix(|means| means.call_count), MAX_CALL_COUNT)
-        + 0.3 * penalize(mix(|means| means.extra_round_count), MAX_EXTRA_ROUND_COUNT)
+        + 0.1 * penalize(mix(|means| means.extra_round_count), MAX_EXTRA_ROUND_COUNT)
 }
 
 fn report_tables(tables: &mut [Table], parameters: &Value, min_effort: f32) {
