@@ -6,8 +6,7 @@
 //!
 //! A sender writes its frame to the socket itself, because waking another thread costs as much as the
 //! system call. Frames that arrive meanwhile share the next write. The connection's task takes over
-//! while the socket is full, and while frames arrive so often that its writes carry several. No frame
-//! waits for a timer. See journal/peer-transport.md.
+//! while the socket is full. No frame waits for a timer. See journal/peer-transport.md.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -27,9 +26,6 @@ const READ_SIZE_BYTES: usize = 64 << 10;
 const MAX_QUEUE_SIZE_BYTES: usize = 1 << 20;
 /// Of one system call: a header and a payload for each frame.
 const MAX_SLICE_COUNT: usize = 128;
-/// One frame in this many goes through the connection's task, which shows whether others would share
-/// its write.
-const BATCH_TRIAL_INTERVAL: u32 = 32;
 
 pub(super) struct Frame {
     pub call_id: u64,
@@ -52,8 +48,6 @@ struct Queue {
     size_bytes: usize,
     /// Whether a sender or the connection's task is going to write `frames`.
     is_writing: bool,
-    /// The next so many senders write their frames themselves.
-    direct_write_count: u32,
     is_closed: bool,
 }
 
@@ -66,13 +60,7 @@ struct Writer {
 impl Outbox {
     pub fn new() -> Self {
         // The connection's task writes what is queued before the connection is established.
-        let queue = Queue {
-            frames: Vec::new(),
-            size_bytes: 0,
-            is_writing: true,
-            direct_write_count: 0,
-            is_closed: false,
-        };
+        let queue = Queue { frames: Vec::new(), size_bytes: 0, is_writing: true, is_closed: false };
         let (writer, handover, room) = Default::default();
         Self { queue: Mutex::new(queue), writer, handover, room }
     }
@@ -102,8 +90,8 @@ impl Outbox {
         if std::mem::replace(&mut queue.is_writing, true) {
             return Ok(());
         }
-        let is_direct = queue.direct_write_count > 0 && queue.size_bytes <= READ_SIZE_BYTES;
-        queue.direct_write_count -= u32::from(is_direct);
+        // Encrypting a large frame would delay the sender's other calls.
+        let is_direct = queue.size_bytes <= READ_SIZE_BYTES;
         drop(queue);
         if !is_direct || self.poll_write(&mut Context::from_waker(Waker::noop())).is_pending() {
             self.handover.notify_one();
@@ -162,11 +150,6 @@ impl Outbox {
             };
             poll_fn(write).await?;
             self.handover.notified().await;
-            // The tasks that are ready to run may queue more frames.
-            tokio::task::yield_now().await;
-            let mut queue = self.queue.lock();
-            queue.direct_write_count =
-                if queue.frames.len() > 1 { 0 } else { BATCH_TRIAL_INTERVAL };
         }
     }
 }
