@@ -239,6 +239,10 @@ impl Hits {
         self.len = 0;
     }
 
+    pub fn get_capacity(&self) -> usize {
+        self.bounds.len()
+    }
+
     pub fn get_bounds(&self) -> &[f32] {
         &self.bounds[..self.len]
     }

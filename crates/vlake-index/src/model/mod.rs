@@ -189,6 +189,7 @@ impl Model {
         self.shard_count
     }
 
+    #[inline]
     pub fn get_shard(&self, cluster: ClusterId) -> ShardId {
         (cluster as usize * self.shard_count / self.get_cluster_count()) as ShardId
     }

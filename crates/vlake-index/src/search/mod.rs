@@ -8,6 +8,7 @@
 
 mod ambiguity;
 mod bound;
+mod buffers;
 mod cached_cells;
 mod calibration;
 mod forecast;

@@ -17,7 +17,8 @@ use super::parameters::StopParameters;
 use super::query::Query;
 use super::ranking::{Node, Ranking, count_mean_greater};
 use super::round::{
-    Candidate, CellMask, Probe, Round, RoundResult, Sample, WorkCounts, select_candidates,
+    Candidate, CellMask, Probe, Round, RoundResult, Sample, WorkCounts, concatenate,
+    select_candidates,
 };
 use super::router::Router;
 use super::stop_rule::StopRule;
@@ -141,16 +142,16 @@ impl<'a> Search<'a> {
     }
 
     /// Takes the merged result of all shards of the last round.
-    pub fn add_result(&mut self, mut result: RoundResult) {
+    pub fn add_result(&mut self, result: RoundResult) {
         self.work += result.work;
         self.moments.merge(result.moments);
         let weight =
             result.work.scanned_cell_count as f32 / result.sampled_cells.len().max(1) as f32;
         self.sampled_cells.push((weight, result.sampled_cells));
-        self.scanned_masks.append(&mut result.scanned_masks);
-        self.hidden_keys.append(&mut result.hidden_keys);
-        self.candidates.append(&mut result.candidates);
-        self.samples.append(&mut result.samples);
+        concatenate(&mut self.scanned_masks, result.scanned_masks);
+        concatenate(&mut self.hidden_keys, result.hidden_keys);
+        concatenate(&mut self.candidates, result.candidates);
+        concatenate(&mut self.samples, result.samples);
         let threshold = select_candidates(&mut self.candidates, self.rule.k, f32::MIN);
         self.samples.retain(|sample| sample.bound >= threshold);
         self.hidden_keys.retain(|key| *key >= threshold);

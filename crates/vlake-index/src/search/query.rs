@@ -4,10 +4,11 @@ use std::cmp::Reverse;
 
 use vlake_core::{FileId, Metric, RowIdRef, record_cpu_work};
 use vlake_vector::{
-    BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob, compute_dot, get_sort_key, prefetch_line,
+    BLOCK_ROW_COUNT, LookupTables, ScanJob, compute_dot, get_sort_key, prefetch_line,
 };
 
 use super::bound::ScanErrors;
+use super::buffers::{Buffers, borrow_buffers};
 use super::cached_cells::scan_cached_cells;
 use super::refine::{Refiner, Source};
 use super::round::{Round, RoundResult};
@@ -68,7 +69,6 @@ pub struct Query<'a> {
     pub(super) cell_tables: LookupTables,
     row_tables: LookupTables,
     errors: ScanErrors,
-    pub(super) hits: Hits,
 }
 
 /// The cells and overlays that a round scans. Entry `i` of both lists describes the same rows.
@@ -112,7 +112,6 @@ impl<'a> Query<'a> {
             errors: ScanErrors::new(space, &row_tables, outside_squared_norm),
             cell_tables,
             row_tables,
-            hits: Hits::default(),
         }
     }
 
@@ -160,7 +159,6 @@ impl<'a> Query<'a> {
         result.work.scanned_row_count = sources.iter().map(|source| source.rows.len() as u64).sum();
         record_cpu_work(result.work.scanned_row_count * self.model.get_dimension() as u64);
 
-        let mut hits = std::mem::take(&mut self.hits);
         let mut refiner = Refiner::new(self, round, parts, &sources, is_hidden);
         // Until there is a threshold, every row is a hit, so the nearest cells go first, alone.
         let mut batch_ends = vec![jobs.len()];
@@ -175,21 +173,21 @@ impl<'a> Query<'a> {
                 }
             }
         }
-        let mut start = 0;
-        for end in batch_ends.into_iter().rev() {
-            hits.clear();
-            let (jobs, threshold) = (&jobs[start..end], refiner.get_threshold());
-            let mut scan = |jobs: &[ScanJob<'_>]| self.row_tables.scan(jobs, threshold, &mut hits);
-            scan(jobs);
-            if has_cached_cells {
-                scan_cached_cells(self.model, parts, &sources, jobs, &mut scan)?;
+        borrow_buffers(|Buffers { hits, .. }| {
+            let mut start = 0;
+            for end in batch_ends.into_iter().rev() {
+                hits.clear();
+                let (jobs, threshold) = (&jobs[start..end], refiner.get_threshold());
+                let mut scan = |jobs: &[ScanJob<'_>]| self.row_tables.scan(jobs, threshold, hits);
+                scan(jobs);
+                if has_cached_cells {
+                    scan_cached_cells(self.model, parts, &sources, jobs, &mut scan)?;
+                }
+                refiner.refine_hits(hits);
+                start = end;
             }
-            refiner.refine_hits(&mut hits);
-            start = end;
-        }
-        let result = refiner.finish(result);
-        self.hits = hits;
-        result
+            refiner.finish(result)
+        })
     }
 
     pub(super) fn is_dot(&self) -> bool {

@@ -193,14 +193,22 @@ pub(super) fn select_candidates(
     threshold
 }
 
+/// Copies the shorter list, so the order of the two is arbitrary.
+pub(super) fn concatenate<T>(list: &mut Vec<T>, mut other: Vec<T>) {
+    if list.len() < other.len() {
+        std::mem::swap(list, &mut other);
+    }
+    list.append(&mut other);
+}
+
 impl RoundResult {
     /// Adds the result of another part of the same round.
-    pub fn merge(&mut self, mut other: Self) {
-        self.candidates.append(&mut other.candidates);
-        self.samples.append(&mut other.samples);
-        self.hidden_keys.append(&mut other.hidden_keys);
-        self.scanned_masks.append(&mut other.scanned_masks);
-        self.sampled_cells.append(&mut other.sampled_cells);
+    pub fn merge(&mut self, other: Self) {
+        concatenate(&mut self.candidates, other.candidates);
+        concatenate(&mut self.samples, other.samples);
+        concatenate(&mut self.hidden_keys, other.hidden_keys);
+        concatenate(&mut self.scanned_masks, other.scanned_masks);
+        concatenate(&mut self.sampled_cells, other.sampled_cells);
         self.moments.merge(other.moments);
         self.work += other.work;
     }

@@ -4,6 +4,7 @@ use vlake_vector::{
     Bf16, ScanJob, prefetch, prefetch_line, select_greater, select_largest, vectorize, visit_bits,
 };
 
+use super::buffers::{Buffers, borrow_buffers};
 use super::query::{Part, Query, Rows};
 use super::ranking::Node;
 use super::round::{CellMask, Round, RoundResult};
@@ -11,6 +12,9 @@ use crate::{Model, ScanSection};
 
 /// The cell scores of this many segments stay in the L1 cache.
 const SCORED_SEGMENT_COUNT: usize = 32;
+
+/// A little above the number of cells that a round usually selects in a segment.
+const EXPECTED_CELLS_PER_SEGMENT: usize = 16;
 
 /// The error of a cell's score grows with its cluster's radius. So a cell of duplicates counts with
 /// this share of that, and is not mistaken for one that cannot hold a result.
@@ -67,6 +71,7 @@ impl Selection {
         let mut result = std::mem::take(&mut self.result);
         result.work.scanned_cell_count = self.cells.len() as u64;
         result.scanned_masks.reserve(round.probes.len());
+        result.sampled_cells.reserve(self.cells.len() / round.cell_sample_stride as usize + 16);
         self.probe_starts.reserve(round.probes.len() + 1);
         for (position, cell) in (0..).zip(&self.cells) {
             self.probe_starts.resize(cell.probe_index as usize + 1, position);
@@ -106,7 +111,8 @@ impl Selection {
     fn limit_shards(&mut self, model: &Model, round: &Round) {
         let get_shard =
             |probe_index: u32| model.get_shard(round.probes[probe_index as usize].cluster);
-        let (mut remaining, mut kept) = (&self.cells[..], Vec::with_capacity(self.cells.len()));
+        let (mut remaining, mut kept) =
+            (&self.cells[..], Vec::with_capacity(round.max_shard_cell_count));
         while let Some(first) = remaining.first() {
             let (shard, cells);
             shard = get_shard(first.probe_index);
@@ -142,8 +148,23 @@ impl Query<'_> {
                 segments.push(OpenedSegment { probe_index, scan });
             }
         }
+        let count_cells = |segment: &OpenedSegment<'_>| segment.scan.get_radii().len();
+        selection.cells.reserve(match round.min_priority == f32::NEG_INFINITY {
+            true => segments.iter().map(count_cells).sum(),
+            false => EXPECTED_CELLS_PER_SEGMENT * segments.len(),
+        });
+        borrow_buffers(|buffers| self.select_cells(round, &segments, selection, buffers));
+    }
+
+    fn select_cells(
+        &self,
+        round: &Round,
+        segments: &[OpenedSegment<'_>],
+        selection: &mut Selection,
+        buffers: &mut Buffers,
+    ) {
+        let Buffers { hits, radii, priorities } = buffers;
         let mut jobs = Vec::with_capacity(SCORED_SEGMENT_COUNT);
-        let (mut radii, mut priorities) = (Vec::<Bf16>::new(), Vec::new());
         for batch in segments.chunks(SCORED_SEGMENT_COUNT) {
             jobs.clear();
             for &OpenedSegment { probe_index, scan } in batch {
@@ -152,8 +173,8 @@ impl Query<'_> {
                 jobs.push(ScanJob { blocks, base_score, ..ScanJob::default() });
                 prefetch(bytemuck::cast_slice(scan.get_radii()));
             }
-            self.hits.clear();
-            self.cell_tables.scan(&jobs, f32::MIN, &mut self.hits);
+            hits.clear();
+            self.cell_tables.scan(&jobs, f32::MIN, hits);
 
             radii.clear();
             for &OpenedSegment { probe_index, scan } in batch {
@@ -165,14 +186,14 @@ impl Query<'_> {
                 radii.extend(scan.get_radii().iter().map(raise));
             }
             // The scan drops a score that is not finite, which no builder writes.
-            let scores = self.hits.get_bounds();
+            let scores = hits.get_bounds();
             let get_node = |cell: usize| Node {
                 score: scores.get(cell).copied().unwrap_or(f32::MIN / 2.0),
                 radius: radii[cell].widen(),
             };
             priorities.clear();
             priorities.resize(radii.len(), f32::MIN);
-            let (cells, ranking) = (priorities.iter_mut().zip(scores).zip(&radii), round.ranking);
+            let (cells, ranking) = (priorities.iter_mut().zip(scores).zip(&*radii), round.ranking);
             vectorize(
                 #[inline(always)]
                 move || {
