@@ -137,5 +137,5 @@ def test_bad_input_names_its_cause_and_commits_nothing(create_table: CreateTable
         with pytest.raises(vlake.InvalidArgumentError, match=expected_text):
             call()
     with pytest.raises(vlake.TooLargeError, match="split it"):
-        table.append({"id": np.arange(20_000), "vector": np.zeros((20_000, 4096), np.float32)})
+        table.append({"id": [1], "vector": VECTORS[:1], "image": [bytes(257 << 20)]})
     assert table.get_status().file_count == 0

@@ -15,7 +15,9 @@ mod write;
 
 pub use columns::ColumnValues;
 pub use error::{ErrorBody, ErrorCode, ErrorResponse};
-pub use operations::{ClusterStatus, Faults, LatencyProfile, NodeStatus, StoreLatency};
+pub use operations::{
+    BackupRequest, BackupResponse, ClusterStatus, Faults, LatencyProfile, NodeStatus, StoreLatency,
+};
 pub use search::{
     BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse, SearchResult,
     SearchStats,

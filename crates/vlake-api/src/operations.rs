@@ -1,4 +1,4 @@
-//! The state of the cluster, and latency and fault injection.
+//! The state of the cluster, backups, and latency and fault injection.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -17,6 +17,25 @@ pub struct NodeStatus {
     pub roles: Vec<String>,
     /// `warming`, `ready`, `degraded`, `draining` or `unreachable`.
     pub state: String,
+    /// The release that it runs, such as `0.2.0`.
+    #[serde(default)]
+    pub version: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BackupRequest {
+    /// Another store: an absolute path on the node, or `s3://BUCKET/PREFIX`.
+    pub to: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BackupResponse {
+    /// The newest snapshot of the copy.
+    pub snapshot: u64,
+    /// What the copy lacked before this call.
+    pub copied_object_count: u64,
+    pub copied_size_bytes: u64,
 }
 
 /// The latency that one node adds to each of its store calls.

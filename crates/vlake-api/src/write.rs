@@ -19,12 +19,16 @@ pub struct WriteParameters {
     /// once, and `flush` waits for that. For loads of over a quarter of a table.
     #[serde(default, skip_serializing_if = "is_default")]
     pub defer: bool,
+    /// Validates the rows and commits nothing. The response has the current snapshot.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub dry_run: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AddFilesRequest {
-    /// Parquet files that are already in the store, relative to it.
+    /// Parquet files that are already in the store, relative to it, or the whole URLs or absolute
+    /// paths of files in a source.
     #[serde(deserialize_with = "deserialize_truncated::<MAX_PATH_COUNT, _, _>")]
     pub paths: Vec<String>,
 }

@@ -145,7 +145,7 @@ impl Catalog {
         Ok(self.inner.objects.store.head(&paths::format_entry_path(name, 1)).await?.is_some())
     }
 
-    fn insert_table(&self, name: &str) -> Table {
+    pub(crate) fn insert_table(&self, name: &str) -> Table {
         let create = || Table::new(name, self.inner.objects.clone(), self.inner.cluster.clone());
         self.inner.tables.write().entry(name.to_owned()).or_insert_with(create).clone()
     }

@@ -137,7 +137,11 @@ impl Table {
         self.get_cached_head()
     }
 
-    async fn sweep_with_retries(&self, mut head: Snapshot, swept_fence: SnapshotId) -> Result<u64> {
+    pub(crate) async fn sweep_with_retries(
+        &self,
+        mut head: Snapshot,
+        swept_fence: SnapshotId,
+    ) -> Result<u64> {
         for _ in 1..MAX_ATTEMPT_COUNT {
             let error = match self.sweep_objects(&head, swept_fence).await {
                 Ok(deleted_count) => return Ok(deleted_count),

@@ -10,12 +10,13 @@
 //! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `tombstone_chunks`, `objects`, `format_v1` |
 //! | Reading | `head`, `probe`, `snapshot` |
 //! | Writing | `submit`, `forward`, `committer`, `lifecycle`, `peers`, `write_permit`, `write_window` |
-//! | Cleanup | `age`, `lease`, `reachability`, `gc`, `verify`, `restore` |
+//! | Cleanup | `age`, `lease`, `reachability`, `gc`, `verify`, `restore`, `backup` |
 //!
 //! `docs/format/catalog.md` specifies the objects and the protocol.
 
 mod age;
 mod apply;
+mod backup;
 mod catalog;
 mod checkpoint;
 mod columns;
@@ -53,6 +54,7 @@ mod verify;
 mod write_permit;
 mod write_window;
 
+pub use backup::BackupReport;
 pub use catalog::Catalog;
 pub use columns::{Column, ColumnSet};
 pub use files::DeletionVectors;

@@ -14,7 +14,7 @@
 use std::sync::Arc;
 
 use vlake_core::{Error, Result, SnapshotId};
-use vlake_storage::validate_path;
+use vlake_storage::{split_source_path, validate_path};
 
 use crate::keys::Key;
 
@@ -184,15 +184,19 @@ pub(crate) fn validate_table_name(name: &str) -> Result<()> {
     )))
 }
 
-/// Removes empty and `.` segments, and rejects a path that is absolute, that contains `..`, or that
-/// GC of a present or future table could take for its own.
+/// Removes empty and `.` segments, and rejects a path that contains `..`, or that GC of a present or
+/// future table could take for its own. The store rejects an absolute path that is in no source.
 pub(crate) fn canonicalize_registered_path(path: &str) -> Result<String> {
-    if path.starts_with('/') || path.contains("://") {
+    let (source_root, rest) = split_source_path(path).unwrap_or(("", path));
+    if rest.contains("://") {
         return Err(Error::invalid_argument(format!("path {path:?} is not relative to the store")));
     }
-    let segments: Vec<&str> = path.split('/').filter(|name| !matches!(*name, "" | ".")).collect();
+    let segments: Vec<&str> = rest.split('/').filter(|name| !matches!(*name, "" | ".")).collect();
     let canonical = segments.join("/");
     validate_path(&canonical)?;
+    if !source_root.is_empty() {
+        return Ok(format!("{source_root}{canonical}"));
+    }
     if RESERVED_DIRECTORIES.contains(&segments[0]) || is_managed_path(&canonical) {
         return Err(create_managed_path_error(path));
     }

@@ -190,6 +190,13 @@ impl Client {
         Ok(report)
     }
 
+    /// `to` is another store: an absolute path on the node, or an `s3://` URL.
+    pub async fn back_up_table(&self, table: &str, to: String) -> Result<BackupResponse> {
+        self.connection
+            .fetch_json(self.create_post(table, "backup").json(&BackupRequest { to }))
+            .await
+    }
+
     pub async fn list_snapshots(
         &self,
         table: &str,

@@ -111,6 +111,7 @@ impl Cluster {
             address: address.into(),
             roles: roles.to_vec(),
             zone: options.zone.clone(),
+            version: env!("CARGO_PKG_VERSION").into(),
             state: MemberState::Ready,
             is_degraded: false,
             has_heartbeat: false,

@@ -45,6 +45,12 @@ pub async fn exchange_heartbeats(
     Ok(addresses)
 }
 
+/// Whether any heartbeat is younger than `timeout`. It writes nothing, so `now` is the caller's time.
+pub async fn has_live_nodes(store: &dyn Store, now: Duration, timeout: Duration) -> Result<bool> {
+    let heartbeats = store.list_all(PREFIX).await?;
+    Ok(heartbeats.iter().any(|heartbeat| now.saturating_sub(heartbeat.modified_at) <= timeout))
+}
+
 pub async fn write_if_absent(store: &dyn Store, address: &str) -> Result<()> {
     store.put_if_absent(&get_path(address), FORMAT.seal(Vec::new())).await.map(drop)
 }

@@ -5,6 +5,7 @@
 //! nodes and may be stale: they decide who does work, never whether a result is correct. A call is
 //! served only by a process that has proved to use the caller's store.
 
+mod address;
 mod cluster;
 mod heartbeat;
 mod local;
@@ -18,9 +19,11 @@ mod transport;
 mod view;
 mod zones;
 
+pub use address::{Address, PEER_PORT_OFFSET, get_api_address, join_addresses};
 pub use cluster::{Cluster, ClusterOptions, Partition};
+pub use heartbeat::has_live_nodes;
 pub use local::LocalNetwork;
 pub use service::Service;
-pub use tcp::{PEER_PORT_OFFSET, TcpTransport};
+pub use tcp::TcpTransport;
 pub use transport::{Delivery, Handler, Transport};
-pub use view::{Address, Member, MemberState, Role, View, Zone};
+pub use view::{Member, MemberState, Role, View, Zone};

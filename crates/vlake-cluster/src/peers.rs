@@ -4,6 +4,7 @@
 //! unanswered, and otherwise in rotation, so a node's ping rate does not grow with the cluster.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -19,6 +20,7 @@ pub struct Announcement {
     pub address: Address,
     pub roles: Vec<Role>,
     pub zone: Option<Zone>,
+    pub version: Arc<str>,
     pub state: MemberState,
     pub is_degraded: bool,
     /// False after a failed heartbeat, and after the node has left.
@@ -32,8 +34,8 @@ pub struct Announcement {
 
 impl Announcement {
     fn to_member(&self, is_reachable: bool) -> Member {
-        let Self { address, roles, zone, state, is_degraded, .. } = self.clone();
-        Member { address, roles, zone, state, is_reachable, is_degraded }
+        let Self { address, roles, zone, version, state, is_degraded, .. } = self.clone();
+        Member { address, roles, zone, version, state, is_reachable, is_degraded }
     }
 }
 

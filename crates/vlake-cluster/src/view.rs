@@ -6,9 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A node's advertised `HOST:PORT`. It identifies the node across restarts, so a restarted node
-/// owns the keys that its disk cache holds.
-pub type Address = Arc<str>;
+use crate::Address;
 
 pub type Zone = Arc<str>;
 
@@ -40,6 +38,8 @@ pub struct Member {
     pub roles: Vec<Role>,
     /// The members of a zone hold one replica of each shard, and prefer to call each other.
     pub zone: Option<Zone>,
+    /// The release that it runs.
+    pub version: Arc<str>,
     pub state: MemberState,
     /// False from the first failed call or ping until the next response. An unreachable member
     /// keeps its keys for `ClusterOptions::removal_timeout`, so a short outage moves no data.

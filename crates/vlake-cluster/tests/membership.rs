@@ -244,6 +244,7 @@ async fn idle_traffic_of_a_node_is_bounded_in_a_cluster_of_200() {
 
 fn create_view(states: &[MemberState]) -> View {
     let create_member = |(index, &state)| Member {
+        version: "".into(),
         address: format!("host:{index}").into(),
         roles: vec![Role::Query],
         zone: None,

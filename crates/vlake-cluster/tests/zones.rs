@@ -8,6 +8,7 @@ const KEY_COUNT: u64 = 240;
 
 fn create_view(member_count: usize, zone_count: usize) -> View {
     let create_member = |index| Member {
+        version: "".into(),
         address: format!("host:{index:02}").into(),
         roles: vec![Role::Query],
         zone: (zone_count > 0).then(|| format!("zone-{}", index % zone_count).into()),

@@ -44,7 +44,8 @@ impl Node {
             }
         }
         let store = &*self.shared.store;
-        reject_table_files(store, &[format!("{prefix}/")]).await?;
+        let directory = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
+        reject_table_files(store, &[directory]).await?;
         let mut files: Vec<StoreFile> = Vec::new();
         let mut objects = store.list_after(&prefix, request.after.as_deref());
         while let Some(ObjectMetadata { path, size_bytes, .. }) = objects.try_next().await? {

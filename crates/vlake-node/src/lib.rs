@@ -3,9 +3,11 @@
 //! [`Node`] has one method for each call of the API. The server, the simulator and the benchmark
 //! all run it, each with its own environment, store and transport.
 
+mod backup;
 mod columns;
 mod files;
 mod hints;
+mod index_role;
 mod maintenance;
 mod options;
 mod sample;
@@ -23,16 +25,17 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 use vlake_api::{ClusterStatus, NodeStatus};
 use vlake_catalog::{Catalog, Snapshot, Table};
-use vlake_cluster::{Cluster, Member, MemberState, Role, Transport};
+use vlake_cluster::{Cluster, Member, MemberState, Role, Transport, get_api_address};
 use vlake_core::{
     CallTimer, Deadline, Environment, Error, ErrorKind, MemoryBudget, Result, SnapshotId,
 };
-use vlake_indexer::{IndexGate, Indexer};
+use vlake_indexer::IndexGate;
 use vlake_query::{QueryEngine, QueryOptions};
-use vlake_storage::{LimitedStore, Store, StoreClass};
+use vlake_storage::{LimitedStore, MemoryStore, Store, StoreClass};
 use vlake_table::{ColumnBudgets, Reader, Writer};
 
 use crate::hints::CacheWarmer;
+use crate::index_role::{IndexRole, IndexServices};
 pub use crate::options::{MemoryPlan, NodeOptions, create_request_budget};
 use crate::search::SearchCounters;
 
@@ -53,6 +56,8 @@ struct Shared {
     index_gate: IndexGate,
     query_engine: QueryEngine,
     search_counters: SearchCounters,
+    write_budget: MemoryBudget,
+    backup_lock: tokio::sync::Mutex<()>,
     result_budget: MemoryBudget,
     exact_result_budget: MemoryBudget,
     delayed_refusals: Semaphore,
@@ -63,9 +68,7 @@ struct Shared {
 /// Dropping these ends them.
 struct Tasks {
     _warm_up: RemoteHandle<()>,
-    _garbage_collection: Option<RemoteHandle<()>>,
-    _column_recording: Option<RemoteHandle<()>>,
-    indexer: Option<Indexer>,
+    index_role: Option<IndexRole>,
 }
 
 impl Node {
@@ -83,13 +86,16 @@ impl Node {
         let store = Arc::new(LimitedStore::new(store, environment.clone()));
         let search_store = store.clone().with_class(StoreClass::Search);
         let write_store = store.clone().with_class(StoreClass::Write);
+        // A standalone node is the only member of a cluster that exists in its memory.
+        let cluster_store: Arc<dyn Store> =
+            if options.is_standalone { Arc::new(MemoryStore::new()) } else { store.clone() };
         let cluster = Cluster::new(
             environment.clone(),
-            store.clone(),
+            cluster_store,
             transport,
             &address,
             &roles,
-            options.cluster,
+            options.cluster.clone(),
         );
         let catalog = Catalog::new(
             environment.clone(),
@@ -114,41 +120,29 @@ impl Node {
             environment.clone(),
             write_store.clone(),
             catalog.clone(),
-            write_budget,
+            write_budget.clone(),
             Some(warmer.clone()),
             options.table,
         );
         let index_gate = IndexGate::new(cluster.clone(), options.indexer.clone());
         cluster.join(MemberState::Warming).await;
 
-        let is_index_node = roles.contains(&Role::Index);
         let is_ready = watch::Sender::new(false);
         let warm_up = warm_up(query_engine.clone(), cluster.clone(), is_ready.clone());
-        let tasks = Tasks {
-            _warm_up: environment.spawn_scoped(warm_up),
-            _garbage_collection: is_index_node.then(|| {
-                let catalog = catalog.clone();
-                environment.spawn_scoped(async move { catalog.run_garbage_collection().await })
-            }),
-            _column_recording: is_index_node.then(|| {
-                environment.spawn_scoped(columns::record_all_columns(
-                    environment.clone(),
-                    write_store.clone(),
-                    catalog.clone(),
-                ))
-            }),
-            indexer: is_index_node.then(|| {
-                let (catalog, cluster) = (catalog.clone(), cluster.clone());
-                Indexer::start(
-                    environment.clone(),
-                    write_store,
-                    catalog,
-                    cluster,
-                    Some(warmer),
-                    options.indexer,
-                )
-            }),
+        let _warm_up = environment.spawn_scoped(warm_up);
+        let services = IndexServices {
+            environment: environment.clone(),
+            store: write_store,
+            catalog: catalog.clone(),
+            cluster: cluster.clone(),
+            warmer,
+            options: options.indexer,
         };
+        let index_role = roles.contains(&Role::Index).then(|| match options.is_standalone {
+            true => IndexRole::start_standalone(services, options.cluster),
+            false => IndexRole::start(services),
+        });
+        let tasks = Tasks { _warm_up, index_role };
         let tasks = Mutex::new(Some(tasks));
         let thread_count = environment.get_compute().get_thread_count();
         let shared = Shared {
@@ -161,6 +155,8 @@ impl Node {
             index_gate,
             query_engine,
             search_counters: SearchCounters::register(),
+            write_budget,
+            backup_lock: Default::default(),
             result_budget,
             exact_result_budget: MemoryBudget::new(options.exact_result_memory_bytes),
             delayed_refusals: Semaphore::new(search::DELAYED_REFUSALS_PER_THREAD * thread_count),
@@ -276,7 +272,8 @@ fn describe_member(member: &Member) -> NodeStatus {
         MemberState::Draining => "draining",
     };
     NodeStatus {
-        address: member.address.to_string(),
+        address: get_api_address(&member.address).to_owned(),
+        version: member.version.to_string(),
         roles: member.roles.iter().map(get_role_name).map(String::from).collect(),
         state: state.to_owned(),
     }

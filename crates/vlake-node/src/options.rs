@@ -25,6 +25,8 @@ pub struct NodeOptions {
     pub address: String,
     /// The work that other nodes send to this one. Any node answers every call of a client.
     pub roles: Vec<Role>,
+    /// The node does not join the cluster of its store, and no other node calls it.
+    pub is_standalone: bool,
     /// Off by default, because it needs a directory on a local SSD. Where the index exceeds the
     /// memory, it makes searches 10 to 100 times as fast. See journal/disk-cache-reads.md.
     pub disk_cache: Option<DiskCache>,
@@ -47,6 +49,7 @@ impl NodeOptions {
         Self {
             address: address.to_owned(),
             roles: Role::ALL.into_iter().filter(|role| roles.contains(role)).collect(),
+            is_standalone: false,
             disk_cache: None,
             write_memory_bytes: plan.write_bytes,
             result_memory_bytes: plan.result_bytes,

@@ -8,7 +8,7 @@ use vlake_catalog::{Generation, IdempotencyKey, Snapshot, SnapshotSummary, Table
 use vlake_core::Result;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Node, resolve_limit};
+use crate::{Node, Tasks, resolve_limit};
 
 impl Node {
     pub async fn create_table(
@@ -28,10 +28,8 @@ impl Node {
         };
         let created =
             self.shared.catalog.commit_creation(&request.name, settings, key.as_ref()).await?;
-        if let Some(indexer) =
-            self.shared.tasks.lock().as_ref().and_then(|tasks| tasks.indexer.as_ref())
-        {
-            indexer.discover_tables();
+        if let Some(Tasks { index_role: Some(index_role), .. }) = &*self.shared.tasks.lock() {
+            index_role.discover_tables();
         }
         Ok(self.describe_table(&created).await)
     }

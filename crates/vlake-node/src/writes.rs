@@ -58,6 +58,15 @@ impl Node {
         options: impl Into<WriteOptions>,
     ) -> Result<WriteResponse> {
         let options = options.into();
+        if options.is_dry_run {
+            let (_, head) = self.open_snapshot(table, None).await?;
+            let row_count =
+                self.shared.writer.validate_write(&head, write, options.skips_null_vectors);
+            return Ok(WriteResponse {
+                snapshot: head.get_id(),
+                row_count: Box::pin(row_count).await?,
+            });
+        }
         let is_deferred = options.is_deferred;
         let Shared { catalog, writer, index_gate, .. } = &*self.shared;
         let table = run_call("opening the table", catalog.open_table(table)).await?;

@@ -16,6 +16,7 @@ mod pacer;
 mod progress;
 mod request;
 mod s3;
+mod sources;
 mod store;
 mod upload;
 
@@ -24,11 +25,12 @@ pub use fault::{Fault, Latency, LatencyProfile};
 pub use instrumented::InstrumentedStore;
 pub use limiter::{LimitedStore, StoreClass, StorePermit};
 pub use memory::MemoryStore;
-pub use open::{check_put_if_absent, open_store};
+pub use open::{check_put_if_absent, find_relative_path, open_store};
 pub use paced::PacedStore;
 pub use pacer::{Pacer, PacerPermit, Pacing, run_pacers};
 pub use request::{Request, RequestKind, RequestTotals};
 pub use s3::S3Options;
+pub use sources::{add_sources, split_source_path};
 pub use store::{Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, validate_path};
 pub use upload::Upload;
 

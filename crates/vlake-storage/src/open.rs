@@ -1,6 +1,7 @@
 //! Opens the store that a user names, and checks that commits can be safe on it.
 
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,17 +16,71 @@ const RACING_WRITER_COUNT: u8 = 4;
 
 /// Opens `location`: an `s3://bucket/prefix` URL, or a directory, which is created if absent.
 pub fn open_store(location: &str, s3_options: &S3Options) -> Result<Arc<dyn Store>> {
-    // A mistyped URL, or one that a path library has normalized to `s3:/bucket`, must not put the
-    // table on the local disk.
-    let is_directory = !location.is_empty() && !location.to_lowercase().starts_with("s3:");
-    match location.split_once("://") {
-        None if is_directory => Ok(Arc::new(DirectoryStore::open(Path::new(location))?)),
-        Some(("s3", bucket_and_prefix)) => {
-            Ok(Arc::new(S3Store::open(bucket_and_prefix, s3_options)?))
+    Ok(match Location::parse(location)? {
+        Location::Directory(path) => Arc::new(DirectoryStore::open(path)?),
+        Location::S3(bucket_and_prefix) => Arc::new(S3Store::open(bucket_and_prefix, s3_options)?),
+    })
+}
+
+/// If `location` is `parent` or lies below it, returns the rest of it with a trailing slash.
+pub fn find_relative_path(location: &str, parent: &str) -> Result<Option<String>> {
+    // Resolves the symbolic links in the part that exists.
+    let resolve_path = |path: &Path| {
+        let path = std::path::absolute(path)?;
+        let resolve =
+            |base: &Path| Some(base.canonicalize().ok()?.join(path.strip_prefix(base).ok()?));
+        Ok(path.ancestors().find_map(resolve).unwrap_or_else(|| path.clone()))
+    };
+    let [location, parent] =
+        [location, parent].map(|text| Location::parse(text)?.format_prefix(resolve_path));
+    Ok(location?.strip_prefix(&parent?).map(String::from))
+}
+
+pub(crate) enum Location<'a> {
+    Directory(&'a Path),
+    /// The bucket and the prefix.
+    S3(&'a str),
+}
+
+impl<'a> Location<'a> {
+    pub fn parse(text: &'a str) -> Result<Self> {
+        // A mistyped URL, or one that a path library has normalized to `s3:/bucket`, must not put the
+        // table on the local disk.
+        let is_directory = !text.is_empty() && !text.to_lowercase().starts_with("s3:");
+        match text.split_once("://") {
+            None if is_directory => Ok(Self::Directory(Path::new(text))),
+            Some(("file", path)) if path.starts_with('/') => Ok(Self::Directory(Path::new(path))),
+            Some(("s3", bucket_and_prefix)) => Ok(Self::S3(bucket_and_prefix)),
+            _ => Err(Error::invalid_argument(format!(
+                "{text:?} is neither a directory nor an s3://bucket/prefix URL"
+            ))),
         }
-        _ => Err(Error::invalid_argument(format!(
-            "store {location:?} is neither a directory nor an s3://bucket/prefix URL"
-        ))),
+    }
+
+    /// Creates nothing in the location.
+    pub fn open_read_only(&self, s3_options: &S3Options) -> Result<Arc<dyn Store>> {
+        Ok(match self {
+            Self::Directory(path) => Arc::new(DirectoryStore::open_read_only(path)?),
+            Self::S3(bucket_and_prefix) => Arc::new(S3Store::open(bucket_and_prefix, s3_options)?),
+        })
+    }
+
+    /// The URL or the path that `resolve_path` makes absolute, with one slash after each segment.
+    pub fn format_prefix(
+        &self,
+        resolve_path: impl Fn(&Path) -> io::Result<PathBuf>,
+    ) -> Result<String> {
+        let (root, path) = match self {
+            Self::S3(bucket_and_prefix) => ("s3://", bucket_and_prefix.to_string()),
+            Self::Directory(path) => {
+                let create_error = |error| {
+                    Error::invalid_argument(format!("cannot resolve {path:?}")).with_source(error)
+                };
+                ("/", resolve_path(path).map_err(create_error)?.to_string_lossy().into_owned())
+            }
+        };
+        let segments = path.split('/').filter(|segment| !segment.is_empty());
+        Ok(segments.fold(root.to_owned(), |prefix, segment| prefix + segment + "/"))
     }
 }
 

@@ -151,6 +151,8 @@ pub trait Multipart: Send + Sync + 'static {
 pub fn validate_path(path: &str) -> Result<()> {
     let reason = if path.len() > MAX_PATH_SIZE_BYTES {
         "is longer than 1024 bytes"
+    } else if crate::split_source_path(path).is_some() {
+        "is not relative to the store, and is below no --source of the node"
     } else if path.split('/').any(|segment| matches!(segment, "" | "." | "..")) {
         "has a segment that is empty, \".\" or \"..\""
     } else if path.bytes().any(|byte| byte.is_ascii_control()) {

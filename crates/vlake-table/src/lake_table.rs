@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use vlake_core::{Error, Result};
-use vlake_storage::{Store, validate_path};
+use vlake_core::{Error, ErrorKind, Result};
+use vlake_storage::{Store, split_source_path};
 
 /// The directories of a table that hold its metadata.
 pub const METADATA_DIRECTORIES: [&str; 3] = ["_delta_log", ".hoodie", "metadata"];
@@ -42,18 +42,24 @@ pub fn reject_metadata_file(path: &str) -> Result<()> {
 /// Fails if a directory above one of `paths` is the root of a table. Each directory is probed once,
 /// and its own files are not listed.
 pub async fn reject_table_files(store: &dyn Store, paths: &[String]) -> Result<()> {
-    let mut prefixes = BTreeSet::from([""]);
+    let mut prefixes = BTreeSet::new();
     for path in paths {
+        prefixes.extend(split_source_path(path).is_none().then_some(""));
         prefixes.extend(path.match_indices('/').map(|(index, _)| &path[..=index]));
     }
     let probe_directory = |directory: String| async move {
-        let objects = store.list(&directory).take(MAX_METADATA_NAME_COUNT);
+        // The store rejects a directory above a source, and a path that is too long to exist.
+        let is_valid = |object: &Result<_>| {
+            future::ready(
+                !object.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidArgument),
+            )
+        };
+        let objects = store.list(&directory).take_while(is_valid).take(MAX_METADATA_NAME_COUNT);
         objects.try_for_each(|object| future::ready(reject_metadata_file(&object.path))).await
     };
-    let directories = prefixes
-        .iter()
-        .flat_map(|prefix| METADATA_DIRECTORIES.map(|name| format!("{prefix}{name}")));
-    let directories: Vec<String> = directories.filter(|path| validate_path(path).is_ok()).collect();
+    let list_directories =
+        |prefix: &&str| METADATA_DIRECTORIES.map(|name| format!("{prefix}{name}"));
+    let directories: Vec<String> = prefixes.iter().flat_map(list_directories).collect();
     stream::iter(directories)
         .map(probe_directory)
         .buffered(CONCURRENT_LISTING_COUNT)

@@ -10,9 +10,17 @@ from vlake._errors import (
     UnavailableError,
     VlakeError,
 )
-from vlake._table import RebuildFailure, RebuildProgress, Table, TableStatus, WriteResult
+from vlake._table import (
+    BackupResult,
+    RebuildFailure,
+    RebuildProgress,
+    Table,
+    TableStatus,
+    WriteResult,
+)
 
 __all__ = [
+    "BackupResult",
     "Connection",
     "InvalidArgumentError",
     "RebuildFailure",

@@ -1,15 +1,17 @@
 """Conversion between the caller's data, Arrow and the JSON of the HTTP API."""
 
 import contextlib
+import json
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from decimal import Decimal
 from typing import Any, Protocol
 
 import numpy as np
-import orjson
 import pyarrow as pa
 
 from vlake._errors import InvalidArgumentError
+from vlake._transport import check_body_size
 
 ARROW_STREAM_TYPE = "application/vnd.apache.arrow.stream"
 
@@ -23,15 +25,55 @@ class ArrowStream(Protocol):
 Rows = ArrowStream | Mapping[str, Any] | Sequence[Mapping[str, Any]]
 
 
-def encode_rows(rows: Rows, vector_column: str) -> memoryview:
-    """Return `rows` as an Arrow IPC stream."""
+def convert_rows(rows: Rows, vector_column: str) -> pa.Table:
+    """Return `rows` as an Arrow table."""
     try:
-        table = _convert_rows(rows, vector_column)
+        return _convert_rows(rows, vector_column)
     except (pa.ArrowException, OverflowError) as error:
         raise InvalidArgumentError(f"rows cannot be converted to Arrow: {error}") from error
+
+
+def split_table(table: pa.Table, size_bytes: int) -> Iterator[pa.Table]:
+    """Yield consecutive slices of at most `size_bytes`, or of one row."""
+    for index in (table.schema.pandas_metadata or {}).get("index_columns", []):
+        # A range index exists only as metadata, which does not hold for a slice.
+        if isinstance(index, dict) and index["name"] not in [None, *table.column_names]:
+            values = np.arange(index["start"], index["stop"], index["step"])
+            if len(values) == table.num_rows:
+                table = table.append_column(index["name"], pa.array(values))
+    remaining = [table.cast(pa.schema(map(_inline_values, table.schema)))]
+    while remaining:
+        part = remaining.pop()
+        if part.num_rows <= 1 or part.nbytes <= size_bytes:
+            yield part
+        else:
+            remaining += [part.slice(part.num_rows // 2), part.slice(0, part.num_rows // 2)]
+
+
+def _inline_values(field: "pa.Field[Any]") -> "pa.Field[Any]":
+    """A slice of views or of a dictionary would carry the values of all rows."""
+    data_type: Any = field.type
+    if pa.types.is_dictionary(data_type):
+        return _inline_values(field.with_type(data_type.value_type))
+    if pa.types.is_struct(data_type):
+        return field.with_type(pa.struct(map(_inline_values, data_type)))
+    if pa.types.is_list(data_type) or pa.types.is_large_list(data_type):
+        return field.with_type(pa.large_list(_inline_values(data_type.value_field)))
+    inline_types: dict[Any, Any] = {
+        pa.string_view(): pa.large_string(),
+        pa.binary_view(): pa.large_binary(),
+    }
+    return field.with_type(
+        next((new for old, new in inline_types.items() if old == data_type), data_type)
+    )
+
+
+def encode_table(table: pa.Table) -> memoryview:
+    """Return an Arrow IPC stream, or raise `TooLargeError` before it is allocated."""
     # A buffer of the final size saves the copies of a growing one.
     counter = pa.MockOutputStream()
     _write_stream(counter, table)
+    check_body_size(counter.size())
     buffer = pa.allocate_buffer(counter.size())
     _write_stream(pa.FixedSizeBufferWriter(buffer), table)
     return memoryview(buffer)
@@ -111,7 +153,14 @@ def convert_results(
 def _infer_array(values: list[Any]) -> Any:
     with contextlib.suppress(pa.ArrowException, OverflowError):
         return pa.array(values)
-    if all(value is None or (type(value) is int and value >= 0) for value in values):
-        return pa.array(values, pa.uint64())
+    present = [value for value in values if value is not None]
+    if all(type(value) is int for value in present):
+        if min(present) >= 0 and max(present) < 1 << 64:
+            return pa.array(values, pa.uint64())
+        with contextlib.suppress(pa.ArrowException):
+            return pa.array([None if value is None else Decimal(value) for value in values])
+    if all(type(value) is float or value in ("Infinity", "-Infinity") for value in present):
+        return pa.array([None if value is None else float(value) for value in values])
     # Files may give one column different types.
-    return pa.array([None if value is None else orjson.dumps(value).decode() for value in values])
+    encode_value = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
+    return pa.array([None if value is None else encode_value(value) for value in values])

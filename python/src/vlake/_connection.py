@@ -22,6 +22,7 @@ def connect(
 ) -> "Connection":
     """Connect to the nodes at one or several URLs, or start a node on a directory or `s3://` store.
 
+    That node serves only this connection, and does not join a cluster that uses the store.
     `token` defaults to the environment variable `VLAKE_TOKEN`. An attempt fails after `timeout`
     seconds without a response. A failed call goes to each other node, and is then repeated for
     `retry_timeout` seconds.

@@ -22,11 +22,18 @@ def find_binary() -> Path:
 
 
 class LocalNode:
-    """Runs `vlake serve` on a free loopback port, with a random token."""
+    """Runs `vlake serve` on a free loopback port, with a random token, outside any cluster."""
 
     def __init__(self, store: str) -> None:
         self.token = secrets.token_hex(16)
-        arguments = ["--store", store, "--listen", "127.0.0.1:0", "--exit-on-stdin-close"]
+        arguments = [
+            "--store",
+            store,
+            "--listen",
+            "127.0.0.1:0",
+            "--exit-on-stdin-close",
+            "--standalone",
+        ]
         with tempfile.TemporaryFile() as log:
             process = subprocess.Popen(
                 [find_binary(), "serve", *arguments],

@@ -3,7 +3,6 @@
 import base64
 import os
 import time
-import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, fields
 from typing import Any, TypeVar
@@ -13,9 +12,10 @@ import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 
-from vlake._arrow import ARROW_STREAM_TYPE, Rows, convert_results, encode_rows
-from vlake._errors import InvalidArgumentError, UnavailableError, VlakeError
+from vlake._arrow import Rows, convert_results, convert_rows
+from vlake._errors import InvalidArgumentError, TooLargeError, VlakeError
 from vlake._transport import Transport, encode_json
+from vlake._writes import TableWriter
 
 _MAX_BATCH_VECTOR_COUNT = 1000
 _MAX_BATCH_RESULT_COUNT = 100_000
@@ -29,6 +29,15 @@ class WriteResult:
 
     snapshot: int
     row_count: int = 0
+
+
+@dataclass(frozen=True)
+class BackupResult:
+    """The copy has `snapshot`. The counts are of what it lacked before the call."""
+
+    snapshot: int
+    copied_object_count: int
+    copied_size_bytes: int
 
 
 @dataclass(frozen=True)
@@ -73,7 +82,9 @@ class TableStatus:
     pending_row_count: int = 0
 
 
-_Record = TypeVar("_Record", WriteResult, RebuildProgress, RebuildFailure, TableStatus)
+_Record = TypeVar(
+    "_Record", WriteResult, BackupResult, RebuildProgress, RebuildFailure, TableStatus
+)
 
 
 def _parse_record(record_type: type[_Record], response: dict[str, Any]) -> _Record:
@@ -100,14 +111,16 @@ def get_table_path(name: str) -> str:
 class Table:
     """A table, from `Connection.create_table` or `Connection.open_table`.
 
-    Each write is one atomic commit. Its retries carry one idempotency key, which is random unless
-    `idempotency_key` is given. Give one to make a write safe to repeat from another process.
+    A write is one atomic commit, unless its method says otherwise. Its retries carry one
+    idempotency key, which is random unless `idempotency_key` is given. Give one to make a write
+    safe to repeat from another process.
     """
 
     def __init__(self, transport: Transport, status: TableStatus, owner: object) -> None:
         self.name = status.name
         self._transport = transport
         self._path = get_table_path(status.name)
+        self._id_column = status.id_column
         self._vector_column = status.vector_column
         self._id_type = pa.string() if status.id_type == "string" else pa.int64()
         # A local node stops when its connection is no longer referenced.
@@ -117,42 +130,76 @@ class Table:
         return f"vlake.Table({self.name!r})"
 
     def append(
-        self, rows: Rows, *, defer: bool = False, idempotency_key: str | None = None
+        self,
+        rows: Rows,
+        *,
+        defer: bool = False,
+        skip_null_vectors: bool = False,
+        idempotency_key: str | None = None,
     ) -> WriteResult:
-        """Add `rows` as one data file of at most 256 MiB. Ids are not checked for duplicates.
+        """Add `rows`. Ids are not checked for duplicates.
 
         `rows` is an Arrow table, a pandas or Polars frame, a list of dicts, or a dict of columns in
-        which the vectors may be a NumPy matrix. With `defer`, the call returns once the rows are
+        which the vectors may be a NumPy matrix. Rows above the size of one request (256 MiB) are
+        all validated, and then committed in parts. With `defer`, the call returns once the rows are
         saved, and they become visible with the next rebuild. End such a load with `flush`.
         """
-        return self._write_rows("append?defer=true" if defer else "append", rows, idempotency_key)
+        flags = {"defer": defer, "skip_null_vectors": skip_null_vectors}
+        return self._write_rows("append", rows, flags, idempotency_key)
 
-    def upsert(self, rows: Rows, *, idempotency_key: str | None = None) -> WriteResult:
+    def upsert(
+        self, rows: Rows, *, skip_null_vectors: bool = False, idempotency_key: str | None = None
+    ) -> WriteResult:
         """Add `rows` like `append`, and hide every older row with one of their ids."""
-        return self._write_rows("upsert", rows, idempotency_key)
+        return self._write_rows(
+            "upsert", rows, {"skip_null_vectors": skip_null_vectors}, idempotency_key
+        )
 
     def add_files(
         self,
-        paths: Iterable[str | os.PathLike[str]],
+        paths: str | os.PathLike[str] | Iterable[str | os.PathLike[str]],
         *,
         defer: bool = False,
+        skip_null_vectors: bool = False,
         idempotency_key: str | None = None,
     ) -> WriteResult:
-        """Register Parquet files in place. `paths` are relative to the store. See `append`."""
-        request = {"paths": [os.fspath(path) for path in _convert_list("paths", paths)]}
-        call = "files?defer=true" if defer else "files"
-        key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
-        return self._repeat_while_pending(lambda: self._write_json(call, request, key))
+        """Register Parquet files in place. `paths` are relative to the store, or lie in a source.
+
+        A list of files is one commit. A directory is searched for `*.parquet`, and the files that
+        the table lacks are registered in several commits, so the same call resumes. See `append`.
+        """
+        paths = [paths] if isinstance(paths, str | os.PathLike) else _convert_list("paths", paths)
+        writer = TableWriter(
+            self._transport, self._path, defer=defer, skip_null_vectors=skip_null_vectors
+        )
+        return _parse_record(
+            WriteResult, writer.add_files([os.fspath(path) for path in paths], idempotency_key)
+        )
 
     def flush(self) -> WriteResult:
         """Wait until the rows of all deferred writes are visible."""
-        return self._repeat_while_pending(lambda: self._write_json("flush", None, None))
+        return _parse_record(WriteResult, TableWriter(self._transport, self._path).flush())
+
+    def backup(self, to: str | os.PathLike[str]) -> BackupResult:
+        """Copy the table to another store, or what an earlier copy there lacks.
+
+        `to` is a directory on the node's machine, or an `s3://bucket/prefix` URL.
+        """
+        to = os.fspath(to)
+        request = {"to": to if ":/" in to else os.path.abspath(os.path.expanduser(to))}
+        return _parse_record(
+            BackupResult, self._transport.write(f"{self._path}/backup", encode_json(request))
+        )
 
     def delete(
         self, ids: Iterable[int] | Iterable[str], *, idempotency_key: str | None = None
     ) -> WriteResult:
         """Hide every row with one of `ids`, of which there may be up to 1,000,000."""
-        return self._write_json("delete", {"ids": _convert_list("ids", ids)}, idempotency_key)
+        body = encode_json({"ids": _convert_list("ids", ids)})
+        response = self._transport.write(
+            f"{self._path}/delete", body, idempotency_key=idempotency_key
+        )
+        return _parse_record(WriteResult, response)
 
     def search(
         self,
@@ -182,10 +229,17 @@ class Table:
             results = []
             limit = _MAX_BATCH_RESULT_COUNT_WITH_COLUMNS if columns else _MAX_BATCH_RESULT_COUNT
             batch_size = min(max(limit // max(k, 1), 1), _MAX_BATCH_VECTOR_COUNT)
-            for start in range(0, len(matrix), batch_size):
-                batch = matrix[start : start + batch_size]
+            while len(results) < len(matrix):
+                batch = matrix[len(results) : len(results) + batch_size]
                 request |= {"vectors": list(map(_encode_vector, batch)), "snapshot": snapshot}
-                response = self._transport.read(f"{self._path}/search-batch", request)
+                try:
+                    response = self._transport.read(f"{self._path}/search-batch", request)
+                except TooLargeError:
+                    # The values of the columns exceed the node's memory.
+                    batch_size = len(batch) // 2
+                    if batch_size == 0:
+                        raise
+                    continue
                 results += response["results"]
                 snapshot = response["snapshot"]
         return convert_results(
@@ -247,30 +301,12 @@ class Table:
             time.sleep(min(0.01 + elapsed_seconds / 10, _MAX_POLL_INTERVAL_SECONDS))
         return status
 
-    def _repeat_while_pending(self, write: Callable[[], WriteResult]) -> WriteResult:
-        """Indexing a bulk load can outlast the timeouts of a call."""
-        while True:
-            try:
-                return write()
-            except UnavailableError:
-                if self.get_status().pending_row_count == 0:
-                    raise
-
-    def _write_rows(self, call: str, rows: Rows, idempotency_key: str | None) -> WriteResult:
-        response = self._transport.write(
-            f"{self._path}/{call}",
-            encode_rows(rows, self._vector_column),
-            idempotency_key=idempotency_key,
-            content_type=ARROW_STREAM_TYPE,
-        )
-        return _parse_record(WriteResult, response)
-
-    def _write_json(self, call: str, request: object, idempotency_key: str | None) -> WriteResult:
-        body = None if request is None else encode_json(request)
-        response = self._transport.write(
-            f"{self._path}/{call}", body, idempotency_key=idempotency_key
-        )
-        return _parse_record(WriteResult, response)
+    def _write_rows(
+        self, call: str, rows: Rows, flags: dict[str, bool], key: str | None
+    ) -> WriteResult:
+        writer = TableWriter(self._transport, self._path, **flags)
+        table = convert_rows(rows, self._vector_column)
+        return _parse_record(WriteResult, writer.write_rows(call, table, self._id_column, key))
 
 
 def _convert_queries(vectors: npt.ArrayLike) -> npt.NDArray[np.float32]:

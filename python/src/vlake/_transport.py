@@ -3,8 +3,10 @@
 import functools
 import http.client
 import itertools
+import json
 import os
 import random
+import re
 import ssl
 import time
 import uuid
@@ -27,10 +29,20 @@ from vlake._upload_window import UploadWindow
 MAX_BODY_SIZE_BYTES = 256 << 20
 
 _RETRYABLE_STATUSES = frozenset({429, 502, 503, 504})
+_LONG_INTEGER = re.compile(rb"[:,\[ ](?:\d{20}|-\d{19})")
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
 # A node that failed is tried after all others for this long.
 _AVOIDANCE_SECONDS = 10.0
+
+
+def check_body_size(size_bytes: int) -> None:
+    """Raise `TooLargeError` if no node takes a request of this size."""
+    if size_bytes > MAX_BODY_SIZE_BYTES:
+        raise TooLargeError(
+            f"the request has {size_bytes} bytes, and the limit is {MAX_BODY_SIZE_BYTES}: "
+            "split it into several calls"
+        )
 
 
 def encode_json(request: object) -> bytes:
@@ -89,11 +101,7 @@ class Transport:
         content_type: str = "application/json",
     ) -> Any:
         """Send a write. All attempts carry one idempotency key, so it is applied at most once."""
-        if body is not None and len(body) > MAX_BODY_SIZE_BYTES:
-            raise TooLargeError(
-                f"the request has {len(body)} bytes, and the limit is {MAX_BODY_SIZE_BYTES}: "
-                "split it into several calls"
-            )
+        check_body_size(0 if body is None else len(body))
         key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
         if not (key.isascii() and key.isprintable()):
             raise InvalidArgumentError(f"idempotency_key {key!r} is not printable ASCII")
@@ -128,7 +136,7 @@ class Transport:
                     failure = f"{node.url}: {error}"
                 else:
                     if status < 300:
-                        return orjson.loads(content) if content else None
+                        return _parse_json(content) if content else None
                     response_error = _parse_error(status, content)
                     if status not in _RETRYABLE_STATUSES:
                         raise response_error
@@ -146,6 +154,12 @@ class Transport:
         now = time.monotonic()
         nodes = self._nodes[start:] + self._nodes[:start]
         return sorted(nodes, key=lambda node: max(node.avoided_until, now))
+
+
+def _parse_json(content: bytes) -> Any:
+    """orjson is faster, but rounds an integer beyond 64 bits, which only a column can hold."""
+    has_long_integer = b'"columns":' in content and _LONG_INTEGER.search(content)
+    return json.loads(content) if has_long_integer else orjson.loads(content)
 
 
 def _parse_error(status: int, body: bytes) -> VlakeError:

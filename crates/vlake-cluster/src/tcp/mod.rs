@@ -25,11 +25,9 @@ use vlake_core::{Environment, Error, ErrorKind, Result};
 use vlake_storage::Store;
 
 use self::frames::{Frame, Outbox, exchange_frames};
+use crate::address::get_peer_address;
 use crate::secret::{SERVER_NAME, Secret};
 use crate::{Address, Delivery, Handler, Transport};
-
-/// A node with the address `HOST:PORT` takes peer connections on `PORT + PEER_PORT_OFFSET`.
-pub const PEER_PORT_OFFSET: u16 = 1000;
 
 const BUFFER_SIZE_BYTES: usize = 32 << 10;
 /// Larger requests use a connection of their own, so that they delay no others.
@@ -106,7 +104,7 @@ impl Drop for CallGuard<'_> {
 }
 
 impl TcpTransport {
-    /// `listener` is bound to the node's port plus [`PEER_PORT_OFFSET`]. Creates the cluster's
+    /// `listener` is bound to the node's peer address. Creates the cluster's
     /// secret if `store` has none.
     pub async fn new(
         environment: Environment,
@@ -231,10 +229,8 @@ async fn connect(
     connector: TlsConnector,
     address: &str,
 ) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
-    let peer_address = address.rsplit_once(':').and_then(|(host, port)| {
-        Some(format!("{host}:{}", port.parse::<u16>().ok()?.checked_add(PEER_PORT_OFFSET)?))
-    });
-    let peer_address = peer_address.ok_or_else(|| io::Error::other("address has no valid port"))?;
+    let peer_address =
+        get_peer_address(address).ok_or_else(|| io::Error::other("address has no valid port"))?;
     let socket = configure_socket(TcpStream::connect(peer_address).await?)?;
     connector.connect(SERVER_NAME.try_into().expect("the name is valid"), socket).await
 }

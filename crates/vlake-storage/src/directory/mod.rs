@@ -42,6 +42,14 @@ impl DirectoryStore {
         Ok(Self { root: Arc::new(root), deletion_lock: Arc::default() })
     }
 
+    /// For a directory that belongs to others. The caller only reads.
+    pub fn open_read_only(path: &Path) -> Result<Self> {
+        let root = Root::open_read_only(path).map_err(|error| {
+            Error::invalid_argument(format!("cannot read {path:?}")).with_source(error)
+        })?;
+        Ok(Self { root: Arc::new(root), deletion_lock: Arc::default() })
+    }
+
     /// Runs `job` with the file system path of the object at `path`.
     async fn run<T: Send + 'static>(
         &self,

@@ -61,7 +61,17 @@ impl Root {
         for ancestor in path.ancestors().skip(1) {
             File::open(ancestor).and_then(|directory| sync_file(&directory)).ok();
         }
-        let staging_path = path.join(STAGING_DIRECTORY);
+        Self::new(path.join(STAGING_DIRECTORY), path)
+    }
+
+    /// Has no staging directory, and takes its identity from the root.
+    pub fn open_read_only(path: &Path) -> io::Result<Self> {
+        let path = fs::canonicalize(path)?;
+        fs::read_dir(&path)?;
+        Self::new(path.clone(), path)
+    }
+
+    fn new(staging_path: PathBuf, path: PathBuf) -> io::Result<Self> {
         let staging_handle = File::open(&staging_path)?;
         Ok(Self {
             staging_path,

@@ -65,6 +65,8 @@ pub struct WriteOptions {
     pub skips_null_vectors: bool,
     /// Asks the node for a gate that leaves the rows to the next rebuild.
     pub is_deferred: bool,
+    /// Asks the node for [`Writer::validate_write`] in place of the write.
+    pub is_dry_run: bool,
 }
 
 impl From<Option<String>> for WriteOptions {

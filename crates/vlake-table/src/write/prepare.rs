@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use vlake_api::{MAX_DELETE_ID_COUNT, MAX_PATH_COUNT};
 use vlake_catalog::{ColumnSet, DataFile, Operation, Snapshot};
 use vlake_core::{
-    CallTimer, Error, ErrorKind, IdType, Priority, Result, RowFormat, RowId, RowIdRef,
+    CallTimer, Deadline, Error, ErrorKind, IdType, Priority, Result, RowFormat, RowId, RowIdRef,
 };
 
 use super::input::{MeasuredRows, estimate_memory_bytes};
@@ -40,6 +40,20 @@ pub(super) struct PreparedRows {
 }
 
 impl Writer {
+    /// Makes the checks of `write` on its own content, and returns the number of rows that it adds.
+    pub async fn validate_write(
+        &self,
+        head: &Snapshot,
+        write: Write,
+        skips_null_vectors: bool,
+    ) -> Result<u64> {
+        let timer = CallTimer::new(Deadline::NONE);
+        Ok(match self.prepare_write(&timer, head, write, skips_null_vectors).await? {
+            PreparedWrite::Operation(operation) => operation.count_rows(),
+            PreparedWrite::Rows(rows) => rows.file.row_count.into(),
+        })
+    }
+
     pub(super) async fn prepare_write(
         &self,
         timer: &CallTimer,
@@ -171,7 +185,11 @@ impl Writer {
 
     async fn validate_file(&self, rules: &InputRules, path: &str) -> Result<DataFile> {
         let Some(metadata) = self.store.head(path).await? else {
-            return Err(Error::invalid_argument("does not exist in the store"));
+            let has_files = self.store.list(path).try_next().await?.is_some();
+            return Err(Error::invalid_argument(match has_files {
+                true => "is a directory, and this call takes only files",
+                false => "does not exist in the store",
+            }));
         };
         let validation = Validation {
             compute: self.environment.get_compute(),

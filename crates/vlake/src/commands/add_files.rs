@@ -19,7 +19,8 @@ const MAX_BATCH_FILE_COUNT: usize = 1_000;
 pub struct AddFiles {
     /// The table's name
     table: String,
-    /// Files, or directories to search for *.parquet, relative to the store; . is all of it. Files
+    /// Files, or directories to search for *.parquet, relative to the store (. is all of it), or whole URLs
+    /// or absolute paths below a --source of the nodes. Files
     /// that the table has already are skipped, so running the command again resumes it
     #[arg(required = true, value_name = "PREFIX")]
     prefixes: Vec<String>,

@@ -57,7 +57,7 @@ impl BulkArguments {
     pub fn configure_client(&self, client: &Client) -> Client {
         client.with_write_parameters(WriteParameters {
             skip_null_vectors: self.skip_null_vectors,
-            defer: false,
+            ..Default::default()
         })
     }
 

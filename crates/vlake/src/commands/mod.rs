@@ -1,6 +1,7 @@
 //! The commands that are clients of the HTTP API.
 
 mod add_files;
+mod backup;
 mod bulk;
 mod delete;
 mod ingest;
@@ -46,6 +47,8 @@ pub enum ClientCommand {
     Gc(Invocation<maintenance::Gc>),
     /// Check that a table's stored objects exist and match their checksums
     Verify(Invocation<maintenance::Verify>),
+    /// Copy a table to another store, or what an earlier copy there lacks
+    Backup(Invocation<backup::Backup>),
     /// Measure a table's recall against brute force on one snapshot
     Recall(Invocation<recall::Recall>),
     /// Add S3-like latency to one node's store calls, or remove it
@@ -67,6 +70,7 @@ impl ClientCommand {
             Self::Rebuild(invocation) => invocation.run().await,
             Self::Gc(invocation) => invocation.run().await,
             Self::Verify(invocation) => invocation.run().await,
+            Self::Backup(invocation) => invocation.run().await,
             Self::Recall(invocation) => invocation.run().await,
             Self::SetLatency(invocation) => invocation.run().await,
         }

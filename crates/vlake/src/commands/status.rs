@@ -29,13 +29,18 @@ impl Command for Status {
         let names = client.list_tables().await?;
         let tables = try_join_all(names.iter().map(|name| client.get_table_status(name))).await?;
         output.print(&json!({"nodes": nodes, "tables": tables}), |_| {
-            let node_rows = nodes
-                .iter()
-                .map(|node| vec![node.address.clone(), node.roles.join(","), node.state.clone()]);
+            let node_rows = nodes.iter().map(|node| {
+                vec![
+                    node.address.clone(),
+                    node.roles.join(","),
+                    node.state.clone(),
+                    node.version.clone(),
+                ]
+            });
             let header = ["TABLE", "SNAPSHOT", "ROWS", "FILES", "COVERED", "GENERATION", "REBUILD"];
             format!(
                 "{}\n\n{}",
-                format_table(["NODE", "ROLES", "STATE"], node_rows),
+                format_table(["NODE", "ROLES", "STATE", "VERSION"], node_rows),
                 format_table(header, tables.iter().map(format_summary))
             )
         })

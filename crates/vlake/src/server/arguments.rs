@@ -16,12 +16,21 @@ use crate::{format_variant, parse_variant};
 
 #[derive(Args)]
 pub struct ServeArguments {
-    /// The address of the HTTP API. Other nodes connect to PORT+1000. Port 0 picks a free pair
+    /// The address of the HTTP API. Port 0 picks a free pair
     #[arg(long, env = "VLAKE_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:7700")]
     pub listen: String,
-    /// The address at which other nodes reach this one. By default, that of --listen
+    /// The address at which clients and other nodes reach this one. By default, that of --listen
     #[arg(long, env = "VLAKE_ADVERTISE", value_name = "HOST:PORT")]
     pub advertise: Option<String>,
+    /// The address that takes the connections of other nodes. By default, that of --listen with PORT+1000
+    #[arg(long, env = "VLAKE_PEER_LISTEN", value_name = "HOST:PORT")]
+    pub peer_listen: Option<String>,
+    /// The address at which other nodes reach --peer-listen, such as a mapped port
+    #[arg(long, env = "VLAKE_PEER_ADVERTISE", value_name = "HOST:PORT")]
+    pub peer_advertise: Option<String>,
+    /// Answer calls without joining the store's cluster. The index role pauses while the store has one
+    #[arg(long, env = "VLAKE_STANDALONE", value_parser = BoolishValueParser::new())]
+    pub standalone: bool,
     /// Any of query (holds the index), ingest (commits) and index (builds and collects garbage)
     #[arg(long, env = "VLAKE_ROLES", default_value = "query,ingest,index")]
     #[arg(value_delimiter = ',', value_parser = parse_variant::<Role>)]
@@ -52,6 +61,10 @@ pub struct NodeArguments {
     /// A directory, or s3://BUCKET/PREFIX with the credentials in AWS_* variables
     #[arg(long, env = "VLAKE_STORE")]
     pub store: String,
+    /// A directory or s3://BUCKET/PREFIX outside the store, from which files may be registered. It is
+    /// only read. Give every node the same sources
+    #[arg(long = "source", env = "VLAKE_SOURCE", value_name = "URL", value_delimiter = ',')]
+    pub sources: Vec<String>,
     /// Take S3 credentials from the instance metadata service
     #[arg(long, env = "VLAKE_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new())]
     pub instance_credentials: bool,
@@ -122,9 +135,10 @@ impl NodeArguments {
     /// cannot read them.
     pub fn into_environment(self) -> impl Iterator<Item = (&'static str, OsString)> {
         let format = |value: &dyn ToString| Some(value.to_string().into());
-        let join = |tokens: Vec<String>| (!tokens.is_empty()).then(|| tokens.join(",").into());
+        let join = |values: Vec<String>| (!values.is_empty()).then(|| values.join(",").into());
         let variables = [
             ("VLAKE_STORE", format(&self.store)),
+            ("VLAKE_SOURCE", join(self.sources)),
             ("VLAKE_INSTANCE_CREDENTIALS", format(&self.instance_credentials)),
             ("VLAKE_MEMORY_LIMIT", self.memory_limit.and_then(|size| format(&size.0))),
             ("VLAKE_THREADS", self.threads.and_then(|count| format(&count))),

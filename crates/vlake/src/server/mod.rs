@@ -2,6 +2,7 @@
 
 mod allocator;
 mod arguments;
+mod backup;
 #[cfg(target_os = "linux")]
 mod core_claims;
 mod health;
@@ -20,15 +21,16 @@ use anyhow::{Context, Result, ensure};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use vlake_cluster::TcpTransport;
+use vlake_cluster::{TcpTransport, get_api_address};
 use vlake_core::{Compute, Environment, MemoryBudget};
 use vlake_node::{MemoryPlan, Node, NodeOptions, create_request_budget};
 use vlake_storage::{
-    DiskCache, InstrumentedStore, LimitedStore, S3Options, Store, StoreClass, check_put_if_absent,
-    open_store,
+    DiskCache, InstrumentedStore, LimitedStore, MemoryStore, S3Options, Store, StoreClass,
+    add_sources, check_put_if_absent, open_store,
 };
 
 pub use self::arguments::{NodeArguments, ServeArguments};
+use self::backup::BackupDestinations;
 use self::http::{Api, BodyBudgets, Listener, Services, Tokens, load_tls_acceptor};
 use self::injection::{Injector, SkewableHost, get_latency};
 use self::process::Limits;
@@ -66,7 +68,7 @@ pub fn run_server(arguments: ServeArguments) -> Result<()> {
 
 async fn serve(arguments: ServeArguments, limits: Limits) -> Result<()> {
     let mut stop_listener = StopListener::new(arguments.exit_on_stdin_close)?;
-    let sockets = Sockets::bind(&arguments.listen).await?;
+    let sockets = Sockets::bind(&arguments).await?;
     let tls = match (&arguments.tls_certificate, &arguments.tls_key) {
         (Some(certificate), Some(key)) => Some(load_tls_acceptor(certificate, key)?),
         _ => None,
@@ -82,8 +84,9 @@ async fn serve(arguments: ServeArguments, limits: Limits) -> Result<()> {
             tracing::warn!(listen, "tokens are sent unencrypted without --tls-certificate");
         }
     }
-    let address = sockets.get_advertised_address(arguments.advertise.as_deref())?;
-    let url = format!("{}://{address}", if tls.is_some() { "https" } else { "http" });
+    let address = sockets.get_node_address(&arguments)?;
+    let url =
+        format!("{}://{}", if tls.is_some() { "https" } else { "http" }, get_api_address(&address));
 
     let services = tokio::select! {
         biased;
@@ -126,14 +129,18 @@ async fn start_services(
     address: &str,
     peer_socket: TcpListener,
 ) -> Result<Services> {
-    let ServeArguments { roles, zone, node: arguments, .. } = arguments;
+    let ServeArguments { roles, zone, standalone, node: arguments, .. } = arguments;
     let metrics = telemetry::install_metrics_recorder()?;
     metrics::gauge!("vlake_memory_limit_bytes").set(limits.memory_bytes as f64);
+    metrics::gauge!("vlake_build_info", "version" => env!("CARGO_PKG_VERSION")).set(1);
     let host = Arc::new(SkewableHost::default());
     let compute = Compute::with_threads(limits.thread_count);
     let environment = Environment::new(host.clone(), rand::random(), compute.clone());
 
-    let store = open_store(&arguments.store, &S3Options::from_env(arguments.instance_credentials))?;
+    let s3_options = S3Options::from_env(arguments.instance_credentials);
+    let store = open_store(&arguments.store, &s3_options).context("cannot use --store")?;
+    let store = add_sources(store, &arguments.store, &arguments.sources, &s3_options)
+        .context("cannot use --source")?;
     let store = InstrumentedStore::new(store, environment.clone());
     // The node has a limiter of its own. This one repeats the requests that precede it.
     let startup_store = LimitedStore::new(Arc::new(store.clone()), environment.clone());
@@ -141,12 +148,16 @@ async fn start_services(
     let result = check_put_if_absent(&*startup_store, &environment).await;
     result.with_context(|| format!("cannot use --store {}", arguments.store))?;
     store.set_latency(get_latency(arguments.store_latency));
-    let transport = TcpTransport::new(environment.clone(), &*startup_store, peer_socket).await?;
+    // A standalone node has a secret of its own, so that no other node can call it.
+    let secret_store: Arc<dyn Store> =
+        if *standalone { Arc::new(MemoryStore::new()) } else { startup_store };
+    let transport = TcpTransport::new(environment.clone(), &*secret_store, peer_socket).await?;
 
     let mut options = NodeOptions::new(address, roles, limits.memory_bytes);
     if arguments.small_thresholds {
         options = options.with_small_thresholds();
     }
+    options.is_standalone = *standalone;
     options.cluster.zone = zone.as_deref().map(Into::into);
     options.indexer.max_rebuild_row_rate =
         arguments.max_rebuild_row_rate.map(|rate| rate.get().into());
@@ -170,7 +181,9 @@ async fn start_services(
         disk_cache,
         allows_faults: arguments.allow_fault_injection,
     };
-    Ok(Services { node, compute, injector, metrics })
+    let reserved_locations = arguments.sources.iter().chain([&arguments.store]).cloned().collect();
+    let backup_destinations = BackupDestinations { reserved_locations, s3_options };
+    Ok(Services { node, backup_destinations, compute, injector, metrics })
 }
 
 async fn announce_readiness(node: Node, url: String) {

@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, Result, ensure};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
-use vlake_cluster::PEER_PORT_OFFSET;
+use vlake_cluster::{PEER_PORT_OFFSET, join_addresses};
+
+use super::ServeArguments;
 
 /// Open-loop clients connect in bursts. The kernel lowers this to its own limit.
 const BACKLOG: u32 = 16_384;
@@ -17,50 +19,70 @@ pub struct Sockets {
 }
 
 impl Sockets {
-    pub async fn bind(listen: &str) -> Result<Self> {
-        let addresses = lookup_host(listen).await;
-        let addresses =
-            addresses.with_context(|| format!("--listen {listen:?} is not HOST:PORT"))?;
-        let address = addresses
-            .min_by_key(SocketAddr::is_ipv6)
-            .with_context(|| format!("--listen {listen:?} has no address"))?;
-        let mut result = Self::bind_pair(address);
+    pub async fn bind(arguments: &ServeArguments) -> Result<Self> {
+        let address = resolve_address("--listen", &arguments.listen).await?;
+        let peer_address = match &arguments.peer_listen {
+            Some(listen) => Some(resolve_address("--peer-listen", listen).await?),
+            None => None,
+        };
+        let mut result = Self::bind_pair(address, peer_address);
         for _ in 0..FREE_PORT_ATTEMPT_COUNT {
             if result.is_ok() || address.port() != 0 {
                 break;
             }
-            result = Self::bind_pair(address);
+            result = Self::bind_pair(address, peer_address);
         }
         result
     }
 
-    fn bind_pair(address: SocketAddr) -> Result<Self> {
+    fn bind_pair(address: SocketAddr, peer_address: Option<SocketAddr>) -> Result<Self> {
         let http = bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
         let port = http.local_addr()?.port();
-        let peer_port = port
-            .checked_add(PEER_PORT_OFFSET)
-            .with_context(|| format!("port {port} + {PEER_PORT_OFFSET} exceeds 65535"))?;
-        let peer_address = SocketAddr::new(address.ip(), peer_port);
+        let default_address =
+            port.checked_add(PEER_PORT_OFFSET).map(|port| SocketAddr::new(address.ip(), port));
+        let peer_address = peer_address.or(default_address).with_context(|| {
+            format!("port {port} + {PEER_PORT_OFFSET} exceeds 65535: pass --peer-listen HOST:PORT")
+        })?;
         let peer = bind_listener(peer_address)
             .with_context(|| format!("cannot listen for other nodes on {peer_address}"))?;
         Ok(Self { http, peer })
     }
 
-    pub fn get_advertised_address(&self, advertise: Option<&str>) -> Result<String> {
-        let local_address = self.http.local_addr()?;
-        let Some(advertise) = advertise else {
-            ensure!(
-                !local_address.ip().is_unspecified(),
-                "other nodes cannot connect to --listen {local_address}: pass --advertise HOST:PORT"
-            );
-            return Ok(local_address.to_string());
+    /// The node's [`Address`](vlake_cluster::Address).
+    pub fn get_node_address(&self, arguments: &ServeArguments) -> Result<String> {
+        let (http, peer) = (self.http.local_addr()?, self.peer.local_addr()?);
+        ensure!(
+            arguments.advertise.is_some() || !http.ip().is_unspecified(),
+            "other nodes cannot connect to --listen {http}: pass --advertise HOST:PORT"
+        );
+        let api_address = arguments.advertise.clone().unwrap_or_else(|| http.to_string());
+        let host = parse_host("--advertise", &api_address)?;
+        let peer_address = match (&arguments.peer_advertise, &arguments.peer_listen) {
+            (Some(address), _) => {
+                parse_host("--peer-advertise", address).map(|_| address.clone())?
+            }
+            (None, Some(_)) if peer.ip().is_unspecified() => format!("{host}:{}", peer.port()),
+            (None, Some(_)) => peer.to_string(),
+            (None, None) => return Ok(api_address),
         };
-        let is_valid = advertise.rsplit_once(':').is_some_and(|(host, port)| {
-            !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
-        });
-        ensure!(is_valid, "--advertise {advertise:?} is not HOST:PORT");
-        Ok(advertise.to_owned())
+        Ok(join_addresses(&api_address, &peer_address))
     }
+}
+
+async fn resolve_address(flag: &str, text: &str) -> Result<SocketAddr> {
+    let addresses =
+        lookup_host(text).await.with_context(|| format!("{flag} {text:?} is not HOST:PORT"))?;
+    addresses
+        .min_by_key(SocketAddr::is_ipv6)
+        .with_context(|| format!("{flag} {text:?} has no address"))
+}
+
+fn parse_host<'a>(flag: &str, address: &'a str) -> Result<&'a str> {
+    let is_valid = |(host, port): &(&str, &str)| {
+        !host.is_empty() && !host.contains(['/', '+']) && port.parse::<u16>().is_ok()
+    };
+    let parts = address.rsplit_once(':').filter(is_valid);
+    Ok(parts.with_context(|| format!("{flag} {address:?} is not HOST:PORT"))?.0)
 }
 
 fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {

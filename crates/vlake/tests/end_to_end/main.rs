@@ -4,6 +4,7 @@
 
 mod api;
 mod cli;
+mod deployment;
 mod documentation;
 mod lifecycle;
 mod live_checks;

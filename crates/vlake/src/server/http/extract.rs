@@ -73,12 +73,13 @@ impl<S: Send + Sync> FromRequestParts<S> for RowWrite {
     async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
         let IdempotencyKey(idempotency_key) =
             IdempotencyKey::from_request_parts(parts, state).await?;
-        let Parameters(WriteParameters { skip_null_vectors, defer }) =
+        let Parameters(WriteParameters { skip_null_vectors, defer, dry_run }) =
             Parameters::from_request_parts(parts, state).await?;
         Ok(Self(WriteOptions {
             idempotency_key,
             skips_null_vectors: skip_null_vectors,
             is_deferred: defer,
+            is_dry_run: dry_run,
         }))
     }
 }

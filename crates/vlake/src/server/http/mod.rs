@@ -37,6 +37,7 @@ use super::injection::Injector;
 /// What the handlers work on.
 pub struct Services {
     pub node: Node,
+    pub backup_destinations: super::backup::BackupDestinations,
     pub compute: Compute,
     pub injector: Injector,
     pub metrics: PrometheusHandle,

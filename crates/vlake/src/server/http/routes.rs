@@ -70,6 +70,7 @@ pub fn create_router(services: Arc<Services>) -> Router {
         .routes(routes!(request_rebuild))
         .routes(routes!(collect_garbage))
         .routes(routes!(verify_table))
+        .routes(routes!(back_up_table))
         .routes(routes!(list_snapshots))
         .routes(routes!(sample_rows))
         .routes(routes!(list_store_files))
@@ -332,6 +333,23 @@ async fn verify_table(
     _: EmptyBody,
 ) -> ApiResult<Json<VerifyResponse>> {
     Ok(Json(services.node.verify_part(&table, request).await?))
+}
+
+/// Copies the table to another store, or what an earlier copy there lacks.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/backup", params(TablePath),
+    request_body = BackupRequest,
+    responses((status = 200, description = "OK", body = BackupResponse), Errors),
+)]
+async fn back_up_table(
+    services: Context,
+    TableName(table): TableName,
+    JsonBody(request): JsonBody<BackupRequest>,
+) -> ApiResult<Json<BackupResponse>> {
+    // Opening a destination creates its directory.
+    services.node.get_table_status(&table).await?;
+    let destination = services.backup_destinations.open_destination(&request.to)?;
+    Ok(Json(services.node.back_up_table(&table, destination).await?))
 }
 
 /// Lists the readable snapshots.

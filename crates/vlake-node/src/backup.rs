@@ -1,0 +1,43 @@
+//! Backups to another store.
+
+use std::sync::Arc;
+
+use vlake_api::BackupResponse;
+use vlake_core::{Error, Result};
+use vlake_storage::{LimitedStore, Store, StoreClass, check_put_if_absent};
+
+use crate::{Node, Shared};
+
+/// A backup takes this fraction of the memory for writes.
+const WRITE_MEMORY_DIVISOR: usize = 4;
+
+impl Node {
+    /// Runs to its end even if the caller gives up. A node runs one backup at a time, so a repeated
+    /// call waits for the first and then finds little to copy.
+    pub async fn back_up_table(
+        &self,
+        table: &str,
+        destination: Arc<dyn Store>,
+    ) -> Result<BackupResponse> {
+        let table = self.shared.catalog.open_table(table).await?;
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let node = self.clone();
+        let back_up = async move {
+            let Shared { environment, write_budget, backup_lock, .. } = &*node.shared;
+            let _turn = backup_lock.lock().await;
+            let destination = Arc::new(LimitedStore::new(destination, environment.clone()));
+            let destination = destination.with_class(StoreClass::Write);
+            check_put_if_absent(&*destination, environment).await?;
+            let memory_bytes = write_budget.get_capacity_bytes() / WRITE_MEMORY_DIVISOR;
+            let _reservation = write_budget.reserve(memory_bytes).await;
+            table.back_up(destination, memory_bytes).await
+        };
+        self.shared.environment.spawn(async move { drop(sender.send(back_up.await)) });
+        let report = receiver.await.map_err(|_| Error::unavailable("the node is stopping"))??;
+        Ok(BackupResponse {
+            snapshot: report.snapshot,
+            copied_object_count: report.object_count,
+            copied_size_bytes: report.size_bytes,
+        })
+    }
+}

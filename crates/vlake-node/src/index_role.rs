@@ -1,0 +1,93 @@
+//! The background work of an index node.
+
+use std::sync::Arc;
+
+use futures::future::RemoteHandle;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use vlake_catalog::Catalog;
+use vlake_cluster::{Cluster, ClusterOptions, has_live_nodes};
+use vlake_core::Environment;
+use vlake_indexer::{Indexer, IndexerOptions};
+use vlake_storage::Store;
+
+use crate::columns::record_all_columns;
+use crate::hints::CacheWarmer;
+
+pub(crate) struct IndexServices {
+    pub environment: Environment,
+    pub store: Arc<dyn Store>,
+    pub catalog: Catalog,
+    pub cluster: Cluster,
+    pub warmer: Arc<CacheWarmer>,
+    pub options: IndexerOptions,
+}
+
+/// Dropping it ends the work.
+pub(crate) struct IndexRole {
+    /// `None` while the work is paused.
+    tasks: Arc<Mutex<Option<Tasks>>>,
+    _supervision: Option<RemoteHandle<()>>,
+}
+
+struct Tasks {
+    indexer: Indexer,
+    _garbage_collection: RemoteHandle<()>,
+    _column_recording: RemoteHandle<()>,
+}
+
+impl IndexRole {
+    pub fn start(services: IndexServices) -> Self {
+        Self { tasks: Arc::new(Mutex::new(Some(services.start_tasks()))), _supervision: None }
+    }
+
+    /// For a node outside the store's cluster. It works only while that has no live node, whose work
+    /// it would repeat.
+    pub fn start_standalone(services: IndexServices, options: ClusterOptions) -> Self {
+        let tasks = Arc::new(Mutex::new(None));
+        let (environment, weak_tasks) = (services.environment.clone(), Arc::downgrade(&tasks));
+        let supervise = async move {
+            loop {
+                let now = services.environment.get_unix_time();
+                if let Ok(has_cluster) =
+                    has_live_nodes(&*services.store, now, options.heartbeat_timeout).await
+                    && let Some(tasks) = weak_tasks.upgrade()
+                {
+                    let mut tasks = tasks.lock();
+                    *tasks = (!has_cluster)
+                        .then(|| tasks.take().unwrap_or_else(|| services.start_tasks()));
+                }
+                sleep(options.heartbeat_interval).await;
+            }
+        };
+        Self { tasks, _supervision: Some(environment.spawn_scoped(supervise)) }
+    }
+
+    pub fn discover_tables(&self) {
+        if let Some(tasks) = &*self.tasks.lock() {
+            tasks.indexer.discover_tables();
+        }
+    }
+}
+
+impl IndexServices {
+    fn start_tasks(&self) -> Tasks {
+        let Self { environment, store, catalog, cluster, warmer, options } = self;
+        let collected_catalog = catalog.clone();
+        let collect_garbage = async move { collected_catalog.run_garbage_collection().await };
+        let record_columns =
+            record_all_columns(environment.clone(), store.clone(), catalog.clone());
+        Tasks {
+            _garbage_collection: environment.spawn_scoped(collect_garbage),
+            _column_recording: environment.spawn_scoped(record_columns),
+            indexer: Indexer::start(
+                environment.clone(),
+                store.clone(),
+                catalog.clone(),
+                cluster.clone(),
+                Some(warmer.clone()),
+                options.clone(),
+            ),
+        }
+    }
+}

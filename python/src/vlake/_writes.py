@@ -1,0 +1,162 @@
+"""Writes that may need several commits: rows above the size of one request, and directories."""
+
+import uuid
+from collections.abc import Iterator
+from typing import Any
+from urllib.parse import urlencode
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from vlake._arrow import ARROW_STREAM_TYPE, encode_table, split_table
+from vlake._errors import (
+    InvalidArgumentError,
+    TooLargeError,
+    UnavailableError,
+    VlakeError,
+    create_error,
+)
+from vlake._transport import Transport, encode_json
+
+_PART_SIZE_BYTES = 16 << 20
+_REGISTRATION_SIZE_BYTES = 256 << 20
+_REGISTRATION_FILE_COUNT = 1000
+_MAX_PAGE_SIZE = 10_000
+
+Response = dict[str, Any]
+
+
+class TableWriter:
+    """The write calls of the table at the URL path `path`. `flags` are their query parameters."""
+
+    def __init__(self, transport: Transport, path: str, **flags: bool) -> None:
+        self._transport = transport
+        self._path = path
+        self._flags = flags
+
+    def write_rows(self, call: str, rows: pa.Table, id_column: str, key: str | None) -> Response:
+        """Send `rows` in one commit if the node takes them, and otherwise in parts."""
+        key = uuid.uuid4().hex if key is None else key
+        try:
+            return self._send_rows(call, rows, key)
+        except TooLargeError:
+            parts = list(split_table(rows, _PART_SIZE_BYTES))
+            if len(parts) == 1:
+                raise
+        self._validate_parts(call, parts, id_column)
+        responses = []
+        for index, part in enumerate(parts):
+            try:
+                # The first part has the key itself, so the parts and the whole never both commit.
+                responses.append(self._send_rows(call, part, f"{key}/{index}" if index else key))
+            except VlakeError as error:
+                raise create_error(
+                    error.code,
+                    f"stopped after {index} of {len(parts)} parts; to resume, repeat the call with "
+                    f"idempotency_key={key!r}: {error}",
+                ) from error
+        return _combine_responses(responses)
+
+    def add_files(self, paths: list[str], key: str | None) -> Response:
+        """Register files in one commit or, if `paths` has a directory, the new ones in several."""
+        try:
+            return self._send_json("files", {"paths": paths}, key)
+        except InvalidArgumentError as error:
+            if "is a directory" not in str(error):
+                raise
+        sizes = {
+            file["path"]: file["size_bytes"] for path in paths for file in self._list_store(path)
+        }
+        # Pending files are not listed until they are visible.
+        responses = [self.flush()]
+        for path in self._list_registered_paths():
+            sizes.pop(path, None)
+        for batch in _group_files(sizes):
+            responses.append(self._send_json("files", {"paths": batch}, None))
+        return _combine_responses(responses)
+
+    def flush(self) -> Response:
+        """Wait until all deferred rows are visible."""
+        return TableWriter(self._transport, self._path)._send_json("flush", None, None)
+
+    def _validate_parts(self, call: str, parts: list[pa.Table], id_column: str) -> None:
+        first_row = 0
+        for part in parts:
+            try:
+                self._send_rows(call, part, None, dry_run=True)
+            except (InvalidArgumentError, TooLargeError) as error:
+                message = f"nothing was committed; counting from row {first_row}: {error}"
+                raise type(error)(message) from error
+            first_row += part.num_rows
+        if call == "upsert":
+            ids = pa.concat_tables(part.select([id_column]) for part in parts)[id_column]
+            ids = ids.cast(getattr(ids.type, "storage_type", ids.type))
+            if pc.count_distinct(ids).as_py() < len(ids):
+                raise InvalidArgumentError("an id occurs twice, and an upsert takes each id once")
+
+    def _send_rows(self, call: str, rows: pa.Table, key: str | None, **flags: bool) -> Response:
+        response: Response = self._transport.write(
+            self._format_path(call, **flags),
+            encode_table(rows),
+            idempotency_key=key,
+            content_type=ARROW_STREAM_TYPE,
+        )
+        return response
+
+    def _send_json(self, call: str, request: object, key: str | None) -> Response:
+        """Repeat the call while rows are pending: indexing a bulk load can outlast its timeouts."""
+        body = None if request is None else encode_json(request)
+        key = uuid.uuid4().hex if key is None else key
+        while True:
+            try:
+                response: Response = self._transport.write(
+                    self._format_path(call), body, idempotency_key=key
+                )
+                return response
+            except UnavailableError:
+                if self._transport.read(self._path)["pending_row_count"] == 0:
+                    raise
+
+    def _format_path(self, call: str, **flags: bool) -> str:
+        query = urlencode(
+            {name: "true" for name, is_set in (self._flags | flags).items() if is_set}
+        )
+        return f"{self._path}/{call}?{query}".removesuffix("?")
+
+    def _list_store(self, prefix: str) -> Iterator[Response]:
+        query = {"prefix": prefix}
+        while True:
+            page = self._transport.read(f"/v1/store/files?{urlencode(query)}")
+            if not page["files"]:
+                raise InvalidArgumentError(f"the store has no Parquet file under {prefix!r}")
+            yield from page["files"]
+            if page["next_after"] is None:
+                return
+            query["after"] = page["next_after"]
+
+    def _list_registered_paths(self) -> Iterator[str]:
+        query = {"limit": _MAX_PAGE_SIZE, "omit_deleted_rows": "true", "offset": 0}
+        while query["offset"] is not None:
+            page = self._transport.read(f"{self._path}/files?{urlencode(query)}")
+            yield from (file["path"] for file in page["files"])
+            query |= {"snapshot": page["snapshot"], "offset": page["next_offset"]}
+
+
+def _group_files(sizes: dict[str, int]) -> Iterator[list[str]]:
+    batch: list[str] = []
+    size_bytes = 0
+    for path in sorted(sizes):
+        batch.append(path)
+        size_bytes += sizes[path]
+        if size_bytes >= _REGISTRATION_SIZE_BYTES or len(batch) == _REGISTRATION_FILE_COUNT:
+            yield batch
+            batch, size_bytes = [], 0
+    if batch:
+        yield batch
+
+
+def _combine_responses(responses: list[Response]) -> Response:
+    return {
+        "snapshot": max(response["snapshot"] for response in responses),
+        "row_count": sum(response.get("row_count", 0) for response in responses),
+    }
