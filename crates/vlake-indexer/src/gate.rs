@@ -3,11 +3,12 @@
 //! | Write | While the index is full | While its rows are pending |
 //! | --- | --- | --- |
 //! | Within the reserved rate | Commits at once | Never pending |
-//! | Within the scan's budget | Waits briefly, then gets `Overloaded` | Waits briefly, then is released |
+//! | Within the scan's budget | Waits briefly, then gets `Overloaded` | Waits for a short queue |
 //! | Bulk | Waits | Waits |
 //!
 //! No write waits for indexing that makes no progress. See journal/bulk-load.md.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -30,19 +31,23 @@ use crate::resources::REQUEST_CONCURRENCY;
 const RESERVED_BUDGET_INTERVAL: Duration = Duration::from_secs(8);
 /// The reserved rate of this long may be used at once.
 const RESERVED_BURST_DURATION: Duration = Duration::from_secs(2);
-/// Both leave a write within the budget the promised 3 s, and grow with its size at the rate below.
-const ROOM_TIMEOUT: Duration = Duration::from_millis(1000);
-const PENDING_TIMEOUT: Duration = Duration::from_millis(1100);
+/// Leaves a write within the budget time for its delta. It grows with the size at the rate below.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(1);
 const TIMEOUT_VALUES_PER_SECOND: f64 = 1e6;
-/// Uncovered and queued rows together stay within this many budgets of the exact scan. Later files
-/// are covered only after the queued ones, and a release makes those uncovered.
-const MAX_UNINDEXED_BUDGET_COUNT: u64 = 3;
+/// Uncovered and queued rows together stay within this many budgets of the exact scan: one for the
+/// delta that is being built, and one for the next. A longer queue would only add latency.
+const MAX_UNINDEXED_BUDGET_COUNT: u64 = 2;
+/// For this long after a table's writes have exceeded the scan's budget, all of them are queued.
+/// Otherwise a load would keep that budget full, and every search would scan it.
+const LOAD_DURATION: Duration = Duration::from_secs(2);
 
 pub struct IndexGate {
     cluster: Cluster,
     options: IndexerOptions,
     /// The time up to which the reserved rate is used.
     reserved_until: Mutex<Instant>,
+    /// By table uuid, when its writes last exceeded the limits.
+    loads: Mutex<BTreeMap<u128, Instant>>,
     /// Counts vector components, not bytes.
     committing_values: MemoryBudget,
 }
@@ -50,7 +55,13 @@ pub struct IndexGate {
 impl IndexGate {
     pub fn new(cluster: Cluster, options: IndexerOptions) -> Self {
         let committing_values = MemoryBudget::new(options.max_uncovered_value_count as usize);
-        Self { cluster, options, reserved_until: Mutex::new(Instant::now()), committing_values }
+        Self {
+            cluster,
+            options,
+            reserved_until: Mutex::new(Instant::now()),
+            loads: Mutex::default(),
+            committing_values,
+        }
     }
 
     /// Returns `receipt` with the first snapshot in which its rows are visible.
@@ -70,9 +81,6 @@ impl IndexGate {
                 biased;
                 head = wait_for_head(table, &seen, is_visible) => drop(head?),
                 () = self.wait_for_stall(&seen, is_bulk) => release_write(table, &seen, write).await?,
-                () = sleep(compute_timeout(PENDING_TIMEOUT, &seen, write.row_count)), if !is_bulk => {
-                    release_write(table, &seen, write).await?;
-                }
             }
         }
         match table.find_visible_receipt(&seen, receipt).await {
@@ -131,11 +139,37 @@ impl IndexGate {
         select_leader(&self.cluster, head.get_uuid(), 0).is_some()
     }
 
+    /// The limits for a commit of `row_count` rows, or `None` while the index has no room. Whether it
+    /// has does not depend on `row_count`, so that small writes cannot starve a large one.
+    fn select_limits(&self, head: &Snapshot, row_count: u64) -> Option<BacklogLimits> {
+        let limits = compute_backlog_limits(&self.options, head);
+        if head.route_write(&limits, row_count) == WriteRoute::Deferred {
+            return Some(limits);
+        }
+        let BacklogLimits { max_uncovered_row_count: budget, max_delta_row_count } = limits;
+        let unindexed =
+            head.get_uncovered_row_count() + head.get_pending_writes().get_queued_row_count();
+        let unfolded = head.get_generation().map_or(0, |it| it.estimate_unfolded_rows());
+        let has_room = unindexed / MAX_UNINDEXED_BUDGET_COUNT <= budget
+            && unindexed + unfolded <= max_delta_row_count;
+
+        let mut loads = self.loads.lock();
+        loads.retain(|_, exceeded_at| exceeded_at.elapsed() < LOAD_DURATION);
+        if !has_room || unindexed + row_count > budget {
+            loads.insert(head.get_uuid(), Instant::now());
+        }
+        let queueing_limits = BacklogLimits {
+            max_uncovered_row_count: 0,
+            max_delta_row_count: max_delta_row_count.max(budget),
+        };
+        let is_loading = loads.contains_key(&head.get_uuid()) && head.get_generation().is_some();
+        has_room.then_some(if is_loading { queueing_limits } else { limits })
+    }
+
     /// Whether the write is visible with its commit, and searches can carry it.
     fn is_within_limits(&self, head: &Snapshot, row_count: u64) -> bool {
-        let limits = compute_backlog_limits(&self.options, head);
-        head.route_write(&limits, row_count) == WriteRoute::Direct
-            && has_room(head, &limits, row_count)
+        let limits = self.select_limits(head, row_count);
+        limits.is_some_and(|limits| head.route_write(&limits, row_count) == WriteRoute::Direct)
     }
 
     /// Whether the write may be committed without limits. Counts it against the reserved rate if so.
@@ -164,9 +198,8 @@ impl IndexGate {
             let reservation =
                 self.committing_values.reserve(count_values(seen, row_count) as usize).await;
             let head = get_head(table, seen)?;
-            let limits = compute_backlog_limits(&self.options, &head);
-            if has_room(&head, &limits, row_count) {
-                return Ok(CommitPermit { limits: Some(limits), reservation: Some(reservation) });
+            if let limits @ Some(_) = self.select_limits(&head, row_count) {
+                return Ok(CommitPermit { limits, reservation: Some(reservation) });
             }
             drop(reservation);
             let heads = heads.get_or_insert_with(|| table.watch_head());
@@ -193,11 +226,12 @@ impl WriteGate for IndexGate {
         row_count: u64,
     ) -> Result<CommitPermit> {
         let is_bulk = self.is_bulk(seen, row_count);
+        let seconds = count_values(seen, row_count) as f64 / TIMEOUT_VALUES_PER_SECOND;
         tokio::select! {
             biased;
             permit = self.wait_for_room(table, seen, row_count) => permit,
             () = self.wait_for_stall(seen, is_bulk) => Ok(CommitPermit::default()),
-            () = sleep(compute_timeout(ROOM_TIMEOUT, seen, row_count)), if !is_bulk => {
+            () = sleep(ROOM_TIMEOUT + Duration::from_secs_f64(seconds)), if !is_bulk => {
                 let message = format!("the index has no room yet for {row_count} more rows");
                 Err(Error::overloaded(Resource::Index, message))
             }
@@ -217,23 +251,6 @@ impl WriteGate for DeferringGate {
     async fn admit_commit(&self, _: &Table, _: &Snapshot, _: u64) -> Result<CommitPermit> {
         Ok(CommitPermit { limits: Some(BacklogLimits::ZERO), reservation: None })
     }
-}
-
-/// Whether the deltas and the queue are full does not depend on `row_count`, so that small writes
-/// cannot starve a large one.
-fn has_room(head: &Snapshot, limits: &BacklogLimits, row_count: u64) -> bool {
-    let unindexed =
-        head.get_uncovered_row_count() + head.get_pending_writes().get_queued_row_count();
-    let unfolded =
-        head.get_generation().map_or(0, |generation| generation.estimate_unfolded_rows());
-    head.route_write(limits, row_count) == WriteRoute::Deferred
-        || (unindexed / MAX_UNINDEXED_BUDGET_COUNT <= limits.max_uncovered_row_count
-            && unindexed + unfolded <= limits.max_delta_row_count)
-}
-
-fn compute_timeout(min_timeout: Duration, seen: &Snapshot, row_count: u64) -> Duration {
-    min_timeout
-        + Duration::from_secs_f64(count_values(seen, row_count) as f64 / TIMEOUT_VALUES_PER_SECOND)
 }
 
 fn count_values(seen: &Snapshot, row_count: u64) -> u64 {

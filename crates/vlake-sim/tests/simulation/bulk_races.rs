@@ -21,6 +21,7 @@ fn limit_backlog(config: &mut Config) {
     indexer.max_uncovered_value_count = SCAN_BUDGET_ROW_COUNT * config.table.dimension as u64;
     indexer.min_bulk_size_bytes = 0;
     indexer.bulk_stall_timeout = 4 * SECOND;
+    config.has_bulk_writes = true;
     config.table.retention_seconds = 60;
     config.client_timeout = 60 * SECOND;
 }
@@ -155,7 +156,9 @@ fn bulk_write_commits_without_an_index_when_indexing_stops() {
             assert_eq!(simulation.get_counter("vlake_released_rows_total"), row_count);
             assert!(count_uncovered_rows(simulation, snapshot?).await? >= row_count);
             // Later writes within the budget wait for nothing either.
+            let started_at = Instant::now();
             writer.write_once(Write::Append(simulation.generate_rows(600..615))).await?;
+            assert!(started_at.elapsed() < 3 * SECOND);
             let response = simulation.get_machine(0).search(Query::default()).await?;
             assert_eq!(response.results.len() as u64, 217 + row_count);
             drop(hold);
@@ -196,8 +199,7 @@ fn many_appending_clients_keep_the_backlog_bounded() {
                 && head.get_row_count() < 840
             {
                 let generation = head.get_generation().unwrap();
-                // Three budgets, one in flight on each of two nodes, and their reserved rates.
-                assert!(head.get_uncovered_row_count() <= 6 * SCAN_BUDGET_ROW_COUNT);
+                assert!(head.get_uncovered_row_count() <= SCAN_BUDGET_ROW_COUNT);
                 let max_row_count = generation.count_base_rows() / 4 + 3 * SCAN_BUDGET_ROW_COUNT;
                 assert!(generation.estimate_unfolded_rows() <= max_row_count, "{generation:?}");
                 sleep(SECOND / 50).await;
