@@ -128,11 +128,10 @@ async fn stored_tables_are_verified_and_searched() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn stored_tables_are_rebuilt_collected_and_appended_to() {
+async fn stored_tables_are_rebuilt_without_a_request_collected_and_appended_to() {
     let node = start_node(copy_store().await, &Role::ALL).await;
     for table in read_expected_tables() {
         let (name, expected) = (&table.name, &table.snapshots[1]);
-        node.request_rebuild(name, None).await.unwrap();
         let retention_seconds = node.get_table_status(name).await.unwrap().retention_seconds;
         sleep(Duration::from_secs(retention_seconds + 10)).await;
         assert!(node.collect_garbage(name).await.unwrap().oldest_snapshot > expected.snapshot);

@@ -156,8 +156,8 @@ impl Branch {
     }
 }
 
-/// Whether each of `clusters` has many `points` that fine codes cannot order. The points are distinct.
-/// They are rotated, so any one coordinate brings such near neighbors together.
+/// Whether each of `clusters` has many `points` that fine codes cannot order. Copies need no order.
+/// The points are rotated, so any one coordinate brings such near neighbors together.
 fn mark_unresolved_clusters(
     points: &[f32],
     assignments: &[u32],
@@ -166,6 +166,7 @@ fn mark_unresolved_clusters(
     let points = points.chunks_exact(points.len() / assignments.len());
     let mut members: Vec<(u32, &[f32])> = assignments.iter().copied().zip(points).collect();
     members.sort_by_cached_key(|&(cluster, point)| (cluster, get_sort_key(point[0])));
+    members.dedup();
     let mut marks = vec![false; clusters.len()];
     for members in members.chunk_by(|left, right| left.0 == right.0) {
         let cluster = members[0].0 as usize;

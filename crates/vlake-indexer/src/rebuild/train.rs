@@ -17,7 +17,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IteratorRandom;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use vlake_catalog::{ObjectKind, ObjectRef};
 use vlake_core::Result;
@@ -155,7 +155,7 @@ impl Rebuild {
         let (root, mut points) = self.train_transform(&resources, &samples).await?;
         let train = move || {
             let dimension = root.transform.get_point_dimension();
-            remove_duplicates(&mut points, dimension);
+            limit_copies(&mut points, dimension, 1);
             let (branch_count, seed) = (self.plan.branch_count, self.plan.parameters.seed);
             let clustering =
                 train_kmeans(&points, dimension, branch_count, ROOT_ITERATION_COUNT, seed);
@@ -279,7 +279,11 @@ impl Rebuild {
         stride: usize,
         index: usize,
     ) -> Branch {
-        remove_duplicates(&mut points, tree.get_dimension());
+        // A vector with many copies gets a cluster of its own. In a shared one, the error of its cells'
+        // scores could rank thousands of them before the cell of a nearer vector.
+        let cluster_row_count = self.plan.parameters.options.index.cluster_row_count;
+        let cluster_point_count = self.plan.sample_rate * (cluster_row_count / stride) as f64;
+        limit_copies(&mut points, tree.get_dimension(), 1 + 2 * cluster_point_count as usize);
         let seed = self.plan.parameters.seed.wrapping_add(index as u64);
         if let Some(model) = &tree.model {
             return model.get_branches()[index].refine(&points, seed);
@@ -339,12 +343,15 @@ async fn read_sections(
     Ok(vectors)
 }
 
-/// No centroids can separate identical rows, so they must not attract any beyond the first.
-fn remove_duplicates(points: &mut Vec<f32>, dimension: usize) {
-    let mut hashes = FxHashSet::default();
+/// No centroids can separate identical rows, so at most `max_copy_count` of them may attract some.
+fn limit_copies(points: &mut Vec<f32>, dimension: usize, max_copy_count: usize) {
+    let mut copy_counts = FxHashMap::<u64, usize>::default();
     let mut end = 0;
     for start in (0..points.len()).step_by(dimension) {
-        if hashes.insert(xxh3_64(bytemuck::cast_slice(&points[start..start + dimension]))) {
+        let hash = xxh3_64(bytemuck::cast_slice(&points[start..start + dimension]));
+        let copy_count = copy_counts.entry(hash).or_default();
+        *copy_count += 1;
+        if *copy_count <= max_copy_count {
             points.copy_within(start..start + dimension, end);
             end += dimension;
         }

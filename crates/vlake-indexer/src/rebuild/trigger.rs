@@ -41,8 +41,14 @@ pub(super) fn is_outgrown(options: &IndexerOptions, head: &Snapshot, build: &Bui
 pub(super) struct Trigger {
     /// The base runs that were last found balanced.
     balanced_bases: Option<Arc<[BaseRun]>>,
-    /// A model's path and training error, so that an idle table needs no model.
-    training_error: Option<(Arc<str>, f64)>,
+    /// With the model's path. It is kept so that an idle table needs no model.
+    model_summary: Option<(Arc<str>, ModelSummary)>,
+}
+
+#[derive(Clone, Copy)]
+struct ModelSummary {
+    training_error: f64,
+    is_outdated: bool,
 }
 
 impl Trigger {
@@ -89,6 +95,8 @@ impl Trigger {
             Some("growth")
         } else if has_bulk_backlog(options, head) {
             Some("backlog")
+        } else if self.load_model_summary(context, generation).await?.is_outdated {
+            Some("format")
         } else if growth_factor < options.min_rebuild_growth_factor {
             None
         } else if self.has_drifted(context, generation).await? {
@@ -117,13 +125,25 @@ impl Trigger {
         Ok(is_imbalanced)
     }
 
-    async fn has_drifted(&mut self, context: &Context, generation: &Generation) -> Result<bool> {
+    async fn load_model_summary(
+        &mut self,
+        context: &Context,
+        generation: &Generation,
+    ) -> Result<ModelSummary> {
         let path = &generation.model.path;
-        let training_error = match &self.training_error {
-            Some((known_path, error)) if known_path == path => *error,
-            _ => context.get_model(&generation.model).await?.get_training_error(),
+        if let Some((_, summary)) = self.model_summary.as_ref().filter(|(known, _)| known == path) {
+            return Ok(*summary);
+        }
+        let model = context.get_model(&generation.model).await?;
+        let summary = ModelSummary {
+            training_error: model.get_training_error(),
+            is_outdated: model.is_outdated(),
         };
-        self.training_error = Some((path.clone(), training_error));
+        Ok(self.model_summary.insert((path.clone(), summary)).1)
+    }
+
+    async fn has_drifted(&mut self, context: &Context, generation: &Generation) -> Result<bool> {
+        let training_error = self.load_model_summary(context, generation).await?.training_error;
         let max_error = context.node.options.max_drift_factor * training_error;
         Ok(generation.added_squared_error_sum > max_error * generation.added_row_count as f64)
     }
