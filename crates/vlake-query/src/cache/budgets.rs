@@ -62,6 +62,11 @@ impl Loader {
         true
     }
 
+    /// What one load may keep without a loan. The plan that follows takes it from less useful parts.
+    pub(super) fn get_max_overdraft_bytes(&self) -> u64 {
+        *self.budgets.min_section_bytes.lock() / 2
+    }
+
     /// Ends all loans.
     pub(super) fn set_section_capacity(&self, capacity_bytes: u64) {
         let _lock = self.budgets.min_section_bytes.lock();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use vlake_api::SearchRequest;
 use vlake_cluster::Role;
 use vlake_node::NodeOptions;
@@ -154,4 +154,21 @@ async fn new_delta_extends_the_overlays_of_a_node_that_holds_no_shard() {
     let shard_count = cluster.get_head().await.get_generation().unwrap().bases.len();
     assert!((1..=1 + shard_count).contains(&read_count.load(Ordering::Relaxed)), "{read_count:?}");
     assert_eq!(results, cluster.search_all(&cluster.writer).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_node_loads_nothing_again_whatever_its_memory() {
+    let (mut cluster, indexer) = create_table(3).await;
+    commit_deltas(&mut cluster).await;
+    indexer.node.stop().await;
+    for memory_bytes in (64 << 10..800 << 10).step_by(24 << 10) {
+        let configure = |options: &mut NodeOptions| options.query.memory_bytes = memory_bytes;
+        let start =
+            timeout(Duration::from_secs(60), cluster.start_node("query", Role::Query, configure));
+        let node = start.await.unwrap_or_else(|_| panic!("not warm with {memory_bytes} bytes"));
+        let read_count = count_delta_reads(&node);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(read_count.load(Ordering::Relaxed), 0, "{memory_bytes} bytes");
+        node.node.stop().await;
+    }
 }

@@ -77,7 +77,7 @@ pub(super) struct Allocation {
     shard: Option<Arc<Shard>>,
     directory_bytes: u64,
     code_bytes: u64,
-    pub entry_bytes: u64,
+    entry_bytes: u64,
     pub granted: Grant,
 }
 
@@ -96,6 +96,12 @@ impl Allocation {
 
     pub fn get_loaded(&self) -> Grant {
         self.shard.as_ref().map_or_else(Grant::default, |shard| shard.get_grant())
+    }
+
+    /// What a load of the overlays with their entries may take. The margin is for another order of the
+    /// entries, without which the load could drop them each time that they are granted.
+    pub fn get_max_overlay_bytes(&self) -> u64 {
+        (self.code_bytes + self.entry_bytes) * 9 / 8
     }
 
     /// Supplies the sizes of the parts that are not loaded.

@@ -12,13 +12,13 @@ use crate::cache::loader::{CONCURRENT_READ_COUNT, SegmentLoad, get_range_size, s
 use crate::cache::{Cache, Shard};
 
 pub(super) async fn load_grant(cache: &Cache, context: &Context<'_>, load: &Load) -> Result<()> {
-    let Load { demand, grant, entry_bytes } = load;
+    let Load { demand, grant, overlay_bytes } = load;
     let shard = demand.index.load_shard(context, demand.shard).await?;
     let loaded = shard.get_grant();
     if grant.level >= Level::Overlays
         && (loaded.level < Level::Overlays || grant.has_entries && !loaded.has_entries)
     {
-        demand.index.load_resident_overlays(context, demand.shard, *entry_bytes).await?;
+        demand.index.load_resident_overlays(context, demand.shard, *overlay_bytes).await?;
         // Deltas may have been published meanwhile.
         demand.table.load_head(cache).await;
     }

@@ -65,8 +65,8 @@ impl Demand {
 pub(super) struct Load {
     pub demand: Demand,
     pub grant: Grant,
-    /// The size of the entries, if they are granted.
-    pub entry_bytes: Option<u64>,
+    /// The memory for the overlays, if their entries are granted.
+    pub overlay_bytes: Option<u64>,
 }
 
 struct Table {
@@ -256,8 +256,8 @@ impl Plan {
             if allocation.get_loaded().includes(grant) {
                 demand.get_slot().set_warm(true);
             } else {
-                let entry_bytes = grant.has_entries.then_some(allocation.entry_bytes);
-                loads.push(Load { demand, grant, entry_bytes });
+                let overlay_bytes = grant.has_entries.then(|| allocation.get_max_overlay_bytes());
+                loads.push(Load { demand, grant, overlay_bytes });
             }
         }
         // Directories first: the plan is complete only when the sizes of all sections are known.

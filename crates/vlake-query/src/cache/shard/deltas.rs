@@ -62,7 +62,7 @@ impl IndexView {
             Destination::Slot { granted_bytes } => overlays.get_size_bytes() + granted_bytes,
             Destination::SectionCache => u64::MAX,
         };
-        let mut listings = Vec::new();
+        let (mut listings, mut overdraft_bytes) = (Vec::new(), 0);
         for delta in select_continuation(deltas, overlays.file_ids.end) {
             listings.push(self.list_groups(context, model, delta, overlays.get_clusters()));
         }
@@ -86,6 +86,9 @@ impl IndexView {
                 }
                 let excess_bytes = overlays.get_size_bytes().saturating_sub(max_size_bytes);
                 if excess_bytes > 0 && !self.loader.borrow_memory(excess_bytes) {
+                    overdraft_bytes += excess_bytes;
+                }
+                if overdraft_bytes > self.loader.get_max_overdraft_bytes() {
                     overlays.entries.release_pages();
                 }
                 max_size_bytes += excess_bytes;

@@ -76,22 +76,22 @@ impl IndexView {
     }
 
     /// Builds the overlays of a shard from all its deltas, and makes them resident. The entries stay
-    /// in memory if the planner has granted them `entry_bytes`.
+    /// in memory if the planner has granted `size_bytes` for both.
     pub(in crate::cache) async fn load_resident_overlays(
         &self,
         context: &Context<'_>,
         index: usize,
-        entry_bytes: Option<u64>,
+        size_bytes: Option<u64>,
     ) -> Result<()> {
         let model = self.load_model(context).await?;
         let (clusters, disk) =
             (model.get_shard_clusters(index as ShardId), self.loader.disk.clone());
         let mut overlays = self.create_overlays(context, &model, index, clusters, disk);
-        if entry_bytes.is_none() {
+        if size_bytes.is_none() {
             overlays.entries.release_pages();
         }
         let deltas = self.generation.get_shard_deltas(index);
-        let destination = Destination::Slot { granted_bytes: entry_bytes.unwrap_or(0) };
+        let destination = Destination::Slot { granted_bytes: size_bytes.unwrap_or(0) };
         let overlays = Arc::new(self.append_deltas(context, overlays, deltas, destination).await?);
         self.slots[index]
             .update(|shard| (shard.overlays, shard.has_resident_overlays) = (overlays, true));
