@@ -129,6 +129,7 @@ impl QueryOptions {
     pub(crate) fn split_memory(&self) -> MemoryShares {
         let share = self.memory_bytes / 32;
         let (file_vector_bytes, file_code_bytes) = (3 * share / 2, 2 * share);
+        let pushed_file_bytes = (share / 2).min(128 << 20);
         // A larger node needs no more of these, so the index gets the rest.
         let delta_cache_bytes = (share / 2).min(64 << 20);
         let read_buffer_bytes = (2 * share).min(1 << 30);
@@ -142,7 +143,8 @@ impl QueryOptions {
             min_section_cache_bytes: (2 * share).min(256 << 20).min(self.max_index_bytes / 12),
             delta_cache_bytes,
             file_vector_bytes,
-            file_code_bytes,
+            file_code_bytes: file_code_bytes - pushed_file_bytes,
+            pushed_file_bytes,
             read_buffer_bytes: read_buffer_bytes.max(self.min_read_buffer_bytes),
             warm_up_buffer_bytes,
             foreground_buffer_bytes,
@@ -162,6 +164,8 @@ pub(crate) struct MemoryShares {
     pub file_vector_bytes: usize,
     /// Further uncovered files, with their codes only.
     pub file_code_bytes: usize,
+    /// The content of uncovered files that writers have sent, until it is decoded.
+    pub pushed_file_bytes: usize,
     pub read_buffer_bytes: usize,
     pub warm_up_buffer_bytes: usize,
     /// For the loads of models and deltas that searches wait for.

@@ -12,6 +12,8 @@ use crate::options::MemoryShares;
 pub(super) struct Budgets {
     pub file_vectors: MemoryBudget,
     pub file_codes: MemoryBudget,
+    /// For the content of files that writers have sent, until it is decoded.
+    pub pushed_files: MemoryBudget,
     /// For background loads, which an idle thread may hold for any time.
     pub warm_up_buffers: MemoryBudget,
     /// For the models and deltas that searches wait for.
@@ -29,6 +31,7 @@ impl Budgets {
         Self {
             file_vectors: MemoryBudget::new(memory.file_vector_bytes),
             file_codes: MemoryBudget::new(memory.file_code_bytes),
+            pushed_files: MemoryBudget::new(memory.pushed_file_bytes),
             warm_up_buffers: MemoryBudget::new(memory.warm_up_buffer_bytes),
             foreground_buffers: MemoryBudget::new(memory.foreground_buffer_bytes),
             min_section_bytes: Mutex::new(memory.min_section_cache_bytes as u64 / 2),

@@ -140,6 +140,11 @@ async fn call_members<'a, Call: Future<Output = Result<()>>>(
 
 async fn receive_file(cache: Arc<Cache>, hint: FileHint) -> Result<()> {
     let FileHint { origin, file, content } = hint;
+    // Many writers can send faster than a node decodes. Without the hint, it reads the file later.
+    let budget = &cache.loader.budgets.pushed_files;
+    let Some(_memory) = budget.try_reserve(content.len().min(budget.get_capacity_bytes())) else {
+        return Ok(());
+    };
     // The file depends on the table's settings only, so any of its snapshots will do.
     let (table, head) = Origin { snapshot: 0, ..origin }.load_head(&cache).await?;
     let slot = get_file_slot(&cache, head.snapshot.get_uuid(), &file);

@@ -6,7 +6,7 @@ use axum::http::{HeaderMap, Method};
 use subtle::ConstantTimeEq;
 use vlake_core::{Error, ErrorKind, Result};
 
-use super::is_search;
+use super::body::CallKind;
 
 /// With no token at all, every call is allowed. Not `Debug`, so that no log can hold a token.
 pub struct Tokens {
@@ -37,7 +37,9 @@ impl Tokens {
             let message = "the token in header Authorization is not valid";
             return Err(Error::new(ErrorKind::Unauthenticated, message));
         }
-        if matches!(request.method, Method::GET | Method::HEAD) || is_search(request) {
+        if matches!(request.method, Method::GET | Method::HEAD)
+            || CallKind::classify_request(request) == CallKind::Search
+        {
             return Ok(());
         }
         let message = format!("a read-only token cannot {} {}", request.method, request.uri.path());

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use axum::http::HeaderMap;
 use axum::http::header::{CONTENT_ENCODING, EXPECT};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Method};
 use axum::response::Response;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
-use vlake_api::MAX_BODY_SIZE_BYTES;
+use vlake_api::{MAX_BODY_SIZE_BYTES, MAX_DELETE_ID_COUNT};
 use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Reservation, Result};
 
 /// The body of every single search fits in this.
@@ -18,6 +19,8 @@ pub const SMALL_BODY_SIZE_BYTES: usize = 128 << 10;
 const MAX_UNRESERVED_SIZE_BYTES: usize = 8 << 10;
 /// The kernel takes a response up to this size at once.
 const MAX_UNRESERVED_RESPONSE_BYTES: u64 = 64 << 10;
+/// A deleted id is held as it was parsed, in its operation, and encoded.
+const BYTES_PER_ID: usize = 64;
 /// How long a request waits for memory before it is refused. It counts toward the promised 3 s.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A large body waits longer, because a few others of its size fill the budget of an idle node.
@@ -29,6 +32,39 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct RequestBody {
     pub content: Bytes,
     pub _reservation: Option<Reservation>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CallKind {
+    Search,
+    Delete,
+    /// Rows, whose decoding has its own budget, or a small request.
+    Other,
+}
+
+impl CallKind {
+    pub fn classify_request(parts: &Parts) -> Self {
+        let table_and_call = parts.uri.path().strip_prefix("/v1/tables/");
+        let call = table_and_call.and_then(|path| path.split_once('/')).map(|(_, call)| call);
+        match call.filter(|_| parts.method == Method::POST) {
+            Some("search" | "search-batch") => Self::Search,
+            Some("delete") => Self::Delete,
+            _ => Self::Other,
+        }
+    }
+
+    /// The most memory that a body of `size_bytes` takes, with what is parsed from it. A number in
+    /// JSON has at least two bytes.
+    fn estimate_memory_bytes(self, size_bytes: usize) -> usize {
+        let number_count = size_bytes / 2;
+        match self {
+            Self::Search if size_bytes > SMALL_BODY_SIZE_BYTES => {
+                size_bytes + number_count * size_of::<f32>()
+            }
+            Self::Delete => size_bytes + number_count.min(MAX_DELETE_ID_COUNT) * BYTES_PER_ID,
+            Self::Search | Self::Other => size_bytes,
+        }
+    }
 }
 
 pub struct BodyBudgets {
@@ -43,7 +79,7 @@ pub async fn read_body(
     headers: &HeaderMap,
     body: &mut Incoming,
     budgets: &BodyBudgets,
-    is_search: bool,
+    kind: CallKind,
 ) -> Result<RequestBody> {
     if let Some(encoding) = headers.get(CONTENT_ENCODING).filter(|value| *value != "identity") {
         let message = format!("Content-Encoding {encoding:?} is not supported");
@@ -58,8 +94,9 @@ pub async fn read_body(
     loop {
         if required_size > content.capacity() {
             let is_declared = required_size == declared_size;
-            let (size_bytes, budget) = budgets.select_size(required_size, is_declared, is_search);
+            let (size_bytes, budget) = budgets.select_size(required_size, is_declared, kind);
             if size_bytes > MAX_UNRESERVED_SIZE_BYTES {
+                let size_bytes = kind.estimate_memory_bytes(size_bytes);
                 // A task that waits while it holds a reservation can deadlock.
                 drop(reservation);
                 reservation = Some(reserve_memory(size_bytes, budget, "the body").await?);
@@ -82,13 +119,13 @@ impl BodyBudgets {
         &self,
         size_bytes: usize,
         is_declared: bool,
-        is_search: bool,
+        kind: CallKind,
     ) -> (usize, &MemoryBudget) {
         let max_size_bytes = MAX_BODY_SIZE_BYTES.min(self.others.get_capacity_bytes());
         let steps = [MAX_UNRESERVED_SIZE_BYTES, SMALL_BODY_SIZE_BYTES, max_size_bytes];
         let step = steps.into_iter().find(|step| !is_declared && size_bytes <= *step);
         let size_bytes = step.unwrap_or(size_bytes);
-        let is_small_search = is_search && size_bytes <= SMALL_BODY_SIZE_BYTES;
+        let is_small_search = kind == CallKind::Search && size_bytes <= SMALL_BODY_SIZE_BYTES;
         (size_bytes, if is_small_search { &self.searches } else { &self.others })
     }
 }

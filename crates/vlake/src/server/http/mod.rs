@@ -16,7 +16,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::MatchedPath;
 use axum::http::request::Parts;
-use axum::http::{Method, Request, StatusCode};
+use axum::http::{Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use hyper::body::Incoming;
@@ -29,7 +29,9 @@ use vlake_node::Node;
 
 pub use self::authorization::Tokens;
 pub use self::body::BodyBudgets;
-use self::body::{RequestBody, SMALL_BODY_SIZE_BYTES, discard_body, read_body, reserve_response};
+use self::body::{
+    CallKind, RequestBody, SMALL_BODY_SIZE_BYTES, discard_body, read_body, reserve_response,
+};
 pub use self::listener::{Listener, load_tls_acceptor};
 use self::response::ApiError;
 use super::injection::Injector;
@@ -86,8 +88,11 @@ impl Api {
         let response = result.map_err(ApiError::from).into_response();
 
         if let Some(resource) = response.extensions().get::<Resource>() {
-            let counters =
-                if is_search(&parts) { &self.search_refusals } else { &self.write_refusals };
+            let counters = if CallKind::classify_request(&parts) == CallKind::Search {
+                &self.search_refusals
+            } else {
+                &self.write_refusals
+            };
             counters[*resource as usize].increment(1);
         }
         // Labels hold route templates, never text of the request, so their number is bounded.
@@ -125,18 +130,12 @@ impl Api {
 
     async fn admit_request(&self, parts: &Parts, body: &mut Incoming) -> Result<RequestBody> {
         self.tokens.authorize_request(parts)?;
-        let is_search = is_search(parts);
-        if is_search {
+        let kind = CallKind::classify_request(parts);
+        if kind == CallKind::Search {
             self.services.node.check_search_admission().await?;
         }
-        read_body(&parts.headers, body, &self.body_budgets, is_search).await
+        read_body(&parts.headers, body, &self.body_budgets, kind).await
     }
-}
-
-fn is_search(parts: &Parts) -> bool {
-    let table_and_call = parts.uri.path().strip_prefix("/v1/tables/");
-    let call = table_and_call.and_then(|path| path.split_once('/')).map(|(_, call)| call);
-    parts.method == Method::POST && matches!(call, Some("search" | "search-batch"))
 }
 
 fn register_refusals(name: &'static str) -> RefusalCounters {
