@@ -72,6 +72,7 @@ def test_matrix_search_spans_several_requests_of_one_snapshot(create_table: Crea
     status = table.wait_until_indexed(timeout=120)
     assert (status.uncovered_file_count, status.row_count) == (0, 2100)
     assert status.generation is not None
+    assert status.recall is not None and status.recall.classes[0].name == "stored"
     result = table.search(vectors, k=np.int64(2), rescore=True)
     assert result["query_index"].to_pylist() == np.repeat(np.arange(2100), 2).tolist()
     assert result["id"].to_pylist()[::2] == list(range(2100))

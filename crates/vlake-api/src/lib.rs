@@ -23,10 +23,10 @@ pub use search::{
     SearchStats,
 };
 pub use table::{
-    CreateTableRequest, FileInfo, FileList, GcResponse, ListFilesRequest, ListSnapshotsRequest,
-    ListStoreFilesRequest, RebuildError, RebuildProgress, RebuildResponse, Sample, SampleRequest,
-    SampledRow, SnapshotInfo, SnapshotList, StoreFile, StoreFileList, TableStatus, VerifyRequest,
-    VerifyResponse,
+    ClassRecallStatus, CreateTableRequest, FileInfo, FileList, GcResponse, ListFilesRequest,
+    ListSnapshotsRequest, ListStoreFilesRequest, RebuildError, RebuildProgress, RebuildResponse,
+    RecallStatus, Sample, SampleRequest, SampledRow, SnapshotInfo, SnapshotList, StoreFile,
+    StoreFileList, TableStatus, VerifyRequest, VerifyResponse,
 };
 pub use vector::{Vector, VectorEncoding};
 pub use vlake_core::{IdType, Metric, RowFormat, RowId, SnapshotId};

@@ -84,6 +84,8 @@ pub struct TableStatus {
     /// Null before the first index generation.
     pub generation: Option<u64>,
     pub index_size_bytes: u64,
+    /// Null until a query node has measured the generation.
+    pub recall: Option<RecallStatus>,
     /// Null unless a rebuild is requested or running.
     pub rebuild: Option<RebuildProgress>,
     /// The latest failure of a rebuild, until one is published. The index nodes keep trying.
@@ -95,6 +97,29 @@ pub struct RebuildError {
     /// The snapshot that recorded it.
     pub snapshot: u64,
     pub message: String,
+}
+
+/// The generation's recall@10 against brute force.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RecallStatus {
+    /// The snapshot that was measured.
+    pub snapshot: u64,
+    /// False if no search effort brought every class safely above 0.95.
+    pub meets_target: bool,
+    /// The work of a search is about proportional to it.
+    pub search_effort: f32,
+    /// 0 by default. A higher level has larger codes, which the rows needed to reach the target.
+    pub precision: u8,
+    /// The classes of queries that had at least 16 queries.
+    pub classes: Vec<ClassRecallStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClassRecallStatus {
+    /// `stored`, `stored_dense`, `live` or `live_distant`.
+    pub name: String,
+    pub query_count: u64,
+    pub recall: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

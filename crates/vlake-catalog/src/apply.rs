@@ -157,9 +157,12 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             state.deletion_vectors.extend(deletion_vectors.clone());
             retire_tombstones(state);
         }
-        Operation::SetSearchEffort { generation, search_effort } => {
+        Operation::SetSearchEffort { generation, search_effort, recall, ground_truth } => {
             check_search_effort(*search_effort)?;
-            get_generation(state, *generation)?.search_effort = *search_effort;
+            let generation = get_generation(state, *generation)?;
+            let calibration = &mut generation.calibration;
+            (generation.search_effort, calibration.recall) = (*search_effort, recall.clone());
+            calibration.ground_truth = ground_truth.clone().or(calibration.ground_truth.take());
         }
         Operation::RequestRebuild => state.is_rebuild_requested = true,
         Operation::BeginBuild { replaced_generation, parameters } => {

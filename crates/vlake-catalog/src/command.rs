@@ -65,8 +65,12 @@ impl Command {
                     objects.push(object.into());
                     objects.extend(deletion_vectors.iter().map(|object| (&object.path).into()));
                 }
+                Operation::SetSearchEffort { ground_truth, .. } => {
+                    objects.extend(ground_truth.iter().map(Into::into));
+                }
                 Operation::PublishGeneration { output, .. } => {
                     objects.push((&output.model).into());
+                    objects.extend(output.calibration.ground_truth.iter().map(Into::into));
                     objects.extend(output.bases.iter().map(|(object, _)| object.into()));
                     objects.extend(output.deltas.iter().map(|delta| (&delta.object).into()));
                     objects
@@ -81,7 +85,6 @@ impl Command {
                 | Operation::RecordBuildFailure { .. }
                 | Operation::RecordColumns { .. }
                 | Operation::BeginFold { .. }
-                | Operation::SetSearchEffort { .. }
                 | Operation::RequestRebuild
                 | Operation::BeginBuild { .. }
                 | Operation::AbandonBuild { .. } => {}

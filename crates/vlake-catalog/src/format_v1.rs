@@ -70,6 +70,7 @@ impl From<Generation> for crate::Generation {
             number: generation.number,
             model: generation.model,
             search_effort: generation.search_effort,
+            calibration: Default::default(),
             bases: generation.bases,
             deltas: upgrade_all(generation.deltas),
             fold_round: generation.fold_round,
@@ -112,6 +113,7 @@ impl From<BuildOutput> for crate::BuildOutput {
         Self {
             model: output.model,
             search_effort: output.search_effort,
+            calibration: Default::default(),
             bases: output.bases,
             extension: output.extension,
             deltas: upgrade_all(output.deltas),
@@ -169,9 +171,12 @@ impl From<Operation> for crate::Operation {
                 row_count,
                 deletion_vectors,
             },
-            Operation::SetSearchEffort(generation, search_effort) => {
-                Self::SetSearchEffort { generation, search_effort }
-            }
+            Operation::SetSearchEffort(generation, search_effort) => Self::SetSearchEffort {
+                generation,
+                search_effort,
+                recall: None,
+                ground_truth: None,
+            },
             Operation::RequestRebuild => Self::RequestRebuild,
             Operation::BeginBuild(replaced_generation, parameters) => {
                 Self::BeginBuild { replaced_generation, parameters }

@@ -17,6 +17,7 @@
 mod age;
 mod apply;
 mod backup;
+mod calibration;
 mod catalog;
 mod checkpoint;
 mod columns;
@@ -55,6 +56,7 @@ mod write_permit;
 mod write_window;
 
 pub use backup::BackupReport;
+pub use calibration::{Calibration, ClassRecall, MeasuredRecall, QueryClass};
 pub use catalog::Catalog;
 pub use columns::{Column, ColumnSet};
 pub use files::DeletionVectors;

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId, SnapshotId};
 
-use crate::{BacklogLimits, BuildOutput, Column, DataFile, DeltaRun, ObjectRef, RunObject};
+use crate::{
+    BacklogLimits, BuildOutput, Column, DataFile, DeltaRun, MeasuredRecall, ObjectRef, RunObject,
+};
 
 /// A change to a table.
 ///
@@ -73,8 +75,14 @@ pub enum Operation {
         deletion_vectors: Option<ObjectRef>,
     },
 
-    /// Replaces the calibration. `search_effort` is finite and positive.
-    SetSearchEffort { generation: u64, search_effort: f32 },
+    /// Replaces the effort, which is finite and positive, and the recall that was measured with it.
+    /// Without `ground_truth`, the current one stays.
+    SetSearchEffort {
+        generation: u64,
+        search_effort: f32,
+        recall: Option<MeasuredRecall>,
+        ground_truth: Option<ObjectRef>,
+    },
 
     /// Records a request that the next `BeginBuild` takes over.
     RequestRebuild,

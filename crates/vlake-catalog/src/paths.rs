@@ -38,6 +38,7 @@ pub enum ObjectKind {
     BaseRun,
     DeltaRun,
     DeletionVectors,
+    GroundTruth,
 }
 
 impl ObjectKind {
@@ -49,6 +50,7 @@ impl ObjectKind {
             Self::BaseRun => "base",
             Self::DeltaRun => "delta",
             Self::DeletionVectors => "deletions",
+            Self::GroundTruth => "ground-truth",
         }
     }
 }

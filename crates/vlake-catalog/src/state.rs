@@ -178,6 +178,7 @@ impl State {
         objects.extend(self.tombstone_chunks.iter().map(|chunk| (&chunk.path).into()));
         if let Some(generation) = &self.generation {
             objects.push((&generation.model).into());
+            objects.extend(generation.calibration.ground_truth.iter().map(Into::into));
             objects.extend(generation.bases.iter().map(|base| (&base.object).into()));
             objects.extend(generation.deltas.iter().map(|delta| (&delta.object).into()));
         }

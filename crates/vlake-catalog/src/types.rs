@@ -7,6 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_core::{Error, FileId, IdType, MAX_DIMENSION, Metric, Result, SnapshotId};
 
+use crate::Calibration;
+
 use crate::Column;
 
 /// Fixed when the table is created.
@@ -127,6 +129,7 @@ pub struct Generation {
     pub number: u64,
     pub model: ObjectRef,
     pub search_effort: f32,
+    pub calibration: Calibration,
     /// One for each shard.
     pub bases: Arc<[BaseRun]>,
     /// In file order. They start at the smallest `file_id_end` of the bases.
@@ -206,6 +209,7 @@ impl Build {
             number: self.generation,
             model: output.model.clone(),
             search_effort: output.search_effort,
+            calibration: output.calibration.clone(),
             bases: output.bases.iter().map(create_base).collect(),
             deltas: deltas.clone(),
             fold_round: None,
@@ -240,6 +244,7 @@ pub struct BaseExtension {
 pub struct BuildOutput {
     pub model: ObjectRef,
     pub search_effort: f32,
+    pub calibration: Calibration,
     /// Each shard's base run and its number of entries.
     pub bases: Vec<(RunObject, u64)>,
     pub extension: BaseExtension,

@@ -17,8 +17,8 @@ pub use run::{
     ScanSection, SectionKind, Segment, SegmentDirectory, SegmentInfo, SegmentReader,
 };
 pub use search::{
-    Calibration, MissingSections, PROMISED_K, Part, Probe, Query, REFERENCE_EFFORT, Refine, Round,
-    RoundResult, Rows, Search, Selection, StopParameters, WorkCounts, compute_recall,
+    Calibration, MissingSections, PROMISED_K, Part, Probe, Query, Refine, Round, RoundResult, Rows,
+    Search, Selection, StopParameters, Trial, WorkCounts, compute_recall_margin,
 };
 
 pub type ClusterId = u32;

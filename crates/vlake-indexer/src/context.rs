@@ -66,6 +66,8 @@ pub struct Context {
     /// Held from a rebuild's last catch-up to its publication. A queued write that became visible in
     /// that time would be uncovered in the new generation.
     pub swap_lock: Mutex<()>,
+    /// A generation's number, and its precision after a build of it has missed the recall target here.
+    pub retry_precision: parking_lot::Mutex<Option<(u64, u8)>>,
     /// Lets concurrent work share one read of the model.
     model_lock: Mutex<()>,
 }
@@ -79,7 +81,14 @@ impl Drop for Context {
 
 impl Context {
     pub fn new(node: Arc<NodeContext>, table: Table, uuid: u128) -> Self {
-        Self { node, table, uuid, swap_lock: Mutex::new(()), model_lock: Mutex::new(()) }
+        Self {
+            node,
+            table,
+            uuid,
+            swap_lock: Mutex::new(()),
+            retry_precision: None.into(),
+            model_lock: Mutex::new(()),
+        }
     }
 
     /// The cached head. Fails if the name now belongs to another table.

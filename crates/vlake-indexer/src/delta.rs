@@ -124,7 +124,8 @@ pub async fn build_delta(
     let (file_ids, row_count) = (range.file_ids.clone(), range.row_count);
     let head = context.get_head()?;
     let create_run_path = || create_path(&head);
-    let encoded = encode_rows(context, resources, model, range, Deletes::Ignore, create_run_path);
+    let encoded =
+        encode_rows(context, resources, model, range, Deletes::Ignore, None, create_run_path);
     let encoded = encoded.await?;
 
     // A delta holds whole files, so a file that exceeds the buffer needs an external sort.

@@ -1,10 +1,12 @@
 //! Hints that let query nodes load index objects before a commit makes them visible.
 
-use async_trait::async_trait;
-use vlake_catalog::{BaseRun, DeltaRun, Generation, Snapshot};
+use std::sync::Arc;
 
-/// Every call is optional work: the indexer cancels it after a timeout and publishes all the same.
-/// `snapshot` is a recent head of the table.
+use async_trait::async_trait;
+use vlake_catalog::{BaseRun, DeltaRun, Generation, MeasuredRecall, Snapshot};
+
+/// Every call is optional work. The indexer cancels the hints for a delta or a base run after a timeout,
+/// and publishes all the same. `snapshot` is a recent head of the table.
 #[async_trait]
 pub trait IndexObserver: Send + Sync + 'static {
     /// `delta` is about to follow the deltas of `generation`, which is the current generation or
@@ -14,7 +16,14 @@ pub trait IndexObserver: Send + Sync + 'static {
     /// `base` is about to replace the base run of `shard` in the current generation.
     async fn observe_base(&self, snapshot: &Snapshot, shard: usize, base: &BaseRun);
 
-    /// `generation` is about to be published. Returns its calibrated `search_effort`.
-    async fn observe_generation(&self, snapshot: &Snapshot, generation: &Generation)
-    -> Option<f32>;
+    /// Returns up to `max_count` vectors that clients have recently searched for.
+    async fn list_live_queries(&self, snapshot: &Snapshot, max_count: usize) -> Vec<Arc<[f32]>>;
+
+    /// `generation` is about to be published. Returns its calibration, or `None` once the query nodes
+    /// have failed or make no progress.
+    async fn observe_generation(
+        &self,
+        snapshot: &Snapshot,
+        generation: &Generation,
+    ) -> Option<MeasuredRecall>;
 }

@@ -7,6 +7,7 @@ use vlake_catalog::{Snapshot, Table};
 use vlake_core::{Environment, Error, FileId, Priority, Result};
 use vlake_index::Model;
 use vlake_storage::Store;
+use vlake_table::GroundTruth;
 
 use crate::rebuild::request_repair;
 use crate::resources::ResourcePool;
@@ -51,7 +52,7 @@ pub async fn verify_runs(
         part.push(run);
     }
     let next_cursor = runs.next().map(|(cursor, ..)| cursor);
-    let outcomes = match read_model(environment, &**store, &generation.model).await {
+    let mut outcomes = match read_model(environment, &**store, &generation.model).await {
         Err(error) => vec![(&generation.model.path, Err(error))],
         Ok(model) => {
             let pool = ResourcePool::new(
@@ -70,6 +71,11 @@ pub async fn verify_runs(
             stream::iter(checks).buffered(RUN_CONCURRENCY).collect().await
         }
     };
+    if let (Some(object), None) = (&generation.calibration.ground_truth, next_cursor) {
+        let bytes = store.get(&object.path).await;
+        let truth = bytes.and_then(|bytes| GroundTruth::decode(&bytes, snapshot.get_settings()));
+        outcomes.push((&object.path, truth.map(drop).map_err(|it| it.with_context(&object.path))));
+    }
     let mut problems = Vec::new();
     for (path, outcome) in outcomes {
         let Err(error) = outcome else { continue };

@@ -1,8 +1,10 @@
 //! Passes what the writer and the indexer are about to commit to the query engine.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bytes::Bytes;
-use vlake_catalog::{BaseRun, DataFile, DeltaRun, Generation, Snapshot, Table};
+use vlake_catalog::{BaseRun, DataFile, DeltaRun, Generation, MeasuredRecall, Snapshot, Table};
 use vlake_indexer::IndexObserver;
 use vlake_query::QueryEngine;
 use vlake_table::WriteObserver;
@@ -28,12 +30,18 @@ impl IndexObserver for CacheWarmer {
         self.0.warm_base(snapshot, shard, base).await;
     }
 
+    async fn list_live_queries(&self, snapshot: &Snapshot, max_count: usize) -> Vec<Arc<[f32]>> {
+        self.0.list_live_queries(snapshot, max_count).await
+    }
+
     async fn observe_generation(
         &self,
         snapshot: &Snapshot,
         generation: &Generation,
-    ) -> Option<f32> {
+    ) -> Option<MeasuredRecall> {
         self.0.warm_generation(snapshot, generation).await;
-        self.0.calibrate_generation(snapshot, generation).await.ok()
+        let (recall, table) =
+            (self.0.calibrate_generation(snapshot, generation).await, snapshot.get_table_name());
+        recall.inspect_err(|error| tracing::warn!(table, %error, "recall is not measured")).ok()
     }
 }

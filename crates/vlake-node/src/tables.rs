@@ -1,10 +1,12 @@
 //! Creates, drops and describes tables.
 
 use vlake_api::{
-    CreateTableRequest, ListSnapshotsRequest, MAX_PAGE_SIZE, RebuildError, RebuildProgress,
-    SnapshotInfo, SnapshotList, TableStatus,
+    ClassRecallStatus, CreateTableRequest, ListSnapshotsRequest, MAX_PAGE_SIZE, RebuildError,
+    RebuildProgress, RecallStatus, SnapshotInfo, SnapshotList, TableStatus,
 };
-use vlake_catalog::{Generation, IdempotencyKey, Snapshot, SnapshotSummary, TableSettings};
+use vlake_catalog::{
+    Calibration, ClassRecall, Generation, IdempotencyKey, Snapshot, SnapshotSummary, TableSettings,
+};
 use vlake_core::Result;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -85,6 +87,7 @@ impl Node {
             tombstone_count: head.get_tombstone_count() as u64,
             generation: generation.map(|generation| generation.number),
             index_size_bytes: generation.map_or(0, |generation| sum_object_sizes(generation)),
+            recall: generation.and_then(|generation| describe_recall(&generation.calibration)),
             rebuild: self.describe_rebuild(head).await,
             rebuild_error: head.get_build_failure().map(|failure| RebuildError {
                 snapshot: failure.snapshot,
@@ -112,6 +115,22 @@ impl Node {
 /// `content` tells a repeat of a request from another request with the same key.
 pub(crate) fn create_key(key: Option<String>, content: &str) -> Option<IdempotencyKey> {
     key.map(|key| IdempotencyKey { key, content_hash: xxh3_128(content.as_bytes()) })
+}
+
+fn describe_recall(calibration: &Calibration) -> Option<RecallStatus> {
+    let recall = calibration.recall.as_ref()?;
+    let describe_class = |class: &ClassRecall| ClassRecallStatus {
+        name: class.class.get_name().to_owned(),
+        query_count: class.query_count as u64,
+        recall: class.recall,
+    };
+    Some(RecallStatus {
+        snapshot: recall.snapshot,
+        meets_target: recall.meets_target,
+        search_effort: recall.search_effort,
+        precision: calibration.precision,
+        classes: recall.classes.iter().map(describe_class).collect(),
+    })
 }
 
 fn sum_object_sizes(generation: &Generation) -> u64 {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio_util::sync::DropGuard;
 use vlake_api::{BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse};
-use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, Snapshot};
+use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, MeasuredRecall, Snapshot};
 use vlake_cluster::Cluster;
 use vlake_core::{Deadline, Environment, Result};
 use vlake_storage::{DiskCache, Store};
@@ -16,7 +16,7 @@ use crate::admission::Resources;
 use crate::cache::hints::{self, Change};
 use crate::cache::{Cache, MemoryUsage, Need, measure_memory};
 use crate::fan_out::Peers;
-use crate::recall::{RecallMonitor, request_calibration};
+use crate::recall::{RecallMonitor, request_calibration, request_live_queries};
 use crate::search::{self, Searcher};
 
 /// Cheap to clone. Its background tasks end when the last clone is dropped.
@@ -125,13 +125,18 @@ impl QueryEngine {
             .await;
     }
 
+    /// Returns up to `max_count` of the table's queries that the query nodes have sampled.
+    pub async fn list_live_queries(&self, seen: &Snapshot, max_count: usize) -> Vec<Arc<[f32]>> {
+        request_live_queries(&self.searcher.peers, seen, max_count).await
+    }
+
     /// Has a query node find the `search_effort` of a generation, best after
     /// [`Self::warm_generation`]. Fails with `Unavailable` if no query node answers.
     pub async fn calibrate_generation(
         &self,
         seen: &Snapshot,
         generation: &Generation,
-    ) -> Result<f32> {
+    ) -> Result<MeasuredRecall> {
         request_calibration(&self.searcher.peers, seen, generation).await
     }
 }

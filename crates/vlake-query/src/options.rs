@@ -53,7 +53,13 @@ pub struct QueryOptions {
     pub max_scanned_value_count: u64,
     /// A calibration adds no further query to a class once its searches have read the store this often.
     pub max_calibration_read_count: u64,
-    /// The share of the node's cores that the recall monitor may use. Zero disables the monitor.
+    /// The interval between the calibrations of a generation whose table changes.
+    pub calibration_interval: Duration,
+    /// The monitor uses brute force if that takes at most this many reads of 1 MiB for each query,
+    /// which is what a reference search takes for its exact distances.
+    pub max_brute_force_read_count: u64,
+    /// The share of the node's cores that the recall monitor may use, and periodic calibrations as
+    /// much again. Zero disables both.
     pub monitor_cpu_share: f64,
     /// The shortest interval between two samples of the recall monitor.
     pub monitor_interval: Duration,
@@ -86,6 +92,8 @@ impl Default for QueryOptions {
             max_concurrent_query_count: 16_384,
             max_scanned_value_count: 1 << 33,
             max_calibration_read_count: 1024,
+            calibration_interval: Duration::from_secs(300),
+            max_brute_force_read_count: 20,
             monitor_cpu_share: 0.01,
             monitor_interval: Duration::from_millis(20),
             monitor_window_size: 256,
@@ -103,6 +111,8 @@ impl QueryOptions {
             read_size_bytes: 64 << 10,
             release_delay: Duration::from_secs(1),
             max_calibration_read_count: 64,
+            calibration_interval: Duration::from_secs(10),
+            max_brute_force_read_count: 1,
             monitor_window_size: 64,
             ..self
         }

@@ -80,6 +80,7 @@ impl Simulation {
             let mut referenced: BTreeSet<&str> = files.iter().map(|file| &*file.path).collect();
             for generation in head.get_generation().into_iter() {
                 referenced.insert(&generation.model.path);
+                referenced.extend(generation.calibration.ground_truth.iter().map(|it| &*it.path));
                 referenced.extend(generation.bases.iter().map(|base| &*base.object.path));
                 referenced.extend(generation.deltas.iter().map(|delta| &*delta.object.path));
             }

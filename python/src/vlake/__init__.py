@@ -12,8 +12,10 @@ from vlake._errors import (
 )
 from vlake._table import (
     BackupResult,
+    ClassRecall,
     RebuildFailure,
     RebuildProgress,
+    RecallStatus,
     Table,
     TableStatus,
     WriteResult,
@@ -21,10 +23,12 @@ from vlake._table import (
 
 __all__ = [
     "BackupResult",
+    "ClassRecall",
     "Connection",
     "InvalidArgumentError",
     "RebuildFailure",
     "RebuildProgress",
+    "RecallStatus",
     "SnapshotExpiredError",
     "Table",
     "TableExistsError",

@@ -58,6 +58,26 @@ class RebuildFailure:
 
 
 @dataclass(frozen=True)
+class ClassRecall:
+    """The mean recall@10 of one class of queries."""
+
+    name: str
+    query_count: int
+    recall: float
+
+
+@dataclass(frozen=True)
+class RecallStatus:
+    """The recall of a generation against brute force, as measured on `snapshot`."""
+
+    snapshot: int
+    meets_target: bool
+    search_effort: float
+    precision: int
+    classes: list[ClassRecall]
+
+
+@dataclass(frozen=True)
 class TableStatus:
     """A table's settings and its newest snapshot. `row_count` includes deleted rows."""
 
@@ -80,10 +100,18 @@ class TableStatus:
     rebuild: RebuildProgress | None
     rebuild_error: RebuildFailure | None = None
     pending_row_count: int = 0
+    recall: RecallStatus | None = None
 
 
 _Record = TypeVar(
-    "_Record", WriteResult, BackupResult, RebuildProgress, RebuildFailure, TableStatus
+    "_Record",
+    WriteResult,
+    BackupResult,
+    RebuildProgress,
+    RebuildFailure,
+    ClassRecall,
+    RecallStatus,
+    TableStatus,
 )
 
 
@@ -98,7 +126,11 @@ def parse_status(response: dict[str, Any]) -> TableStatus:
     rebuild = response["rebuild"] and _parse_record(RebuildProgress, response["rebuild"])
     error = response.get("rebuild_error")
     error = error and _parse_record(RebuildFailure, error)
-    return _parse_record(TableStatus, response | {"rebuild": rebuild, "rebuild_error": error})
+    if recall := response.get("recall"):
+        classes = [_parse_record(ClassRecall, item) for item in recall["classes"]]
+        recall = _parse_record(RecallStatus, recall | {"classes": classes})
+    records = {"rebuild": rebuild, "rebuild_error": error, "recall": recall}
+    return _parse_record(TableStatus, response | records)
 
 
 def get_table_path(name: str) -> str:

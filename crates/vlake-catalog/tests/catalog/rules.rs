@@ -60,7 +60,12 @@ async fn runs_of_the_old_generation_are_rejected_after_the_swap() {
         index.stage_merge(&head, 0..2).await.unwrap(),
         index.stage_fold(&head, 0).await.unwrap(),
         Operation::BeginFold { generation: 1 },
-        Operation::SetSearchEffort { generation: 1, search_effort: 2.0 },
+        Operation::SetSearchEffort {
+            generation: 1,
+            search_effort: 2.0,
+            recall: None,
+            ground_truth: None,
+        },
         Operation::BeginBuild { replaced_generation: Some(1), parameters: "".into() },
     ];
     node.commit(index.stage_generation(&build_head, &build_head).await.unwrap()).await.unwrap();
@@ -205,8 +210,14 @@ async fn file_ids_are_not_reused_after_every_row_is_deleted() {
 #[tokio::test(start_paused = true)]
 async fn search_effort_must_be_a_positive_number() {
     let node = create_indexed_table().await;
-    let set =
-        |search_effort| node.commit(Operation::SetSearchEffort { generation: 1, search_effort });
+    let set = |search_effort| {
+        node.commit(Operation::SetSearchEffort {
+            generation: 1,
+            search_effort,
+            recall: None,
+            ground_truth: None,
+        })
+    };
     for search_effort in [0.0, -1.0, f32::NAN, f32::INFINITY] {
         assert_eq!(get_error_kind(set(search_effort).await), Some(ErrorKind::InvalidArgument));
     }

@@ -206,8 +206,15 @@ impl ToyIndex {
         }
         let model = self.write(create_path(ObjectKind::Model), "model").await?;
         let extension = BaseExtension::default();
-        let output =
-            BuildOutput { model, search_effort: 1.0, bases, extension, deltas, deletion_vectors };
+        let output = BuildOutput {
+            model,
+            search_effort: 1.0,
+            calibration: Default::default(),
+            bases,
+            extension,
+            deltas,
+            deletion_vectors,
+        };
         Ok(Operation::PublishGeneration { build_id: build.id, output })
     }
 }

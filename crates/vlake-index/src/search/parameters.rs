@@ -84,6 +84,10 @@ impl StopParameters {
     /// An effort means the same only under one version. Raise it with each new fit.
     pub const VERSION: u32 = 2;
 
+    /// For the recall monitor's reference search. This bound prunes only rows that hardly any error of
+    /// the scan codes could bring into the result.
+    pub const REFERENCE: Self = Self { deviation_count: ByNovelty(16.0, 16.0), ..Self::FITTED };
+
     pub const FITTED: Self = Self {
         branch: LevelRule {
             initial: ByNovelty(8.0, 31.0),

@@ -19,7 +19,7 @@ use vlake_storage::{ObjectMetadata, PutOutcome, Store};
 use super::tasks::{MARKER_FORMAT, Output};
 use crate::resources::REQUEST_CONCURRENCY;
 
-const MARKER_EXTENSION: &str = "done";
+pub(super) const MARKER_EXTENSION: &str = "done";
 
 /// What the store has about the tasks of a step that a node did not know as done.
 pub(super) struct Listing<T> {

@@ -124,7 +124,18 @@ fn markers_of_training_and_of_runs_are_decoded_or_rejected() {
     check_marker(&object, drop);
     let files = FilePrefix { file_id_end: 300, row_count: 9000 };
     let (spills, deletion_vectors) = (vec![run.clone(); 2], vec![object]);
-    check_marker(&(Assignment { spills, deletion_vectors, squared_error_sum: 0.5 }, files), drop);
+    check_marker(
+        &(
+            Assignment {
+                spills,
+                deletion_vectors,
+                squared_error_sum: 0.5,
+                ..Assignment::default()
+            },
+            files,
+        ),
+        drop,
+    );
     check_marker(&((run, 70u64), files), drop);
 }
 

@@ -12,6 +12,7 @@ mod claims;
 #[cfg(test)]
 mod decoder_tests;
 mod failures;
+mod ground_truth;
 mod plan;
 mod progress;
 mod publish;
@@ -26,12 +27,15 @@ mod trigger;
 
 use std::sync::Arc;
 
+pub use ground_truth::TaskScan;
 use parking_lot::Mutex;
 pub use progress::{Phase, Progress, read_progress};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
 pub use trigger::request_repair;
-use vlake_catalog::{BaseExtension, Build, BuildOutput, ObjectKind, Operation, Snapshot};
+use vlake_catalog::{
+    BaseExtension, Build, BuildOutput, Calibration, ObjectKind, Operation, Snapshot,
+};
 use vlake_core::{Error, Result};
 use vlake_storage::{MemoryStore, Store};
 
@@ -205,32 +209,46 @@ impl Rebuild {
             let task_row_count = self.plan.compute_task_row_count(self.build.row_count);
             let ranges = split_rows(&self.context, file_ids, task_row_count, Boundary::Row).await?;
             let samples = self.sample_rows(&ranges).await?;
-            let model_object = self.train_model(&samples).await?;
+            let (model_object, scan) =
+                futures::try_join!(self.train_model(&samples), self.select_queries(&samples))?;
             self.release_samples(&samples).await?;
             let model = self.context.read_model(&model_object).await?;
             let (name, task_count) = ("assign".into(), ranges.len());
             let step = Step { name, phase: Phase::Assign, fractions: 0.2..0.55, task_count };
-            Result::<_>::Ok((self.assign_rows(step, &model, &ranges).await?, model_object, model))
+            Result::<_>::Ok((
+                self.assign_rows(step, &model, &scan, &ranges).await?,
+                model_object,
+                model,
+                scan,
+            ))
         };
-        let ((mut assignment, files), model_object, model) = tokio::select! {
+        let ((mut assignment, files), model_object, model, scan) = tokio::select! {
             biased;
             () = self.wait_until_outgrown(restart_deadline) => return self.abandon_outgrown_build().await,
             outcome = train_and_assign => outcome?,
         };
-        let extension = self.extend_assignment(&model, &mut assignment, files).await?;
+        let extension = self.extend_assignment(&model, &scan, &mut assignment, files).await?;
+        let truth = scan.create_ground_truth(
+            assignment.found_rows,
+            self.get_base_files(&extension).file_id_end,
+        );
         let partitions = self.merge_spills(&model, assignment.spills).await?;
         let (bases, files) =
             self.finish_shards(&model, partitions, self.get_base_files(&extension)).await?;
         let mut output = BuildOutput {
             model: model_object,
             search_effort: 1.0,
+            calibration: Calibration {
+                precision: self.plan.parameters.options.index.precision,
+                ..Calibration::default()
+            },
             bases,
             extension,
             deltas: Vec::new(),
             deletion_vectors: assignment.deletion_vectors,
         };
         self.catch_up_on_all_nodes(&model, &mut output, files).await?;
-        self.publish_generation(&model, output).await
+        self.publish_generation(&model, output, truth).await
     }
 
     /// Never returns after `deadline`, so a build is published even under endless ingest.

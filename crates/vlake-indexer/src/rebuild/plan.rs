@@ -35,9 +35,10 @@ pub struct Parameters {
 }
 
 impl Parameters {
-    pub fn encode_for_node(node: &NodeContext) -> Bytes {
+    pub fn encode_for_node(node: &NodeContext, min_precision: u8) -> Bytes {
         let buffer_size_bytes = node.background.get_task_memory().get_buffer_size_bytes();
-        let options = node.options.build.clone();
+        let mut options = node.options.build.clone();
+        options.index.precision = options.index.precision.max(min_precision);
 
         let thread_count = node.environment.get_compute().get_thread_count() as u64;
         let mut max_local_size_bytes = 0;

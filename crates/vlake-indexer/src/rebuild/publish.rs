@@ -1,46 +1,81 @@
 //! The last step of a rebuild: catch up, warm, calibrate and commit.
 
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
-use tokio::time::Instant;
-use vlake_catalog::{BuildOutput, Operation};
+use bytes::Bytes;
+use tokio::time::{Instant, sleep};
+use vlake_catalog::{BuildOutput, Generation, MeasuredRecall, ObjectKind, ObjectRef, Operation};
 use vlake_core::Result;
-use vlake_index::Model;
+use vlake_index::{MAX_PRECISION, Model};
+use vlake_table::GroundTruth;
 
 use super::catch_up::Owners;
+use super::claims::MARKER_EXTENSION;
 use super::{Phase, Rebuild};
 
-/// The rate at which all query nodes together are expected to load a generation.
-const MIN_WARM_BYTES_PER_SECOND: u64 = 100 << 20;
-
 impl Rebuild {
-    /// Runs on the leader. A new leader repeats the step.
+    /// Runs on the leader. A new leader repeats the step. Abandons the build for one with more precise
+    /// codes if it misses the recall target.
     pub(super) async fn publish_generation(
         &self,
         model: &Arc<Model>,
         mut output: BuildOutput,
+        truth: GroundTruth,
     ) -> Result<()> {
-        let context = &self.context;
+        let (context, table) = (&self.context, self.context.table.get_name());
         self.progress.record(Phase::Publish, &(0.97..1.0), 0.0);
         context.wait_until(|| context.is_leader()).await;
-        self.catch_up_locally(model, &mut output, Owners::Cold).await?;
+        let (path, bytes) = (self.create_output_path(ObjectKind::GroundTruth), truth.encode());
+        let size_bytes = bytes.len() as u64;
+        let write_truth = context.node.background.store.put(&path, bytes);
+        futures::try_join!(write_truth, self.catch_up_locally(model, &mut output, Owners::Cold))?;
+        output.calibration.ground_truth = Some(ObjectRef { path, size_bytes });
 
-        let (head, generation) = (context.get_head()?, self.build.create_generation(&output));
-        let options = &context.node.options;
-        let size_bytes: u64 = generation.bases.iter().map(|base| base.object.size_bytes).sum();
-        let load_time = Duration::from_secs(size_bytes / MIN_WARM_BYTES_PER_SECOND);
-        let timeout = options.base_warm_timeout + load_time.min(options.stall_timeout / 2);
-        let warm = context
-            .notify_observer(timeout, |observer| observer.observe_generation(&head, &generation));
         let started_at = Instant::now();
-        let measured_effort = warm.await.flatten();
-        let (table, elapsed) = (context.table.get_name(), started_at.elapsed());
-        tracing::info!(table, ?elapsed, measured_effort, "loading and calibration ended");
+        let recall = self.calibrate_generation(&self.build.create_generation(&output)).await?;
+        let (elapsed, precision) = (started_at.elapsed(), output.calibration.precision);
+        tracing::info!(table, ?elapsed, precision, ?recall, "loading and calibration ended");
         // Without a measurement the effort stays, because the recall monitor may have raised it.
         let current_effort = context.get_head()?.get_generation().map(|it| it.search_effort);
+        let measured_effort = recall.as_ref().map(|recall| recall.search_effort);
         output.search_effort = measured_effort.or(current_effort).unwrap_or(output.search_effort);
+        output.calibration.recall = recall;
+        if output.calibration.misses_target() {
+            tracing::warn!(table, precision, "the build misses the recall target");
+            metrics::counter!("vlake_indexer_recall_misses_total").increment(1);
+            if precision < MAX_PRECISION {
+                *context.retry_precision.lock() = Some((self.build.generation, precision + 1));
+                return context.commit(Operation::AbandonBuild { build_id: self.build.id }).await;
+            }
+        }
         let _guard = self.finish_catch_up(model, &mut output).await?;
         context.commit(Operation::PublishGeneration { build_id: self.build.id, output }).await
+    }
+
+    /// Has no timeout: the observer returns when the query nodes are done or make no progress.
+    async fn calibrate_generation(
+        &self,
+        generation: &Generation,
+    ) -> Result<Option<MeasuredRecall>> {
+        let Some(observer) = &self.context.node.observer else { return Ok(None) };
+        let head = self.context.get_head()?;
+        tokio::select! {
+            biased;
+            recall = observer.observe_generation(&head, generation) => Ok(recall),
+            never = self.write_progress_markers() => match never {},
+        }
+    }
+
+    /// Keeps the index nodes from taking a long load for a stalled build.
+    async fn write_progress_markers(&self) -> Infallible {
+        let node = &self.context.node;
+        loop {
+            sleep(node.options.stall_timeout / 3).await;
+            let (directory, id) = (self.get_scratch_directory(), node.environment.generate_id());
+            let path = format!("{directory}/tasks/publish/{id:032x}.{MARKER_EXTENSION}");
+            // The next marker can still be in time.
+            node.store.put(&path, Bytes::new()).await.ok();
+        }
     }
 }

@@ -7,6 +7,7 @@ use vlake_catalog::{BaseExtension, ObjectKind, ObjectRef, RunObject, Snapshot};
 use vlake_core::{FileId, Result};
 use vlake_index::{Model, ShardId};
 
+use super::ground_truth::{FoundRows, QueryScan, TaskScan};
 use super::spill_merge::Partition;
 use super::tasks::Step;
 use super::{Phase, Rebuild};
@@ -23,6 +24,7 @@ pub(super) struct Assignment {
     /// Of the rows that were dropped.
     pub deletion_vectors: Vec<ObjectRef>,
     pub squared_error_sum: f64,
+    pub found_rows: FoundRows,
 }
 
 impl Assignment {
@@ -30,6 +32,7 @@ impl Assignment {
         self.spills.extend(other.spills);
         self.deletion_vectors.extend(other.deletion_vectors);
         self.squared_error_sum += other.squared_error_sum;
+        self.found_rows.extend(other.found_rows);
     }
 }
 
@@ -39,10 +42,16 @@ impl Rebuild {
         self: &Arc<Self>,
         step: Step,
         model: &Arc<Model>,
+        scan: &QueryScan,
         ranges: &[RowRange],
     ) -> Result<(Assignment, FilePrefix)> {
         let assign = |index: usize, resources| {
-            self.clone().assign_range(resources, model.clone(), ranges[index].clone())
+            self.clone().assign_range(
+                resources,
+                model.clone(),
+                scan.start_task(),
+                ranges[index].clone(),
+            )
         };
         let select_files = |_: &Self, head: &Snapshot| FilePrefix::from_all_files(head);
         let (outputs, files) = self.run_step_and_select_files(step, select_files, assign).await?;
@@ -56,6 +65,7 @@ impl Rebuild {
     pub(super) async fn extend_assignment(
         self: &Arc<Self>,
         model: &Arc<Model>,
+        scan: &QueryScan,
         assignment: &mut Assignment,
         files: FilePrefix,
     ) -> Result<BaseExtension> {
@@ -70,7 +80,7 @@ impl Rebuild {
         let ranges = split_rows(&self.context, file_ids, task_row_count, Boundary::Row).await?;
         let (name, task_count) = ("extend".into(), ranges.len());
         let step = Step { name, phase: Phase::Assign, fractions: 0.55..0.55, task_count };
-        let (added, _) = self.assign_rows(step, model, &ranges).await?;
+        let (added, _) = self.assign_rows(step, model, scan, &ranges).await?;
         let squared_error_sum = added.squared_error_sum;
         assignment.append(added);
         Ok(BaseExtension { file_count, row_count, squared_error_sum })
@@ -88,18 +98,31 @@ impl Rebuild {
         self: Arc<Self>,
         resources: Arc<Resources>,
         model: Arc<Model>,
+        scan: Arc<TaskScan>,
         range: RowRange,
     ) -> Result<Assignment> {
         let create_path = || self.create_scratch_path("spill");
-        let EncodedRows { runs, hidden_rows, squared_error_sum } =
-            encode_rows(&self.context, &resources, &model, range, Deletes::Apply, create_path)
-                .await?;
+        let EncodedRows { runs, hidden_rows, squared_error_sum } = encode_rows(
+            &self.context,
+            &resources,
+            &model,
+            range,
+            Deletes::Apply,
+            Some(scan.clone()),
+            create_path,
+        )
+        .await?;
         let mut deletion_vectors = Vec::new();
         if !hidden_rows.is_empty() {
             let path = self.create_output_path(ObjectKind::DeletionVectors);
             deletion_vectors.push(self.snapshot.write_deletion_vectors(path, &hidden_rows).await?);
         }
-        Ok(Assignment { spills: runs, deletion_vectors, squared_error_sum })
+        Ok(Assignment {
+            spills: runs,
+            deletion_vectors,
+            squared_error_sum,
+            found_rows: scan.take_found_rows(),
+        })
     }
 
     /// Returns each shard's base run with its number of entries, and the files that catch-up deltas

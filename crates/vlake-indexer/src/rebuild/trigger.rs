@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use vlake_catalog::{BaseRun, Build, Generation, Operation, Snapshot, Table};
 use vlake_core::Result;
+use vlake_index::MAX_PRECISION;
 
 use super::plan::Parameters;
 use crate::IndexerOptions;
@@ -61,7 +62,10 @@ impl Trigger {
         let Some(reason) = self.find_reason(context, head).await? else { return Ok(false) };
         let operation = Operation::BeginBuild {
             replaced_generation: head.get_generation().map(|generation| generation.number),
-            parameters: Parameters::encode_for_node(&context.node),
+            parameters: Parameters::encode_for_node(
+                &context.node,
+                select_precision(context, head, reason),
+            ),
         };
         context.commit(operation).await?;
         tracing::info!(table = context.table.get_name(), reason, row_count, "rebuild began");
@@ -97,6 +101,8 @@ impl Trigger {
             Some("backlog")
         } else if self.load_model_summary(context, generation).await?.is_outdated {
             Some("format")
+        } else if needs_more_precision(generation) {
+            Some("recall")
         } else if growth_factor < options.min_rebuild_growth_factor {
             None
         } else if self.has_drifted(context, generation).await? {
@@ -146,6 +152,23 @@ impl Trigger {
         let training_error = self.load_model_summary(context, generation).await?.training_error;
         let max_error = context.node.options.max_drift_factor * training_error;
         Ok(generation.added_squared_error_sum > max_error * generation.added_row_count as f64)
+    }
+}
+
+fn needs_more_precision(generation: &Generation) -> bool {
+    generation.calibration.misses_target() && generation.calibration.precision < MAX_PRECISION
+}
+
+/// A build keeps the current precision, so that it runs once. A requested one tries the default again,
+/// because the rows or the queries that needed more may be gone.
+fn select_precision(context: &Context, head: &Snapshot, reason: &str) -> u8 {
+    let current = head.get_generation();
+    let number = current.map_or(0, |generation| generation.number) + 1;
+    match (*context.retry_precision.lock(), current) {
+        (Some((retried_number, precision)), _) if retried_number == number => precision,
+        (_, Some(current)) if needs_more_precision(current) => current.calibration.precision + 1,
+        (_, Some(current)) if reason != "request" => current.calibration.precision,
+        _ => 0,
     }
 }
 

@@ -10,6 +10,7 @@ use vlake_index::{Entries, Model, SourceRow};
 use super::Slice;
 use super::writer::write_block_run;
 use crate::context::Context;
+use crate::rebuild::TaskScan;
 use crate::resources::Resources;
 use crate::rows::{BatchSizes, Deletes, FileRows, RowRange, Subsample, iterate_rows, map_batches};
 
@@ -30,12 +31,14 @@ struct EncodedBatch {
 }
 
 /// Encodes the rows of `range`, and writes a run to `create_path()` whenever the buffer is full.
+/// `scan` gets the encoded rows too.
 pub async fn encode_rows(
     context: &Arc<Context>,
     resources: &Arc<Resources>,
     model: &Arc<Model>,
     range: RowRange,
     deletes: Deletes,
+    scan: Option<Arc<TaskScan>>,
     create_path: impl Fn() -> Arc<str>,
 ) -> Result<EncodedRows> {
     let entry_size_bytes = model.get_entry_size_bytes();
@@ -52,7 +55,9 @@ pub async fn encode_rows(
 
     let tombstones = (deletes == Deletes::Apply).then_some(head);
     let shared_model = model.clone();
-    let encode = move |batch: &[FileRows]| encode_batch(&shared_model, tombstones.as_ref(), batch);
+    let encode = move |batch: &[FileRows]| {
+        encode_batch(&shared_model, tombstones.as_ref(), scan.as_deref(), batch)
+    };
     let sizes = BatchSizes {
         row_count: model.get_batch_row_count(),
         scratch_row_size_bytes: model.get_encoding_size_bytes(),
@@ -81,7 +86,12 @@ pub async fn encode_rows(
     Ok(output)
 }
 
-fn encode_batch(model: &Model, tombstones: Option<&Snapshot>, batch: &[FileRows]) -> EncodedBatch {
+fn encode_batch(
+    model: &Model,
+    tombstones: Option<&Snapshot>,
+    scan: Option<&TaskScan>,
+    batch: &[FileRows],
+) -> EncodedBatch {
     let mut hidden_rows = DeletionVectors::new();
     let mut rows = Vec::with_capacity(batch.iter().map(|(_, rows)| rows.get_rows().len()).sum());
     let mut size_bytes = 0;
@@ -98,6 +108,9 @@ fn encode_batch(model: &Model, tombstones: Option<&Snapshot>, batch: &[FileRows]
         if let RowIdRef::String(text) = id {
             size_bytes += text.len();
         }
+    }
+    if let Some(scan) = scan {
+        scan.scan_rows(&rows);
     }
     let mut entries = Entries::with_capacity(size_bytes);
     let squared_error_sum = model.encode_rows(&rows, &mut entries);

@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use tokio::time::{Instant, sleep};
-use vlake_catalog::{BaseRun, DeltaRun, Generation, Snapshot, TableSettings};
+use vlake_catalog::TableSettings;
 use vlake_core::Metric;
-use vlake_indexer::{IndexObserver, IndexerOptions, Phase, read_progress};
+use vlake_indexer::{IndexerOptions, Phase, read_progress};
 use vlake_storage::{Fault, LatencyProfile, RequestKind};
 use vlake_workload::Stream;
 
@@ -160,55 +159,6 @@ async fn request_during_a_rebuild_starts_another_and_progress_rises() {
     let ratio = progress.remaining_time.unwrap().div_duration_f64(reported_at.elapsed());
     assert!((0.5..2.0).contains(&ratio), "{progress:?} with {:?} left", reported_at.elapsed());
     harness.wait_for_generation(2).await;
-}
-
-/// Calibrates generations, and never answers the other hints.
-struct SlowObserver;
-
-#[async_trait]
-impl IndexObserver for SlowObserver {
-    async fn observe_delta(&self, _: &Snapshot, _: &Generation, _: &DeltaRun) {
-        std::future::pending().await
-    }
-
-    async fn observe_base(&self, _: &Snapshot, _: usize, _: &BaseRun) {
-        std::future::pending().await
-    }
-
-    async fn observe_generation(&self, _: &Snapshot, _: &Generation) -> Option<f32> {
-        sleep(Duration::from_secs(10)).await;
-        Some(2.5)
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn publication_takes_the_calibration_and_the_files_that_arrived_meanwhile() {
-    let mut harness = Harness::new(8).await;
-    harness.append(1000).await;
-    let _node =
-        harness.start_observed_node(create_manual_options(), Some(Arc::new(SlowObserver))).await;
-    sleep(Duration::from_secs(5)).await;
-    harness.append(100).await;
-    let head = harness.wait_until(|head| head.get_generation().is_some()).await;
-    assert_eq!((head.get_covered_end(), harness.get_generation().search_effort), (2, 2.5));
-    harness.wait_until(|head| head.get_generation().unwrap().deltas.is_empty()).await;
-    harness.check_index().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn publication_without_a_calibration_keeps_the_search_effort() {
-    let mut harness = Harness::new(8).await;
-    harness.append(1000).await;
-    let observer = Some(Arc::new(SlowObserver) as _);
-    let node = harness.start_observed_node(create_manual_options(), observer.clone()).await;
-    harness.wait_for_generation(1).await;
-    node.kill();
-    let options =
-        IndexerOptions { base_warm_timeout: Duration::from_secs(1), ..create_manual_options() };
-    let _node = harness.start_observed_node(options, observer).await;
-    harness.request_rebuild().await;
-    harness.wait_for_generation(2).await;
-    assert_eq!(harness.get_generation().search_effort, 2.5);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,37 +1,68 @@
-//! Calibrates the search effort of each generation, and monitors the recall of live queries.
+//! Measures recall against exact neighbors, and keeps it above the promise.
+//!
+//! - `calibration` finds a generation's search effort from its stored ground truth: before it is
+//!   published, at intervals while the table changes, and when the monitor finds recall too low.
+//! - `monitor` measures live queries, which `samples` keeps.
+//! - `evaluator` runs the searches of both, and `brute_force` scans data files for them.
 
+mod brute_force;
 mod calibration;
+mod evaluator;
 mod monitor;
+mod samples;
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+use vlake_storage::{Store, StoreClass};
 
 pub(crate) use self::calibration::request_calibration;
-use self::monitor::SampleWindow;
-use crate::cache::TableState;
+use self::samples::Samples;
+pub(crate) use self::samples::request_live_queries;
+use crate::admission::Context;
 use crate::search::Searcher;
 
-type SharedWindow = Arc<Mutex<SampleWindow>>;
+/// In the monitor's budget, a read of up to 1 MiB from the store counts as this much CPU time.
+const READ_COST: Duration = Duration::from_millis(5);
 
 pub(crate) struct RecallMonitor {
     searcher: Arc<Searcher>,
-    /// By table name. A window is removed some time after its table is closed.
-    windows: Mutex<FxHashMap<String, (Weak<TableState>, SharedWindow)>>,
+    samples: Mutex<Samples>,
+    sample_added: Notify,
 }
 
 impl RecallMonitor {
     pub fn start(searcher: Arc<Searcher>) {
-        let monitor = Arc::new(Self { searcher, windows: Mutex::default() });
-        monitor.searcher.resources.spawn_background(monitor::run_monitor(monitor.clone()));
+        let (samples, sample_added) = Default::default();
+        let monitor = Arc::new(Self { searcher, samples, sample_added });
         calibration::register_service(&monitor);
+        samples::register_service(&monitor);
+        let resources = &monitor.searcher.resources;
+        if resources.options.monitor_cpu_share > 0.0 {
+            resources.spawn_background(monitor.clone().run_sampler());
+            resources.spawn_background(monitor.clone().run_monitor());
+            resources.spawn_background(monitor.clone().run_periodic_calibrations());
+        }
     }
 
-    fn get_window(&self, table: &Arc<TableState>) -> SharedWindow {
-        let (mut windows, name) = (self.windows.lock(), table.handle.get_name());
-        windows.retain(|_, (table, _)| table.strong_count() > 0);
-        let create_entry = || (Arc::downgrade(table), SharedWindow::default());
-        windows.entry(name.into()).or_insert_with(create_entry).1.clone()
+    fn get_background_store(&self) -> Arc<dyn Store> {
+        self.searcher.cache.loader.get_store().clone().with_class(StoreClass::Background)
+    }
+
+    /// The number of cores that the monitor may use, and the periodic calibrations too.
+    fn get_core_budget(&self) -> f64 {
+        let resources = &self.searcher.resources;
+        let thread_count = resources.environment.get_compute().get_thread_count();
+        resources.options.monitor_cpu_share * thread_count as f64
+    }
+
+    /// Sleeps until the work of `context` has taken `share_factor` times the budget. On a busy node
+    /// the elapsed time is mostly a wait for a core, so it does not count.
+    async fn wait_for_budget(&self, context: Context<'_>, share_factor: f64) {
+        let cost = context.get_cpu_time() + READ_COST.mul_f64(context.get_read_count() as f64);
+        sleep(cost.div_f64(share_factor * self.get_core_budget())).await;
     }
 }

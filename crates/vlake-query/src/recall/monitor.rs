@@ -1,213 +1,160 @@
-//! Repeats a sample of live queries with a far larger effort, exports the recall that this shows,
-//! and commits a higher `search_effort` when a class of queries falls below the promise.
+//! Measures the recall of sampled live queries, exports it, and calibrates again when a class of
+//! them falls below the target.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tokio::time::{Instant, sleep};
-use vlake_catalog::{Operation, Snapshot};
-use vlake_core::Result;
-use vlake_table::validate_vector;
+use vlake_catalog::Snapshot;
+use vlake_core::{Priority, Result};
+use vlake_index::compute_recall_margin;
+use vlake_table::TestQuery;
 
 use super::RecallMonitor;
-use super::calibration::{Evaluator, split_classes};
-use crate::cache::{IndexView, TableState};
+use super::brute_force::{estimate_read_count, scan_new_files};
+use super::calibration::Reason;
+use super::evaluator::Evaluator;
+use super::samples::TableSamples;
+use crate::admission::Context;
+use crate::cache::TableState;
 
-/// A class needs this recall, less its standard error. The reference search shares the loss from the
-/// 8-bit codes, so this is well above the promised 0.95, and just below the target of a calibration.
-const MIN_RECALL: f64 = 0.965;
-/// The typical standard deviation of one query's recall.
-const RECALL_DEVIATION: f64 = 0.07;
+/// The most queries that share one pass of brute force.
+const BATCH_QUERY_COUNT: usize = 64;
 
-/// Before a window is full, the monitor decides at each quarter of it, and a class may lie this many
-/// standard errors below the limit.
+/// How many standard errors a class may lie below the target: over a full window, and at the
+/// decisions after each quarter of it.
+const FULL_ERROR_COUNT: f64 = 1.0;
 const EARLY_ERROR_COUNT: f64 = 3.0;
 
-/// Until a table's window is full, the monitor gets this multiple of its CPU share.
+/// Until a table's window is full, the monitor gets this multiple of its budget.
 const INITIAL_SHARE_FACTOR: f64 = 8.0;
 
-struct Sample {
-    vector: Arc<[f32]>,
-    radius: f64,
-    recall: f64,
-}
-
-/// The latest samples of one table.
-#[derive(Default)]
-pub(crate) struct SampleWindow {
-    table_uuid: u128,
-    samples: VecDeque<Sample>,
-    /// The samples since the last decision.
-    new_count: usize,
-}
-
-impl SampleWindow {
-    pub fn list_queries(&self, snapshot: &Snapshot) -> Vec<Arc<[f32]>> {
-        let samples = self.samples.iter().filter(|_| self.table_uuid == snapshot.get_uuid());
-        samples.map(|sample| sample.vector.clone()).collect()
-    }
-
-    fn push(&mut self, table_uuid: u128, sample: Sample, capacity: usize) {
-        if self.table_uuid != table_uuid {
-            *self = Self { table_uuid, ..Self::default() };
+impl TableSamples {
+    /// Adds a measurement to a window of `capacity`, and returns whether recall is too low.
+    fn record_recall(&mut self, query: TestQuery, recall: f64, capacity: usize) -> bool {
+        if self.measured_queries.len() >= capacity {
+            self.measured_queries.pop_front();
         }
-        if self.samples.len() >= capacity {
-            self.samples.pop_front();
-        }
-        self.samples.push_back(sample);
-        self.new_count += 1;
-    }
-
-    /// Returns the recall and the size of each class of the newest `count` samples.
-    fn compute_class_recalls(&self, count: usize) -> Vec<(f64, usize)> {
-        let mut samples: Vec<_> = self.samples.iter().rev().take(count).collect();
-        let classes = split_classes(&mut samples, |sample| sample.radius).into_iter();
-        classes.map(|class| (compute_mean_recall(class.iter().copied()), class.len())).collect()
-    }
-
-    /// Judges the samples since the last decision, and returns whether their recall is too low.
-    fn decide_calibration(&mut self, capacity: usize) -> bool {
-        let is_full = self.new_count >= capacity;
-        if !is_full && !self.new_count.is_multiple_of(capacity.div_ceil(4)) {
+        self.measured_queries.push_back((query, recall));
+        self.undecided_count += 1;
+        let is_full = self.undecided_count >= capacity;
+        if !is_full && !self.undecided_count.is_multiple_of(capacity.div_ceil(4)) {
             return false;
         }
-        let error_count = if is_full { 1.0 } else { EARLY_ERROR_COUNT };
+        let error_count = if is_full { FULL_ERROR_COUNT } else { EARLY_ERROR_COUNT };
+        let mut classes = self.compute_class_recalls(self.undecided_count).into_iter();
         let is_low =
-            self.compute_class_recalls(self.new_count).into_iter().any(|(recall, size)| {
-                recall < MIN_RECALL - error_count * RECALL_DEVIATION / (size as f64).sqrt()
-            });
+            classes.any(|(recall, size)| compute_recall_margin(recall, size, error_count) < 0.0);
         if is_full || is_low {
-            self.new_count = 0;
+            self.undecided_count = 0;
         }
         is_low
     }
 
     fn export_recalls(&self, table_name: &str) {
-        let labels = [("table", table_name.to_owned())];
-        let mean_recall = compute_mean_recall(self.samples.iter());
-        metrics::gauge!("vlake_query_measured_recall", &labels).set(mean_recall);
-        let classes = self.compute_class_recalls(self.samples.len()).into_iter();
-        if let Some(recall) = classes.map(|(recall, _)| recall).reduce(f64::min) {
+        let (labels, count) = ([("table", table_name.to_owned())], self.measured_queries.len());
+        let recall_sum: f64 = self.measured_queries.iter().map(|(_, recall)| recall).sum();
+        metrics::gauge!("vlake_query_measured_recall", &labels).set(recall_sum / count as f64);
+        let class_recalls = self.compute_class_recalls(count).into_iter().map(|(recall, _)| recall);
+        if let Some(recall) = class_recalls.reduce(f64::min) {
             metrics::gauge!("vlake_query_min_class_recall", &labels).set(recall);
         }
     }
 }
 
-fn compute_mean_recall<'a>(samples: impl ExactSizeIterator<Item = &'a Sample>) -> f64 {
-    let count = samples.len() as f64;
-    samples.map(|sample| sample.recall).sum::<f64>() / count
-}
-
-pub(crate) async fn run_monitor(monitor: Arc<RecallMonitor>) {
-    let searcher = &monitor.searcher;
-    let (options, thread_count) =
-        (&searcher.resources.options, searcher.resources.get_thread_count());
-    while options.monitor_cpu_share > 0.0
-        && let Some((table, vector)) = searcher.sampler.take_query().await
-    {
-        let index = table.get_head_view(&searcher.cache).and_then(|view| view.index.clone());
-        let is_valid = |index: &Arc<IndexView>| {
-            validate_vector(index.snapshot.get_settings(), &vector).is_ok()
-        };
-        let Some(index) = index.filter(is_valid) else {
-            sleep(options.monitor_interval).await;
-            continue;
-        };
-        let (evaluator, started_at) = (Evaluator::new(searcher, &table, &index), Instant::now());
-        let sample = measure_query(&evaluator, &index, vector).await;
-        // On a busy node the elapsed time is mostly a wait for a core, which must not slow the monitor.
-        let cost = evaluator.get_cpu_time().unwrap_or_else(|| started_at.elapsed());
-        let result = match sample {
-            Ok(sample) => record_sample(&monitor, &table, &index.snapshot, sample).await,
-            Err(error) => Err(error),
-        };
-        if let Err(error) = result {
-            tracing::warn!(table = table.handle.get_name(), %error, "recall monitor failed");
+impl RecallMonitor {
+    pub(super) async fn run_monitor(self: Arc<Self>) {
+        loop {
+            let batch = self.samples.lock().take_unmeasured_queries(BATCH_QUERY_COUNT);
+            let Some((table, queries)) = batch else {
+                self.sample_added.notified().await;
+                continue;
+            };
+            if let Err(error) = self.measure_batch(&table, queries).await {
+                tracing::warn!(table = table.handle.get_name(), %error, "recall monitor failed");
+            }
         }
-        drop(index);
-        let mut core_count = options.monitor_cpu_share * thread_count as f64;
-        if monitor.get_window(&table).lock().samples.len() < options.monitor_window_size {
-            core_count *= INITIAL_SHARE_FACTOR;
+    }
+
+    /// Uses brute force if that costs no more than a reference search for each query.
+    async fn measure_batch(
+        &self,
+        table: &Arc<TableState>,
+        mut queries: Vec<TestQuery>,
+    ) -> Result<()> {
+        let (resources, snapshot) = (&self.searcher.resources, table.handle.get_cached_head()?);
+        let options = &resources.options;
+        let measured_count =
+            self.samples.lock().get_table_samples(&snapshot).measured_queries.len();
+        let share_factor =
+            if measured_count < options.monitor_window_size { INITIAL_SHARE_FACTOR } else { 1.0 };
+        let scan_context = Context::new(resources, Priority::Background);
+        let measure_queries = async {
+            let max_read_count = options.max_brute_force_read_count * queries.len() as u64;
+            if estimate_read_count(&snapshot) <= max_read_count {
+                let store = self.get_background_store();
+                scan_new_files(&scan_context, &snapshot, &store, &mut queries, u64::MAX).await?;
+            }
+            for query in queries {
+                let context = Context::new(resources, Priority::Background);
+                let outcome = self.measure_query(&context, table, &snapshot, query).await;
+                self.wait_for_budget(context, share_factor).await;
+                outcome?;
+            }
+            Ok(())
+        };
+        let outcome = measure_queries.await;
+        self.wait_for_budget(scan_context, share_factor).await;
+        outcome
+    }
+
+    /// Searches the newest generation, so that a slow batch keeps no replaced one in memory.
+    async fn measure_query(
+        &self,
+        context: &Context<'_>,
+        table: &Arc<TableState>,
+        sampled_snapshot: &Snapshot,
+        mut query: TestQuery,
+    ) -> Result<()> {
+        let searcher = &self.searcher;
+        let view = table.get_head_view(&searcher.cache);
+        let Some(view) =
+            view.filter(|view| view.snapshot.get_uuid() == sampled_snapshot.get_uuid())
+        else {
+            return Ok(());
+        };
+        let Some(index) = &view.index else { return Ok(()) };
+        let evaluator = Evaluator { searcher, context, table, view: &view, index };
+        evaluator.retain_indexed_rows(std::slice::from_mut(&mut query)).await?;
+        let recall = evaluator.measure_recall(&mut query, index.generation.search_effort).await?;
+        drop(view);
+        let is_low = {
+            let (mut samples, options) = (self.samples.lock(), &searcher.resources.options);
+            let samples = samples.get_table_samples(sampled_snapshot);
+            let is_low = samples.record_recall(query, recall, options.monitor_window_size);
+            samples.export_recalls(table.handle.get_name());
+            is_low
+        };
+        if is_low {
+            self.recalibrate_table(context, table, Reason::LowRecall).await?;
         }
-        sleep(cost.div_f64(core_count).max(options.monitor_interval)).await;
+        Ok(())
     }
-}
-
-async fn measure_query(
-    evaluator: &Evaluator<'_>,
-    index: &IndexView,
-    vector: Arc<[f32]>,
-) -> Result<Sample> {
-    let trial = evaluator.create_trial(vector.clone(), false).await?;
-    let recall = evaluator.measure_recall(&trial, index.generation.search_effort).await?;
-    Ok(Sample { vector, radius: trial.get_radius(), recall })
-}
-
-async fn record_sample(
-    monitor: &RecallMonitor,
-    table: &Arc<TableState>,
-    snapshot: &Snapshot,
-    sample: Sample,
-) -> Result<()> {
-    let is_low = {
-        let window = monitor.get_window(table);
-        let (mut window, capacity) =
-            (window.lock(), monitor.searcher.resources.options.monitor_window_size);
-        window.push(snapshot.get_uuid(), sample, capacity);
-        window.export_recalls(snapshot.get_table_name());
-        window.decide_calibration(capacity)
-    };
-    if is_low { recalibrate(monitor, table).await } else { Ok(()) }
-}
-
-/// Only raises the effort: another node may see harder queries. The next generation starts anew.
-async fn recalibrate(monitor: &RecallMonitor, table: &Arc<TableState>) -> Result<()> {
-    let searcher = &monitor.searcher;
-    let Some(index) = table.get_head_view(&searcher.cache).and_then(|view| view.index.clone())
-    else {
-        return Ok(());
-    };
-    let queries = monitor.get_window(table).lock().list_queries(&index.snapshot);
-    let evaluator = Evaluator::new(searcher, table, &index);
-    let search_effort = evaluator.find_effort(queries, index.generation.search_effort).await?;
-    let head = table.handle.get_fresh_head().await?;
-    if let Some(current) = head.get_generation()
-        && current.model == index.generation.model
-        && current.search_effort < search_effort
-    {
-        let (generation, previous_effort) = (current.number, current.search_effort);
-        table
-            .handle
-            .commit(&head, Operation::SetSearchEffort { generation, search_effort })
-            .await?;
-        tracing::info!(
-            table = head.get_table_name(),
-            previous_effort,
-            search_effort,
-            "recalibrated"
-        );
-        metrics::counter!("vlake_query_recalibrations_total").increment(1);
-    }
-    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
+    use vlake_core::{Neighbor, RowId};
+
     use super::*;
 
     const CAPACITY: usize = 256;
 
     /// Returns the number of samples after which the window first asks for a calibration.
     fn count_samples_until_low(get_recall: impl Fn(usize) -> f64) -> Option<usize> {
-        let mut window = SampleWindow::default();
+        let mut samples = TableSamples::default();
         (1..=4 * CAPACITY).find(|&index| {
-            let radius = (index % 4) as f64;
-            window.push(
-                1,
-                Sample { vector: [].into(), radius, recall: get_recall(index) },
-                CAPACITY,
-            );
-            window.decide_calibration(CAPACITY)
+            let (mut query, distance) = (TestQuery::new([].into(), false), (index % 4) as f64);
+            query.add_neighbors([Neighbor { id: RowId::Int64(0), file_id: 0, row: 0, distance }]);
+            samples.record_recall(query, get_recall(index), CAPACITY)
         })
     }
 

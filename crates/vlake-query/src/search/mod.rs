@@ -19,6 +19,7 @@ mod view_search;
 use std::sync::Arc;
 
 pub(crate) use self::coordinator::{search, search_batch};
+pub(crate) use self::data_files::rescore_neighbors;
 pub(crate) use self::index_search::search_index;
 use self::sampler::Sampler;
 use self::shared_scan::SharedScans;

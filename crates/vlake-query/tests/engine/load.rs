@@ -8,23 +8,13 @@ use futures::future;
 use parking_lot::Mutex;
 use tokio::time::{Instant, advance, sleep};
 use vlake_api::SearchRequest;
-use vlake_catalog::{Operation, Snapshot};
 use vlake_cluster::Role;
 use vlake_core::{Environment, ErrorKind};
 use vlake_node::NodeOptions;
 use vlake_storage::{Fault, LatencyProfile, RequestKind};
 
 use crate::harness::{K, TABLE, TestCluster, TestNode, measure_index_bytes};
-
-const BAD_EFFORT: f32 = 0.01;
-
-async fn commit_bad_effort(cluster: &TestCluster) -> Snapshot {
-    let head = cluster.get_head().await;
-    let generation = head.get_generation().unwrap().number;
-    let operation = Operation::SetSearchEffort { generation, search_effort: BAD_EFFORT };
-    cluster.writer.open_table().await.commit(&head, operation).await.unwrap();
-    cluster.get_head().await
-}
+use crate::recall::{BAD_EFFORT, commit_bad_effort};
 
 #[tokio::test(start_paused = true)]
 async fn monitor_repairs_a_bad_calibration() {
@@ -60,7 +50,9 @@ async fn pending_generation_is_calibrated_on_its_owners() {
 
     let memory_bytes = measure_index_bytes(&head) as usize * 4 / 3;
     let nodes = cluster.start_query_nodes(6, memory_bytes).await;
-    assert!(engine.calibrate_generation(&head, &generation).await.unwrap() > BAD_EFFORT);
+    assert!(
+        engine.calibrate_generation(&head, &generation).await.unwrap().search_effort > BAD_EFFORT
+    );
     cluster.rebuild_index().await;
     assert!(cluster.compute_recall(&cluster.search_all(&nodes[0]).await) >= 0.95);
 }
@@ -69,7 +61,7 @@ async fn pending_generation_is_calibrated_on_its_owners() {
 async fn calibrate(cluster: &TestCluster, indexer: &TestNode) -> f32 {
     let head = cluster.get_head().await;
     let engine = indexer.node.get_query_engine();
-    engine.calibrate_generation(&head, head.get_generation().unwrap()).await.unwrap()
+    engine.calibrate_generation(&head, head.get_generation().unwrap()).await.unwrap().search_effort
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,6 +5,7 @@ mod failures;
 mod harness;
 mod load;
 mod overlays;
+mod recall;
 mod results;
 mod scans;
 mod snapshots;

@@ -93,7 +93,9 @@ impl TestQuery {
     /// Records what a [`NeighborScan`] of `queries` has `found` in their files below `file_id_end`.
     pub fn complete_scan(queries: &mut [Self], found: Vec<(usize, Neighbor)>, file_id_end: FileId) {
         for (index, neighbor) in found {
-            queries[index].neighbors.push(neighbor);
+            if let Some(query) = queries.get_mut(index) {
+                query.neighbors.push(neighbor);
+            }
         }
         for query in queries {
             query.add_neighbors([]);

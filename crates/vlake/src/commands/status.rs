@@ -8,7 +8,7 @@ use clap::Args;
 use futures::future::try_join_all;
 use indicatif::HumanDuration;
 use serde_json::json;
-use vlake_client::{Client, TableStatus};
+use vlake_client::{Client, RecallStatus, TableStatus};
 
 use super::Command;
 use super::output::{Output, format_table};
@@ -75,6 +75,7 @@ fn format_details(table: &TableStatus) -> String {
         ("tombstones", table.tombstone_count.to_string()),
         ("generation", format_generation(table)),
         ("index size", ByteSize(table.index_size_bytes).to_string()),
+        ("recall@10", table.recall.as_ref().map_or("not measured".to_owned(), format_recall)),
         ("rebuild", format_rebuild(table)),
         ("rebuild error", table.rebuild_error.as_ref().map_or("none", |it| &it.message).to_owned()),
     ];
@@ -90,6 +91,17 @@ fn format_coverage(table: &TableStatus) -> String {
 
 fn format_generation(table: &TableStatus) -> String {
     table.generation.map_or("none".to_owned(), |number| number.to_string())
+}
+
+fn format_recall(recall: &RecallStatus) -> String {
+    let classes =
+        recall.classes.iter().map(|class| format!("{} {:.3}, ", class.name, class.recall));
+    let outcome = if recall.meets_target { "" } else { "; MISSES THE TARGET" };
+    let (classes, RecallStatus { snapshot, search_effort, precision, .. }) =
+        (String::from_iter(classes), recall);
+    format!(
+        "{classes}effort {search_effort:.1}, precision {precision}, snapshot {snapshot}{outcome}"
+    )
 }
 
 pub fn format_rebuild(table: &TableStatus) -> String {

@@ -1,0 +1,139 @@
+//! Gathers the exact neighbors of test queries while a rebuild assigns its rows.
+//!
+//! The tasks of a node share one scan, so each starts from the distances that the others have
+//! reached. A task's marker holds the rows of its range that were among the nearest when it ended.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::SliceRandom;
+use rustc_hash::FxHashSet;
+use vlake_core::{FileId, Neighbor, Result};
+use vlake_index::SourceRow;
+use vlake_table::{GroundTruth, NeighborScan, TestQuery};
+
+use super::sample::{ROOT_SECTION, Sample};
+use super::tasks::Step;
+use super::{Phase, Rebuild};
+use crate::resources::Resources;
+
+const SECTION_READ_CONCURRENCY: usize = 8;
+
+/// Rows, each with the index of a query that it is near to.
+pub type FoundRows = Vec<(usize, Neighbor)>;
+
+/// A build's test queries, with this node's scan for them.
+pub(super) struct QueryScan {
+    queries: Vec<TestQuery>,
+    scan: Arc<NeighborScan>,
+}
+
+/// One attempt of a task in a [`QueryScan`].
+pub struct TaskScan {
+    scan: Arc<NeighborScan>,
+    found: Mutex<FoundRows>,
+}
+
+impl QueryScan {
+    pub fn start_task(&self) -> Arc<TaskScan> {
+        Arc::new(TaskScan { scan: self.scan.clone(), found: Mutex::default() })
+    }
+
+    /// `found` are the results of the tasks for all files below `file_id_end`.
+    pub fn create_ground_truth(&self, found: FoundRows, file_id_end: FileId) -> GroundTruth {
+        let mut queries = self.queries.clone();
+        TestQuery::complete_scan(&mut queries, found, file_id_end);
+        GroundTruth { queries }
+    }
+}
+
+impl TaskScan {
+    pub fn scan_rows(&self, rows: &[SourceRow<'_>]) {
+        let rows = rows.iter().map(|row| (row.file_id, row.row, row.id, row.vector));
+        let found = self.scan.scan_rows(rows);
+        let mut all_found = self.found.lock();
+        // Rows that are sorted from far to near would otherwise all stay.
+        if all_found.len() + found.len() > all_found.capacity() {
+            self.scan.retain_nearest(&mut all_found);
+        }
+        all_found.extend(found);
+    }
+
+    pub fn take_found_rows(&self) -> FoundRows {
+        let mut found = std::mem::take(&mut *self.found.lock());
+        self.scan.retain_nearest(&mut found);
+        found.shrink_to_fit();
+        found
+    }
+}
+
+impl Rebuild {
+    /// Chooses sampled rows and live queries, which all nodes then use.
+    pub(super) async fn select_queries(self: &Arc<Self>, samples: &[Sample]) -> Result<QueryScan> {
+        let step = Step {
+            name: "queries".into(),
+            phase: Phase::Train,
+            fractions: 0.1..0.1,
+            task_count: 1,
+        };
+        let collect = |_, resources| self.clone().collect_queries(resources, samples.to_vec());
+        let queries: Vec<TestQuery> = self.run_step(step, collect).await?.remove(0);
+        let scan = Arc::new(NeighborScan::new(self.snapshot.get_settings().metric, &queries));
+        Ok(QueryScan { queries, scan })
+    }
+
+    async fn collect_queries(
+        self: Arc<Self>,
+        resources: Arc<Resources>,
+        samples: Vec<Sample>,
+    ) -> Result<Vec<TestQuery>> {
+        let count = self.plan.parameters.options.sample_query_count;
+        let stored_rows = self.choose_sampled_rows(&resources, &samples, count).await?;
+        let mut queries =
+            Vec::from_iter(stored_rows.into_iter().map(|it| TestQuery::new(it, true)));
+        if let Some(observer) = &self.context.node.observer {
+            let live_queries = observer.list_live_queries(&self.snapshot, count).await;
+            queries.extend(live_queries.into_iter().map(|vector| TestQuery::new(vector, false)));
+        }
+        // A repeated query adds no information, and its ties are the costliest rows to scan.
+        let mut seen = FxHashSet::default();
+        queries.retain(|it| {
+            seen.insert((it.is_stored_row, bytemuck::cast_slice::<f32, u32>(&it.vector).to_vec()))
+        });
+        // A calibration that reads the store uses only the first queries.
+        queries.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(self.plan.parameters.seed));
+        Ok(queries)
+    }
+
+    /// Returns up to `count` random rows of the root's part of the sample, which has at least one.
+    async fn choose_sampled_rows(
+        &self,
+        resources: &Resources,
+        samples: &[Sample],
+        count: usize,
+    ) -> Result<Vec<Arc<[f32]>>> {
+        let dimension = self.snapshot.get_settings().dimension;
+        let (mut starts, mut row_count) = (Vec::new(), 0);
+        for sample in samples {
+            starts.push(row_count);
+            row_count += sample.get_value_count(ROOT_SECTION) / dimension;
+        }
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(self.plan.parameters.seed);
+        let mut rows_by_sample: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
+        for row in rand::seq::index::sample(&mut rng, row_count, count.min(row_count)) {
+            let index = starts.partition_point(|start| *start <= row) - 1;
+            rows_by_sample.entry(index).or_default().push(row - starts[index]);
+        }
+        let read_rows = |(index, rows): (usize, Vec<usize>)| async move {
+            let values = samples[index].read_section(&*resources.spill_store, ROOT_SECTION).await?;
+            let get_vector = |row: usize| Arc::from(&values[row * dimension..][..dimension]);
+            Result::<_>::Ok(Vec::from_iter(rows.into_iter().map(get_vector)))
+        };
+        let reads = Vec::from_iter(rows_by_sample.into_iter().map(read_rows));
+        stream::iter(reads).buffered(SECTION_READ_CONCURRENCY).try_concat().await
+    }
+}

@@ -1,0 +1,123 @@
+//! Searches one index for test queries, at background priority, and computes their recall.
+
+use std::sync::Arc;
+
+use vlake_catalog::QueryClass;
+use vlake_core::{Neighbor, Result};
+use vlake_index::{PROMISED_K, StopParameters};
+use vlake_table::TestQuery;
+
+use crate::admission::Context;
+use crate::cache::{IndexView, TableState, View};
+use crate::search::{Searcher, rescore_neighbors, search_index};
+
+/// Fewer queries than this say too little about the recall of their class.
+pub(super) const MIN_CLASS_SIZE: usize = 16;
+
+/// A reference search has this multiple of the generation's effort, or of 1 if that is larger.
+const REFERENCE_EFFORT_FACTOR: f32 = 16.0;
+/// The first and the last number of rows that a reference search returns for rescoring.
+const MIN_REFERENCE_ROW_COUNT: usize = 2 * PROMISED_K;
+const MAX_REFERENCE_ROW_COUNT: usize = 64 * PROMISED_K;
+
+/// Splits queries of one origin into classes, whose low recall a mean over all would hide. The
+/// quarter of the live queries that lies farthest from the rows holds cross-modal queries and new
+/// topics. The nearest quarter of the stored rows holds those with near-duplicates. The other stored
+/// rows are not a class, because without the easiest quarter they stand for no real traffic.
+pub(super) fn list_classes<'a>(
+    queries: impl Iterator<Item = &'a TestQuery>,
+) -> Vec<(QueryClass, Vec<usize>)> {
+    let mut queries = Vec::from_iter(queries.enumerate());
+    let get_distance = |query: &TestQuery| query.get_kth_distance(PROMISED_K);
+    queries.sort_by(|left, right| get_distance(left.1).total_cmp(&get_distance(right.1)));
+    let [stored, mut live] = [true, false].map(|is_stored_row| {
+        let selected = queries.iter().filter(|(_, query)| query.is_stored_row == is_stored_row);
+        Vec::from_iter(selected.map(|(index, _)| *index))
+    });
+    let far_count = Some(live.len() / 4).filter(|count| *count >= MIN_CLASS_SIZE).unwrap_or(0);
+    let (dense, far) =
+        (stored[..stored.len() / 4].to_vec(), live.split_off(live.len() - far_count));
+    let classes = [
+        (QueryClass::Stored, stored),
+        (QueryClass::StoredDense, dense),
+        (QueryClass::Live, live),
+        (QueryClass::LiveDistant, far),
+    ];
+    classes.into_iter().filter(|(_, indexes)| indexes.len() >= MIN_CLASS_SIZE).collect()
+}
+
+pub(super) struct Evaluator<'a> {
+    pub searcher: &'a Searcher,
+    pub context: &'a Context<'a>,
+    pub table: &'a Arc<TableState>,
+    /// Supplies the data files.
+    pub view: &'a View,
+    /// That of `view`, or a pending one.
+    pub index: &'a Arc<IndexView>,
+}
+
+impl Evaluator<'_> {
+    /// Leaves `queries` only the rows that the index should find.
+    pub async fn retain_indexed_rows(&self, queries: &mut [TestQuery]) -> Result<()> {
+        TestQuery::retain_live_rows(queries, &self.index.snapshot, self.index.covered_end).await
+    }
+
+    /// Searches as a client's request does. If brute force has not found the query's neighbors, a
+    /// reference search stands in for it.
+    pub async fn measure_recall(&self, query: &mut TestQuery, effort: f32) -> Result<f64> {
+        if !query.has_neighbors(PROMISED_K) {
+            query.add_neighbors(self.search_reference(query).await?);
+        }
+        let (metric, k) =
+            (self.view.snapshot.get_settings().metric, query.get_result_count(PROMISED_K));
+        let mut results = self.search_rows(query, k, (effort, &StopParameters::FITTED)).await?;
+        if results.len() > k {
+            self.rescore_rows(query, &mut results).await?;
+            results.truncate(k);
+            query.add_neighbors(results.clone());
+        }
+        let mut unknown_rows = results.clone();
+        unknown_rows.retain(|row| query.needs_distance(metric, PROMISED_K, row));
+        self.rescore_rows(query, &mut unknown_rows).await?;
+        query.add_neighbors(unknown_rows);
+        Ok(query.compute_recall(metric, PROMISED_K, &results))
+    }
+
+    /// Returns rows with their exact distances. It asks for more of them while the index has put one
+    /// of the nearest into the last quarter, which shows that its codes cannot order these rows.
+    async fn search_reference(&self, query: &TestQuery) -> Result<Vec<Neighbor>> {
+        let effort = REFERENCE_EFFORT_FACTOR * self.index.generation.search_effort.max(1.0);
+        let mut row_count = MIN_REFERENCE_ROW_COUNT;
+        loop {
+            let mut rows =
+                self.search_rows(query, row_count, (effort, &StopParameters::REFERENCE)).await?;
+            let last_quarter = rows.iter().skip(row_count * 3 / 4);
+            let last_positions = Vec::from_iter(last_quarter.map(|row| (row.file_id, row.row)));
+            self.rescore_rows(query, &mut rows).await?;
+            let mut nearest = rows.iter().take(query.get_result_count(PROMISED_K));
+            if row_count >= MAX_REFERENCE_ROW_COUNT
+                || !nearest.any(|row| last_positions.contains(&(row.file_id, row.row)))
+            {
+                rows.truncate(MIN_REFERENCE_ROW_COUNT);
+                return Ok(rows);
+            }
+            row_count *= 2;
+        }
+    }
+
+    /// Returns more than `k` rows if the index cannot order them.
+    async fn search_rows(
+        &self,
+        query: &TestQuery,
+        k: usize,
+        effort: (f32, &'static StopParameters),
+    ) -> Result<Vec<Neighbor>> {
+        let Self { searcher, context, table, index, .. } = *self;
+        let answer = search_index(&searcher.peers, context, table, index, &query.vector, k, effort);
+        Ok(answer.await?.neighbors)
+    }
+
+    async fn rescore_rows(&self, query: &TestQuery, rows: &mut [Neighbor]) -> Result<()> {
+        Box::pin(rescore_neighbors(self.context, self.view, &query.vector, rows)).await
+    }
+}

@@ -1,0 +1,156 @@
+//! The live queries that this node has sampled, and the recall of those that it has measured.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future;
+use tokio::time::sleep;
+use vlake_catalog::Snapshot;
+use vlake_cluster::{Role, Service};
+use vlake_table::{TestQuery, validate_vector};
+
+use super::RecallMonitor;
+use super::evaluator::list_classes;
+use crate::cache::TableState;
+use crate::fan_out::Peers;
+
+/// A table's name and uuid.
+type TableKey = (String, u128);
+
+fn create_key(snapshot: &Snapshot) -> TableKey {
+    (snapshot.get_table_name().to_owned(), snapshot.get_uuid())
+}
+
+/// Takes a table, and the most queries to return.
+const LIST_QUERIES: Service<(TableKey, usize), Vec<Arc<[f32]>>> =
+    Service::new("query.list_queries.v1");
+/// A rebuild asks this many query nodes for their live queries, and waits this long.
+const ASKED_NODE_COUNT: usize = 4;
+const LIST_TIMEOUT: Duration = Duration::from_secs(1);
+
+const MAX_RECENT_QUERY_COUNT: usize = 512;
+/// Of all tables together, recent or measured.
+const MAX_QUERY_COUNT: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Samples(BTreeMap<TableKey, TableSamples>);
+
+#[derive(Default)]
+pub(super) struct TableSamples {
+    table: Weak<TableState>,
+    /// Oldest first. The monitor has not taken the last `unmeasured_count`.
+    recent_queries: VecDeque<Arc<[f32]>>,
+    unmeasured_count: usize,
+    /// With their recalls, oldest first.
+    pub measured_queries: VecDeque<(TestQuery, f64)>,
+    /// The measurements since the monitor's last decision.
+    pub undecided_count: usize,
+}
+
+impl TableSamples {
+    fn count_queries(&self) -> usize {
+        self.recent_queries.len() + self.measured_queries.len()
+    }
+
+    /// Returns the mean recall and the size of each class of the newest `count` measured queries.
+    pub fn compute_class_recalls(&self, count: usize) -> Vec<(f64, usize)> {
+        let newest = Vec::from_iter(self.measured_queries.iter().rev().take(count));
+        let measure_class = |(_, indexes): (_, Vec<usize>)| {
+            let sum: f64 = indexes.iter().map(|&index| newest[index].1).sum();
+            (sum / indexes.len() as f64, indexes.len())
+        };
+        list_classes(newest.iter().map(|(query, _)| query)).into_iter().map(measure_class).collect()
+    }
+}
+
+impl Samples {
+    pub fn get_table_samples(&mut self, snapshot: &Snapshot) -> &mut TableSamples {
+        self.0.entry(create_key(snapshot)).or_default()
+    }
+
+    pub fn list_measured_queries(&self, snapshot: &Snapshot) -> Vec<TestQuery> {
+        let measured = self
+            .0
+            .get(&create_key(snapshot))
+            .into_iter()
+            .flat_map(|samples| &samples.measured_queries);
+        measured.map(|(query, _)| query.clone()).collect()
+    }
+
+    /// Returns the table with the most unmeasured queries, and up to `max_count` of them.
+    pub fn take_unmeasured_queries(
+        &mut self,
+        max_count: usize,
+    ) -> Option<(Arc<TableState>, Vec<TestQuery>)> {
+        self.0.retain(|_, samples| samples.table.strong_count() > 0);
+        let candidates = self.0.values_mut().filter(|samples| samples.unmeasured_count > 0);
+        let samples = candidates.max_by_key(|samples| samples.unmeasured_count)?;
+        let count = std::mem::take(&mut samples.unmeasured_count).min(samples.recent_queries.len());
+        let vectors = samples.recent_queries.iter().rev().take(count);
+        let vectors = vectors.step_by(count.div_ceil(max_count).max(1));
+        let queries = vectors.map(|vector| TestQuery::new(vector.clone(), false)).collect();
+        Some((samples.table.upgrade()?, queries))
+    }
+
+    fn add_query(&mut self, table: &Arc<TableState>, snapshot: &Snapshot, vector: Arc<[f32]>) {
+        let samples = self.get_table_samples(snapshot);
+        samples.table = Arc::downgrade(table);
+        samples.recent_queries.push_back(vector);
+        samples.unmeasured_count += 1;
+        if samples.recent_queries.len() > MAX_RECENT_QUERY_COUNT {
+            samples.recent_queries.pop_front();
+        }
+        while self.0.values().map(TableSamples::count_queries).sum::<usize>() > MAX_QUERY_COUNT
+            && let Some(largest) = self.0.values_mut().max_by_key(|it| it.count_queries())
+        {
+            if largest.recent_queries.pop_front().is_none() {
+                largest.measured_queries.pop_front();
+            }
+        }
+    }
+}
+
+impl RecallMonitor {
+    pub(super) async fn run_sampler(self: Arc<Self>) {
+        while let Some((table, vector)) = self.searcher.sampler.take_query().await {
+            if let Ok(head) = table.handle.get_cached_head()
+                && validate_vector(head.get_settings(), &vector).is_ok()
+            {
+                self.samples.lock().add_query(&table, &head, vector);
+                self.sample_added.notify_one();
+            }
+            drop(table);
+            sleep(self.searcher.resources.options.monitor_interval).await;
+        }
+    }
+}
+
+/// Returns up to `max_count` recent queries of the table, from the query nodes that answer in time.
+pub(crate) async fn request_live_queries(
+    peers: &Peers,
+    snapshot: &Snapshot,
+    max_count: usize,
+) -> Vec<Arc<[f32]>> {
+    let (members, uuid) = (peers.cluster.get_view(), snapshot.get_uuid());
+    let (owners, request) = (
+        members.select_owners(Role::Query, uuid as u64, ASKED_NODE_COUNT),
+        (create_key(snapshot), max_count),
+    );
+    let mut calls = Vec::new();
+    for owner in owners {
+        calls.push(peers.cluster.call(&owner.address, &LIST_QUERIES, &request, LIST_TIMEOUT));
+    }
+    let queries = Vec::from_iter(future::join_all(calls).await.into_iter().flatten().flatten());
+    let count = max_count.min(queries.len());
+    (0..count).map(|index| queries[index * queries.len() / count].clone()).collect()
+}
+
+pub(super) fn register_service(monitor: &Arc<RecallMonitor>) {
+    let list_queries = |monitor: Arc<RecallMonitor>, (key, max_count)| async move {
+        let samples = monitor.samples.lock();
+        let recent = samples.0.get(&key).into_iter().flat_map(|it| &it.recent_queries);
+        Ok(recent.rev().take(max_count).cloned().collect())
+    };
+    monitor.searcher.peers.register_handler(&LIST_QUERIES, monitor, list_queries);
+}
