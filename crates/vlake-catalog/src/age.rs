@@ -14,9 +14,9 @@ use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, Store};
 
-use crate::Table;
 use crate::lease::Leases;
 use crate::paths::{self, CLOCK_PATH};
+use crate::{Snapshot, Table};
 
 /// Markers and the clock object have no content: only their timestamps matter.
 const MARKER_FORMAT: Format = Format { name: "marker", magic: *b"VLMK", version: 1 };
@@ -157,5 +157,25 @@ impl Table {
             candidate = (found + 1).max(found.midpoint(end));
         }
         Ok(found)
+    }
+
+    /// How long after `ages` the oldest snapshot of `head` can expire at the earliest.
+    pub(crate) async fn estimate_time_until_expiry(
+        &self,
+        ages: &Ages,
+        head: &Snapshot,
+    ) -> Result<Duration> {
+        let successor = head.get_oldest_snapshot() + 1;
+        let markers = ages.markers.iter().filter(|(id, _)| *id >= successor);
+        let mut evidence =
+            markers.map(|(_, marker)| marker.modified_at).fold(ages.now, Duration::min);
+        if successor < ages.head {
+            evidence = evidence.min(self.inner.log.get_write_time(successor + 1).await?);
+        }
+        let retention = Duration::from_secs(head.get_settings().retention_seconds);
+        Ok(evidence
+            .saturating_add(retention)
+            .saturating_add(TIMESTAMP_RESOLUTION)
+            .saturating_sub(ages.now))
     }
 }

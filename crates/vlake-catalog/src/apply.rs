@@ -30,7 +30,10 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
     check_objects(state, command)?;
     let mut next = state.clone();
     match &*command.change {
-        Change::Operation(operation) => apply_operation(&mut next, operation)?,
+        Change::Operation(operation) => {
+            next.last_operation_snapshot = state.id;
+            apply_operation(&mut next, operation)?;
+        }
         Change::RaiseWatermarks(watermarks) => raise_watermarks(&mut next, watermarks)?,
         Change::Checkpoint(checkpoint) => checkpoint.install(&mut next)?,
     }

@@ -15,6 +15,7 @@ use vlake_storage::Store;
 use crate::head::create_table_not_found_error;
 use crate::log::decode_entry;
 use crate::objects::{Objects, REQUEST_CONCURRENCY};
+use crate::polling::PollSchedule;
 use crate::{CatalogOptions, IdempotencyKey, Snapshot, Table, TableSettings, paths, peers};
 
 /// The tables of one store. Cheap to clone.
@@ -28,6 +29,8 @@ struct CatalogInner {
     cluster: Option<Cluster>,
     /// Only names that have a log, so requests for other names take no memory.
     tables: RwLock<FxHashMap<String, Table>>,
+    /// For the listing of the store.
+    poll_schedule: PollSchedule,
 }
 
 impl Catalog {
@@ -39,7 +42,8 @@ impl Catalog {
         options: CatalogOptions,
     ) -> Self {
         let objects = Arc::new(Objects::new(environment, store, options));
-        let inner = CatalogInner { objects, cluster, tables: RwLock::default() };
+        let (tables, poll_schedule) = Default::default();
+        let inner = CatalogInner { objects, cluster, tables, poll_schedule };
         let catalog = Self { inner: Arc::new(inner) };
         if let Some(cluster) = &catalog.inner.cluster {
             peers::register_services(cluster, &catalog);
@@ -152,31 +156,60 @@ impl Catalog {
 
     /// The sorted names of the tables that exist.
     pub async fn list_tables(&self) -> Result<Vec<String>> {
+        self.open_all_logs().await?;
+        self.list_open_tables(|table| async move { table.refresh_head().await }).await
+    }
+
+    /// As [`Self::list_tables`], for background work. It seldom reads the store, so it can be late
+    /// about a change that was not announced.
+    pub async fn list_known_tables(&self) -> Result<Vec<String>> {
+        self.poll_logs().await?;
+        let poll_if_absent = |table: Table| async move {
+            if table.get_cached_head().is_ok() { Ok(()) } else { table.poll_head().await }
+        };
+        self.list_open_tables(poll_if_absent).await
+    }
+
+    /// The sorted names of the open tables that exist after `update_head`.
+    async fn list_open_tables<Update: Future<Output = Result<()>> + Send>(
+        &self,
+        update_head: impl Fn(Table) -> Update + Sync,
+    ) -> Result<Vec<String>> {
+        let update_head = &update_head;
         let find_name = |table: Table| async move {
-            match table.get_fresh_head().await {
-                Err(error) if error.kind() == ErrorKind::TableNotFound => Ok(None),
-                // A table whose log is damaged must not hide the others.
+            match update_head(table.clone()).await {
                 Err(error) if error.kind() == ErrorKind::Unavailable => Err(error),
-                _ => Ok(Some(table.get_name().to_owned())),
+                // A table whose log is damaged must not hide the others.
+                result => Ok((result.is_err() || table.get_cached_head().is_ok())
+                    .then(|| table.get_name().to_owned())),
             }
         };
-        let names = stream::iter(self.list_logs().await?).map(find_name);
+        let names = stream::iter(self.list_open_logs()).map(find_name);
         let names: Vec<_> = names.buffered(REQUEST_CONCURRENCY).boxed().try_collect().await?;
         Ok(names.into_iter().flatten().collect())
     }
 
-    /// The tables and the dropped tables, sorted by name.
-    async fn list_logs(&self) -> Result<Vec<Table>> {
-        let mut names = self.inner.objects.store.list_directories("").await?;
-        names.sort();
+    /// The tables and the dropped tables that this node has opened, sorted by name.
+    fn list_open_logs(&self) -> Vec<Table> {
+        let mut tables: Vec<Table> = self.inner.tables.read().values().cloned().collect();
+        tables.sort_unstable_by(|left, right| left.get_name().cmp(right.get_name()));
+        tables
+    }
+
+    async fn open_all_logs(&self) -> Result<()> {
+        let names = self.inner.objects.store.list_directories("").await?;
         let open = |name: String| async move {
             match self.open_log(&name).await {
-                Err(error) if error.kind() == ErrorKind::TableNotFound => Ok(None),
-                result => result.map(Some),
+                Err(error) if error.kind() != ErrorKind::TableNotFound => Err(error),
+                _ => Ok(()),
             }
         };
-        let tables = stream::iter(names).map(open).buffered(REQUEST_CONCURRENCY);
-        Ok(tables.boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+        stream::iter(names).map(open).buffered(REQUEST_CONCURRENCY).boxed().try_collect().await
+    }
+
+    async fn poll_logs(&self) -> Result<()> {
+        let CatalogInner { objects, cluster, poll_schedule, .. } = &*self.inner;
+        poll_schedule.run_if_due(cluster.as_ref(), &objects.options, self.open_all_logs()).await
     }
 
     /// Canonicalizes the paths of files to register in place. Rejects a path that leaves the store
@@ -201,15 +234,13 @@ impl Catalog {
         let objects = &self.inner.objects;
         let mut loops: BTreeMap<String, RemoteHandle<()>> = BTreeMap::new();
         loop {
-            match self.list_logs().await {
-                Ok(tables) => {
-                    for table in tables {
-                        let name = table.get_name().to_owned();
-                        let start = || objects.environment.spawn_scoped(table.run_gc_rounds());
-                        loops.entry(name).or_insert_with(start);
-                    }
-                }
-                Err(error) => tracing::warn!(%error, "listing the tables for GC failed"),
+            if let Err(error) = self.poll_logs().await {
+                tracing::warn!(%error, "listing the tables for GC failed");
+            }
+            for table in self.list_open_logs() {
+                let name = table.get_name().to_owned();
+                let start = || objects.environment.spawn_scoped(table.run_gc_rounds());
+                loops.entry(name).or_insert_with(start);
             }
             sleep(objects.options.min_gc_interval).await;
         }

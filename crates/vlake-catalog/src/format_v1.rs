@@ -292,6 +292,7 @@ impl From<State> for state::State {
         Self {
             id: state.id,
             entry_nonce: 0,
+            last_operation_snapshot: state.id,
             identity: state.identity,
             watermarks: state.watermarks,
             checkpoint: state.checkpoint,

@@ -7,8 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use tokio::time::{Instant, sleep};
-use vlake_cluster::Role;
 use vlake_core::{Deadline, ErrorKind, Result, SnapshotId};
 
 use crate::age::Ages;
@@ -19,10 +17,6 @@ use crate::paths::{BUCKET_SNAPSHOT_COUNT, Namespace, Scope, find_file_object_kin
 use crate::reachability::{Extent, Reachability};
 use crate::state::Watermarks;
 use crate::{ObjectKind, Snapshot, Table};
-
-/// The table's second index node runs one round in this many, in case the preferred one cannot. Each
-/// further one runs this many times fewer, so that together they add few commits and listings.
-const STANDBY_ROUND_PERIOD: u64 = 4;
 
 /// A round that overlaps with another node's can find its checkpoint deleted.
 const MAX_ATTEMPT_COUNT: usize = 3;
@@ -45,61 +39,53 @@ pub(crate) struct Collector {
     emptied_tables: BTreeSet<SnapshotId>,
 }
 
+impl Collector {
+    /// The dropped tables whose objects this node has not deleted yet.
+    fn list_waiting_tables(&self) -> impl Iterator<Item = &DroppedTable> {
+        self.dropped_tables.iter().filter(|it| !self.emptied_tables.contains(&it.created_snapshot))
+    }
+}
+
+pub(crate) struct Round {
+    deleted_count: u64,
+    /// The last change that the round has seen.
+    pub last_change: SnapshotId,
+    /// Without another change, nothing but the objects of failed writes becomes garbage for this long.
+    pub idle_time: Duration,
+}
+
 impl Table {
     /// Runs one round of expiry, fence and deletion.
     pub async fn collect_garbage(&self) -> Result<GcReport> {
-        let deleted_object_count = self.run_gc_round().await?;
+        let deleted_object_count = self.run_gc_round().await?.deleted_count;
         let oldest_snapshot = self.get_cached_head()?.get_oldest_snapshot();
         Ok(GcReport { oldest_snapshot, deleted_object_count })
     }
 
-    pub(crate) async fn run_gc_rounds(self) {
-        let options = self.get_options();
-        for round in 1u64.. {
-            let started_at = Instant::now();
-            let rank = self.inner.peers.as_ref().map_or(0, |it| it.find_own_rank(Role::Index));
-            if round.is_multiple_of(STANDBY_ROUND_PERIOD.saturating_pow(rank as u32))
-                && let Err(error) = self.run_gc_round().await
-            {
-                metrics::counter!("vlake_gc_failures_total").increment(1);
-                tracing::warn!(table = self.get_name(), %error, "GC round failed");
-            }
-            // The table may be dropped and created again with a shorter retention meanwhile.
-            loop {
-                let remaining = self.get_gc_interval().await.saturating_sub(started_at.elapsed());
-                sleep(remaining.min(options.min_gc_interval)).await;
-                if remaining <= options.min_gc_interval {
-                    break;
-                }
-            }
-        }
-    }
-
-    async fn get_gc_interval(&self) -> Duration {
+    /// The time from one round to the next on a table that changes.
+    pub(crate) async fn get_gc_interval(&self) -> Duration {
         let collector = self.inner.collector.lock().await;
         let options = self.get_options();
         // The next round reads the retention of a table that was dropped since the last one.
         if self.inner.head.get().get_lifecycle_snapshot() > collector.lifecycle_snapshot {
             return options.min_gc_interval;
         }
-        let dropped = collector.dropped_tables.iter();
-        let waiting = dropped.filter(|it| !collector.emptied_tables.contains(&it.created_snapshot));
         let current = self.get_cached_head().ok();
         let current =
             current.map(|head| Duration::from_secs(head.get_settings().retention_seconds));
-        let retention = waiting.map(|table| table.retention).chain(current).min();
+        let retention = collector.list_waiting_tables().map(|it| it.retention).chain(current).min();
         (retention.unwrap_or(Duration::MAX) / 10)
             .min(options.max_gc_interval)
             .max(options.min_gc_interval)
     }
 
-    async fn run_gc_round(&self) -> Result<u64> {
+    pub(crate) async fn run_gc_round(&self) -> Result<Round> {
         let mut collector = self.inner.collector.lock().await;
         self.refresh_head().await?;
         let head = self.inner.head.get();
         let ages = self.read_ages(head.id).await?;
         self.find_dropped_tables(&mut collector, head.get_lifecycle_snapshot()).await?;
-        let mut deleted_count = 0;
+        let (mut deleted_count, mut idle_time) = (0, Duration::MAX);
         if let Some(head) = &head.snapshot {
             let swept_fence = *collector.swept_fence.get_or_insert(head.get_fence());
             let head = self.raise_watermarks(head, &ages).await?;
@@ -107,12 +93,19 @@ impl Table {
             collector.swept_fence = Some(head.get_fence());
             let markers = self.list_expired_markers(&ages, head.get_oldest_snapshot()).await?;
             self.delete_objects(markers).await?;
+            // Later snapshots have the rows and the index of the oldest, so their expiry frees nothing.
+            if head.get_oldest_snapshot() < head.get_state().last_operation_snapshot {
+                idle_time = self.estimate_time_until_expiry(&ages, &head).await?;
+            }
         }
         self.delete_objects(ages.leases.expired_paths.clone()).await?;
         deleted_count += self.empty_dropped_tables(&mut collector, &ages).await?;
         metrics::counter!("vlake_gc_rounds_total").increment(1);
         metrics::counter!("vlake_gc_deleted_objects_total").increment(deleted_count);
-        Ok(deleted_count)
+        if collector.list_waiting_tables().next().is_some() {
+            idle_time = Duration::ZERO;
+        }
+        Ok(Round { deleted_count, last_change: head.get_last_change(), idle_time })
     }
 
     /// Returns a head that has the raised watermarks.

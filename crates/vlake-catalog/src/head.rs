@@ -1,11 +1,13 @@
 //! The newest state that a node has read, and how it follows the log. Only durable entries enter it.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt, future};
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, watch};
+use tokio::time::Instant;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
 use crate::log::{Body, Entry, LoadedEntry, Log};
@@ -52,6 +54,7 @@ struct RecentSnapshot {
     entry: Entry,
     /// The memory of the previous snapshot's tombstones that this one does not share.
     replaced_size_bytes: usize,
+    installed_at: Instant,
 }
 
 impl History {
@@ -145,8 +148,13 @@ impl HeadCache {
         let kept_count = if is_consecutive { objects.options.recent_snapshot_count } else { 0 };
         let evicted_count = history.recent.len().saturating_sub(kept_count);
         let mut evicted: Vec<_> = history.recent.drain(..evicted_count).collect();
-        let create_recent =
-            |(snapshot, entry)| RecentSnapshot { snapshot, entry, replaced_size_bytes };
+        let installed_at = Instant::now();
+        let create_recent = |(snapshot, entry)| RecentSnapshot {
+            snapshot,
+            entry,
+            replaced_size_bytes,
+            installed_at,
+        };
         history.recent.extend(snapshot.clone().zip(entry).map(create_recent));
         while history.recent.len() > MIN_RECENT_SNAPSHOT_COUNT
             && history.measure_replaced_bytes() > objects.options.cache_size_bytes
@@ -157,6 +165,16 @@ impl HeadCache {
         self.watch.send_replace(snapshot);
         self.id_watch.send_replace(id);
         // Freeing a snapshot can take long, so it happens outside the lock.
+        drop((history, evicted));
+    }
+
+    /// Keeps `kept_count` recent snapshots, and those that were the head within `delay`.
+    pub fn release_snapshots(&self, kept_count: usize, delay: Duration) {
+        let mut history = self.history.write();
+        let successors = history.recent.iter().skip(1);
+        let unused_count = successors.take_while(|it| it.installed_at.elapsed() > delay).count();
+        let count = unused_count.min(history.recent.len().saturating_sub(kept_count));
+        let evicted: Vec<_> = history.recent.drain(..count).collect();
         drop((history, evicted));
     }
 

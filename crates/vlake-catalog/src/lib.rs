@@ -8,9 +8,9 @@
 //! | --- | --- |
 //! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones`, `pending`, `columns` |
 //! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `tombstone_chunks`, `objects`, `format_v1` |
-//! | Reading | `head`, `probe`, `snapshot` |
+//! | Reading | `head`, `probe`, `polling`, `snapshot` |
 //! | Writing | `submit`, `forward`, `committer`, `lifecycle`, `peers`, `write_permit`, `write_window` |
-//! | Cleanup | `age`, `lease`, `reachability`, `gc`, `verify`, `restore`, `backup` |
+//! | Cleanup | `age`, `lease`, `reachability`, `gc`, `gc_schedule`, `verify`, `restore`, `backup` |
 //!
 //! `docs/format/catalog.md` specifies the objects and the protocol.
 
@@ -27,6 +27,7 @@ mod files;
 mod format_v1;
 mod forward;
 mod gc;
+mod gc_schedule;
 mod head;
 mod keys;
 mod lease;
@@ -39,6 +40,7 @@ mod path_table;
 mod paths;
 mod peers;
 mod pending;
+mod polling;
 mod probe;
 mod reachability;
 mod restore;

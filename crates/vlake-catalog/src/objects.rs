@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use bytes::Bytes;
 use quick_cache::Weighter;
@@ -56,6 +57,8 @@ pub(crate) struct Objects {
     pub clock: StoreClock,
     /// Identifies this process in log entries.
     pub writer: u32,
+    /// The number of open tables.
+    pub table_count: AtomicUsize,
     cache: Cache<Arc<str>, CachedObject, SizeWeighter, FxBuildHasher>,
 }
 
@@ -71,7 +74,8 @@ impl Objects {
         let lifecycle = DefaultLifecycle::default();
         let cache = Cache::with_options(cache_options, SizeWeighter, FxBuildHasher, lifecycle);
         let writer = environment.generate_u64() as u32;
-        Self { environment, store, options, clock: StoreClock::default(), writer, cache }
+        let (clock, table_count) = Default::default();
+        Self { environment, store, options, clock, writer, table_count, cache }
     }
 
     /// Runs `job` on a compute thread if `is_large`, and otherwise saves the handoff.

@@ -7,7 +7,7 @@ pub struct CatalogOptions {
     /// The capacity of the cache of checkpoint chunks, deletion vectors and side objects.
     pub cache_size_bytes: usize,
     /// The number of snapshots before the head that stay in memory. Fewer do while the tombstones
-    /// that only they hold exceed `cache_size_bytes`.
+    /// that only they hold exceed `cache_size_bytes`, or those of all tables do.
     pub recent_snapshot_count: usize,
 
     /// The number of log entries between checkpoints.
@@ -40,8 +40,10 @@ pub struct CatalogOptions {
     /// A node probes the store itself if its peer has not answered within this time. It waits
     /// longer while its probes are slow.
     pub peer_probe_timeout: Duration,
-    /// The interval of probes while the head is watched.
+    /// The interval at which background work reads the store while announcements may be lost.
     pub poll_interval: Duration,
+    /// The same for the whole cluster, while all its nodes reach each other.
+    pub idle_poll_interval: Duration,
 
     /// The time that a writer has between reading a head and committing what it staged under it.
     pub staging_grace: Duration,
@@ -72,6 +74,7 @@ impl Default for CatalogOptions {
             min_prober_count: 4,
             peer_probe_timeout: Duration::from_millis(60),
             poll_interval: Duration::from_secs(1),
+            idle_poll_interval: Duration::from_secs(60),
             staging_grace: Duration::from_secs(600),
             key_retention: Duration::from_secs(86_400),
             min_gc_interval: Duration::from_secs(5),

@@ -1,12 +1,13 @@
 //! Calls between the catalogs of a cluster. Each saves store requests, and each has a fallback that
 //! needs only the store.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use vlake_cluster::{Address, Cluster, MemberState, Role, Service};
 use vlake_core::{Deadline, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -69,13 +70,8 @@ pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
     write_permit::register_services(cluster, catalog);
     let get_catalog = catalog.create_weak_accessor();
     cluster.register(&ANNOUNCE, move |(name, update)| {
-        let table = get_catalog().map(|catalog| catalog.find_open_table(&name));
-        async move {
-            match table? {
-                Some(table) => table.apply_update(update).await,
-                None => Ok(()),
-            }
-        }
+        let table = get_catalog().map(|catalog| catalog.insert_table(&name));
+        async move { table?.apply_update(update).await }
     });
     let get_catalog = catalog.create_weak_accessor();
     cluster.register(&PROBE, move |(name, known)| {
@@ -107,18 +103,38 @@ impl Table {
         }
     }
 
-    /// Sends the entries after `after` to all peers, so that their next probe finds nothing new.
+    /// Sends the entries after `after` to all peers, so that their next probe finds nothing new. Tries
+    /// again until a later announcement replaces this one, because idle peers seldom poll.
     pub(crate) fn announce_entries(&self, after: SnapshotId) {
         let Some(peers) = &self.inner.peers else { return };
-        let cluster = peers.cluster.clone();
+        let (table, cluster) = (Arc::downgrade(&self.inner), peers.cluster.clone());
         let request = (self.get_name().to_owned(), self.create_update(after));
+        let mut pending: Vec<Address> =
+            cluster.get_view().members.iter().map(|member| member.address.clone()).collect();
+        pending.retain(|address| address != cluster.get_address());
         self.get_environment().spawn(async move {
-            let view = cluster.get_view();
-            let others = view.members.iter().filter(|it| it.address != *cluster.get_address());
-            let send = |address| cluster.call(address, &ANNOUNCE, &request, ANNOUNCE_TIMEOUT);
-            let calls: Vec<_> =
-                others.filter(|it| it.is_reachable).map(|it| send(&it.address)).collect();
-            future::join_all(calls).await;
+            loop {
+                let (view, retry_at) = (cluster.get_view(), Instant::now() + ANNOUNCE_TIMEOUT);
+                let (view, cluster, request) = (&view, &cluster, &request);
+                // A node that has left the view has noticed that itself, and polls.
+                let find_failure = |address: Address| async move {
+                    let is_sent = view.find_member(&address)?.is_reachable
+                        && cluster
+                            .call(&address, &ANNOUNCE, request, ANNOUNCE_TIMEOUT)
+                            .await
+                            .is_ok();
+                    (!is_sent).then_some(address)
+                };
+                let failures = future::join_all(pending.into_iter().map(find_failure)).await;
+                pending = failures.into_iter().flatten().collect();
+                if pending.is_empty() {
+                    return;
+                }
+                sleep_until(retry_at).await;
+                if table.upgrade().is_none_or(|table| table.head.get_id() > request.1.head) {
+                    return;
+                }
+            }
         });
     }
 

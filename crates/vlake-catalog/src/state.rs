@@ -51,6 +51,8 @@ pub(crate) struct State {
     pub id: SnapshotId,
     /// The nonce of log entry `id`.
     pub entry_nonce: u64,
+    /// The last entry that GC or a checkpoint did not cause.
+    pub last_operation_snapshot: SnapshotId,
     pub identity: Arc<Identity>,
     pub watermarks: Watermarks,
     pub checkpoint: CheckpointRef,
@@ -95,6 +97,7 @@ impl State {
         Self {
             id,
             entry_nonce: 0,
+            last_operation_snapshot: id,
             identity: Arc::new(identity),
             watermarks: Watermarks { oldest_snapshot: id, fence: id, oldest_key_snapshot: id },
             checkpoint: CheckpointRef { snapshot: id, root: None },

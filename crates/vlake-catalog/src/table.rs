@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
+use parking_lot::Mutex;
 use quick_cache::UnitWeighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use serde::Serialize;
-use tokio::sync::{oneshot, watch};
-use tokio::time::sleep;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
 use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, Result, SnapshotId};
 
@@ -20,11 +21,17 @@ use crate::head::HeadCache;
 use crate::log::{Body, Log};
 use crate::objects::{Objects, REQUEST_CONCURRENCY};
 use crate::peers::Peers;
+use crate::polling::PollSchedule;
 use crate::probe::Prober;
 use crate::{CatalogOptions, Snapshot};
 
 /// The number of replayed snapshots that stay in memory for pinned queries.
 const OLD_SNAPSHOT_COUNT: usize = 16;
+
+/// About the memory of a snapshot and its entry that the next snapshot does not share.
+const SNAPSHOT_SIZE_BYTES: usize = 32 << 10;
+/// Longer than the calls in flight, which may name a snapshot that has just been superseded.
+const HISTORY_RELEASE_DELAY: Duration = Duration::from_secs(5);
 
 /// The log of one table name, across drops. Cheap to clone. Calls fail with `TableNotFound` while
 /// the table is dropped; a table created again has another uuid.
@@ -41,7 +48,9 @@ pub(crate) struct TableInner {
     pub committer: Committer,
     pub collector: tokio::sync::Mutex<Collector>,
     old_snapshots: Cache<SnapshotId, Snapshot, UnitWeighter, FxBuildHasher>,
-    is_polling: AtomicBool,
+    old_snapshot_read_at: Mutex<Instant>,
+    pub is_polling: AtomicBool,
+    pub poll_schedule: PollSchedule,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -54,6 +63,7 @@ pub struct SnapshotSummary {
 
 impl Table {
     pub(crate) fn new(name: &str, objects: Arc<Objects>, cluster: Option<Cluster>) -> Self {
+        objects.table_count.fetch_add(1, Ordering::Relaxed);
         let log = Log { table: name.into(), objects };
         let (count, lifecycle) = (OLD_SNAPSHOT_COUNT, DefaultLifecycle::default());
         let inner = TableInner {
@@ -64,7 +74,9 @@ impl Table {
             committer: Committer::new(),
             collector: Collector::default().into(),
             old_snapshots: Cache::with(count, count as u64, UnitWeighter, FxBuildHasher, lifecycle),
+            old_snapshot_read_at: Instant::now().into(),
             is_polling: false.into(),
+            poll_schedule: PollSchedule::default(),
         };
         Self { inner: Arc::new(inner) }
     }
@@ -98,22 +110,18 @@ impl Table {
         self.inner.head.wait_for_id(id + 1).await;
     }
 
-    /// Follows the cached head, which is `None` while the table is dropped. Announcements move it
-    /// at once, and a slow poll covers lost ones while a receiver exists.
-    pub fn watch_head(&self) -> watch::Receiver<Option<Snapshot>> {
-        if !self.inner.is_polling.swap(true, Ordering::Relaxed) {
-            let (table, interval) = (Arc::downgrade(&self.inner), self.get_options().poll_interval);
-            self.get_environment().spawn(async move {
-                loop {
-                    sleep(interval).await;
-                    let Some(inner) = table.upgrade() else { return };
-                    if inner.head.watch.receiver_count() > 0 {
-                        Self { inner }.refresh_head().await.ok();
-                    }
-                }
-            });
+    /// Frees the snapshots other than the head that exceed this table's share of the memory and have
+    /// not been needed lately.
+    pub(crate) fn release_history(&self) {
+        let (objects, old_snapshots) = (&self.inner.log.objects, &self.inner.old_snapshots);
+        let table_count = objects.table_count.load(Ordering::Relaxed).max(1);
+        let kept_count = objects.options.cache_size_bytes / SNAPSHOT_SIZE_BYTES / table_count;
+        self.inner.head.release_snapshots(kept_count, HISTORY_RELEASE_DELAY);
+        if kept_count < objects.options.recent_snapshot_count
+            && self.inner.old_snapshot_read_at.lock().elapsed() > HISTORY_RELEASE_DELAY
+        {
+            old_snapshots.clear();
         }
-        self.inner.head.watch.subscribe()
     }
 
     /// The memory that the tombstones of the head and of the snapshots just before it take.
@@ -135,6 +143,7 @@ impl Table {
         if let Some(snapshot) = self.inner.head.find_recent(id) {
             return Ok(snapshot);
         }
+        *self.inner.old_snapshot_read_at.lock() = Instant::now();
         if let Some(snapshot) = self.inner.old_snapshots.get(&id) {
             return Ok(snapshot);
         }

@@ -216,6 +216,11 @@ impl Cluster {
         self.shared.view.borrow().clone()
     }
 
+    /// Whether this node reaches every node that has a heartbeat, as far as it knows.
+    pub fn is_connected(&self) -> bool {
+        self.shared.peers.lock().is_connected()
+    }
+
     pub fn watch_view(&self) -> watch::Receiver<Arc<View>> {
         self.shared.view.subscribe()
     }

@@ -175,6 +175,15 @@ impl Peers {
         targets.into_iter().map(|(address, _)| address.clone()).collect()
     }
 
+    pub fn is_connected(&self) -> bool {
+        let is_connected = |peer: &Peer| {
+            peer.announcement
+                .as_ref()
+                .is_some_and(|it| it.has_left || peer.unreachable_since.is_none())
+        };
+        self.local.has_heartbeat && self.peers.values().all(is_connected)
+    }
+
     pub fn list_addresses(&self) -> Vec<Address> {
         self.peers.keys().cloned().collect()
     }

@@ -85,7 +85,7 @@ async fn update_tables(
     catalog: &Catalog,
     tasks: &mut BTreeMap<String, RemoteHandle<()>>,
 ) -> Result<()> {
-    let names = catalog.list_tables().await?;
+    let names = catalog.list_known_tables().await?;
     tasks.retain(|name, _| names.binary_search(name).is_ok());
     for name in names {
         if tasks.contains_key(&name) {

@@ -53,7 +53,7 @@ async fn old_timestamp_of_a_log_entry_does_not_expire_its_predecessor() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn background_rounds_expire_snapshots_and_add_one_commit_per_retention_to_an_idle_table() {
+async fn background_rounds_expire_snapshots_and_add_few_commits_to_an_idle_table() {
     let fixture = Fixture::with_options(0, CatalogOptions::default(), 60 * SECOND).await;
     let node = fixture.start_node().await;
     let catalog = node.catalog.clone();
@@ -63,7 +63,7 @@ async fn background_rounds_expire_snapshots_and_add_one_commit_per_retention_to_
     sleep((60 + 3 + 6) * SECOND).await;
     assert_eq!(node.get_head().await.get_oldest_snapshot(), 2);
     sleep(3600 * SECOND).await;
-    assert!((50..=64).contains(&node.get_head().await.get_id()));
+    assert!((5..=8).contains(&node.get_head().await.get_id()));
     assert!(fixture.list_paths("/markers/").await.len() <= 2);
 }
 

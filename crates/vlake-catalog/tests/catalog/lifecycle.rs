@@ -170,6 +170,8 @@ async fn drop_during_a_background_round_does_not_delay_the_next() {
         node.environment.spawn_scoped(async move { catalog.run_garbage_collection().await });
     node.append(&[1]).await;
     sleep(RETENTION * 3 + Duration::from_secs(1)).await;
+    // An idle table has no rounds.
+    node.delete(&[2]).await;
     let (mut injection, resume) = node.pause_once(|request| request.path.ends_with("/clock"));
     injection.wait_until_triggered().await;
     node.catalog.drop_table(TABLE, None).await.unwrap();

@@ -4,6 +4,7 @@ mod commits;
 mod freshness;
 mod garbage;
 mod harness;
+mod idle;
 mod lifecycle;
 mod log_damage;
 mod model;

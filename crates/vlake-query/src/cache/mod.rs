@@ -150,7 +150,7 @@ impl Cache {
 
     async fn open_all_tables(self: &Arc<Self>) -> Result<()> {
         let mut is_complete = true;
-        for name in self.catalog.list_tables().await? {
+        for name in self.catalog.list_known_tables().await? {
             // One table that is damaged or was dropped meanwhile must not keep the others cold.
             if let Err(error) = self.follow_table(&name).await {
                 tracing::warn!(table = name, %error, "could not open a table");

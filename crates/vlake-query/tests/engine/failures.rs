@@ -170,7 +170,8 @@ async fn owner_that_is_behind_answers_for_the_requested_snapshot() {
     cluster
         .delete_rows(previous.iter().flat_map(|it| crate::harness::list_ids(it)).collect())
         .await;
-    sleep(Duration::from_secs(2)).await;
+    // The announcement is repeated until the owner has left the view.
+    sleep(Duration::from_secs(13)).await;
     owner.node.get_cluster().set_partition(Partition::default());
     sleep(Duration::from_secs(2)).await;
     let owner_head = owner.open_table().await.get_cached_head().unwrap();

@@ -174,14 +174,19 @@ impl Writer {
             let (Write::Append { content, .. } | Write::Upsert { content, .. }) = &write else {
                 return Ok(None);
             };
-            self.admission.admit_write(received_at, content.len()).await.map(Some).map_err(Err)
+            let admitted =
+                self.admission.admit_write(received_at, content.len()).await.map_err(Err)?;
+            let upload_permit = table.admit_write(content.len() as u64, timer.get_deadline()).await;
+            Ok(Some((admitted, upload_permit.map_err(Err)?)))
         };
         let (head, admitted) = match future::try_join(read_head, admit).await {
             Ok(outputs) => outputs,
             Err(outcome) => return outcome,
         };
         let (head, key) = (&head, key.as_ref());
+        let (admitted, upload_permit) = admitted.unzip();
         let staging = Box::pin(async {
+            let _upload_permit = upload_permit;
             let prepared = self.prepare_write(timer, head, write, skips_null_vectors).await?;
             Ok((self.stage_operation(table, head, &prepared, gate).await?, prepared))
         });
@@ -191,7 +196,8 @@ impl Writer {
                     0 => CommitPermit::default(),
                     count => timer.run_as_work(gate.admit_commit(table, head, count)).await?,
                 };
-                self.commit_write(table, head.clone(), operation, prepared, key, permit).await
+                let (head, deadline) = (head.clone(), timer.get_deadline());
+                self.commit_write(table, head, (operation, prepared), key, permit, deadline).await
             })
         };
         let receipt = match admitted {
@@ -206,10 +212,10 @@ impl Writer {
         &self,
         table: &Table,
         mut head: Snapshot,
-        operation: Operation,
-        prepared: PreparedWrite,
+        (operation, prepared): (Operation, PreparedWrite),
         key: Option<&IdempotencyKey>,
         permit: CommitPermit,
+        deadline: Deadline,
     ) -> Result<Receipt> {
         let (uuid, mut staged_operation) = (head.get_uuid(), Some(operation));
         for _ in 0..MAX_ATTEMPT_COUNT {
@@ -218,7 +224,7 @@ impl Writer {
                 None => self.stage_operation(table, &head, &prepared, &OpenGate).await?,
             };
             let operation = permit.limits.into_iter().fold(operation, Operation::with_limits);
-            match table.commit_with_key(&head, operation, key).await {
+            match table.commit_with_deadline(&head, operation, key, deadline).await {
                 Err(error) if error.kind() == ErrorKind::Fenced => {
                     metrics::counter!("vlake_fenced_writes_total").increment(1);
                     tracing::info!(table = table.get_name(), %error, "staging a write again");

@@ -28,7 +28,7 @@ async fn start_reporters(
     tasks: &mut BTreeMap<String, JoinHandle<()>>,
 ) -> Result<()> {
     tasks.retain(|_, task| !task.is_finished());
-    for name in catalog.list_tables().await? {
+    for name in catalog.list_known_tables().await? {
         let table = catalog.open_table(&name).await?;
         tasks.entry(name).or_insert_with(|| tokio::spawn(report_table(table)));
     }
