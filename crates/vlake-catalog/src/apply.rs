@@ -37,6 +37,7 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
         Change::RaiseWatermarks(watermarks) => raise_watermarks(&mut next, watermarks)?,
         Change::Checkpoint(checkpoint) => checkpoint.install(&mut next)?,
     }
+    next.recovery_objects.extend(command.side_object.clone().map(|path| (state.id, path)));
     // The files after a build's base may be uncovered again when it publishes.
     let build_end = next.build.as_ref().map_or(FileId::MAX, |build| build.file_id_end);
     next.file_index_start = next.file_index_start.max(next.get_covered_end().min(build_end));

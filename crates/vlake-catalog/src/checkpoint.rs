@@ -102,6 +102,10 @@ impl Checkpoint {
             let message = format!("parent checkpoint {parent} is not the latest, {latest}");
             return Err(Error::conflict(message));
         }
+        state.recovery_objects.retain(|(snapshot, _)| *snapshot > parent);
+        let tombstone_chunks = state.tombstone_chunks.iter().map(|chunk| &chunk.path);
+        let parent_objects = state.checkpoint.root.iter().chain(tombstone_chunks);
+        state.recovery_objects.extend(parent_objects.map(|path| (self.snapshot, path.clone())));
         state.checkpoint = CheckpointRef { snapshot: self.snapshot, root: Some(self.root.clone()) };
 
         let sealed_count = self.new_file_chunks.iter().map(|chunk| chunk.file_ids.len()).sum();

@@ -296,6 +296,7 @@ impl From<State> for state::State {
             identity: state.identity,
             watermarks: state.watermarks,
             checkpoint: state.checkpoint,
+            recovery_objects: imbl::Vector::new(),
             file_chunks: state.file_chunks,
             tail_files: upgrade_all(state.tail_files),
             next_file_id: state.next_file_id,

@@ -285,8 +285,8 @@ impl Log {
         })
     }
 
-    /// The state at `checkpoint.snapshot`. A damaged root is replaced by a replay, which fails if GC
-    /// has deleted a side object that it needs.
+    /// The state at `checkpoint.snapshot`. A damaged root is replaced by a replay from its parent,
+    /// which GC keeps for that purpose.
     async fn load_checkpoint(&self, checkpoint: &CheckpointRef) -> Result<State> {
         let (error, root) = match (self.read_root(checkpoint).await, &checkpoint.root) {
             (Err(error), Some(root)) if error.is_damage() => (error, root),

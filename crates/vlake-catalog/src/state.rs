@@ -56,6 +56,9 @@ pub(crate) struct State {
     pub identity: Arc<Identity>,
     pub watermarks: Watermarks,
     pub checkpoint: CheckpointRef,
+    /// What a replay from the checkpoint's parent reads, in case the root is damaged. Each is kept
+    /// until the parent has reached its snapshot.
+    pub recovery_objects: imbl::Vector<(SnapshotId, Arc<str>)>,
 
     /// The files from id 0, in chunks that are loaded on demand.
     pub file_chunks: Arc<Vec<FileChunk>>,
@@ -101,6 +104,7 @@ impl State {
             identity: Arc::new(identity),
             watermarks: Watermarks { oldest_snapshot: id, fence: id, oldest_key_snapshot: id },
             checkpoint: CheckpointRef { snapshot: id, root: None },
+            recovery_objects: imbl::Vector::new(),
             file_chunks: Arc::default(),
             tail_files: imbl::Vector::new(),
             next_file_id: 0,
@@ -176,6 +180,7 @@ impl State {
     pub fn list_objects(&self) -> Vec<ObjectUse> {
         let mut objects: Vec<ObjectUse> = self.checkpoint.root.iter().map(Into::into).collect();
         objects.extend(self.file_chunks.iter().flat_map(FileChunk::list_objects));
+        objects.extend(self.recovery_objects.iter().map(|(_, path)| path.into()));
         objects.extend(self.key_runs.iter().flat_map(KeyRun::list_objects));
         objects.extend(self.deletion_vectors.iter().map(|object| (&object.path).into()));
         objects.extend(self.tombstone_chunks.iter().map(|chunk| (&chunk.path).into()));

@@ -37,8 +37,8 @@ impl Table {
         self.commit_with_deadline(seen, operation, key, Deadline::NONE).await
     }
 
-    /// As [`Self::commit_with_key`], but fails with `Unavailable` at `deadline`, and waits for a
-    /// committer for only a part of the time until then.
+    /// As [`Self::commit_with_key`], but waits for a committer for only a part of the time until
+    /// `deadline`. The caller enforces the deadline, by dropping the future.
     pub async fn commit_with_deadline(
         &self,
         seen: &Snapshot,
@@ -57,7 +57,7 @@ impl Table {
         deadline: Deadline,
     ) -> Result<Receipt> {
         let (name, started_at) = (change.get_name(), Instant::now());
-        let deadline = deadline.limit_to(self.get_options().operation_timeout);
+        let timeout = Deadline::expire_after(self.get_options().operation_timeout);
         let commit_key = CommitKey::new(self.get_environment(), key);
         let command = Command { key: commit_key, change: Arc::new(change), side_object: None };
         let first_snapshot = self.inner.head.get_id().max(seen.get_id());
@@ -73,7 +73,7 @@ impl Table {
                 result => result,
             }
         });
-        let receipt = deadline.run_operation("commit", attempts).await?;
+        let receipt = timeout.run_operation("commit", attempts).await?;
         metrics::histogram!("vlake_catalog_commit_seconds", "operation" => name)
             .record(started_at.elapsed());
         Ok(receipt)

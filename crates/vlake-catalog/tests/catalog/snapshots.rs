@@ -73,7 +73,10 @@ async fn node_that_paused_for_longer_than_the_retention_catches_up_without_colle
     let (paused, node) = (fixture.start_node().await, fixture.start_node().await);
     paused.append(&[1, 5000]).await;
     node.commit(Operation::Delete { ids: create_ids(0..1000) }).await.unwrap();
-    node.force_checkpoint(&fixture.options).await;
+    // The first checkpoint keeps the side object in case its root is lost.
+    for _ in 0..2 {
+        node.force_checkpoint(&fixture.options).await;
+    }
     node.expire_history().await;
     assert_eq!(fixture.list_paths(".change").await, [""; 0]);
     assert_eq!(paused.read_ids().await, [5000]);
@@ -168,7 +171,7 @@ async fn torn_or_lost_checkpoint_roots_are_replaced_by_a_replay() {
             node.expire_history().await;
         }
         let roots = fixture.list_paths(".checkpoint").await;
-        assert_eq!(roots.len(), if is_expired { 1 } else { 3 });
+        assert_eq!(roots.len(), if is_expired { 2 } else { 3 });
         for root in roots.iter().rev() {
             let content = fixture.store.get(root).await.unwrap();
             fixture.store.put(root, content.slice(..content.len() / 2)).await.unwrap();
@@ -177,10 +180,26 @@ async fn torn_or_lost_checkpoint_roots_are_replaced_by_a_replay() {
             assert_eq!(fixture.start_node().await.read_ids().await, Vec::from_iter(0..55));
         }
         let cold = fixture.start_node().await;
-        append_files(&cold, 55..75).await;
+        append_files(&cold, 55..91).await;
         cold.expire_history().await;
         cold.assert_verified().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_root_is_replaced_although_its_side_objects_and_its_parent_have_expired() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    node.append(&[1, 1000]).await;
+    for _ in 0..40 {
+        node.delete(&Vec::from_iter(0..500)).await;
+        sleep(Duration::from_millis(10)).await;
+    }
+    node.expire_history().await;
+    let roots = fixture.list_paths(".checkpoint").await;
+    assert!(roots.len() == 2 && fixture.list_paths(".change").await.len() < 40);
+    fixture.store.delete(&roots[1]).await.unwrap();
+    assert_eq!(fixture.start_node().await.read_ids().await, [1000]);
 }
 
 #[tokio::test(start_paused = true)]
