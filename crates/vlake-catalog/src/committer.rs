@@ -22,7 +22,7 @@ use crate::head::{Head, create_table_not_found_error};
 use crate::log::{Body, Entry, is_large_batch};
 use crate::state::State;
 use crate::write_window::WriteWindow;
-use crate::{Receipt, Snapshot, Table};
+use crate::{CatalogOptions, Receipt, Snapshot, Table};
 
 const MAX_BATCH_SIZE: usize = 256;
 
@@ -102,11 +102,24 @@ impl Committer {
     }
 }
 
+impl CatalogOptions {
+    /// The time for which a committer stops, so that one competitor can win an entry.
+    fn compute_gap(&self, put_duration: Duration) -> Duration {
+        (put_duration * PAUSE_PUT_COUNT).min(self.max_busy_duration / 2)
+    }
+
+    /// The longest put with which two puts and a gap take at most `duration`.
+    pub(crate) fn fit_put_duration(&self, duration: Duration) -> Duration {
+        (duration - self.compute_gap(duration / (PAUSE_PUT_COUNT + 2))) / 2
+    }
+}
+
 impl Streak {
     /// Leaves a gap for each competitor that has just won an entry, so that all take turns. Without
     /// any, it leaves one gap after `max_busy_duration`, for a node that has not won yet.
-    async fn pause_if_due(&mut self, max_busy_duration: Duration, competitor_count: usize) {
-        let gap = (self.mean_put_duration * PAUSE_PUT_COUNT).min(max_busy_duration / 2);
+    async fn pause_if_due(&mut self, options: &CatalogOptions, competitor_count: usize) {
+        let (gap, max_busy_duration) =
+            (options.compute_gap(self.mean_put_duration), options.max_busy_duration);
         let pause = (gap * competitor_count.max(1) as u32).min(max_busy_duration * 3 / 2);
         if self.last_put_end.elapsed() < pause {
             if competitor_count == 0 && self.started_at.elapsed() < max_busy_duration {
@@ -212,7 +225,7 @@ impl Table {
                 }
             }
             let competitor_count = self.inner.head.count_competitors();
-            streak.pause_if_due(self.get_options().max_busy_duration, competitor_count).await;
+            streak.pause_if_due(self.get_options(), competitor_count).await;
             let mut replies = Vec::new();
             let outcomes: Vec<_> = match self.commit_batch(&mut streak, &mut replies).await {
                 Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),

@@ -16,7 +16,7 @@ use vlake_core::{Deadline, Result};
 use crate::command::StoredCommand;
 use crate::committer::{Outcome, Submission};
 use crate::peers::{Peers, Update};
-use crate::{Catalog, Table};
+use crate::{Catalog, CatalogOptions, Table};
 
 const COMMIT: Service<(String, Submission<StoredCommand>, Deadline), (Outcome, Update)> =
     Service::new("catalog.commit.v2");
@@ -43,13 +43,15 @@ impl Schedule {
         Self { deadline, started_at: Instant::now(), hedge_delay }
     }
 
-    /// Returns after `hedge_delay`, once a put has taken less than a third of the time since the
-    /// start. A committer on the same store needs at most two puts and a pause.
-    async fn wait_until_hedge_is_due(&self, cluster: &Cluster) {
+    /// Returns after `hedge_delay`, once the time since the start exceeds three of this node's puts and
+    /// a pause. A committer on the same store needs at most two puts and a pause.
+    async fn wait_until_hedge_is_due(&self, cluster: &Cluster, options: &CatalogOptions) {
         let hedge_at = self.started_at + self.hedge_delay;
         sleep_until(hedge_at - self.hedge_delay / 3).await;
         loop {
-            let limit = (self.started_at.elapsed() / 2).max(Duration::from_millis(1));
+            // The check itself takes the third put.
+            let limit = options.fit_put_duration(self.started_at.elapsed());
+            let limit = limit.max(Duration::from_millis(1));
             if cluster.is_store_faster_than(limit).await {
                 return sleep_until(hedge_at).await;
             }
@@ -84,7 +86,7 @@ impl Table {
         let no_committer = Notify::new();
         let forward = self.forward_commit(peers, committer, &submission, schedule, &no_committer);
         let commit_directly = async {
-            let hedge = schedule.wait_until_hedge_is_due(&peers.cluster);
+            let hedge = schedule.wait_until_hedge_is_due(&peers.cluster, self.get_options());
             future::select(pin!(no_committer.notified()), pin!(hedge)).await;
             metrics::counter!("vlake_catalog_forward_failures_total").increment(1);
             self.commit_locally(submission.clone()).await
