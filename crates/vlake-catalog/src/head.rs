@@ -18,7 +18,8 @@ use crate::{Snapshot, files};
 /// The number of entries that a node asks for at once when it has found that it is behind.
 pub(crate) const READ_AHEAD_COUNT: u64 = 3;
 
-/// Searches in flight name the last few snapshots, so they stay in memory whatever their size.
+/// Searches in flight name the last few snapshots, so they stay in memory for a while whatever
+/// their size.
 const MIN_RECENT_SNAPSHOT_COUNT: usize = 4;
 
 /// A process counts as a competitor for this many entries after its last.
@@ -145,7 +146,9 @@ impl HeadCache {
             return;
         }
         let is_consecutive = id == history.head.id + 1 && snapshot.is_some() && entry.is_some();
-        let kept_count = if is_consecutive { objects.options.recent_snapshot_count } else { 0 };
+        let share = objects.compute_snapshot_share().max(MIN_RECENT_SNAPSHOT_COUNT);
+        let max_count = share.min(objects.options.recent_snapshot_count);
+        let kept_count = if is_consecutive { max_count } else { 0 };
         let evicted_count = history.recent.len().saturating_sub(kept_count);
         let mut evicted: Vec<_> = history.recent.drain(..evicted_count).collect();
         let installed_at = Instant::now();

@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use quick_cache::Weighter;
@@ -21,6 +21,9 @@ use crate::state::State;
 
 /// The number of store requests that one catalog task has in flight.
 pub(crate) const REQUEST_CONCURRENCY: usize = 32;
+
+/// About the memory of a snapshot and its entry that the next snapshot does not share.
+const SNAPSHOT_SIZE_BYTES: usize = 32 << 10;
 
 pub(crate) trait StoredObject: Serialize + DeserializeOwned + Send + Sync + 'static {
     const FORMAT: Format;
@@ -122,6 +125,12 @@ impl Objects {
     pub fn insert<T: StoredObject>(&self, path: Arc<str>, value: Arc<T>) {
         let size_bytes = measure_encoded_size(&*value) as u64 * T::MEMORY_FACTOR;
         self.cache.insert(path, CachedObject { value, size_bytes });
+    }
+
+    /// The number of snapshots before its head that each open table may keep in memory.
+    pub fn compute_snapshot_share(&self) -> usize {
+        let table_count = self.table_count.load(Ordering::Relaxed).max(1);
+        self.options.cache_size_bytes / SNAPSHOT_SIZE_BYTES / table_count
     }
 
     pub fn get_cache_size_bytes(&self) -> u64 {

@@ -28,8 +28,6 @@ use crate::{CatalogOptions, Snapshot};
 /// The number of replayed snapshots that stay in memory for pinned queries.
 const OLD_SNAPSHOT_COUNT: usize = 16;
 
-/// About the memory of a snapshot and its entry that the next snapshot does not share.
-const SNAPSHOT_SIZE_BYTES: usize = 32 << 10;
 /// Longer than the calls in flight, which may name a snapshot that has just been superseded.
 const HISTORY_RELEASE_DELAY: Duration = Duration::from_secs(5);
 
@@ -114,8 +112,7 @@ impl Table {
     /// not been needed lately.
     pub(crate) fn release_history(&self) {
         let (objects, old_snapshots) = (&self.inner.log.objects, &self.inner.old_snapshots);
-        let table_count = objects.table_count.load(Ordering::Relaxed).max(1);
-        let kept_count = objects.options.cache_size_bytes / SNAPSHOT_SIZE_BYTES / table_count;
+        let kept_count = objects.compute_snapshot_share();
         self.inner.head.release_snapshots(kept_count, HISTORY_RELEASE_DELAY);
         if kept_count < objects.options.recent_snapshot_count
             && self.inner.old_snapshot_read_at.lock().elapsed() > HISTORY_RELEASE_DELAY

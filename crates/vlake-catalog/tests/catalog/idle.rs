@@ -101,7 +101,7 @@ async fn recent_snapshots_are_released_only_if_they_exceed_the_tables_share() {
         for (delay, is_expected_in_memory) in [(2 * SECOND, true), (10 * SECOND, is_kept)] {
             sleep(delay + SECOND / 10).await;
             let request_count = count_requests(std::slice::from_ref(&node));
-            node.table.get_snapshot(10).await.unwrap();
+            node.table.get_snapshot(18).await.unwrap();
             let is_in_memory = count_requests(std::slice::from_ref(&node)) == request_count;
             assert_eq!(is_in_memory, is_expected_in_memory);
         }
