@@ -21,10 +21,11 @@ pub(crate) enum Item {
     Offset(u64),
     /// The directory of a base run that ends at this file.
     Directory(FileId),
-    /// The rows of these clusters and files, which follow the base run.
-    Overlays(Range<ClusterId>, Range<FileId>),
-    /// The same for the whole shard, as its slot holds them.
-    ResidentOverlays(Range<FileId>),
+    /// The rows of these clusters in the deltas after a base run that ends at this file.
+    Overlays(Range<ClusterId>, FileId),
+    /// The load that appends the deltas at these paths to them, or with `None` to those of the slot.
+    /// A snapshot with other deltas for the same files must not share it: these may have expired.
+    Extension(Option<Range<ClusterId>>, FileId, Vec<Arc<str>>),
     /// The directory of a delta's blocks with these clusters.
     Blocks(Range<ClusterId>),
     /// The entries of the blocks in this byte range of a delta.

@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 use vlake_api::SearchRequest;
 use vlake_cluster::Role;
 use vlake_node::NodeOptions;
-use vlake_storage::DiskCache;
+use vlake_storage::{DiskCache, Fault};
 
 use crate::harness::{BASE_ROW_COUNT, K, TABLE, TestCluster, TestNode};
 
@@ -171,4 +171,31 @@ async fn idle_node_loads_nothing_again_whatever_its_memory() {
         assert_eq!(read_count.load(Ordering::Relaxed), 0, "{memory_bytes} bytes");
         node.node.stop().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_does_not_wait_for_the_deltas_of_an_older_snapshot() {
+    let (mut cluster, indexer) = create_table(100).await;
+    for _ in 0..4 {
+        commit_delta(&mut cluster).await;
+    }
+    let old_head = cluster.get_head().await;
+    indexer.node.stop().await;
+    let configure = |options: &mut NodeOptions| {
+        options.indexer.fold_ratio = 10.0;
+        options.indexer.max_delta_count = 1;
+    };
+    let _indexer = cluster.start_node("merging-indexer", Role::Index, configure).await;
+    cluster.wait_for_head(|head| head.get_generation().unwrap().deltas.len() == 1).await;
+    let (node, query) = (&cluster.writer, &cluster.queries[0]);
+    let old_deltas = old_head.get_generation().unwrap().deltas.clone();
+    node.store.set_fault_hook(move |request| {
+        let is_old = old_deltas.iter().any(|delta| *delta.object.path == *request.path);
+        is_old.then(|| Fault::Hold(Box::pin(std::future::pending())))
+    });
+    let snapshot = Some(old_head.get_id());
+    let pinned =
+        node.node.search(TABLE, SearchRequest { snapshot, ..SearchRequest::new(query.clone(), K) });
+    timeout(Duration::from_millis(100), pinned).await.unwrap_err();
+    timeout(Duration::from_millis(100), node.search(query)).await.unwrap();
 }

@@ -44,10 +44,10 @@ impl IndexView {
         deltas: &[DeltaRun],
     ) -> Result<Arc<Shard>> {
         let deltas = select_continuation(deltas, shard.overlays.file_ids.end);
-        let Some(last) = deltas.last().filter(|_| shard.has_resident_overlays) else {
+        if deltas.is_empty() || !shard.has_resident_overlays {
             return Ok(shard);
-        };
-        let item = Item::ResidentOverlays(shard.overlays.file_ids.start..last.file_ids.end);
+        }
+        let item = Item::Extension(None, shard.overlays.file_ids.start, list_paths(&deltas));
         let (view, overlays) = (self.clone(), Overlays::clone(&shard.overlays));
         let deltas: Vec<_> = deltas.into_iter().cloned().collect();
         let load = self.loader.loads.run(context, (shard.key.clone(), item), 0, move |context| {
@@ -118,17 +118,16 @@ impl IndexView {
             false => cluster..cluster + 1,
         };
         let base = &self.generation.bases[index];
-        let create_key = |file_ids| {
-            (self.create_key(&base.object.path), Item::Overlays(clusters.clone(), file_ids))
-        };
-        // The cache's key has no end, so that a new delta extends the overlays.
-        let cache_key = create_key(base.file_id_end..base.file_id_end);
+        let base_key = self.create_key(&base.object.path);
+        let cache_key = (base_key.clone(), Item::Overlays(clusters.clone(), base.file_id_end));
         let overlays = match sections.get::<Overlays>(&cache_key) {
             Some(overlays) if overlays.file_ids.end >= self.covered_end => return Ok(overlays),
             Some(overlays) => Overlays::clone(&overlays),
             None => self.create_overlays(context, &model, index, clusters.clone(), None),
         };
-        let (view, key) = (self.clone(), create_key(base.file_id_end..self.covered_end));
+        let deltas = select_continuation(&self.generation.deltas, overlays.file_ids.end);
+        let item = Item::Extension(Some(clusters), base.file_id_end, list_paths(&deltas));
+        let (view, key) = (self.clone(), (base_key, item));
         let buffer_bytes = self.estimate_overlay_size_bytes(&model) as u64;
         let load = self.loader.loads.run(context, key, buffer_bytes, move |context| {
             async move {
@@ -232,4 +231,8 @@ impl IndexView {
             has_resident_overlays: false,
         })
     }
+}
+
+fn list_paths(deltas: &[&DeltaRun]) -> Vec<Arc<str>> {
+    deltas.iter().map(|delta| delta.object.path.clone()).collect()
 }
