@@ -70,7 +70,7 @@ pub struct IndexerOptions {
     /// build has assigned its rows, but only this long after the generation's first build began.
     pub max_restart_duration: Duration,
     /// Limits the rows a second that this node rebuilds, and so their traffic to the store. Off by
-    /// default, because it delays every rebuild and the pacer already yields to a congested store.
+    /// default, because it delays every rebuild and the store limiter already yields to a congested store.
     /// Set it where other programs share the store. See journal/rebuild-tasks.md.
     pub max_rebuild_row_rate: Option<f64>,
     /// Another node takes over a rebuild task whose claim has not been renewed for this long. It

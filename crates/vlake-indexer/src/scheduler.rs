@@ -9,7 +9,7 @@ use tokio::time::timeout;
 use vlake_catalog::{Catalog, Snapshot, Table};
 use vlake_cluster::Cluster;
 use vlake_core::{Environment, ErrorKind, Priority, Result};
-use vlake_storage::{PacedStore, Pacing, Store};
+use vlake_storage::{Store, StoreClass};
 
 use crate::context::{Context, NodeContext};
 use crate::models::ModelCache;
@@ -40,8 +40,7 @@ impl Indexer {
         let create_pool = |store, priority, size_bytes| {
             ResourcePool::new(environment.clone(), store, priority, size_bytes)
         };
-        let paced_store =
-            Arc::new(PacedStore::new(store.clone(), environment.clone(), Pacing::BUILDS));
+        let background_store = store.clone().with_class(StoreClass::Background);
         let foreground_size_bytes = options.memory_bytes / FOREGROUND_MEMORY_DIVISOR;
         let background_size_bytes = options.memory_bytes - foreground_size_bytes;
         let node = Arc::new(NodeContext {
@@ -50,7 +49,7 @@ impl Indexer {
                 LOCAL_BUILDS_PER_THREAD * environment.get_compute().get_thread_count(),
             )),
             foreground: create_pool(store.clone(), Priority::Foreground, foreground_size_bytes),
-            background: create_pool(paced_store, Priority::Background, background_size_bytes),
+            background: create_pool(background_store, Priority::Background, background_size_bytes),
             environment: environment.clone(),
             store,
             cluster,

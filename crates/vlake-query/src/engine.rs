@@ -41,7 +41,6 @@ impl QueryEngine {
         let cache = Cache::start(resources.clone(), peers.clone(), store, catalog, disk_cache);
         let searcher = Searcher::start(resources, peers, cache);
         RecallMonitor::start(searcher.clone());
-        searcher.resources.spawn_background(run_pacers(searcher.clone()));
         Self { searcher, _shutdown_guard: Arc::new(shutdown_guard) }
     }
 
@@ -139,11 +138,4 @@ impl QueryEngine {
     ) -> Result<MeasuredRecall> {
         request_calibration(&self.searcher.peers, seen, generation).await
     }
-}
-
-async fn run_pacers(searcher: Arc<Searcher>) {
-    let Cache { loader, pacer, .. } = &*searcher.cache;
-    let [uncovered, exact] = searcher.shared_scans.get_pacers();
-    let pacers = [pacer, &loader.point_read_pacer, uncovered, exact];
-    vlake_storage::run_pacers(&**loader.get_store(), &pacers).await;
 }

@@ -31,6 +31,8 @@ pub enum Fault {
     Hold(BoxFuture<'static, ()>),
     /// The request takes effect, and its response waits for this future.
     PauseAfter(BoxFuture<'static, ()>),
+    /// As `PauseAfter`, but the request is not hedged.
+    HoldAfter(BoxFuture<'static, ()>),
 }
 
 /// A lognormal distribution.

@@ -138,6 +138,11 @@ impl InstrumentedStore {
                 Progress::get_current().run_reliable_step(pause).await;
                 operation.await
             }
+            Some(Fault::HoldAfter(pause)) => {
+                let result = operation.await;
+                Progress::get_current().run_reliable_step(pause).await;
+                result
+            }
             Some(Fault::PauseAfter(pause)) => {
                 let result = operation.await;
                 pause.await;

@@ -15,7 +15,7 @@ use vlake_catalog::{
 use vlake_cluster::{Cluster, ClusterOptions, LocalNetwork, MemberState, Partition, Role};
 use vlake_core::{Environment, FileId, IdType, MemoryBudget, RowId};
 use vlake_indexer::{IndexObserver, Indexer, IndexerOptions};
-use vlake_storage::{InstrumentedStore, MemoryStore, RequestKind, Store};
+use vlake_storage::{InstrumentedStore, LimitedStore, MemoryStore, RequestKind, Store, StoreClass};
 use vlake_table::{RowFormat, TableOptions, Write, Writer};
 use vlake_workload::{Generator, Stream};
 
@@ -133,7 +133,8 @@ impl Harness {
     ) -> IndexNode {
         let environment = &self.environment;
         let store = InstrumentedStore::new(self.store.clone(), environment.clone());
-        let shared: Arc<dyn Store> = Arc::new(store.clone());
+        let shared: Arc<dyn Store> =
+            Arc::new(LimitedStore::new(Arc::new(store.clone()), environment.clone()));
         let address = format!("index-{}", environment.generate_u64());
         let cluster =
             join_cluster(environment, shared.clone(), &self.network, &address, Role::Index).await;
@@ -145,7 +146,7 @@ impl Harness {
         );
         let indexer = Indexer::start(
             environment.clone(),
-            shared,
+            shared.with_class(StoreClass::Write),
             catalog.clone(),
             cluster.clone(),
             observer,

@@ -171,7 +171,7 @@ async fn rebuild_keeps_few_reads_in_flight_while_the_store_is_congested() {
     for (generation, head_latency) in [(2, Duration::ZERO), (3, Duration::from_millis(200))] {
         let (read_count, max_count) =
             (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
-        // The pacer needs this long to find the limit.
+        // The limiter needs this long to find the limit.
         let (task_max_count, settled_at) =
             (max_count.clone(), Instant::now() + Duration::from_secs(3));
         node.store.set_fault_hook(move |request| {
@@ -187,7 +187,7 @@ async fn rebuild_keeps_few_reads_in_flight_while_the_store_is_congested() {
                 sleep(Duration::from_secs(1)).await;
                 read_count.fetch_sub(1, Ordering::Relaxed);
             };
-            request.path.ends_with(".parquet").then(|| Fault::PauseBefore(Box::pin(read)))
+            request.path.ends_with(".parquet").then(|| Fault::Hold(Box::pin(read)))
         });
         harness.request_rebuild().await;
         harness.wait_for_generation(generation).await;

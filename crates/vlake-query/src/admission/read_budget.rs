@@ -78,6 +78,11 @@ impl ReadBudget {
         Ok(self.waiting_searches.count_work(reserve).await)
     }
 
+    /// Counts a started search's `wait` for the store, so that new searches wait behind it.
+    pub async fn count_backlog<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.waiting_searches.count_work(wait).await
+    }
+
     /// The bytes are reserved until the result is dropped.
     pub async fn reserve(&self, priority: Priority, size_bytes: usize) -> [Option<Reservation>; 2] {
         let size_bytes = size_bytes.min(self.background_share.get_capacity_bytes());

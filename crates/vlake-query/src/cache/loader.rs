@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use vlake_catalog::{ObjectRef, RunObject};
 use vlake_core::{ErrorKind, Priority, Result};
 use vlake_index::{Model, RefineSection, ScanSection, SegmentInfo};
-use vlake_storage::{CacheKey, DiskCache, Pacer, Pacing, Store};
+use vlake_storage::{CacheKey, DiskCache, Store, StoreClass, StorePermit};
 
 use super::budgets::Budgets;
 use super::memory_cache::{Item, MemoryCache};
@@ -103,6 +103,7 @@ pub(super) struct SegmentLoad<'a> {
 
 pub(crate) struct Loader {
     store: Arc<dyn Store>,
+    background_store: Arc<dyn Store>,
     pub disk: Option<DiskCache>,
     /// Parts of shards that are not resident.
     pub sections: MemoryCache,
@@ -110,7 +111,6 @@ pub(crate) struct Loader {
     pub(super) deltas: MemoryCache,
     pub(super) loads: Arc<SharedLoads>,
     pub(super) budgets: Budgets,
-    pub point_read_pacer: Pacer,
 }
 
 impl Loader {
@@ -121,8 +121,8 @@ impl Loader {
             sections: MemoryCache::new(memory.min_section_cache_bytes),
             deltas: MemoryCache::new(memory.delta_cache_bytes),
             loads: SharedLoads::new(budgets.warm_up_buffers.clone()),
-            point_read_pacer: Pacer::new(Pacing::for_point_reads(&*store)),
             budgets,
+            background_store: store.clone().with_class(StoreClass::Background),
             store,
             disk,
         }
@@ -132,14 +132,46 @@ impl Loader {
         &self.store
     }
 
+    /// Waits until the store has room for reads of `size_bytes`. Reserve their buffers first.
+    pub async fn reserve_store_capacity(
+        &self,
+        priority: Priority,
+        size_bytes: usize,
+    ) -> StorePermit {
+        self.select_store(priority).reserve_capacity(size_bytes).await
+    }
+
+    fn select_store(&self, priority: Priority) -> &dyn Store {
+        match priority {
+            Priority::Foreground => &*self.store,
+            Priority::Background => &*self.background_store,
+        }
+    }
+
+    /// While foreground reads wait for a congested store, new cold searches queue and are shed.
+    pub(super) async fn read_range(
+        &self,
+        context: &Context<'_>,
+        path: &str,
+        range: Range<u64>,
+    ) -> Result<Bytes> {
+        let mut _permit = None;
+        if context.priority == Priority::Foreground {
+            let permit = self.store.reserve_capacity(get_range_size(&range) as usize);
+            _permit = Some(context.resources.read_budget.count_backlog(permit).await);
+        }
+        self.select_store(context.priority).get_range(path, range).await
+    }
+
     /// Reads `range` from the store and decodes it.
     pub(super) async fn read<T, Decode: Future<Output = Result<T>>>(
         &self,
+        context: &Context<'_>,
         path: &str,
         range: Range<u64>,
         decode: impl Fn(Bytes) -> Decode,
     ) -> Result<T> {
-        let read = || async { decode(self.store.get_range(path, range.clone()).await?).await };
+        let read = || async { decode(self.read_range(context, path, range.clone()).await?).await };
         retry_after_damage(path, read).await
     }
 
@@ -154,7 +186,8 @@ impl Loader {
         let read_size_bytes = context.resources.options.read_size_bytes;
         context.count_reads(1);
         let read_part = |start: u64| {
-            self.store.get_range(path, start..(start + read_size_bytes).min(*size_bytes))
+            self.select_store(context.priority)
+                .get_range(path, start..(start + read_size_bytes).min(*size_bytes))
         };
         let read = || async {
             let starts = (0..*size_bytes).step_by(read_size_bytes as usize);
@@ -214,7 +247,7 @@ impl Loader {
         let open = |bytes: Bytes| {
             future::ready(S::open(model, info, bytes.clone()).map(|open| (open, bytes)))
         };
-        let (section, bytes) = self.read(&key.path, range, open).await?;
+        let (section, bytes) = self.read(context, &key.path, range, open).await?;
         if let Some(disk) = &self.disk {
             disk.put(&disk_key, bytes).await;
         }
@@ -272,7 +305,7 @@ impl Loader {
             let opened = open(list_ranges(has_refine).map(|r| slice_section(&bytes, r)).collect());
             async move { Ok((opened.await?, bytes)) }
         };
-        let (opened, bytes) = self.read(&key.path, span.clone(), decode).await?;
+        let (opened, bytes) = self.read(context, &key.path, span.clone(), decode).await?;
         let has_room = |disk: &DiskCache| {
             disk.get_used_bytes() + 2 * get_range_size(&span) <= disk.get_capacity_bytes()
         };

@@ -25,7 +25,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::sleep;
 use vlake_catalog::Catalog;
 use vlake_core::{ErrorKind, FileId, Result};
-use vlake_storage::{DiskCache, Pacer, Pacing, Store};
+use vlake_storage::{DiskCache, Store};
 
 pub(crate) use self::disk_segment::{DiskAccess, DiskSegment};
 use self::index_view::ModelSlot;
@@ -48,8 +48,6 @@ pub(crate) struct Cache {
     pub resources: Arc<Resources>,
     pub peers: Arc<Peers>,
     pub loader: Arc<Loader>,
-    /// Paces the loads of shards.
-    pub pacer: Pacer,
     catalog: Catalog,
     tables: ArcSwap<FxHashMap<Arc<str>, Arc<TableState>>>,
     models: WeakMap<ObjectKey, ModelSlot>,
@@ -70,7 +68,6 @@ impl Cache {
         let options = &resources.options;
         let cache = Arc::new(Self {
             loader: Arc::new(Loader::new(store, disk_cache, options)),
-            pacer: Pacer::new(Pacing::SHARD_LOADS),
             tables: ArcSwap::default(),
             models: WeakMap::default(),
             shards: WeakMap::default(),

@@ -26,7 +26,7 @@ async fn reserve_read<'a>(
 ) -> Result<impl Sized + use<'a>> {
     let reserve = async {
         let buffers = context.resources.read_budget.reserve(context.priority, size_bytes).await;
-        (buffers, view.loader.point_read_pacer.acquire_permit(false).await)
+        (buffers, view.loader.reserve_store_capacity(context.priority, size_bytes).await)
     };
     context.queue_read(reserve).await
 }

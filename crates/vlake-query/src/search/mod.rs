@@ -37,7 +37,7 @@ pub(crate) struct Searcher {
 
 impl Searcher {
     pub fn start(resources: Arc<Resources>, peers: Arc<Peers>, cache: Arc<Cache>) -> Arc<Self> {
-        let (shared_scans, sampler) = (SharedScans::new(), Sampler::default());
+        let (shared_scans, sampler) = (SharedScans::default(), Sampler::default());
         let searcher = Arc::new(Self { resources, peers, cache, shared_scans, sampler });
         remote_round::register_service(&searcher);
         uncovered_scan::register_service(&searcher);

@@ -3,7 +3,7 @@
 //! A search adds its files to its table's queue, or joins the entries that are there already. A file
 //! is read once for all searches that have joined it. So the queue is a circular scan: however many
 //! searches run, each waits for one pass, and the store serves one. The reads of all tables together
-//! take only what the store has to spare (`Pacer`). See journal/shared-scan.md.
+//! take only what the store has to spare. See journal/shared-scan.md.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -16,7 +16,6 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use vlake_catalog::{DataFile, DeletionVectors, Snapshot};
 use vlake_core::{Error, FileId, Neighbor, Priority, Result, RowIdRef};
-use vlake_storage::{Pacer, Pacing};
 use vlake_table::{FileSearch, Reader, merge_neighbors};
 
 use super::Searcher;
@@ -27,34 +26,15 @@ use crate::cache::{View, WeakMap};
 const LISTED_FILE_COUNT: FileId = 1 << 14;
 
 /// Apart for each priority: a foreground search must not wait for a pass over the whole table.
+#[derive(Default)]
 pub(crate) struct SharedScans {
-    foreground: Scans,
-    background: Scans,
-}
-
-struct Scans {
     /// By table uuid.
-    queues: WeakMap<u128, ScanQueue>,
-    pacer: Pacer,
+    foreground: WeakMap<u128, ScanQueue>,
+    background: WeakMap<u128, ScanQueue>,
 }
 
 impl SharedScans {
-    pub fn new() -> Self {
-        let create_scans = |metric_name| Scans {
-            queues: WeakMap::default(),
-            pacer: Pacer::new(Pacing::for_file_scans(metric_name)),
-        };
-        Self {
-            foreground: create_scans("vlake_query_uncovered_read_limit"),
-            background: create_scans("vlake_query_exact_read_limit"),
-        }
-    }
-
-    pub fn get_pacers(&self) -> [&Pacer; 2] {
-        [&self.foreground.pacer, &self.background.pacer]
-    }
-
-    fn get_scans(&self, priority: Priority) -> &Scans {
+    fn get_queues(&self, priority: Priority) -> &WeakMap<u128, ScanQueue> {
         match priority {
             Priority::Foreground => &self.foreground,
             Priority::Background => &self.background,
@@ -115,10 +95,10 @@ pub(crate) async fn search_files(
     let (snapshot, vectors) = (view.snapshot.clone(), vectors.clone());
     let search =
         Arc::new(Search { snapshot, deletion_vectors, vectors, k, priority, results: sender });
-    let queues = &searcher.shared_scans.get_scans(context.priority).queues;
+    let queues = &searcher.shared_scans.get_queues(context.priority);
     let queue = queues.get_or_default(view.snapshot.get_uuid());
     if !queue.add_files(&search, files) {
-        let scan = queue.scan_files(searcher.clone(), view.reader.clone(), context.priority);
+        let scan = queue.scan_files(searcher.clone(), view.reader.clone());
         searcher.resources.spawn_background(scan);
     }
     context.count_reads(file_count as u64);
@@ -196,18 +176,12 @@ impl ScanQueue {
 
     /// Runs until the queue is empty. A file stays in it, open to further searches, until its read
     /// can start.
-    async fn scan_files(
-        self: Arc<Self>,
-        searcher: Arc<Searcher>,
-        reader: Reader,
-        queue_priority: Priority,
-    ) {
+    async fn scan_files(self: Arc<Self>, searcher: Arc<Searcher>, reader: Reader) {
         let (queue, searcher, reader) = (&self, &searcher, &reader);
-        let pacer = &searcher.shared_scans.get_scans(queue_priority).pacer;
         let scans = stream::unfold((), move |()| async move {
             let (size_bytes, priority) = queue.peek_file()?;
-            let permit = pacer.acquire_permit(false).await;
             let reservation = searcher.resources.read_budget.reserve(priority, size_bytes).await;
+            let permit = searcher.cache.loader.reserve_store_capacity(priority, size_bytes).await;
             let (file_id, file) = queue.pop_file().expect("only this task removes files");
             let scan = async move {
                 scan_file(&reader.clone().with_priority(priority), file_id, file).await;

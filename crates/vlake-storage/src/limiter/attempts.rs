@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::poll_fn;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use vlake_core::{ErrorKind, Result};
 
 use super::StoreClass;
@@ -30,6 +30,7 @@ pub(super) struct RequestShape {
     pub direction: Direction,
     /// Zero if it is unknown.
     pub size_bytes: u64,
+    pub reads_content: bool,
     pub is_hedged: bool,
 }
 
@@ -84,9 +85,9 @@ pub(super) async fn run_attempts<T, F: Future<Output = Result<T>>>(
     shape: RequestShape,
     create_attempt: impl Fn() -> F,
 ) -> Result<T> {
-    let late_at = Instant::now() + limiter.get_late_request_delay(shape);
+    let late_delay = limiter.get_late_request_delay(class, shape).unwrap_or(Duration::MAX);
     let mut request = pin!(repeat_request(limiter, class, shape, create_attempt));
-    let result = timeout_at(late_at, &mut request).await;
+    let result = timeout(late_delay, &mut request).await;
     let signal = if result.is_ok() { Signal::Prompt } else { Signal::Congested };
     limiter.record_signal(class, shape.direction, signal);
     match result {

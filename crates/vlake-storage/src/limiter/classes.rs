@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use super::attempts::Direction;
-
 const MIB: u64 = 1 << 20;
-/// What a write or a delete costs besides its bytes.
-const WRITE_COST: u64 = MIB / 8;
+/// What a request costs besides its bytes, unless it reads the content of an object.
+const REQUEST_COST: u64 = MIB / 8;
 
 /// In the order of priority. A lower class yields at a shorter queue in the store, so the order also
 /// holds between nodes, without any message between them.
@@ -25,7 +23,7 @@ pub enum StoreClass {
 /// Costs and limits are in bytes.
 pub(super) struct ClassParameters {
     pub label: &'static str,
-    /// What a read costs besides its bytes. A small one can make the store move a whole block.
+    /// What a read of content costs besides its bytes. A small one can make the store move a whole block.
     pub read_cost: u64,
     /// The class's minimum share, with which its work ends on a store that is always congested.
     pub min_limit: u64,
@@ -33,6 +31,11 @@ pub(super) struct ClassParameters {
     pub max_limit: u64,
     /// The queue in the store or the network at which the class yields.
     pub target_delay: Duration,
+    /// Added to the class's idle latency with each sample that is late at its minimum limit, in case
+    /// the store has become slower for good. A lower class takes longer to accept that.
+    pub drift: Duration,
+    /// Whether late reads lower the limit although the samples are prompt. They must if calls wait for them.
+    pub yields_to_late_reads: bool,
     /// How long a request is repeated after failures.
     pub retry_timeout: Duration,
     pub max_backoff: Duration,
@@ -45,21 +48,22 @@ const SEARCH: ClassParameters = ClassParameters {
     initial_limit: 64 * MIB,
     max_limit: 4096 * MIB,
     target_delay: Duration::from_millis(80),
+    drift: Duration::from_millis(25),
+    yields_to_late_reads: true,
     retry_timeout: Duration::from_secs(3),
     max_backoff: Duration::from_millis(500),
 };
-
-pub(super) const MAX_TARGET_DELAY: Duration = SEARCH.target_delay;
 
 const COMMIT: ClassParameters = ClassParameters { label: "commit", ..SEARCH };
 
 const WRITE: ClassParameters = ClassParameters {
     label: "write",
-    read_cost: WRITE_COST,
+    read_cost: REQUEST_COST,
     min_limit: MIB,
     initial_limit: 16 * MIB,
     max_limit: 1024 * MIB,
     target_delay: Duration::from_millis(40),
+    drift: Duration::from_millis(1),
     ..SEARCH
 };
 
@@ -68,6 +72,8 @@ const BACKGROUND: ClassParameters = ClassParameters {
     initial_limit: 16 * MIB,
     max_limit: 512 * MIB,
     target_delay: Duration::from_millis(20),
+    drift: Duration::from_micros(400),
+    yields_to_late_reads: false,
     retry_timeout: Duration::from_secs(300),
     max_backoff: Duration::from_secs(5),
     ..SEARCH
@@ -85,12 +91,9 @@ impl StoreClass {
         }
     }
 
-    pub(super) fn compute_cost(self, direction: Direction, size_bytes: u64) -> u64 {
+    pub(super) fn compute_cost(self, reads_content: bool, size_bytes: u64) -> u64 {
         let parameters = self.get_parameters();
-        let request_cost = match direction {
-            Direction::Read => parameters.read_cost,
-            Direction::Write => WRITE_COST,
-        };
+        let request_cost = if reads_content { parameters.read_cost } else { REQUEST_COST };
         request_cost.saturating_add(size_bytes).min(parameters.max_limit)
     }
 }

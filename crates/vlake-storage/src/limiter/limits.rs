@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vlake_core::Environment;
 
 use super::attempts::{Direction, RequestShape};
-use super::classes::{ClassParameters, MAX_TARGET_DELAY, StoreClass};
+use super::classes::{ClassParameters, StoreClass};
 use super::latencies::Latencies;
 use super::queue::{Queue, Ticket};
 use crate::Store;
@@ -24,11 +24,6 @@ const SAMPLE_PATH: &str = "_cluster/latency-sample";
 const INITIAL_IDLE_LATENCY: Duration = Duration::from_millis(40);
 /// Most samples of an idle store are within this factor of its fastest one.
 const LATENCY_SPREAD: u32 = 5;
-/// Added to the idle latency with each sample that is late although no limit can fall further, in
-/// case the store has become slower for good. The drift is slow if the delay could be a queue that a
-/// higher class on another node keeps.
-const SLOW_DRIFT: Duration = Duration::from_millis(1);
-const FAST_DRIFT: Duration = Duration::from_millis(10);
 /// A request signals congestion if it takes this long, or this many times the idle latency, plus its
 /// size at this rate. A store with saturated disks can still answer the samples promptly.
 const LATE_REQUEST_DELAY: Duration = Duration::from_millis(500);
@@ -78,8 +73,6 @@ pub(super) struct Limiter {
 
 struct State {
     classes: [ClassState; 4],
-    /// What a sample takes without a queue. It includes the usual variation.
-    idle_latency: Duration,
     /// The start of the current series of failures.
     failing_since: Option<Instant>,
 }
@@ -88,6 +81,8 @@ struct ClassState {
     parameters: &'static ClassParameters,
     queues: [Queue; 2],
     limit: u64,
+    /// What a sample takes without a queue. It includes the usual variation.
+    idle_latency: Duration,
     /// Up to this, the limit grows by the completed cost, as in TCP's slow start. It is the limit after
     /// the first of a series of decreases, so a stall of the store is soon forgotten.
     slow_start_limit: u64,
@@ -117,12 +112,26 @@ impl ClassState {
             queues: Default::default(),
             limit: parameters.initial_limit,
             slow_start_limit: parameters.max_limit,
+            idle_latency: INITIAL_IDLE_LATENCY,
             is_falling: false,
             decreased_at: None,
             ticket_count: 0,
             released_at: Instant::now(),
             interval: IntervalCounts::default(),
         }
+    }
+
+    /// A sample that takes this long is late.
+    fn get_max_latency(&self) -> Duration {
+        self.idle_latency + self.parameters.target_delay
+    }
+
+    /// Whether the class has work, and the excess of an earlier limit has drained.
+    fn is_at_minimum(&self) -> bool {
+        let requests = &self.queues[Stage::Request as usize];
+        self.ticket_count > 0
+            && self.limit == self.parameters.min_limit
+            && !requests.has_excess(self.limit)
     }
 
     fn admit_waiters(&mut self) {
@@ -173,11 +182,7 @@ impl ClassState {
 
 impl Limiter {
     pub fn new(environment: Environment) -> Self {
-        let state = State {
-            classes: StoreClass::ALL.map(ClassState::new),
-            idle_latency: INITIAL_IDLE_LATENCY,
-            failing_since: None,
-        };
+        let state = State { classes: StoreClass::ALL.map(ClassState::new), failing_since: None };
         let (latencies, state) = (Mutex::default(), Mutex::new(state));
         Self { environment, latencies, state, has_work: Notify::new() }
     }
@@ -191,7 +196,7 @@ impl Limiter {
         let (ticket, admission) = {
             let state = &mut self.state.lock().classes[class as usize];
             if state.ticket_count == 0 && state.released_at.elapsed() > LIMIT_LIFETIME {
-                *state = ClassState::new(class);
+                *state = ClassState { idle_latency: state.idle_latency, ..ClassState::new(class) };
             }
             state.ticket_count += 1;
             let entry = state.queues[stage as usize].insert(cost);
@@ -211,9 +216,17 @@ impl Limiter {
             || state.decreased_at.is_some_and(|time| time.elapsed() < CONGESTION_DURATION)
     }
 
-    pub fn get_late_request_delay(&self, shape: RequestShape) -> Duration {
-        let delay = LATE_REQUEST_DELAY.max(LATE_REQUEST_FACTOR * self.state.lock().idle_latency);
-        delay + shape.get_transfer_time(LATE_BYTES_PER_SECOND)
+    /// `None` if the request's duration is no signal.
+    pub fn get_late_request_delay(
+        &self,
+        class: StoreClass,
+        shape: RequestShape,
+    ) -> Option<Duration> {
+        // Of the class that follows a slower store first.
+        let idle_latency = self.state.lock().classes[StoreClass::Search as usize].idle_latency;
+        let delay = LATE_REQUEST_DELAY.max(LATE_REQUEST_FACTOR * idle_latency);
+        (matches!(shape.direction, Direction::Write) || class.get_parameters().yields_to_late_reads)
+            .then(|| delay + shape.get_transfer_time(LATE_BYTES_PER_SECOND))
     }
 
     pub fn record_signal(&self, class: StoreClass, direction: Direction, signal: Signal) {
@@ -245,12 +258,17 @@ impl Limiter {
                     self.update_limits([Duration::ZERO; 2]);
                     break;
                 }
-                let max_latency = self.state.lock().idle_latency + MAX_TARGET_DELAY;
-                if let Ok(Ok(_)) = timeout(max_latency, store.head(SAMPLE_PATH)).await {
-                    let idle_latency = &mut self.state.lock().idle_latency;
-                    // Smoothed, so that one very fast sample does not make the usual ones late.
-                    *idle_latency -=
-                        idle_latency.saturating_sub(LATENCY_SPREAD * started_at.elapsed()) / 4;
+                let max_latency =
+                    self.state.lock().classes.iter().map(ClassState::get_max_latency).max();
+                let sample =
+                    timeout(max_latency.expect("there are classes"), store.head(SAMPLE_PATH));
+                if let Ok(Ok(_)) = sample.await {
+                    for ClassState { idle_latency, .. } in &mut self.state.lock().classes {
+                        // Smoothed, so that one very fast sample does not make the usual ones late.
+                        let excess =
+                            idle_latency.saturating_sub(LATENCY_SPREAD * started_at.elapsed());
+                        *idle_latency -= excess / 4;
+                    }
                 }
                 let latency = started_at.elapsed();
                 self.update_limits([std::mem::replace(&mut previous_latency, latency), latency]);
@@ -261,25 +279,18 @@ impl Limiter {
 
     /// `sample_latencies` are the last two. One late sample may be chance, and only stops the growth.
     fn update_limits(&self, sample_latencies: [Duration; 2]) {
-        let State { classes: [commits, limited_classes @ ..], idle_latency, .. } =
-            &mut *self.state.lock();
-        let queue_delays = sample_latencies.map(|latency| latency.saturating_sub(*idle_latency));
+        let [commits, limited_classes @ ..] = &mut self.state.lock().classes;
         let mut has_congestion_signals = commits.has_congestion_signals();
         commits.interval = IntervalCounts::default();
-        let mut is_at_minimum = None;
         for class in limited_classes {
             has_congestion_signals |= class.has_congestion_signals();
             let [was_late, is_late] =
-                queue_delays.map(|delay| delay >= class.parameters.target_delay);
-            if is_late && class.ticket_count > 0 {
-                *is_at_minimum.get_or_insert(true) &= class.limit == class.parameters.min_limit;
+                sample_latencies.map(|latency| latency >= class.get_max_latency());
+            // While the limit can still fall, a late sample is a queue and must not become the norm.
+            if is_late && class.is_at_minimum() {
+                class.idle_latency += class.parameters.drift;
             }
             class.update_limit((was_late && is_late) || has_congestion_signals, !is_late);
-        }
-        // While a limit can still fall, a late sample is a queue and must not become the norm.
-        if is_at_minimum == Some(true) {
-            let is_beyond_all_targets = queue_delays.iter().any(|delay| *delay >= MAX_TARGET_DELAY);
-            *idle_latency += if is_beyond_all_targets { FAST_DRIFT } else { SLOW_DRIFT };
         }
     }
 }

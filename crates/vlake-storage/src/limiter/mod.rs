@@ -80,7 +80,7 @@ impl LimitedStore {
         // from the one that the stream's consumer waits for.
         let limiter = self.limiter.clone();
         let request = self.limiter.environment.spawn_scoped(async move {
-            let cost = class.compute_cost(shape.direction, shape.size_bytes);
+            let cost = class.compute_cost(shape.reads_content, shape.size_bytes);
             let _permit = limiter.acquire_permit(class, Stage::Request, cost).await;
             run_attempts(&limiter, class, shape, attempt).await
         });
@@ -111,16 +111,25 @@ impl LimitedStore {
                 listing.unwrap_or_else(|| store.list_after(&prefix, after.as_deref()));
             async move { Ok((listing.by_ref().take(LIST_PAGE_SIZE).try_collect().await?, listing)) }
         };
-        self.run_on_path(prefix, describe_read(PAGE_SIZE_BYTES), attempt).await
+        self.run_on_path(prefix, describe_lookup(PAGE_SIZE_BYTES), attempt).await
     }
 }
 
 fn describe_read(size_bytes: u64) -> RequestShape {
-    RequestShape { direction: Direction::Read, size_bytes, is_hedged: true }
+    RequestShape { direction: Direction::Read, size_bytes, reads_content: true, is_hedged: true }
+}
+
+fn describe_lookup(size_bytes: u64) -> RequestShape {
+    RequestShape { reads_content: false, ..describe_read(size_bytes) }
 }
 
 fn describe_write(size_bytes: usize) -> RequestShape {
-    RequestShape { direction: Direction::Write, size_bytes: size_bytes as u64, is_hedged: true }
+    RequestShape {
+        direction: Direction::Write,
+        size_bytes: size_bytes as u64,
+        reads_content: false,
+        is_hedged: true,
+    }
 }
 
 #[async_trait]
@@ -145,7 +154,7 @@ impl Store for LimitedStore {
     async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>> {
         self.run_on_path(
             path,
-            describe_read(0),
+            describe_lookup(0),
             |store, path| async move { store.head(&path).await },
         )
         .await
@@ -223,7 +232,7 @@ impl Store for LimitedStore {
     }
 
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
-        self.run_on_path(prefix, describe_read(PAGE_SIZE_BYTES), |store, prefix| async move {
+        self.run_on_path(prefix, describe_lookup(PAGE_SIZE_BYTES), |store, prefix| async move {
             store.list_directories(&prefix).await
         })
         .await
@@ -237,8 +246,8 @@ impl Store for LimitedStore {
         if self.class == StoreClass::Commit {
             return StorePermit::default();
         }
-        let cost =
-            self.class.compute_cost(Direction::Read, size_bytes.min(PUT_WINDOW_SIZE_BYTES) as u64);
+        // Large work takes turns with the rest, part by part, in the queue of requests.
+        let cost = self.class.compute_cost(true, size_bytes.min(MAX_PUT_SIZE_BYTES) as u64);
         self.limiter.acquire_permit(self.class, Stage::Admission, cost).await
     }
 

@@ -66,6 +66,15 @@ impl Queue {
         self.groups.values().map(|group| group.admitted_cost).sum()
     }
 
+    /// Whether more is in flight than `limit` and the one item that may exceed it.
+    pub fn has_excess(&self, limit: u64) -> bool {
+        let mean_costs = self
+            .groups
+            .values()
+            .filter_map(|group| group.admitted_cost.checked_div(group.admitted_count));
+        self.get_admitted_cost() >= limit + mean_costs.max().unwrap_or(0)
+    }
+
     fn find_next_group(&self, limit: u64) -> Option<u32> {
         let candidates = self.groups.iter().filter_map(|(&key, group)| {
             let (&sequence_number, &(cost, _)) = group.waiters.first_key_value()?;

@@ -15,7 +15,7 @@ use futures::{Stream, TryStreamExt, future};
 use vlake_api::ColumnValues;
 use vlake_catalog::{Column, DataFile, ObjectRef, TableSettings};
 use vlake_core::{Environment, FileId, Metric, Neighbor, Priority, Result, RowIdRef};
-use vlake_storage::Store;
+use vlake_storage::{Store, StoreClass};
 
 use crate::errors::{add_file_context, catch_decoder_panic};
 use crate::inspect::{decode_footer, list_columns};
@@ -67,8 +67,13 @@ impl Reader {
     }
 
     /// Sets the priority of loads and of [`Self::search_file`], which is `Foreground` by default.
+    /// `Background` also moves the reads to the store's background class.
     pub fn with_priority(self, priority: Priority) -> Self {
-        Self { priority, ..self }
+        let store = match priority {
+            Priority::Foreground => self.store,
+            Priority::Background => self.store.with_class(StoreClass::Background),
+        };
+        Self { store, priority, ..self }
     }
 
     /// Streams any range of rows in batches of at most `batch_size_bytes` of `f32` values. Only

@@ -4,7 +4,6 @@
 //! collection has fenced that snapshot by the time of the commit, the objects may be gone, so the
 //! write stages them again under new names.
 
-mod admission;
 mod arrow;
 mod cpu_queue;
 mod gate;
@@ -23,7 +22,6 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future;
-use tokio::time::Instant;
 use vlake_catalog::{
     Catalog, DataFile, IdempotencyKey, ObjectKind, ObjectRef, Operation, Receipt, Snapshot, Table,
 };
@@ -35,7 +33,6 @@ use vlake_storage::Store;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::TableOptions;
-use admission::Admission;
 use cpu_queue::CpuQueue;
 use gate::OpenGate;
 pub use gate::{CommitPermit, WriteGate};
@@ -88,7 +85,6 @@ pub struct Writer {
     environment: Environment,
     store: Arc<dyn Store>,
     catalog: Catalog,
-    admission: Admission,
     cpu_queue: CpuQueue,
     memory_budget: MemoryBudget,
     observer: Option<Arc<dyn WriteObserver>>,
@@ -105,9 +101,8 @@ impl Writer {
         observer: Option<Arc<dyn WriteObserver>>,
         options: TableOptions,
     ) -> Self {
-        let admission = Admission::new(&environment, store.clone());
         let cpu_queue = CpuQueue::new(environment.get_compute().get_thread_count());
-        Self { environment, store, catalog, admission, cpu_queue, memory_budget, observer, options }
+        Self { environment, store, catalog, cpu_queue, memory_budget, observer, options }
     }
 
     /// Validates, stages and commits `write`, and starts again if it is fenced. After
@@ -150,7 +145,6 @@ impl Writer {
         gate: &dyn WriteGate,
     ) -> Result<Receipt> {
         let WriteOptions { idempotency_key, skips_null_vectors, .. } = options;
-        let received_at = Instant::now();
         let (write, key) = match idempotency_key {
             None => (write, None),
             Some(key) => {
@@ -174,37 +168,25 @@ impl Writer {
             let (Write::Append { content, .. } | Write::Upsert { content, .. }) = &write else {
                 return Ok(None);
             };
-            let admitted =
-                self.admission.admit_write(received_at, content.len()).await.map_err(Err)?;
+            let store_permit = self.store.admit_call(content.len()).await.map_err(Err)?;
             let upload_permit = table.admit_write(content.len() as u64, timer.get_deadline()).await;
-            Ok(Some((admitted, upload_permit.map_err(Err)?)))
+            Ok(Some((store_permit, upload_permit.map_err(Err)?)))
         };
-        let (head, admitted) = match future::try_join(read_head, admit).await {
+        let (head, staging_permits) = match future::try_join(read_head, admit).await {
             Ok(outputs) => outputs,
             Err(outcome) => return outcome,
         };
         let (head, key) = (&head, key.as_ref());
-        let (admitted, upload_permit) = admitted.unzip();
-        let staging = Box::pin(async {
-            let _upload_permit = upload_permit;
-            let prepared = self.prepare_write(timer, head, write, skips_null_vectors).await?;
-            Ok((self.stage_operation(table, head, &prepared, gate).await?, prepared))
-        });
-        let commit = |(operation, prepared): (Operation, _)| {
-            Box::pin(async move {
-                let permit = match operation.count_rows() {
-                    0 => CommitPermit::default(),
-                    count => timer.run_as_work(gate.admit_commit(table, head, count)).await?,
-                };
-                let (head, deadline) = (head.clone(), timer.get_deadline());
-                self.commit_write(table, head, (operation, prepared), key, permit, deadline).await
-            })
+        let prepared = Box::pin(self.prepare_write(timer, head, write, skips_null_vectors)).await?;
+        let operation = Box::pin(self.stage_operation(table, head, &prepared, gate)).await?;
+        // A slow committer is no lack of capacity in the store.
+        drop(staging_permits);
+        let permit = match operation.count_rows() {
+            0 => CommitPermit::default(),
+            count => timer.run_as_work(gate.admit_commit(table, head, count)).await?,
         };
-        let receipt = match admitted {
-            Some(admitted) => admitted.run_steps(staging, commit).await?,
-            None => commit(staging.await?).await?,
-        };
-        Ok(receipt)
+        let (head, deadline) = (head.clone(), timer.get_deadline());
+        Box::pin(self.commit_write(table, head, (operation, prepared), key, permit, deadline)).await
     }
 
     /// `operation` is `prepared`, as staged for `head`.

@@ -16,7 +16,7 @@ use serde_json::Value;
 use vlake_api::ColumnValues;
 use vlake_catalog::{Catalog, CatalogOptions, DataFile, Table, TableSettings};
 use vlake_core::{Environment, MemoryBudget, Result, RowId};
-use vlake_storage::{InstrumentedStore, MemoryStore, RequestKind, Store};
+use vlake_storage::{InstrumentedStore, LimitedStore, MemoryStore, RequestKind, Store, StoreClass};
 use vlake_table::{ColumnBudgets, ColumnRead, Reader, RowFormat, TableOptions, Write, Writer};
 
 pub struct Fixture {
@@ -40,13 +40,24 @@ impl Fixture {
         let environment = Environment::for_test(1);
         let store =
             Arc::new(InstrumentedStore::new(Arc::new(MemoryStore::new()), environment.clone()));
-        let catalog =
-            Catalog::new(environment.clone(), store.clone(), None, CatalogOptions::default());
+        let limited_store = Arc::new(LimitedStore::new(store.clone(), environment.clone()));
+        let catalog = Catalog::new(
+            environment.clone(),
+            limited_store.clone(),
+            None,
+            CatalogOptions::default(),
+        );
         let reader = Reader::new(environment.clone(), store.clone(), &settings);
         let table = catalog.create_table("media", settings, None).await.unwrap();
         let budget = MemoryBudget::new(memory_bytes);
-        let writer =
-            Writer::new(environment, store.clone(), catalog.clone(), budget, None, options);
+        let writer = Writer::new(
+            environment,
+            limited_store.with_class(StoreClass::Write),
+            catalog.clone(),
+            budget,
+            None,
+            options,
+        );
         Self { store, catalog, table, writer, reader }
     }
 

@@ -34,8 +34,7 @@ fn pause_data_puts(fixture: &Fixture) -> watch::Sender<()> {
     fixture.store.set_fault_hook(move |request| {
         let mut receiver = receiver.clone();
         let is_data_put = request.kind == RequestKind::Put && request.path.contains("/data/");
-        is_data_put
-            .then(|| Fault::PauseAfter(async move { drop(receiver.changed().await) }.boxed()))
+        is_data_put.then(|| Fault::HoldAfter(async move { drop(receiver.changed().await) }.boxed()))
     });
     sender
 }
@@ -180,7 +179,7 @@ async fn file_that_is_replaced_during_validation_is_refused() {
         let is_third =
             is_read && read_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) == 2;
         let mut receiver = receiver.clone();
-        is_third.then(|| Fault::PauseBefore(async move { drop(receiver.changed().await) }.boxed()))
+        is_third.then(|| Fault::Hold(async move { drop(receiver.changed().await) }.boxed()))
     });
     let replace_file = async {
         tokio::time::sleep(Duration::from_secs(1)).await;

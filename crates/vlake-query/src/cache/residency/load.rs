@@ -4,7 +4,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::Result;
 use vlake_index::{ScanSection, SegmentInfo};
 
-use super::Need;
 use super::grants::Level;
 use super::plan::Load;
 use crate::admission::Context;
@@ -57,7 +56,6 @@ async fn load_sections(
             if resources.admission.is_serving() {
                 _load_reservation = Some(planner.load_budget.reserve(size_bytes as usize).await);
             }
-            let _permit = cache.pacer.acquire_permit(demand.need == Need::Optional).await;
             // The read and the copy of its sections.
             let _buffers = loader.reserve_buffers(context.priority, 2 * size_bytes).await;
             let (mut scans, refines) = loader.load_segments(context, segment_load, infos).await?;

@@ -1,5 +1,5 @@
 //! The background task that decides what stays in memory (`plan`), and loads it (`load`). Assigned
-//! shards are loaded first, on idle cores, and all loads are paced.
+//! shards are loaded first, on idle cores, and all loads yield to a congested store.
 
 mod grants;
 mod load;

@@ -270,12 +270,12 @@ impl IndexView {
             return Ok(object);
         }
         let (loader, model, run) = (self.loader.clone(), model.clone(), delta.object.clone());
-        let (store, range) = (loader.get_store().clone(), get_directory_range(&run));
+        let range = get_directory_range(&run);
         let load = self.loader.loads.run(context, key.clone(), 0, move |context| {
             async move {
                 let read_range = |range| {
                     context.count_reads(1);
-                    store.get_range(&run.path, range)
+                    loader.read_range(context, &run.path, range)
                 };
                 let read = || async {
                     if !is_small {
@@ -326,7 +326,7 @@ async fn fetch_blocks(
         let entries = decode_blocks(model, blocks, &bytes, span.start);
         future::ready(entries.map(|entries| (entries, bytes)))
     };
-    loader.read(path, span.clone(), decode).await
+    loader.read(context, path, span.clone(), decode).await
 }
 
 /// `bytes` holds the object from `offset` on.

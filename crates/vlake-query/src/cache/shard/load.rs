@@ -209,7 +209,8 @@ impl IndexView {
             (self.load_model(context).await?, &self.generation.bases[index].object);
         context.count_reads(1);
         let decode = |bytes: Bytes| future::ready(SegmentDirectory::decode(&bytes));
-        let directory = self.loader.read(&object.path, get_directory_range(object), decode).await?;
+        let directory =
+            self.loader.read(context, &object.path, get_directory_range(object), decode).await?;
         let clusters = model.get_shard_clusters(index as ShardId);
         let segments = directory.get_segments();
         let find_start = |cluster| directory.find_cluster(cluster).start as u32;
