@@ -96,7 +96,7 @@ pub struct BuildOptions {
     /// How often the sample is divided among the branches again, by nearest cluster, to retrain them.
     /// See journal/cluster-quality.md.
     pub refinement_round_count: usize,
-    /// The stored rows that the model keeps as queries for calibration.
+    /// The ground truth has up to this many stored rows as queries, and as many live queries.
     pub sample_query_count: usize,
     /// The most clusters that are trained as a single branch.
     pub max_flat_cluster_count: usize,
@@ -161,7 +161,7 @@ impl Default for BuildOptions {
             centroid_sample_count: 128,
             refinement_round_count: 2,
             max_sample_stride: 4,
-            sample_query_count: 256,
+            sample_query_count: 512,
             max_flat_cluster_count: 256,
             min_shard_row_count: 32_768,
             max_shard_row_count: 4 << 20,

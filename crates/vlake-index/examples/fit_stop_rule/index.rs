@@ -137,7 +137,7 @@ fn train_model(rows: &impl RowSource, dimension: usize) -> Model {
         let members = members.par_iter().enumerate().filter(|(_, points)| !points.is_empty());
         let (branches, shard_map) = (members.map(train_branch).collect(), ShardMap::default());
         let (transform, options) = (transform.clone(), options.clone());
-        model = Some(Model::new(transform, branches, options, shard_count, shard_map, Vec::new()));
+        model = Some(Model::new(transform, branches, options, shard_count, shard_map));
     }
     model.expect("at least one round trains a model")
 }

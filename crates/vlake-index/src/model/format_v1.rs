@@ -23,7 +23,7 @@ pub(super) struct Model {
     cluster_ids: Vec<Vec<ClusterId>>,
     locations: Vec<(u32, u32)>,
     shard_count: usize,
-    sample_queries: Vec<f32>,
+    _sample_queries: Vec<f32>,
 }
 
 #[derive(Deserialize)]
@@ -79,7 +79,6 @@ impl Model {
             shard_count: self.shard_count,
             has_short_codes: false,
             has_vectors: false,
-            sample_queries: self.sample_queries,
         }
     }
 }

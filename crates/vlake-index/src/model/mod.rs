@@ -7,7 +7,6 @@ mod transform;
 mod tree;
 
 use std::ops::Range;
-use std::slice::ChunksExact;
 
 use bytes::Bytes;
 use rand::SeedableRng;
@@ -83,19 +82,16 @@ pub struct Model {
     pub(crate) has_short_codes: bool,
     /// Whether any cluster keeps its rows' vectors.
     has_vectors: bool,
-    sample_queries: Vec<f32>,
 }
 
 impl Model {
-    /// `sample_queries` are a few hundred row-major table vectors, kept for calibration. The model
-    /// has at most one shard a cluster.
+    /// The model has at most one shard a cluster.
     pub fn new(
         transform: Transform,
         branches: Vec<Branch>,
         options: IndexOptions,
         shard_count: usize,
         shard_map: ShardMap,
-        sample_queries: Vec<f32>,
     ) -> Self {
         let centers: Vec<f32> =
             branches.iter().flat_map(|branch| &branch.center).copied().collect();
@@ -125,7 +121,6 @@ impl Model {
             cluster_ids,
             locations,
             shard_count,
-            sample_queries,
         }
     }
 
@@ -174,7 +169,6 @@ impl Model {
             + 5 * self.branches.len()
             + self.transform.get_scan_codec().get_dimension();
         row_count * (self.transform.get_point_dimension() + 24)
-            + size_of_val(&self.sample_queries[..])
     }
 
     pub fn get_branches(&self) -> &[Branch] {
@@ -199,11 +193,6 @@ impl Model {
             (shard as usize * self.get_cluster_count()).div_ceil(self.shard_count) as ClusterId
         };
         get_start(shard)..get_start(shard + 1)
-    }
-
-    /// These are stored rows: search for one more result, and ignore the nearest.
-    pub fn get_sample_queries(&self) -> ChunksExact<'_, f32> {
-        self.sample_queries.chunks_exact(self.transform.get_dimension())
     }
 
     /// The largest size of one entry in [`Entries`] or a block, without the bytes of a string id.

@@ -51,14 +51,7 @@ pub fn train_model_with_precision(
             .collect();
         Branch::train(&transform, &members.concat(), members.len() / options.cluster_row_count, 1)
     });
-    let model = Model::new(
-        transform.clone(),
-        branches.collect(),
-        options.clone(),
-        7,
-        shard_map,
-        Vec::new(),
-    );
+    let model = Model::new(transform.clone(), branches.collect(), options.clone(), 7, shard_map);
     Model::decode(&model.encode()).unwrap()
 }
 

@@ -115,10 +115,7 @@ fn markers_of_training_and_of_runs_are_decoded_or_rejected() {
     let transform = Transform::train(Metric::L2, 3, &vectors, 0, 1);
     let points = transform.apply(&vectors);
     check_marker(&vec![Branch::train(&transform, &points, 2, 1)], drop);
-    check_marker(
-        &Root { transform, sample_queries: vectors, centroids: points[..64].to_vec() },
-        drop,
-    );
+    check_marker(&Root { transform, centroids: points[..64].to_vec() }, drop);
     let object = ObjectRef { path: "table/model".into(), size_bytes: 1000 };
     let run = RunObject { path: "table/run".into(), size_bytes: 5000, directory_size_bytes: 50 };
     check_marker(&object, drop);

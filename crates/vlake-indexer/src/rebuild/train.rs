@@ -40,7 +40,6 @@ const SECTION_READ_CONCURRENCY: usize = 8;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Root {
     pub transform: Transform,
-    pub sample_queries: Vec<f32>,
     /// One for each branch.
     pub centroids: Vec<f32>,
 }
@@ -174,22 +173,14 @@ impl Rebuild {
         let (metric, dimension, seed) =
             (settings.metric, settings.dimension, self.plan.parameters.seed);
         let precision = self.plan.parameters.options.index.precision;
-        let query_count = self.plan.parameters.options.sample_query_count;
         let vectors = read_sections(resources, samples, ROOT_SECTION, dimension, 1).await?;
         let train = move || {
             let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-            let mut choose_rows =
-                |count| vectors.chunks_exact(dimension).sample(&mut rng, count).concat();
-            let transform = Transform::train(
-                metric,
-                dimension,
-                &choose_rows(TRANSFORM_ROW_COUNT),
-                precision,
-                seed,
-            );
-            let sample_queries = choose_rows(query_count);
+            let rows =
+                vectors.chunks_exact(dimension).sample(&mut rng, TRANSFORM_ROW_COUNT).concat();
+            let transform = Transform::train(metric, dimension, &rows, precision, seed);
             let points = transform.apply(&vectors);
-            (Root { transform, sample_queries, centroids: Vec::new() }, points)
+            (Root { transform, centroids: Vec::new() }, points)
         };
         Ok(resources.compute_long(train).await)
     }
@@ -302,7 +293,6 @@ impl Rebuild {
             options.index.clone(),
             self.plan.compute_shard_count(cluster_count),
             options.shard_map,
-            root.sample_queries.clone(),
         )
     }
 
