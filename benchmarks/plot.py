@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
-"""Draw the plots of docs/performance.md, with one panel for each input file.
+"""Draw the plots of docs/performance.md, with one panel, or one column of them, for each input file.
 
 recall    recall against queries a second, from the output of compare_static.py
 timeline  latency over time, from `vlake-bench live --report`
+lifetime  cost, latency, memory and storage over the days, from `vlake-bench lifetime`
 """
 
 import argparse
 import json
 import statistics
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
@@ -50,15 +52,54 @@ def draw_timeline(axes: Axes, report: dict[str, Any]) -> None:
     axes.set(title=title, xlabel="seconds", ylabel="latency in each second (ms)", yscale="log")
 
 
+def draw_lifetime(panels: list[Axes], report: dict[str, Any]) -> None:
+    days = report["days"][1:]
+    numbers = [day["day"] for day in days]
+    lives = [day["live"] for day in days]
+    series = {
+        "CPU a search (ms)": {
+            "measured": [day["cost"]["cpu_ms"] for day in days],
+            "fresh build": [day["fresh_cpu_ms"] for day in days],
+        },
+        "p99 during writes (ms)": {"p99": [live["p99_ms"] for live in lives]},
+        "index RAM of a node (MB)": {
+            "highest": [live["max_index_memory_bytes"] / 1e6 for live in lives],
+            "limit": [report["memory_limit_bytes"] / 1e6] * len(days),
+        },
+        "stored (GB)": {"data and index": [day["stored_bytes"] / 1e9 for day in days]},
+        "written so far (GB)": {
+            "data and index": list(accumulate(day["written_bytes"] / 1e9 for day in days))
+        },
+    }
+    for axes, (label, lines) in zip(panels, series.items(), strict=True):
+        for name, values in lines.items():
+            axes.plot(numbers, values, label=name)
+        axes.set(ylabel=label, ylim=(0, None))
+        axes.grid(alpha=0.3)
+        axes.legend(fontsize=7)
+    rows, upserts = report["days"][0]["live_row_count"], report["upsert_share"]
+    panels[0].set(title=f"{rows:,} rows on day 0, {upserts:.0%} upserts")
+    panels[-1].set(xlabel="day")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("kind", choices=["recall", "timeline"])
+    parser.add_argument("kind", choices=["recall", "timeline", "lifetime"])
     parser.add_argument("reports", type=Path, nargs="+")
     parser.add_argument("--output", type=Path, required=True)
     options = parser.parse_args()
     count = len(options.reports)
+    if options.kind == "lifetime":
+        size = (6.5 * count, 11)
+        figure, panels = pyplot.subplots(
+            5, count, figsize=size, squeeze=False, sharex=True, layout="constrained"
+        )
+        for column, path in zip(panels.T, options.reports, strict=True):
+            draw_lifetime(list(column), json.loads(path.read_text()))
+        figure.savefig(options.output, dpi=80)
+        return
     if options.kind == "recall":
         draw_panel, shape, size = draw_recall, (1, count), (4.5 * count, 4.5)
     else:
