@@ -2,34 +2,62 @@
 
 ## Problem
 
-Registering 100 million rows in 8 s let the first build begin at 12.5 million. The other 87.5 million became
-catch-up deltas, on the leader alone. A delta's entry takes 152 bytes of a query node's memory at 64 dimensions,
-against 22 for a base run's, and a search scans all of a cluster's. No search was answered, and merges filled the disk.
+In 0.1.0 a write was visible with its commit, and searches scanned it exactly until an index covered it. While 100 million
+rows were registered, 165 of 1,645 searches were answered within 5 s. The same happened to any table that grew by over a quarter.
 
-## Options
+## Where the rows wait
+
+Rows must be indexed before they are visible. An entry holds its file id, ids are assigned by the commit, and coverage is one
+prefix of the ids. Only the last option was built. The others failed on paper.
+
+| Option | Why not |
+| --- | --- |
+| Writers wait while the uncovered rows exceed a budget | One call can register 100 million rows |
+| The writer encodes its rows with relative ids, and commits files and run together | Every reader of a delta needs an offset. The commit must also cover all uncovered files before it, and at 100 commits a second there are always new ones, so small writes would have to pause. A build that holds such rows needs an offset in its base runs too, on the hot path |
+| Runs may leave gaps in the coverage | Overlays are append-only, and "uncovered" would no longer be a range |
+| Ids are assigned at once, and the files stay invisible (chosen) | No run format changes, and the indexer's usual deltas and builds do the work. Pending files are in the catalog, so they survive restarts and show in the status |
+
+The chosen design has three consequences.
+
+- **Ids no longer give the order of effects.** A delete that commits while a write is pending has a higher `file_id_end`, but
+  comes first. So a tombstone records the files that were invisible. That is read only when an id matches.
+- **A load that waits for a build must not hold up later deltas.** At 768 dimensions, one commit a second fills the scan
+  budget in 22 s. So deltas skip deferred files. Whether a write is deferred is fixed by its commit: if the indexer decided,
+  a delta of one generation could hold rows that the other generation's catch-up had skipped.
+- **A skipped file cannot become uncovered**, because the coverage has passed it. If indexing stops, its release appends it
+  again under new ids. The old ids stay void.
+
+## Admission
+
+The first version let `apply` reject a write for which the index had no room. But a forwarded copy of a rejected command may still
+apply later, after the client got 429. Now `apply` only routes, and the writer waits before it commits. Each node bounds the rows
+that it has in flight, because its head does not show them.
+
+A live table's small commits must never wait behind a load. Two thresholds, with bulk writes stopping at the lower one, do not
+help against 64 clients whose writes are all small. A reserved rate does: each node commits 2 million components a second
+without any check.
+
+Tripling through deltas and folds writes the index about five times, and 0.1.0 needed one build. So a client that knows the size
+of its load defers it, and gets one build again.
+
+MEASUREMENTS
+
+## Restarts of a build
+
+A deferred load begins a build with its first write, and keeps arriving.
 
 | Option | Outcome |
 | --- | --- |
 | Wait for a pause in the ingest before a build | Not built: endless ingest has none, and a burst can follow the start |
 | Restart whenever the table grows by a quarter | Not built: a late restart loses most of a build, and the waste adds up to several |
-| Restart when it doubles, and nothing else | Not built: a load that ends at 1.9 times leaves nearly half in deltas |
-| Assign the backlog with the old model, and never restart | Not built: clusters of 8 times the size, and a second full build at once |
-| Restart when it doubles, until `assign` ends; then put the backlog into the base runs (chosen) | Each restart doubles, so all of them waste less than the last build's own first steps |
+| Restart when it doubles, and nothing else | Not built: a load that ends at 1.9 times needs a second build |
+| Assign the rest with the old model, and never restart | Not built: clusters of 8 times the size, and a second full build at once |
+| Restart when it doubles, until `assign` ends; then put the rest into the base runs (chosen) | Each restart doubles, so all of them waste less than the last build's own first steps |
 
-A build restarts only while no index keeps up with the new rows, so a slow rebuild beside healthy deltas still
-publishes at its first attempt. Ingest at over 1.8 times the build rate could double the table during every
-attempt, so restarts end after 10 minutes.
+Ingest at over 1.8 times the build rate could double the table during every attempt, so restarts end after 10 minutes.
 
-The limit of a quarter is three times what folds leave in deltas. It applies only if the uncovered rows alone
-are large. Otherwise slow folds would stop the deltas of small commits, and turn slow searches into exact scans.
-
-## Agreeing on the new files
-
-A step of one task that reads the head would add a barrier, about 150 ms on S3, twice in each build. Instead each
-task's marker records the head that its node saw, and the next step takes the maximum. The same mechanism lets all
-nodes share the catch-up deltas. Only a test shows that they do; its gain in time was not measured.
-
-## Wrong guesses
+All nodes must agree on the files that a build adds. A step of one task that reads the head would add a barrier, about 150 ms on
+S3, twice in each build. Instead each task's marker records the head that its node saw, and the next step takes the maximum.
 
 The simulator's builder with ten times the latency, against files of 2 rows, has 120 s to publish.
 
@@ -40,14 +68,4 @@ The simulator's builder with ten times the latency, against files of 2 rows, has
 | One round (chosen) | 24 s | After 84 to 96 s |
 
 Later rounds gain little: most of the final backlog arrives during `finish`, which no round can shorten. For the
-same reason catch-up rounds now end when they stop shrinking, where there were always up to 8.
-
-## Result, and what is left
-
-100 million rows are covered after 158 s, with two restarts, and the store then holds only the data and the index.
-With 30 million on 4 cores, the load was too slow to double the table during the second build and ended after its
-`extend` began. Few searches were answered on its generation, so it probably left a bulk backlog. A third
-build followed: 76 s in all, of which that one took 51.
-
-Searches time out until then, because the backlog must be scanned exactly. They also keep the query nodes busy
-while those should load the new generation. [Sharing their pass and refusing the excess](shared-scan.md#the-bulk-backlog) followed.
+same reason catch-up rounds end when they stop shrinking.

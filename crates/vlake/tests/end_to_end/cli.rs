@@ -256,6 +256,9 @@ fn verify_reports_each_missing_object_once() {
         fs::rename(&path, &hidden_path).unwrap();
         let report = verifier.post("/v1/tables/t/verify", json!({})).expect_status(200);
         assert_eq!(report["problems"].as_array().unwrap().len(), 1, "{report}");
+        // The command verifies in parts.
+        let output = verifier.run_command("verify t");
+        assert!(String::from_utf8_lossy(&output.stdout).contains(": 1 problems"), "{output:?}");
         fs::rename(&hidden_path, &path).unwrap();
     }
 }

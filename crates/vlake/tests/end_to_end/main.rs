@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod api;
+mod bulk_load;
 mod cli;
 mod deployment;
 mod documentation;

@@ -1,0 +1,33 @@
+"""Deferred loads, and rebuilds that fail."""
+
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import CreateTable
+
+import vlake
+
+
+def test_flush_returns_a_snapshot_with_the_deferred_rows(create_table: CreateTable) -> None:
+    table = create_table(2)
+    for row_id in range(3):
+        table.append([{"id": row_id, "vector": [row_id, 1.0]}], defer=True)
+    snapshot = table.flush().snapshot
+    assert table.search([1, 1], snapshot=snapshot).num_rows == 3
+    assert table.get_status().pending_row_count == 0
+
+
+def test_failing_rebuild_ends_the_wait(create_table: CreateTable, store: Path) -> None:
+    table = create_table(2)
+    path = store / "lost.parquet"
+    pq.write_table(pa.table({"id": [1], "vector": [np.ones(2, np.float32)]}), path)
+    table.add_files([path.name])
+    content = path.read_bytes()
+    path.unlink()
+    with pytest.raises(vlake.VlakeError, match=path.name):
+        table.request_rebuild(wait=True, timeout=60)
+    assert table.get_status().rebuild_error is not None
+    path.write_bytes(content)
