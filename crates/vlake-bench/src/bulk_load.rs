@@ -17,7 +17,7 @@ use tokio::process::Command;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vlake_client::{
     BatchSearchRequest, Client, ClientOptions, CreateTableRequest, ErrorCode, RowFormat, RowId,
-    SearchRequest,
+    SearchRequest, SearchStats,
 };
 use vlake_workload::live::{K, Latencies};
 use vlake_workload::{Dataset, QueryClass, Vectors};
@@ -67,7 +67,7 @@ enum Method {
 }
 
 enum Outcome {
-    Answered { query: usize, snapshot: u64, ids: Vec<RowId> },
+    Answered { query: usize, snapshot: u64, ids: Vec<RowId>, stats: SearchStats },
     Refused,
     Failed,
 }
@@ -110,6 +110,9 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
         .iter_mut()
         .zip(initial_usage)
         .for_each(|(it, initial)| it.cpu_seconds -= initial.cpu_seconds);
+    for (second, searches) in searches.chunks(arguments.rate as usize).enumerate() {
+        eprintln!("second {second}: {}", summarize_searches(searches));
+    }
     let output = json!({
         "load_seconds": load_seconds,
         "indexed_seconds": indexed_seconds,
@@ -221,7 +224,12 @@ async fn search_during<T>(
                 let outcome = match timeout(SEARCH_TIMEOUT, client.search(TABLE, &request)).await {
                     Ok(Ok(response)) => {
                         let ids = response.results.into_iter().map(|result| result.id).collect();
-                        Outcome::Answered { query, snapshot: response.snapshot, ids }
+                        Outcome::Answered {
+                            query,
+                            snapshot: response.snapshot,
+                            ids,
+                            stats: response.stats,
+                        }
                     }
                     Ok(Err(error)) if error.get_code() == Some(ErrorCode::Overloaded) => {
                         Outcome::Refused
@@ -248,7 +256,13 @@ fn summarize_searches(searches: &[(Duration, Outcome)]) -> serde_json::Value {
         }
         failed_count += usize::from(matches!(outcome, Outcome::Failed));
     }
+    let stats = searches.iter().filter_map(|(_, outcome)| match outcome {
+        Outcome::Answered { stats, .. } => Some(stats),
+        _ => None,
+    });
     json!({
+        "cold_answer_count": stats.clone().filter(|it| it.storage_read_count > 0).count(),
+        "max_scanned_row_count": stats.map(|it| it.scanned_row_count).max(),
         "count": searches.len(),
         "refused_count": refused_count,
         "failed_count": failed_count,
@@ -264,7 +278,7 @@ async fn measure_recall(
 ) -> Result<Option<f64>> {
     let mut answers: BTreeMap<u64, Vec<(usize, &[RowId])>> = BTreeMap::new();
     for (_, outcome) in searches {
-        if let Outcome::Answered { query, snapshot, ids } = outcome {
+        if let Outcome::Answered { query, snapshot, ids, .. } = outcome {
             answers.entry(*snapshot).or_default().push((*query, ids));
         }
     }

@@ -121,9 +121,12 @@ impl Verification<'_> {
         let (failures, next_cursor) =
             verify_runs(environment, store, &self.table, head, cursor, PART_SIZE_BYTES).await?;
         for (path, error) in failures {
-            if self.damaged_paths.insert(path) {
-                self.response.problems.push(error.to_string());
-            }
+            // In the words of the first part, so that a client of several parts sees one problem.
+            let problem = match error.kind() {
+                ErrorKind::ObjectNotFound => format!("{path} does not exist"),
+                _ => error.to_string(),
+            };
+            self.response.problems.extend(self.damaged_paths.insert(path).then_some(problem));
         }
         self.response.snapshot = head.get_id();
         Ok(Some(next_cursor.map_or(Cursor::Files(0), Cursor::Runs)))
@@ -184,6 +187,9 @@ impl Verification<'_> {
     async fn read_file(&self, head: &Snapshot, mut file: DataFile) -> Result<u64> {
         file.index.take_if(|index| self.damaged_paths.contains(&index.path));
         self.table.check_object_size(&file.path, file.size_bytes).await?;
+        if let Some(index) = &file.index {
+            self.table.check_object_size(&index.path, index.size_bytes).await?;
+        }
         self.node.create_reader(head).verify_file(&file).await?;
         Ok(file.size_bytes)
     }

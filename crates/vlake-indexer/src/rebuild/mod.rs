@@ -21,6 +21,7 @@ mod sample;
 mod scale_tests;
 mod shards;
 mod spill_merge;
+mod spill_store;
 mod tasks;
 mod train;
 mod trigger;
@@ -28,7 +29,6 @@ mod trigger;
 use std::sync::Arc;
 
 pub use ground_truth::TaskScan;
-use parking_lot::Mutex;
 pub use progress::{Phase, Progress, read_progress};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
@@ -37,16 +37,15 @@ use vlake_catalog::{
     BaseExtension, Build, BuildOutput, Calibration, ObjectKind, Operation, Snapshot,
 };
 use vlake_core::{Error, Result};
-use vlake_storage::{MemoryStore, Store};
 
 use self::failures::{FailureTracker, WORK};
 use self::plan::Plan;
 use self::progress::ProgressReporter;
+use self::spill_store::SpillStore;
 use self::tasks::Step;
 use self::trigger::{Trigger, is_outgrown};
 use crate::backlog::FilePrefix;
 use crate::context::{Backoff, Context};
-use crate::resources::SpillReservation;
 use crate::rows::{Boundary, split_rows};
 
 /// One node's part in a registered build.
@@ -60,9 +59,7 @@ struct Rebuild {
     failures: Arc<FailureTracker>,
     /// Present if the build is not shared.
     _permit: Option<OwnedSemaphorePermit>,
-    spill_store: Arc<dyn Store>,
-    /// Present if `spill_store` is in memory.
-    spill_reservations: Option<Mutex<Vec<SpillReservation>>>,
+    spills: SpillStore,
 }
 
 pub async fn run_rebuilds(context: Arc<Context>) {
@@ -120,7 +117,10 @@ async fn join_build(
     let Some(error) = error else {
         let (table, generation) = (context.table.get_name(), build.generation);
         tracing::info!(table, generation, elapsed = ?started_at.elapsed(), "rebuild ended");
-        return Ok(());
+        // Another node may have abandoned it. Waiting writes ask only the leader about failures.
+        let head = context.get_head()?;
+        let failure = head.get_build_failure().filter(|failure| failure.snapshot > build.id);
+        return failure.map_or(Ok(()), |failure| Err(Error::unavailable(&*failure.message)));
     };
     failures.report_failure(build.id, &error).await;
     context.commit(Operation::AbandonBuild { build_id: build.id }).await?;
@@ -174,18 +174,13 @@ impl Rebuild {
         failures: &Arc<FailureTracker>,
     ) -> Result<Arc<Self>> {
         let plan = Plan::new(build, head.get_settings())?;
-        let (mut spill_reservation, mut permit) = (None, None);
+        let mut permit = None;
         if !plan.is_shared {
             context.wait_until(|| context.is_leader()).await;
             permit = context.node.local_builds.clone().acquire_owned().await.ok();
-            if let Some(size_bytes) = plan.spill_size_bytes {
-                spill_reservation = context.node.background.reserve_spills(size_bytes).await;
-            }
         }
-        let spill_store = match spill_reservation {
-            Some(_) => Arc::new(MemoryStore::new()),
-            None => context.node.background.store.clone(),
-        };
+        let memory_size_bytes = plan.spill_size_bytes.filter(|_| !plan.is_shared);
+        let spills = SpillStore::new(context.node.clone(), memory_size_bytes).await;
         Ok(Arc::new(Self {
             context: context.clone(),
             build: build.clone(),
@@ -197,8 +192,7 @@ impl Rebuild {
             ),
             failures: failures.clone(),
             _permit: permit,
-            spill_store,
-            spill_reservations: spill_reservation.map(|reservation| Mutex::new(vec![reservation])),
+            spills,
         }))
     }
 
@@ -213,6 +207,7 @@ impl Rebuild {
                 futures::try_join!(self.train_model(&samples), self.select_queries(&samples))?;
             self.release_samples(&samples).await?;
             let model = self.context.read_model(&model_object).await?;
+            self.spills.fit_next_step(self.measure_spills(&model, self.build.row_count)).await;
             let (name, task_count) = ("assign".into(), ranges.len());
             let step = Step { name, phase: Phase::Assign, fractions: 0.2..0.55, task_count };
             Result::<_>::Ok((

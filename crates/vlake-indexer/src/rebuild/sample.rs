@@ -81,9 +81,9 @@ impl Rebuild {
 
     /// Frees samples that are in memory. In the store, a late attempt of a task may still read them.
     pub(super) async fn release_samples(&self, samples: &[Sample]) -> Result<()> {
-        if self.spill_reservations.is_some() {
+        if self.spills.is_in_memory() {
             for sample in samples {
-                self.spill_store.delete(&sample.path).await?;
+                self.spills.get_store().delete(&sample.path).await?;
             }
         }
         Ok(())

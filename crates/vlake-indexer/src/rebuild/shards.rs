@@ -70,7 +70,8 @@ impl Rebuild {
         files: FilePrefix,
     ) -> Result<BaseExtension> {
         let row_count = files.row_count - self.build.row_count;
-        if row_count < self.plan.min_task_row_count.max(1) || !self.reserve_spills(row_count).await
+        if row_count < self.plan.min_task_row_count.max(1)
+            || !self.spills.grow_to(self.measure_spills(model, files.row_count)).await
         {
             return Ok(BaseExtension::default());
         }
@@ -86,12 +87,10 @@ impl Rebuild {
         Ok(BaseExtension { file_count, row_count, squared_error_sum })
     }
 
-    /// Returns whether the spills of `row_count` more rows fit. In the store they always do.
-    async fn reserve_spills(&self, row_count: u64) -> bool {
-        let Some(reservations) = &self.spill_reservations else { return true };
-        let size_bytes = row_count * estimate_entry_size_bytes(self.snapshot.get_settings());
-        let reservation = self.context.node.background.reserve_spills(size_bytes).await;
-        reservation.map(|reservation| reservations.lock().push(reservation)).is_some()
+    /// A model that keeps original vectors has larger entries than the plan assumes.
+    pub(super) fn measure_spills(&self, model: &Model, row_count: u64) -> u64 {
+        let planned_size_bytes = estimate_entry_size_bytes(self.snapshot.get_settings());
+        row_count * planned_size_bytes.max(model.get_entry_size_bytes() as u64)
     }
 
     async fn assign_range(

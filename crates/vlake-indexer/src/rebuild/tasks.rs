@@ -133,7 +133,7 @@ impl<'a, T: Output> StepRunner<'a, T> {
             if self.queue.is_empty() || running.len() >= self.compute_concurrency() {
                 reservation = None;
             } else if reservation.is_none() {
-                let (start, spill_store) = (next_start, self.rebuild.spill_store.clone());
+                let (start, spill_store) = (next_start, self.rebuild.spills.get_store());
                 reservation = Some(Box::pin(async move {
                     if !start_interval.is_zero() {
                         sleep_until(start + start_interval).await;

@@ -46,7 +46,13 @@ fn deferred_rows_are_invisible_until_an_index_node_has_built_them() {
     }
     assert_eq!(server.run_json_command("files t")["files"].as_array().unwrap().len(), 1);
     let sample = server.get("/v1/tables/t/sample").expect_status(200);
-    assert!(sample["rows"].as_array().unwrap().iter().all(|row| row["vector"] == sample["rows"][0]["vector"]));
+    assert!(
+        sample["rows"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|row| row["vector"] == sample["rows"][0]["vector"])
+    );
 
     let _indexer = server.start_peer(&["--roles", "index"]);
     let snapshot = &server.post("/v1/tables/t/flush", json!({})).expect_status(200)["snapshot"];
