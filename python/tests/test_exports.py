@@ -215,3 +215,14 @@ def test_connecting_to_a_store_does_not_join_its_cluster(store: Path, url: str) 
     with vlake.connect(store):
         status = subprocess.check_output([BINARY, "status", "--json", "--url", url])
     assert status.count(b'"address"') == 1
+
+
+@pytest.mark.parametrize("value_type", [np.int8, np.uint8, np.int64])
+def test_npy_file_of_integers(
+    url: str, create_table: CreateTable, tmp_path: Path, value_type: type
+) -> None:
+    matrix = np.array([[-128, 127], [1, -1]]).astype(value_type)
+    np.save(tmp_path / "rows.npy", matrix)
+    table = create_table(2)
+    assert run_ingest(url, table, tmp_path / "rows.npy").returncode == 0
+    assert read_columns(table, ["vector"]) == {"vector": matrix.tolist()}

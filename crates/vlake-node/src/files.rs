@@ -8,8 +8,9 @@ use vlake_api::{
 };
 use vlake_catalog::{DataFile, Snapshot, is_managed_path};
 use vlake_core::{Error, FileId, Priority, Result};
-use vlake_storage::ObjectMetadata;
-use vlake_table::{RowPositions, is_dataset_file, reject_metadata_file, reject_table_files};
+use vlake_table::{
+    RowPositions, is_dataset_file, is_directory, reject_metadata_file, reject_table_files,
+};
 
 use crate::{Node, explain_expiry, resolve_limit};
 
@@ -33,29 +34,34 @@ impl Node {
     /// Lists `prefix` if it is a file, and otherwise the `*.parquet` files below it that no table
     /// has written. An empty `prefix` or `.` is the whole store.
     pub async fn list_store_files(&self, request: ListStoreFilesRequest) -> Result<StoreFileList> {
-        let mut prefix = String::new();
+        let (store, mut prefix) = (&*self.shared.store, String::new());
         if !matches!(&*request.prefix, "" | "." | "./") {
             let paths = [request.prefix];
             prefix = self.shared.catalog.resolve_registered_paths(&paths).await?.remove(0);
-            if let Some(object) = self.shared.store.head(&prefix).await? {
-                reject_table_files(&*self.shared.store, &[prefix]).await?;
+            if let Some(object) = store.head(&prefix).await?
+                && !is_directory(store, &prefix, Some(&object)).await?
+            {
+                reject_table_files(store, &[prefix]).await?;
                 let file = StoreFile { path: object.path, size_bytes: object.size_bytes };
                 return Ok(StoreFileList { files: vec![file], next_after: None });
             }
         }
-        let store = &*self.shared.store;
         let directory = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
         reject_table_files(store, &[directory]).await?;
         let mut files: Vec<StoreFile> = Vec::new();
         let mut objects = store.list_after(&prefix, request.after.as_deref());
-        while let Some(ObjectMetadata { path, size_bytes, .. }) = objects.try_next().await? {
-            reject_metadata_file(&path)?;
-            if is_dataset_file(&path[prefix.len()..]) && !is_managed_path(&path) {
+        while let Some(object) = objects.try_next().await? {
+            let path = &object.path;
+            reject_metadata_file(path)?;
+            if is_dataset_file(&path[prefix.len()..])
+                && !is_managed_path(path)
+                && !is_directory(store, path, Some(&object)).await?
+            {
                 if files.len() == MAX_PATH_COUNT {
                     let next_after = files.last().map(|file| file.path.clone());
                     return Ok(StoreFileList { files, next_after });
                 }
-                files.push(StoreFile { path, size_bytes });
+                files.push(StoreFile { path: object.path, size_bytes: object.size_bytes });
             }
         }
         Ok(StoreFileList { files, next_after: None })

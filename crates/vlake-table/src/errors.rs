@@ -1,6 +1,9 @@
 //! Errors that several modules report.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::cell::Cell;
+use std::fmt::Display;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
 
 use vlake_core::{Error, ErrorKind, Result};
 
@@ -33,12 +36,30 @@ pub(crate) fn convert_input_error(error: Error) -> Error {
     if error.is_damage() { Error::invalid_argument(error.to_string()) } else { error }
 }
 
+/// The messages of the Parquet and Arrow libraries print their own data structures, so only the debug
+/// log gets them.
+pub(crate) fn create_decoder_error(message: impl Into<String>, cause: impl Display) -> Error {
+    let message = message.into();
+    tracing::debug!(%cause, message);
+    Error::corrupt(message)
+}
+
 /// Runs a decoder on bytes from a client. The Parquet and Arrow libraries panic on some malformed
-/// input.
+/// input, which is then neither a defect nor worth a backtrace.
 pub(crate) fn catch_decoder_panic<T>(decode: impl FnOnce() -> Result<T>) -> Result<T> {
-    catch_unwind(AssertUnwindSafe(decode)).unwrap_or_else(|panic| {
-        let message = panic.downcast_ref::<String>().map(String::as_str);
-        let message = message.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
-        Err(Error::corrupt(format!("data is malformed or not supported: {message}")))
+    thread_local!(static IS_DECODING: Cell<bool> = const { Cell::new(false) });
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report_panic = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| match IS_DECODING.get() {
+            true => tracing::debug!(%panic, "a decoder panicked"),
+            false => report_panic(panic),
+        }));
+    });
+    let was_decoding = IS_DECODING.replace(true);
+    let result = panic::catch_unwind(AssertUnwindSafe(decode));
+    IS_DECODING.set(was_decoding);
+    result.unwrap_or_else(|_| {
+        Err(Error::corrupt("the data is malformed, or uses a feature that is not supported"))
     })
 }

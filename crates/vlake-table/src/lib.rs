@@ -10,6 +10,7 @@
 //! docs/format/table.md specifies the stored objects.
 
 mod blocks;
+mod dataset;
 mod errors;
 mod format_v1;
 mod ground_truth;
@@ -20,13 +21,13 @@ mod lake_table;
 mod layout;
 mod options;
 mod page;
-mod partition;
 mod positions;
 mod read;
 mod scan;
 mod schema;
 mod write;
 
+pub use dataset::{Partition, is_dataset_file, is_directory, parse_partitions};
 pub use ground_truth::{GroundTruth, NeighborScan, TestQuery};
 pub use ids::MAX_ID_SIZE_BYTES;
 pub use inspect::{InputRules, validate_vector};
@@ -34,7 +35,6 @@ pub use lake_table::{
     MAX_METADATA_NAME_COUNT, METADATA_DIRECTORIES, reject_metadata_file, reject_table_files,
 };
 pub use options::TableOptions;
-pub use partition::{Partition, is_dataset_file, parse_partitions};
 pub use positions::RowPositions;
 pub use read::{
     ColumnBudgets, ColumnRead, EncodedBatch, FileSearch, Reader, RowFilter, RowStream, VectorBatch,

@@ -13,10 +13,10 @@ use vlake_core::{Error, IdType, Result};
 use super::InputRules;
 use super::column::ColumnInspector;
 use super::rows::RowChecker;
-use crate::errors::{create_limit_error, format_column_names};
+use crate::dataset::parse_partitions;
+use crate::errors::{create_decoder_error, create_limit_error, format_column_names};
 use crate::layout::{Extent, ExtentContent};
 use crate::page::{ByteReader, Codec, ColumnType, MaxLevels, ValueType, visit_integers};
-use crate::partition::parse_partitions;
 use crate::schema::{FileSchema, Leaf, LeafType, Node, RangeIndex, Shape};
 
 /// The memory of a decoded footer, for each of its bytes.
@@ -28,7 +28,7 @@ const MAX_SCHEMA_DEPTH: usize = 64;
 
 /// One column of one row group.
 #[derive(Clone)]
-pub(super) struct ColumnChunk {
+pub(crate) struct ColumnChunk {
     pub leaf_index: usize,
     pub rows: Range<u32>,
     pub range: Range<u64>,
@@ -64,7 +64,7 @@ pub(crate) fn decode_footer(footer: &[u8]) -> Result<ParquetMetaData> {
         .with_encoding_stats_policy(ParquetStatisticsPolicy::SkipAll)
         .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
     ParquetMetaDataReader::decode_metadata_with_options(footer, Some(&options))
-        .map_err(|error| Error::corrupt("footer is malformed").with_source(error))
+        .map_err(|error| create_decoder_error("footer is malformed", error))
 }
 
 /// The library builds the schema tree recursively, so a deep one would overflow the stack.
@@ -93,7 +93,7 @@ fn check_schema_depth(footer: &[u8]) -> Result<()> {
 }
 
 /// Lists the column chunks that have rows in file order, and counts the rows.
-pub(super) fn list_column_chunks(
+pub(crate) fn list_column_chunks(
     metadata: &ParquetMetaData,
     footer_offset: u64,
 ) -> Result<(Vec<ColumnChunk>, u32)> {

@@ -25,7 +25,8 @@ use chunk::ChunkInspector;
 use column::ColumnInspector;
 use footer::ColumnChunk;
 pub(crate) use footer::{
-    FOOTER_EXPANSION_FACTOR, decode_footer, get_chunk_range, list_columns, locate_footer,
+    FOOTER_EXPANSION_FACTOR, decode_footer, get_chunk_range, list_column_chunks, list_columns,
+    locate_footer,
 };
 pub use rows::validate_vector;
 pub(crate) use rows::{
@@ -88,7 +89,7 @@ impl Inspector {
     /// `footer_content` is the `footer` range of the file.
     pub fn new(rules: &InputRules, footer: Range<u64>, footer_content: &[u8]) -> Result<Self> {
         let metadata = decode_footer(footer_content)?;
-        let (chunks, position_count) = footer::list_column_chunks(&metadata, footer.start)?;
+        let (chunks, position_count) = list_column_chunks(&metadata, footer.start)?;
         let schema = FileSchema::parse(metadata.file_metadata())?;
         let options = rules.options.clone();
         let block_size_bytes = options.get_block_size_bytes(footer.end);

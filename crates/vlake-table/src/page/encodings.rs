@@ -1,5 +1,6 @@
 //! Visits the values of a page of any physical type and encoding, without copying them.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use parquet::schema::types::{ColumnDescriptor, Type};
 use vlake_core::{Error, Result};
 
 use super::{ByteReader, Page, visit_runs};
+use crate::errors::create_decoder_error;
 
 /// The memory of the values that the library decodes at once.
 const TRANSCODE_BATCH_SIZE_BYTES: usize = 4096;
@@ -186,12 +188,14 @@ impl Page {
         value_count: usize,
         visit: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<()> {
-        let create_error = || Error::corrupt(format!("{} values are malformed", self.encoding));
+        let create_error = |cause: &dyn Display| {
+            create_decoder_error(format!("{} values are malformed", self.encoding), cause)
+        };
         let field = Type::primitive_type_builder("value", format.physical_type)
             .with_repetition(Repetition::REQUIRED)
             .with_length(format.size_bytes.unwrap_or(0) as i32)
             .build()
-            .map_err(|error| create_error().with_source(error))?;
+            .map_err(|error| create_error(&error))?;
         let descriptor = ColumnDescriptor::new(Arc::new(field), 0, 0, "value".into());
         let page = ParquetPage::DataPage {
             buf: self.values.clone(),
@@ -212,11 +216,11 @@ impl Page {
             let count = batch_value_count.min(value_count - start);
             values.clear();
             let result = reader.read_records(count, None, None, &mut values);
-            result.map_err(|error| create_error().with_source(error))?;
+            result.map_err(|error| create_error(&error))?;
             let has_size =
                 |value: &T::T| format.size_bytes.is_none_or(|size| size == value.as_bytes().len());
             if values.len() != count || !values.iter().all(has_size) {
-                return Err(create_error());
+                return Err(create_error(&"a value is missing or has another size"));
             }
             values.iter().try_for_each(|value| visit(value.as_bytes()))?;
         }

@@ -1,5 +1,6 @@
 //! Arrow IPC streams.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
@@ -7,12 +8,15 @@ use arrow_array::{Array, ArrayRef, RecordBatch, make_array};
 use arrow_buffer::Buffer;
 use arrow_cast::{CastOptions, cast_with_options};
 use arrow_ipc::reader::BufferStreamReader;
-use arrow_schema::{ArrowError, DataType, FieldRef, IntervalUnit, Schema, SchemaRef, TimeUnit};
+use arrow_schema::{DataType, FieldRef, IntervalUnit, Schema, SchemaRef, TimeUnit};
 use bytes::Bytes;
 use vlake_core::{Error, Result};
 
 use super::input::ValueSizes;
+use super::parquet::count_vector_entries;
+use super::vector_chunk::get_flat_values;
 use crate::InputRules;
+use crate::errors::create_decoder_error;
 use crate::page::ByteReader;
 
 const CONTINUATION_MARKER: [u8; 4] = [0xff; 4];
@@ -38,8 +42,7 @@ pub(super) fn measure_stream(content: &[u8]) -> Result<StreamSize> {
         if metadata.is_empty() {
             break;
         }
-        let message = arrow_ipc::root_as_message(metadata)
-            .map_err(|error| add_context(Error::corrupt(error.to_string())))?;
+        let message = arrow_ipc::root_as_message(metadata).map_err(convert_error)?;
         let body = reader.read_bytes(message.bodyLength() as usize).map_err(add_context)?;
         let dictionary = message.header_as_dictionary_batch().and_then(|batch| batch.data());
         let Some(batch) = message.header_as_record_batch().or(dictionary) else { continue };
@@ -72,13 +75,19 @@ pub(super) fn measure_stream(content: &[u8]) -> Result<StreamSize> {
 pub(super) fn measure_values(rules: &InputRules, content: Bytes) -> Result<ValueSizes> {
     let total_bytes = measure_stream(&content)?.decoded_size_bytes;
     let (schema, batches) = decode_stream(content)?;
-    let mut sizes = ValueSizes::default();
+    let field_count = schema.flattened_fields().len() as u64;
+    let mut sizes = ValueSizes { field_count, ..ValueSizes::default() };
     for batch in batches {
         for (field, array) in schema.fields().iter().zip(batch?.columns()) {
+            let (other_entry_count, dimension) = (sizes.max_entry_count, rules.settings.dimension);
+            add_value_sizes(array, &mut sizes, rules.options.max_decoded_size_bytes);
             if *field.name() == rules.settings.vector_column {
                 sizes.vector_bytes += measure_value(array);
+                let is_copied = get_flat_values(array, dimension).is_some();
+                let entry_count =
+                    if is_copied { 0 } else { count_vector_entries(array.len() * dimension) };
+                sizes.max_entry_count = other_entry_count.max(entry_count);
             }
-            add_value_sizes(array, &mut sizes, rules.options.max_decoded_size_bytes);
         }
     }
     sizes.other_bytes =
@@ -89,6 +98,7 @@ pub(super) fn measure_values(rules: &InputRules, content: Bytes) -> Result<Value
 /// Finds the largest value, and adds to `other_bytes` the values that dictionaries and views refer
 /// to, of which the data file may hold every repeat.
 fn add_value_sizes(array: &dyn Array, sizes: &mut ValueSizes, limit_bytes: u64) {
+    sizes.max_entry_count = sizes.max_entry_count.max(array.len() as u64);
     let mut add_views = |views: &[u128]| {
         let lengths = views.iter().map(|&view| view as u32 as usize);
         sizes.other_bytes += lengths.clone().sum::<usize>() as u64;
@@ -162,7 +172,7 @@ pub(super) fn decode_stream(
         let options = CastOptions { safe: false, ..Default::default() };
         cast_with_options(array, field.data_type(), &options).map_err(|error| {
             add_context(
-                Error::invalid_argument("a value does not fit its Parquet type").with_source(error),
+                create_decoder_error("a time is outside the range of its Parquet type", error),
                 field,
             )
         })
@@ -204,6 +214,9 @@ fn convert_type(data_type: &DataType) -> Result<DataType> {
             DataType::FixedSizeList(convert_field(element)?, *size)
         }
         DataType::Map(entry, is_sorted) => DataType::Map(convert_field(entry)?, *is_sorted),
+        DataType::Struct(fields) if fields.is_empty() => {
+            return refuse_type("a struct without fields");
+        }
         DataType::Struct(fields) => {
             DataType::Struct(fields.iter().map(convert_field).collect::<Result<_>>()?)
         }
@@ -212,6 +225,10 @@ fn convert_type(data_type: &DataType) -> Result<DataType> {
         }
         DataType::ListView(_) | DataType::LargeListView(_) => return refuse_type("a list view"),
         DataType::RunEndEncoded(..) => return refuse_type("run-end encoding"),
+        DataType::Decimal32(_, ..0)
+        | DataType::Decimal64(_, ..0)
+        | DataType::Decimal128(_, ..0)
+        | DataType::Decimal256(_, ..0) => return refuse_type("a decimal with a negative scale"),
         DataType::Union(..) => return refuse_type("a union"),
         DataType::Interval(IntervalUnit::MonthDayNano) => {
             return refuse_type("an interval with nanoseconds");
@@ -220,6 +237,9 @@ fn convert_type(data_type: &DataType) -> Result<DataType> {
     })
 }
 
-fn convert_error(error: ArrowError) -> Error {
-    Error::corrupt("Arrow IPC stream is malformed").with_source(error)
+fn convert_error(error: impl Display) -> Error {
+    create_decoder_error(
+        "Arrow IPC stream is malformed, or has a type that is not supported",
+        error,
+    )
 }

@@ -64,6 +64,9 @@ pub(super) struct ValueSizes {
     /// With every repeat of a value that the input holds once.
     pub other_bytes: u64,
     pub max_value_bytes: u64,
+    /// Of the longest array that the library encodes. A list counts with its elements.
+    pub max_entry_count: u64,
+    pub field_count: u64,
 }
 
 pub(super) struct MeasuredRows {

@@ -22,6 +22,7 @@ use vlake_catalog::TableSettings;
 use vlake_core::{Error, ErrorKind, IdType, Result};
 
 use super::input::ValueSizes;
+use super::parquet::count_vector_entries;
 use crate::InputRules;
 use crate::inspect::{
     add_row_context, create_length_error, create_null_value_error, create_null_vector_error,
@@ -105,10 +106,15 @@ impl JsonRows {
         let value_sizes = self.columns.values().flatten().map(|(_, range)| range.len());
         let sizes = value_sizes.chain(self.columns.keys().map(String::len));
         let slot_bytes = self.row_count * self.columns.len() * size_of::<u64>();
+        let has_nulls = self.has_vector.as_slice().is_some();
+        let vector_entry_count =
+            if has_nulls { count_vector_entries(self.vectors.len()) } else { 0 };
         ValueSizes {
             vector_bytes: size_of_val(self.vectors.as_slice()) as u64,
             other_bytes: (sizes.clone().sum::<usize>() + slot_bytes) as u64,
             max_value_bytes: sizes.max().unwrap_or(0) as u64,
+            max_entry_count: vector_entry_count.max(self.row_count as u64),
+            field_count: self.columns.len() as u64,
         }
     }
 

@@ -19,6 +19,7 @@ use vlake_core::{Error, Result};
 use super::input::ValueSizes;
 use super::vector_chunk::{encode_vector_chunk, get_flat_values};
 use crate::InputRules;
+use crate::errors::create_decoder_error;
 use crate::schema::PANDAS_KEY;
 
 /// The `f32` size of a row group's vectors. One row group is buffered at a time.
@@ -31,6 +32,10 @@ const MIN_OVERHEAD_BYTES: usize = 16 << 10;
 /// The library holds a value in its dictionary, in a page before and after compression, and as the
 /// minimum and the maximum of the statistics.
 const VALUE_COPY_COUNT: u64 = 5;
+/// The two levels and the index that the library computes for each value of an array.
+const ENTRY_SIZE_BYTES: u64 = 16;
+/// An idle column writer, and the column's metadata.
+const FIELD_SIZE_BYTES: u64 = 8 << 10;
 
 fn estimate_file_size_bytes(sizes: ValueSizes) -> usize {
     let size_bytes = (sizes.vector_bytes + sizes.other_bytes) as usize;
@@ -41,8 +46,15 @@ fn estimate_file_size_bytes(sizes: ValueSizes) -> usize {
 pub(super) fn estimate_memory_bytes(sizes: ValueSizes) -> usize {
     let chunk_bytes =
         sizes.other_bytes.max(sizes.vector_bytes.min(2 * ROW_GROUP_SIZE_BYTES as u64));
-    estimate_file_size_bytes(sizes)
-        + (chunk_bytes + VALUE_COPY_COUNT * sizes.max_value_bytes) as usize
+    let writer_bytes = VALUE_COPY_COUNT * sizes.max_value_bytes
+        + ENTRY_SIZE_BYTES * sizes.max_entry_count
+        + FIELD_SIZE_BYTES * sizes.field_count;
+    estimate_file_size_bytes(sizes) + (chunk_bytes + writer_bytes) as usize
+}
+
+/// The entries that the library encodes at once, for vectors that cannot be copied.
+pub(super) fn count_vector_entries(value_count: usize) -> u64 {
+    value_count.min(ROW_GROUP_SIZE_BYTES / size_of::<f32>()) as u64
 }
 
 pub(super) fn create_properties(
@@ -153,5 +165,5 @@ impl<'a> FileWriter<'a> {
 }
 
 fn convert_error(error: ParquetError) -> Error {
-    Error::invalid_argument("rows cannot be written as Parquet").with_source(error)
+    create_decoder_error("rows have a type or a value that Parquet cannot store", error)
 }

@@ -15,7 +15,7 @@ use super::validate::{MemoryShare, Validation};
 use super::{Write, Writer};
 use crate::errors::{add_file_context, catch_decoder_panic, convert_input_error};
 use crate::read::{OpenFile, Source};
-use crate::{InputRules, Reader, Residency, VectorBatch, reject_table_files};
+use crate::{InputRules, Reader, Residency, VectorBatch, is_directory, reject_table_files};
 
 /// More than the threads, because a validation also waits for the store.
 const MIN_CONCURRENT_FILE_COUNT: usize = 32;
@@ -184,13 +184,12 @@ impl Writer {
     }
 
     async fn validate_file(&self, rules: &InputRules, path: &str) -> Result<DataFile> {
-        let Some(metadata) = self.store.head(path).await? else {
-            let has_files = self.store.list(path).try_next().await?.is_some();
-            return Err(Error::invalid_argument(match has_files {
-                true => "is a directory, and this call takes only files",
-                false => "does not exist in the store",
-            }));
-        };
+        let metadata = self.store.head(path).await?;
+        if is_directory(&*self.store, path, metadata.as_ref()).await? {
+            return Err(Error::invalid_argument("is a directory, and this call takes only files"));
+        }
+        let metadata =
+            metadata.ok_or_else(|| Error::invalid_argument("does not exist in the store"))?;
         let validation = Validation {
             compute: self.environment.get_compute(),
             priority: Priority::Background,

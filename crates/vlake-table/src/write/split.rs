@@ -20,8 +20,8 @@ use vlake_core::{Error, Result};
 use super::leaf_buffer::{LeafBuffer, RowGroupWriter, create_buffer, write_chunk};
 use super::parquet::create_properties;
 use crate::InputRules;
-use crate::errors::catch_decoder_panic;
-use crate::inspect::{decode_footer, locate_footer};
+use crate::errors::{catch_decoder_panic, create_decoder_error};
+use crate::inspect::{decode_footer, list_column_chunks, locate_footer};
 use crate::schema::{FileSchema, PANDAS_KEY, RangeIndex, visit_arrow_schema};
 
 /// Rows are read in steps, by which a piece can exceed its size.
@@ -79,6 +79,7 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
         let footer =
             locate_footer(&read_range(file.len().saturating_sub(8), file.len())?, file.len())?;
         let metadata = decode_footer(&read_range(footer.start, footer.end)?)?;
+        list_column_chunks(&metadata, footer.start)?;
         let file_metadata = metadata.file_metadata();
         let schema = FileSchema::parse(file_metadata)?;
         let constants = constants.iter().cloned().map(AddedColumn::Constant);
@@ -244,5 +245,10 @@ fn write_flat_chunk<T: DataType>(
 }
 
 fn convert_error(error: ParquetError) -> Error {
-    Error::invalid_argument("the Parquet file cannot be read").with_source(error)
+    match &error {
+        ParquetError::External(cause) if cause.is::<std::io::Error>() => {
+            Error::corrupt(format!("the file cannot be read: {cause}"))
+        }
+        _ => create_decoder_error("the Parquet file is damaged: a page cannot be decoded", error),
+    }
 }

@@ -233,6 +233,45 @@ async fn compressed_input_past_a_limit_is_refused() {
     }
 }
 
+#[tokio::test]
+async fn small_body_that_takes_much_memory_to_encode_is_refused_before_that() {
+    let fixture =
+        Fixture::with_options(TableSettings::new(1), TableOptions::default(), 4 << 20).await;
+    let row = create_float32_batch(&[1.0], 1);
+    let add_columns = |arrays: Vec<ArrayRef>| {
+        let columns =
+            arrays.into_iter().enumerate().map(|(index, array)| (index.to_string(), array));
+        let own_columns = ["id", "vector"].map(|name| (name.to_owned(), row[name].clone()));
+        encode_arrow(&RecordBatch::try_from_iter(columns.chain(own_columns)).unwrap(), None)
+    };
+    let digits = "1".repeat(1 << 20);
+    for (format, content) in [
+        (RowFormat::ArrowStream, add_columns(vec![Arc::new(StringArray::from(vec![&*digits]))])),
+        (
+            RowFormat::ArrowStream,
+            add_columns(vec![create_list(
+                Arc::new(BooleanArray::from(vec![true; 1 << 18])),
+                1 << 18,
+            )]),
+        ),
+        (RowFormat::ArrowStream, add_columns(vec![row["id"].clone(); 1000])),
+        (
+            RowFormat::Json,
+            format!(r#"{{"rows": [{{"id": 1, "vector": [1], "x": "{digits}"}}]}}"#).into(),
+        ),
+    ] {
+        assert_error(
+            fixture.append(format, content).await.unwrap_err(),
+            ErrorKind::TooLarge,
+            "memory limit",
+        );
+    }
+    fixture
+        .append(RowFormat::ArrowStream, add_columns(vec![row["id"].clone(); 100]))
+        .await
+        .unwrap();
+}
+
 #[test]
 fn batch_without_columns_is_refused_for_its_row_count() {
     let options = RecordBatchOptions::new().with_row_count(Some(1 << 34));
@@ -317,6 +356,13 @@ async fn mutated_input_is_refused_or_readable() {
                 Err(error) => {
                     assert!(
                         matches!(error.kind(), ErrorKind::InvalidArgument | ErrorKind::TooLarge),
+                        "{error}"
+                    );
+                    // What the libraries print of their data structures, and their panics.
+                    let debug_texts = [" { ", "::", "\n", "unwrap()", "Some("];
+                    assert!(
+                        format == RowFormat::Json
+                            || !debug_texts.iter().any(|text| error.to_string().contains(text)),
                         "{error}"
                     );
                     refused_count += 1;

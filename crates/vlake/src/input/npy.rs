@@ -1,4 +1,4 @@
-//! NumPy input: a matrix of floats with one vector in each row.
+//! NumPy input: a matrix of numbers with one vector in each row.
 
 use std::fs::File;
 use std::io::Seek;
@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use arrow_array::cast::AsArray;
 use arrow_array::types::Float32Type;
 use arrow_array::{
-    ArrayRef, FixedSizeListArray, Float16Array, Float32Array, Float64Array, Int64Array,
-    RecordBatch, StringArray,
+    ArrayRef, FixedSizeListArray, Int64Array, PrimitiveArray, RecordBatch, StringArray,
+    downcast_primitive,
 };
 use arrow_buffer::MutableBuffer;
 use arrow_schema::{DataType, Field};
@@ -67,6 +67,7 @@ struct Matrix {
     data_offset: u64,
     row_count: usize,
     dimension: usize,
+    data_type: DataType,
     value_size_bytes: usize,
     order: Order,
 }
@@ -74,12 +75,23 @@ struct Matrix {
 impl Matrix {
     fn open(mut file: File) -> Result<Self> {
         let header = NpyHeader::from_reader(&mut file)?;
-        let value_size_bytes = match header.dtype().descr().trim_matches('\'') {
-            "<f2" => 2,
-            "<f4" => 4,
-            "<f8" => 8,
-            dtype => bail!("dtype {dtype} is not little-endian float16, float32 or float64"),
+        let data_type = match header.dtype().descr().trim_matches('\'') {
+            "<f2" => DataType::Float16,
+            "<f4" => DataType::Float32,
+            "<f8" => DataType::Float64,
+            "|i1" => DataType::Int8,
+            "|u1" => DataType::UInt8,
+            "<i2" => DataType::Int16,
+            "<u2" => DataType::UInt16,
+            "<i4" => DataType::Int32,
+            "<u4" => DataType::UInt32,
+            "<i8" => DataType::Int64,
+            "<u8" => DataType::UInt64,
+            dtype => {
+                bail!("dtype {dtype} is not a little-endian float or integer of at most 64 bits")
+            }
         };
+        let value_size_bytes = data_type.primitive_width().expect("the type is a number");
         let (row_count, dimension) = match *header.shape() {
             [dimension] if dimension > 0 => (1, dimension as usize),
             [row_count, dimension] if dimension > 0 => (row_count as usize, dimension as usize),
@@ -98,6 +110,7 @@ impl Matrix {
             data_offset,
             row_count,
             dimension,
+            data_type,
             value_size_bytes,
             order: header.order(),
         })
@@ -123,10 +136,14 @@ impl Matrix {
                 }
             }
         }
-        Ok(match size {
-            2 => Arc::new(Float16Array::new(values.into(), None)),
-            4 => Arc::new(Float32Array::new(values.into(), None)),
-            _ => Arc::new(Float64Array::new(values.into(), None)),
+        macro_rules! create_array {
+            ($type:ty) => {
+                Arc::new(PrimitiveArray::<$type>::new(values.into(), None))
+            };
+        }
+        Ok(downcast_primitive! {
+            self.data_type => (create_array),
+            _ => unreachable!("the type is a number"),
         })
     }
 }
@@ -143,8 +160,10 @@ pub fn read_batches<'a>(
         dimension == expected,
         "the rows have dimension {dimension}, but the table has {expected}"
     );
-    let batch_row_count =
-        size_bytes.div_ceil(dimension * matrix.value_size_bytes + size_of::<i64>());
+    // Parquet stores a smaller integer in 4 bytes.
+    let min_value_size_bytes = if matrix.data_type.is_integer() { size_of::<i32>() } else { 0 };
+    let row_size_bytes = dimension * matrix.value_size_bytes.max(min_value_size_bytes);
+    let batch_row_count = size_bytes.div_ceil(row_size_bytes + size_of::<i64>());
     Ok(Box::new((0..matrix.row_count).step_by(batch_row_count).map(move |first_row| {
         let rows = first_row..matrix.row_count.min(first_row + batch_row_count);
         let ids = ids.take_ids(rows.len(), settings.id_type)?;

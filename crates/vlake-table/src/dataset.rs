@@ -3,7 +3,10 @@
 
 use std::borrow::Cow;
 
+use futures::TryStreamExt;
 use percent_encoding::percent_decode_str;
+use vlake_core::Result;
+use vlake_storage::{ObjectMetadata, Store};
 
 const NULL_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
 
@@ -50,4 +53,15 @@ pub fn is_dataset_file(relative_path: &str) -> bool {
     let extension = relative_path.rsplit_once('.').map(|(_, extension)| extension);
     !relative_path.split('/').any(is_hidden)
         && extension.is_some_and(|extension| extension.eq_ignore_ascii_case("parquet"))
+}
+
+/// `object` is the one at `path`, if there is any. Some tools mark a directory with an empty object
+/// of its name.
+pub async fn is_directory(
+    store: &dyn Store,
+    path: &str,
+    object: Option<&ObjectMetadata>,
+) -> Result<bool> {
+    Ok(object.is_none_or(|object| object.size_bytes == 0)
+        && store.list(path).try_next().await?.is_some())
 }
