@@ -221,13 +221,16 @@ impl Node {
         table: &str,
         id: Option<SnapshotId>,
     ) -> Result<(Table, Snapshot)> {
-        let table = self.shared.catalog.open_table(table).await?;
-        let head = table.get_fresh_head().await?;
-        let snapshot = match id {
-            Some(id) => table.get_snapshot(id).await?,
-            None => head,
+        let open = async {
+            let table = self.shared.catalog.open_table(table).await?;
+            let head = table.get_fresh_head().await?;
+            let snapshot = match id {
+                Some(id) => table.get_snapshot(id).await?,
+                None => head,
+            };
+            Ok((table, snapshot))
         };
-        Ok((table, snapshot))
+        run_call("reading the snapshot", open).await
     }
 
     fn create_reader(&self, snapshot: &Snapshot) -> Reader {

@@ -4,8 +4,8 @@ use vlake_api::{GcResponse, RebuildResponse};
 use vlake_catalog::Operation;
 use vlake_core::Result;
 
-use crate::Node;
 use crate::tables::create_key;
+use crate::{Node, run_call};
 
 impl Node {
     pub async fn request_rebuild(
@@ -13,10 +13,12 @@ impl Node {
         table: &str,
         idempotency_key: Option<String>,
     ) -> Result<RebuildResponse> {
-        let (table, head) = self.open_snapshot(table, None).await?;
         let key = create_key(idempotency_key, "rebuild");
-        let receipt = table.commit_with_key(&head, Operation::RequestRebuild, key.as_ref()).await?;
-        Ok(RebuildResponse { snapshot: receipt.snapshot })
+        let commit = async {
+            let (table, head) = self.open_snapshot(table, None).await?;
+            table.commit_with_key(&head, Operation::RequestRebuild, key.as_ref()).await
+        };
+        Ok(RebuildResponse { snapshot: run_call("the rebuild request", commit).await?.snapshot })
     }
 
     pub async fn collect_garbage(&self, table: &str) -> Result<GcResponse> {

@@ -106,7 +106,7 @@ impl MemoryPlan {
         let (body_divisor, write_divisor) = if is_index_only { (32, 32) } else { (6, 4) };
         let mut plan = Self {
             request_body_bytes: (usable_bytes / body_divisor).min(256 * MIB + usable_bytes / 64),
-            search_body_bytes: (usable_bytes / 128).clamp(MIB, 128 * MIB),
+            search_body_bytes: (usable_bytes / 64).min(256 * MIB),
             write_bytes: (usable_bytes / write_divisor).min(512 * MIB + usable_bytes / 32),
             result_bytes: (usable_bytes / 32).min(512 * MIB),
             exact_result_bytes: (usable_bytes / 64).min(256 * MIB),
