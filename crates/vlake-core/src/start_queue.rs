@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{Error, Resource, Result, StandingDelay};
 
@@ -55,7 +55,7 @@ impl State {
         let divisor = if self.detector.is_overloaded() { 1 } else { ONSET_FACTOR };
         self.detector.record_delay(queue_delay / divisor)
             && delay > self.detector.get_target()
-            && (self.growth > 0.0 || delay > MAX_DELAY)
+            && (self.growth > 0.0 || delay >= MAX_DELAY)
     }
 }
 
@@ -130,6 +130,29 @@ impl StartQueue {
             }
         }
         let _waiter = Waiter(self);
+        // A resource that has stalled gives no turn at which the request could be shed.
+        let wait_until_shed = async {
+            loop {
+                sleep(MAX_DELAY).await;
+                let delay = arrived_at.elapsed();
+                if self.state.lock().should_shed(delay, self.count_waiters()) {
+                    return self.create_refusal(delay);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.take_turn(arrived_at, may_shed, has_room) => result,
+            refusal = wait_until_shed, if may_shed => Err(refusal),
+        }
+    }
+
+    async fn take_turn(
+        &self,
+        arrived_at: Instant,
+        may_shed: bool,
+        has_room: impl Future<Output = ()>,
+    ) -> Result<Duration> {
         let _turn = self.turns.acquire().await;
         let delay = arrived_at.elapsed();
         if self.state.lock().should_shed(delay, self.count_waiters()) && may_shed {
@@ -164,7 +187,6 @@ impl StartQueue {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
-    use tokio::time::sleep;
 
     use super::*;
 
@@ -201,7 +223,7 @@ mod tests {
         let (burst_delays, steady_delays) = tokio::join!(burst, steady_load);
         assert!(burst_delays.iter().chain(&steady_delays).all(Option::is_some));
         let delays = offer_requests(&queue, 3000, Duration::ZERO).await;
-        assert_eq!(delays.into_iter().flatten().max(), Some(MAX_DELAY));
+        assert_eq!(delays.into_iter().flatten().max(), Some(MAX_DELAY - MILLISECOND));
     }
 
     #[tokio::test(start_paused = true)]

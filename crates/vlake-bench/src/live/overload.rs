@@ -1,6 +1,7 @@
 //! `vlake-bench live --overload`: three times the peak rate, then 70% of it, for searches and appends.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -127,10 +128,14 @@ async fn measure_appends(
         }
     };
 
-    let trial_time = Duration::from_secs(arguments.trial_seconds);
+    // A new table absorbs a burst before its index limits the rate, so the first half does not count.
     let started_at = Instant::now();
+    let count_early_appends = async {
+        sleep(duration / 2).await;
+        Ok(accepted_count.get())
+    };
     let run_writer = async |index| {
-        while started_at.elapsed() < trial_time {
+        while started_at.elapsed() < duration {
             match append(index).await {
                 Ok(()) => {}
                 Err(ClientError::Api { status: 429, .. }) => sleep(APPEND_PAUSE).await,
@@ -139,8 +144,10 @@ async fn measure_appends(
         }
         Ok(())
     };
-    try_join_all((0..WRITERS_PER_NODE * clients.len()).map(run_writer)).await?;
-    let peak_rate = accepted_count.get() as f64 / started_at.elapsed().as_secs_f64();
+    let writers = try_join_all((0..WRITERS_PER_NODE * clients.len()).map(run_writer));
+    let (early_count, _) = tokio::try_join!(count_early_appends, writers)?;
+    let later_time = started_at.elapsed() - duration / 2;
+    let peak_rate = (accepted_count.get() - early_count) as f64 / later_time.as_secs_f64();
 
     let timeline = offer_appends(peak_rate, duration, append).await;
     let overload = Overload::new(peak_rate, &timeline);
@@ -174,12 +181,19 @@ async fn offer_appends<Append: Future<Output = Result<(), ClientError>>>(
     let mut calls: FuturesUnordered<_> =
         send_times.take_while(|time| *time < end).enumerate().map(send_append).collect();
     let mut windows = vec![Window::default(); end.as_secs() as usize];
+    let mut first_refusals = BTreeMap::new();
     while let Some((second, latency, result)) = calls.next().await {
         match result {
             Ok(()) => windows[second].record_answer(latency),
-            Err(ClientError::Api { status: 429, .. }) => windows[second].record_refusal(),
+            Err(error @ ClientError::Api { status: 429, .. }) => {
+                windows[second].record_refusal();
+                first_refusals.entry(second).or_insert(error);
+            }
             Err(_) => windows[second].record_failure(latency),
         }
+    }
+    for (second, error) in first_refusals {
+        eprintln!("first refused append of second {second}: {error}");
     }
     windows.chunks(1).map(summarize_windows).collect()
 }
