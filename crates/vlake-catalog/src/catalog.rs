@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::time::sleep;
 use vlake_cluster::Cluster;
-use vlake_core::{Environment, Error, ErrorKind, Result};
+use vlake_core::{Environment, Error, ErrorKind, Resource, Result};
 use vlake_storage::Store;
 
 use crate::head::create_table_not_found_error;
@@ -31,6 +31,36 @@ struct CatalogInner {
     tables: RwLock<FxHashMap<String, Table>>,
     /// For the listing of the store.
     poll_schedule: PollSchedule,
+}
+
+/// The memory that the tombstones of all tables take on each node.
+#[derive(Clone, Copy, Debug)]
+pub struct TombstoneUsage {
+    pub size_bytes: usize,
+    pub max_table_size_bytes: usize,
+    /// The least limit of the cluster's members.
+    pub limit_bytes: usize,
+}
+
+impl TombstoneUsage {
+    /// Refuses a delete or an upsert while the tombstones exceed their limit.
+    pub fn check_capacity(self) -> Result<()> {
+        let Self { size_bytes, limit_bytes, .. } = self;
+        if size_bytes < limit_bytes {
+            return Ok(());
+        }
+        let message = format!(
+            "tombstones take {size_bytes} bytes until an index node applies them, and the least \
+             --memory-limit of the cluster leaves {limit_bytes} for them"
+        );
+        Err(Error::overloaded(Resource::Memory, message))
+    }
+
+    /// Whether a table with `table_size_bytes` of tombstones should retire them now, so that the
+    /// limit is not reached.
+    pub fn should_retire(self, table_size_bytes: usize) -> bool {
+        self.size_bytes >= self.limit_bytes / 2 && table_size_bytes >= self.max_table_size_bytes / 2
+    }
 }
 
 impl Catalog {
@@ -59,6 +89,22 @@ impl Catalog {
                 weak.upgrade().ok_or_else(|| Error::unavailable("node is shutting down"))?;
             Ok(Self { inner })
         }
+    }
+
+    /// Sums over the heads of the tables that this node has opened.
+    pub fn measure_tombstones(&self) -> TombstoneUsage {
+        let view = self.inner.cluster.as_ref().map(Cluster::get_view);
+        let limits = view.iter().flat_map(|view| &view.members).map(|it| it.tombstone_limit_bytes);
+        let limit_bytes = limits.min().unwrap_or(usize::MAX);
+        let mut usage = TombstoneUsage { size_bytes: 0, max_table_size_bytes: 0, limit_bytes };
+        for head in
+            self.inner.tables.read().values().filter_map(|table| table.inner.head.get().snapshot)
+        {
+            let size_bytes = head.get_tombstone_size_bytes();
+            usage.size_bytes += size_bytes;
+            usage.max_table_size_bytes = usage.max_table_size_bytes.max(size_bytes);
+        }
+        usage
     }
 
     /// An estimate of the memory that cached chunks take.

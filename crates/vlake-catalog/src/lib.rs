@@ -59,7 +59,7 @@ mod write_window;
 
 pub use backup::BackupReport;
 pub use calibration::{Calibration, ClassRecall, MeasuredRecall, QueryClass};
-pub use catalog::Catalog;
+pub use catalog::{Catalog, TombstoneUsage};
 pub use columns::{Column, ColumnSet};
 pub use files::DeletionVectors;
 pub use gc::GcReport;

@@ -30,6 +30,8 @@ pub struct ClusterOptions {
     /// See [`Member::zone`](crate::Member::zone). Off by default, because only the operator knows
     /// which nodes fail together. journal/zones.md has the gain.
     pub zone: Option<Zone>,
+    /// See [`Member::tombstone_limit_bytes`](crate::Member::tombstone_limit_bytes).
+    pub tombstone_limit_bytes: usize,
     pub heartbeat_interval: Duration,
     /// A node whose heartbeat is older is no member.
     pub heartbeat_timeout: Duration,
@@ -45,6 +47,7 @@ impl Default for ClusterOptions {
     fn default() -> Self {
         Self {
             zone: None,
+            tombstone_limit_bytes: usize::MAX,
             heartbeat_interval: Duration::from_secs(5),
             heartbeat_timeout: Duration::from_secs(20),
             detection_interval: Duration::from_millis(100),
@@ -114,6 +117,7 @@ impl Cluster {
             version: env!("CARGO_PKG_VERSION").into(),
             state: MemberState::Ready,
             is_degraded: false,
+            tombstone_limit_bytes: options.tombstone_limit_bytes,
             has_heartbeat: false,
             has_left: false,
             incarnation,

@@ -23,6 +23,7 @@ pub struct Announcement {
     pub version: Arc<str>,
     pub state: MemberState,
     pub is_degraded: bool,
+    pub tombstone_limit_bytes: usize,
     /// False after a failed heartbeat, and after the node has left.
     pub has_heartbeat: bool,
     pub has_left: bool,
@@ -34,8 +35,19 @@ pub struct Announcement {
 
 impl Announcement {
     fn to_member(&self, is_reachable: bool) -> Member {
-        let Self { address, roles, zone, version, state, is_degraded, .. } = self.clone();
-        Member { address, roles, zone, version, state, is_reachable, is_degraded }
+        let Self {
+            address, roles, zone, version, state, is_degraded, tombstone_limit_bytes, ..
+        } = self.clone();
+        Member {
+            address,
+            roles,
+            zone,
+            version,
+            state,
+            is_reachable,
+            is_degraded,
+            tombstone_limit_bytes,
+        }
     }
 }
 

@@ -46,6 +46,8 @@ pub struct Member {
     pub is_reachable: bool,
     /// The member has found its own machine slow. It keeps its keys, but is the last choice.
     pub is_degraded: bool,
+    /// The memory that the member has for the tombstones of all tables. Every node holds them all.
+    pub tombstone_limit_bytes: usize,
 }
 
 /// `key` prefers the name with the lowest rank.

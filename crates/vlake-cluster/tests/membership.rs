@@ -251,6 +251,7 @@ fn create_view(states: &[MemberState]) -> View {
         state,
         is_reachable: true,
         is_degraded: false,
+        tombstone_limit_bytes: usize::MAX,
     };
     View { version: 0, members: states.iter().enumerate().map(create_member).collect() }
 }

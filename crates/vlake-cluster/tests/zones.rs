@@ -15,6 +15,7 @@ fn create_view(member_count: usize, zone_count: usize) -> View {
         state: MemberState::Ready,
         is_reachable: true,
         is_degraded: false,
+        tombstone_limit_bytes: usize::MAX,
     };
     View { version: 0, members: (0..member_count).map(create_member).collect() }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::{sleep, timeout};
-use vlake_catalog::{ObjectRef, Operation, Snapshot, Table};
+use vlake_catalog::{Catalog, ObjectRef, Operation, Snapshot, Table};
 use vlake_cluster::{Address, Cluster, Role, View};
 use vlake_core::{Environment, Error, ErrorKind, Result};
 use vlake_index::Model;
@@ -26,6 +26,7 @@ pub struct NodeContext {
     pub environment: Environment,
     pub store: Arc<dyn Store>,
     pub cluster: Cluster,
+    pub catalog: Catalog,
     pub observer: Option<Arc<dyn IndexObserver>>,
     pub options: IndexerOptions,
     /// For small deltas and merges, which therefore never wait for a rebuild or a fold.

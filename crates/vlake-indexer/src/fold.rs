@@ -11,7 +11,7 @@ use vlake_core::{Error, Result, SnapshotId};
 use vlake_index::ShardId;
 
 use crate::IndexerOptions;
-use crate::context::{Backoff, Context};
+use crate::context::{Backoff, Context, NodeContext};
 use crate::merge::plan_merge;
 use crate::run::{Merger, write_base_run};
 
@@ -49,12 +49,11 @@ async fn advance_fold(
     tombstone_clock: &mut TombstoneClock,
 ) -> Result<bool> {
     let head = context.get_head()?;
-    let options = &context.node.options;
     let tombstone_age = tombstone_clock.measure_age(&head);
     let Some(generation) = head.get_generation() else { return Ok(false) };
     let Some(round) = generation.fold_round else {
         // Merges first reduce a backlog of deltas to what one task can read at once.
-        let is_ready = is_fold_due(options, &head, generation, tombstone_age)
+        let is_ready = is_fold_due(&context.node, &head, generation, tombstone_age)
             && context.is_leader()
             && (generation.deltas.len() <= context.node.get_max_fan_in()
                 || plan_merge(context, generation, &[]).is_none());
@@ -90,7 +89,7 @@ pub fn compute_loading_shard_count(shard_count: usize, index_node_count: usize) 
 }
 
 fn is_fold_due(
-    options: &IndexerOptions,
+    NodeContext { options, catalog, .. }: &NodeContext,
     head: &Snapshot,
     generation: &Generation,
     tombstone_age: Duration,
@@ -108,7 +107,9 @@ fn is_fold_due(
         !generation.deltas.is_empty() || head.get_covered_end() == head.get_next_file_id();
     let has_many_tombstones = head.get_tombstone_count() as u64
         >= compute_fold_tombstone_count(options, base_row_count)
-        || head.get_tombstone_size_bytes() >= options.memory_bytes / TOMBSTONE_MEMORY_DIVISOR;
+        || head.get_tombstone_size_bytes() >= options.memory_bytes / TOMBSTONE_MEMORY_DIVISOR
+        || head.get_tombstone_count() > 0
+            && catalog.measure_tombstones().should_retire(head.get_tombstone_size_bytes());
     let has_old_tombstone = tombstone_age >= compute_max_tombstone_age(options, base_row_count);
     delta_row_count >= threshold || (can_retire && (has_many_tombstones || has_old_tombstone))
 }

@@ -53,6 +53,7 @@ impl Indexer {
             environment: environment.clone(),
             store,
             cluster,
+            catalog: catalog.clone(),
             observer,
             options,
             failing_work: Default::default(),

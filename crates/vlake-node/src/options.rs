@@ -54,7 +54,10 @@ impl NodeOptions {
             write_memory_bytes: plan.write_bytes,
             result_memory_bytes: plan.result_bytes,
             exact_result_memory_bytes: plan.exact_result_bytes,
-            cluster: ClusterOptions::default(),
+            cluster: ClusterOptions {
+                tombstone_limit_bytes: plan.get_tombstone_limit_bytes(),
+                ..Default::default()
+            },
             catalog: CatalogOptions { cache_size_bytes: plan.catalog_bytes, ..Default::default() },
             table: TableOptions::default(),
             indexer: IndexerOptions { memory_bytes: plan.indexer_bytes, ..Default::default() },
@@ -124,6 +127,11 @@ impl MemoryPlan {
         };
         plan.query_bytes = remaining_bytes - plan.indexer_bytes;
         plan
+    }
+
+    /// Tombstones have no memory of their own. The query engine and the indexer leave them theirs.
+    fn get_tombstone_limit_bytes(&self) -> usize {
+        (self.indexer_bytes + self.query_bytes) / 4
     }
 
     /// With the shares for small requests.

@@ -69,6 +69,9 @@ impl Node {
         }
         let is_deferred = options.is_deferred;
         let Shared { catalog, writer, index_gate, .. } = &*self.shared;
+        if matches!(write, Write::Delete { .. } | Write::Upsert { .. }) {
+            catalog.measure_tombstones().check_capacity()?;
+        }
         let table = run_call("opening the table", catalog.open_table(table)).await?;
         let gate: &dyn WriteGate = if is_deferred { &DeferringGate } else { index_gate };
         let mut receipt = writer.write_through_gate(&table, write, options, gate).await?;

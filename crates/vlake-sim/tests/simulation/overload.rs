@@ -281,3 +281,34 @@ fn exact_batch_does_not_delay_searches_with_large_results() {
         result.and(Ok(batch_result?))
     });
 }
+
+#[test]
+fn deletes_are_refused_only_while_no_index_node_applies_the_tombstones() {
+    const LIMIT_BYTES: usize = 32 << 10;
+    let configure = |config: &mut Config| {
+        config.cpu_costs = None;
+        config.options.cluster.tombstone_limit_bytes = LIMIT_BYTES;
+        config.options.indexer.max_tombstone_age = 3600 * SECOND;
+    };
+    run_load_scenario(&[&[Role::Ingest]], configure, async |simulation| {
+        let (writer, indexer) = (simulation.get_machine(0), simulation.get_machine(1));
+        let count_refusals = async |first_id: i64| {
+            let mut refusal_count = 0;
+            for start in (first_id..).step_by(100).take(40) {
+                let result = writer.write_once(Write::Delete((start..start + 100).collect())).await;
+                refusal_count += usize::from(result.is_err());
+                let size_bytes = simulation.read_head().await?.get_tombstone_size_bytes();
+                ensure!(size_bytes < LIMIT_BYTES * 5 / 4, "tombstones take {size_bytes} bytes");
+                sleep(SECOND / 2).await;
+            }
+            Ok(refusal_count)
+        };
+        indexer.crash();
+        ensure!(count_refusals(10_000).await? > 20, "the limit was not reached");
+        writer.write_once(Write::Append(simulation.generate_rows(200..210))).await?;
+        indexer.start();
+        sleep(5 * SECOND).await;
+        ensure!(count_refusals(20_000).await? == 0, "a delete was refused beside an index node");
+        Ok(())
+    });
+}
