@@ -147,6 +147,15 @@ impl ScanCodec {
         (factor, offset)
     }
 
+    /// The norm of the vector that row `row` of `blocks` encodes, derived from its factor.
+    #[inline]
+    pub fn estimate_norm(&self, blocks: &[u8], row: usize) -> f32 {
+        let block_end = (row / BLOCK_ROW_COUNT + 1) * self.get_block_size_bytes();
+        let start = block_end - 4 * (BLOCK_ROW_COUNT - row % BLOCK_ROW_COUNT);
+        let squared_overlap = self.dimension as f32 * (1.0 - self.get_relative_error().powi(2));
+        Bf16([blocks[start], blocks[start + 1]]).widen().abs() * squared_overlap.sqrt()
+    }
+
     pub fn create_tables(&self, query: &[f32]) -> LookupTables {
         assert_eq!(query.len(), self.dimension);
         match self.bit_count {

@@ -79,7 +79,7 @@ pub struct Model {
     /// For each cluster id, its branch and its index there.
     locations: Vec<(u32, u32)>,
     shard_count: usize,
-    pub(crate) has_short_codes: bool,
+    has_short_codes: bool,
     /// Whether any cluster keeps its rows' vectors.
     has_vectors: bool,
 }
@@ -219,6 +219,11 @@ impl Model {
     /// Whether the model has format version 1, whose codes are less safe than those of a rebuild.
     pub fn is_outdated(&self) -> bool {
         self.transform.scan_space.row_rotation.is_none()
+    }
+
+    /// The detail that every row of a base run has at least.
+    pub(crate) fn get_record_kind(&self) -> DetailKind {
+        if self.has_short_codes { DetailKind::Short } else { DetailKind::None }
     }
 
     /// The detail that a new entry of `cluster` has.

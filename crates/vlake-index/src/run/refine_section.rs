@@ -26,7 +26,7 @@ pub(crate) struct RefineLayout {
     row_count: u32,
     dimension: u32,
     /// The detail in each record, which counts unless the row has a long one.
-    pub(super) record_kind: DetailKind,
+    record_kind: DetailKind,
     /// The details that follow the records.
     long_kind: DetailKind,
 }
@@ -42,8 +42,7 @@ pub struct RefineSection {
 impl RefineLayout {
     pub fn new(model: &Model, cluster: ClusterId, row_count: u32) -> Self {
         let dimension = model.transform.get_point_dimension() as u32;
-        let record_kind = if model.has_short_codes { DetailKind::Short } else { DetailKind::None };
-        let long_kind = model.get_detail_kind(cluster);
+        let (record_kind, long_kind) = (model.get_record_kind(), model.get_detail_kind(cluster));
         Self { cluster, row_count, dimension, record_kind, long_kind }
     }
 

@@ -65,7 +65,7 @@ impl Segment {
             || model.get_detail_kind(cluster) == DetailKind::Vector
         {
             true => vec![true; rows.len()],
-            false => mark_near_duplicates(&rows, layout.record_kind),
+            false => mark_near_duplicates(&rows, model.get_record_kind()),
         };
         let entries = rows.iter().map(|row| row.entry).zip(kept_details.iter().copied());
         let refine = RefineSection::encode(layout, entries);

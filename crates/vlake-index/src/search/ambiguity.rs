@@ -4,6 +4,8 @@ use super::parameters::ByNovelty;
 use super::query::Query;
 use super::round::{Candidate, Sample};
 
+/// A row is rescored up to this many deviations of the codes' errors below the k-th.
+pub(super) const CODE_DEVIATION_COUNT: f32 = 4.0;
 /// Codes may cost this much recall before a query is rescored. The scores of a novel query are always
 /// close together, and most such queries must not wait for the store.
 const MAX_CODE_RECALL_LOSS: ByNovelty = ByNovelty(0.022, 0.04);
@@ -34,6 +36,14 @@ pub(super) fn is_ambiguous(
         || estimate_group_loss(results, others, tie_width) > MAX_GROUP_RECALL_LOSS * k as f32
 }
 
+/// Drops the `candidates` beyond the best `k` that no error of the codes could bring among them.
+pub(super) fn retain_ambiguous(candidates: &mut Vec<Candidate>, k: usize) {
+    let deviation = candidates[..k].iter().map(|row| row.deviation).fold(0.0, f32::max);
+    let threshold = candidates[k - 1].key;
+    candidates
+        .retain(|row| row.key + CODE_DEVIATION_COUNT * row.deviation.max(deviation) >= threshold);
+}
+
 /// The mean number of wrong results of a query whose rows are as dense as `samples`. They start at the
 /// middle of the top k, so that a few much nearer rows do not hide that density.
 fn estimate_density_loss(query: &Query<'_>, samples: &[Sample], tie_width: f32) -> f32 {
@@ -49,9 +59,9 @@ fn estimate_density_loss(query: &Query<'_>, samples: &[Sample], tie_width: f32) 
 /// The expected number of `results` with fine codes that belong behind such a row of `others`. A small
 /// group hardly changes the density, but can hold most of the results.
 fn estimate_group_loss(results: &[Candidate], others: &[Candidate], tie_width: f32) -> f32 {
-    let is_fine = |row: &&Candidate| row.fine_deviation > 0.0;
+    let is_fine = |row: &&Candidate| row.is_fine;
     let compute_swap_probability = |result: &Candidate, other: &Candidate| {
-        let deviation = result.fine_deviation.hypot(other.fine_deviation);
+        let deviation = result.deviation.hypot(other.deviation);
         1.0 / (1.0 + (LOGISTIC_SLOPE * (result.key - other.key + tie_width) / deviation).exp())
     };
     let count_exits = |result: &Candidate| {

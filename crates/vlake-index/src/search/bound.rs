@@ -5,13 +5,16 @@ use vlake_vector::LookupTables;
 
 use super::round::Candidate;
 use crate::model::ScanSpace;
+use crate::run::get_centroid_share;
 
 /// The query's part outside the scan space meets only the little variance that rows have there, so
 /// its squared norm adds this much to a code's error, relative to the part inside.
 const OUTSIDE_ERROR_WEIGHT: f32 = 0.2;
-/// The rounding of the scores of the cluster, the cell and the row adds up to at most this times the
-/// rounding error of the rows' tables.
-const ROUNDING_ERROR_FACTOR: f32 = 3.0;
+/// That lowers a code's variance by at most this share.
+const MAX_DISCOUNT_SHARE: f32 = 0.4;
+/// Multiplies the rounding error of the tables. It covers the rounding of the cluster's score, and data
+/// along one line, where all queries and cells meet the same few table entries.
+const ROUNDING_ERROR_FACTOR: f32 = 2.0;
 /// A row's norm outside the scan space is at most this times its factor and the square root of the
 /// scan dimension.
 const MAX_OUTSIDE_NORM_RATIO: f32 = 0.4;
@@ -27,7 +30,7 @@ const HIDDEN_ROW_EXPONENT: f32 = 1.3;
 
 /// A valid bound lies below the score of 1 to 3% of the rows. It has failed if it does so for this many
 /// of the results, and this share of them.
-const MIN_VIOLATION_COUNT: usize = 3;
+const MIN_VIOLATION_COUNT: usize = 2;
 const MIN_VIOLATION_SHARE: f32 = 0.1;
 /// A row that equals its centroid has no margin, and a score that differs from its bound by less than this.
 const MIN_VIOLATION: f32 = 1e-30;
@@ -38,7 +41,9 @@ const MAX_DEVIATION_COUNT: f32 = 64.0;
 /// The errors of one query's estimates, in units of a row's factor.
 pub(super) struct ScanErrors {
     code_variance: f32,
-    rounding_variance: f32,
+    row_rounding_variance: f32,
+    /// For a row that equals its cell's mean.
+    cell_rounding_variance: f32,
     /// Of the query's part outside the scan space.
     outside_squared_norm: f32,
     typical_outside_share: f32,
@@ -46,21 +51,29 @@ pub(super) struct ScanErrors {
 }
 
 /// The margins for the rows of one cluster.
-pub(super) struct Margins {
+pub(super) struct Margins<'a> {
+    errors: &'a ScanErrors,
     deviation_count: f32,
-    code_variance: f32,
-    rounding_variance: f32,
     discounted_squared_norm: f32,
     /// For the part of the score that lies outside the scan space: of a typical row, and of an outlier.
     outside_margins: [f32; 2],
 }
 
 impl ScanErrors {
-    pub fn new(space: &ScanSpace, row_tables: &LookupTables, outside_squared_norm: f32) -> Self {
+    pub fn new(
+        space: &ScanSpace,
+        [cell_tables, row_tables]: [&LookupTables; 2],
+        outside_squared_norm: f32,
+    ) -> Self {
         let codec = space.get_codec();
+        let cell_weight = get_centroid_share(codec) / codec.get_relative_error();
+        let compute_variance = |error: f32| (ROUNDING_ERROR_FACTOR * error).powi(2);
         Self {
             code_variance: codec.get_relative_error().powi(2),
-            rounding_variance: (ROUNDING_ERROR_FACTOR * row_tables.get_rounding_error()).powi(2),
+            row_rounding_variance: compute_variance(row_tables.get_rounding_error()),
+            cell_rounding_variance: compute_variance(
+                cell_weight * cell_tables.get_rounding_error(),
+            ),
             outside_squared_norm,
             typical_outside_share: space.get_outside_share(),
             outlier_weight: MAX_OUTSIDE_NORM_RATIO * (codec.get_dimension() as f32).sqrt(),
@@ -72,35 +85,39 @@ impl ScanErrors {
     /// Codes say nothing about the score outside the scan space. An outlier gets its Cauchy-Schwarz bound.
     /// Any other row gets that times the share of the scores' variance that lies there, beyond the share
     /// for which the row's factor allows.
-    pub fn compute_margins(&self, deviation_count: f32, squared_distance: f32) -> Margins {
-        let outside = self.outside_squared_norm.min(squared_distance);
-        let outside_variance = outside * self.typical_outside_share;
-        let variance =
-            outside_variance + (squared_distance - outside) * (1.0 - self.typical_outside_share);
-        let excess_share = (outside_variance / variance - self.typical_outside_share).max(0.0);
+    pub fn compute_margins(&self, deviation_count: f32, squared_distance: f32) -> Margins<'_> {
+        let (outside, share) =
+            (self.outside_squared_norm.min(squared_distance), self.typical_outside_share);
+        let variance = outside * share + (squared_distance - outside) * (1.0 - share);
+        let excess_share = (outside * share / variance - share).max(0.0);
         let outlier_margin = self.outlier_weight * outside.sqrt();
         Margins {
+            errors: self,
             deviation_count,
-            code_variance: self.code_variance,
-            rounding_variance: self.rounding_variance,
             discounted_squared_norm: (1.0 - OUTSIDE_ERROR_WEIGHT) * outside,
             outside_margins: [excess_share * outlier_margin, outlier_margin],
         }
     }
+
+    /// The share of a row's squared residual that all rows of its cell have: what the cell's code misses
+    /// of their mean. `mean_norm` is that mean's distance from the cluster's centroid.
+    #[inline]
+    pub fn compute_correlation(&self, mean_norm: f32, radius: f32) -> f32 {
+        let shared_variance = self.code_variance * mean_norm * mean_norm;
+        shared_variance / (shared_variance + radius * radius).max(f32::MIN_POSITIVE)
+    }
 }
 
-impl Margins {
-    /// For a typical row and for an outlier, in a cell at `squared_distance` from the query. The cell's
-    /// radius is `radius_ratio` times its cluster's.
+impl Margins<'_> {
+    /// For a typical row and for an outlier, in a cell at `squared_distance` from the query.
     #[inline]
-    pub fn compute_for_cell(&self, squared_distance: f32, radius_ratio: f32) -> [f32; 2] {
-        // What the cell's code misses of the cell's mean is in the residual of each of its rows.
-        let shared_variance = self.code_variance * (1.0 - radius_ratio * radius_ratio).max(0.0);
-        let correlation = shared_variance / (shared_variance + radius_ratio * radius_ratio);
+    pub fn compute_for_cell(&self, squared_distance: f32, correlation: f32) -> [f32; 2] {
         let count = self.deviation_count + SHARED_ERROR_DEVIATION_COUNT * correlation * correlation;
-        let inside = squared_distance - self.discounted_squared_norm.min(0.4 * squared_distance);
-        let deviation = (self.code_variance * inside + self.rounding_variance).sqrt();
-        self.outside_margins.map(|margin| margin + count * deviation)
+        let discount = self.discounted_squared_norm.min(MAX_DISCOUNT_SHARE * squared_distance);
+        let variance = self.errors.code_variance * (squared_distance - discount)
+            + self.errors.row_rounding_variance
+            + self.errors.cell_rounding_variance * correlation;
+        self.outside_margins.map(|margin| margin + count * variance.sqrt())
     }
 }
 

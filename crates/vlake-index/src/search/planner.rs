@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use vlake_core::Neighbor;
 use vlake_vector::get_sort_key;
 
-use super::ambiguity::is_ambiguous;
+use super::ambiguity::{is_ambiguous, retain_ambiguous};
 use super::bound::{compute_hidden_deviation_count, widen_failed_bound};
 use super::calibration::PROMISED_K;
 use super::forecast::{CellMoments, Forecast};
@@ -176,11 +176,15 @@ impl<'a> Search<'a> {
     ///
     /// Around a deleted region the best rows lie too close together for their codes to order them.
     /// The result then has more than `k` rows, which must be rescored from the data files.
-    pub fn finish(self, query: &mut Query<'_>) -> Vec<Neighbor> {
+    pub fn finish(mut self, query: &mut Query<'_>) -> Vec<Neighbor> {
         query.set_stretch(self.stretch);
         let samples = &self.samples[..self.get_sample_count().min(self.samples.len())];
-        let is_ambiguous =
-            is_ambiguous(query, samples, &self.candidates, self.rule.k, self.rule.novelty);
+        // Deleted neighbors make any query look novel.
+        let novelty = if self.hidden_keys.len() < self.rule.k { self.rule.novelty } else { 0.0 };
+        let is_ambiguous = is_ambiguous(query, samples, &self.candidates, self.rule.k, novelty);
+        if is_ambiguous {
+            retain_ambiguous(&mut self.candidates, self.rule.k);
+        }
         let create_neighbor = |Candidate { score, id, file_id, row, .. }| Neighbor {
             id,
             file_id,

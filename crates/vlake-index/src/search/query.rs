@@ -109,7 +109,7 @@ impl<'a> Query<'a> {
             distance_scale,
             stretch,
             vector: vector.to_vec(),
-            errors: ScanErrors::new(space, &row_tables, outside_squared_norm),
+            errors: ScanErrors::new(space, [&cell_tables, &row_tables], outside_squared_norm),
             cell_tables,
             row_tables,
         }
@@ -223,15 +223,14 @@ impl<'a> Query<'a> {
             let cluster = probe.centroid;
             let squared_distance = self.get_squared_error_scale(cluster.score);
             let margins = self.errors.compute_margins(round.deviation_count, squared_distance);
-            let mut add_job = |blocks: &'p [u8], base_score: f32, source: Source| {
-                let radius_ratio =
-                    source.cell.map_or(1.0, |cell| (cell.radius / cluster.radius).min(1.0));
-                let [margin, outlier_margin] = margins
-                    .compute_for_cell(self.get_squared_error_scale(base_score), radius_ratio);
-                let first_index = (jobs.len() * MAX_CELL_ROW_COUNT) as u32;
-                jobs.push(ScanJob { blocks, first_index, base_score, margin, outlier_margin });
-                sources.push(source);
-            };
+            let mut add_job =
+                |blocks: &'p [u8], base_score: f32, correlation: f32, source: Source| {
+                    let [margin, outlier_margin] = margins
+                        .compute_for_cell(self.get_squared_error_scale(base_score), correlation);
+                    let first_index = (jobs.len() * MAX_CELL_ROW_COUNT) as u32;
+                    jobs.push(ScanJob { blocks, first_index, base_score, margin, outlier_margin });
+                    sources.push(source);
+                };
             match part.rows {
                 Rows::Segment { scan, .. } => {
                     for cell in selection.get_cells(part.probe_index, scan.ordinal) {
@@ -240,7 +239,15 @@ impl<'a> Query<'a> {
                         let base_score =
                             cluster.score + centroid_share * (cell.node.score - cluster.score);
                         let source = Source { part_index, rows, cell: Some(cell.node) };
-                        add_job(blocks, base_score, source);
+                        let mean_norm =
+                            codec.estimate_norm(scan.get_centroid_blocks(), cell.index as usize);
+                        let radius = scan.get_radii()[cell.index as usize].widen();
+                        add_job(
+                            blocks,
+                            base_score,
+                            self.errors.compute_correlation(mean_norm, radius),
+                            source,
+                        );
                     }
                 }
                 Rows::Overlay { overlay, covered_end, .. } if probe.is_new => {
@@ -251,7 +258,7 @@ impl<'a> Query<'a> {
                         let blocks = &blocks[..row_count.div_ceil(BLOCK_ROW_COUNT) * block_size];
                         let rows = first_row as u32..(first_row + row_count) as u32;
                         let source = Source { part_index, rows, cell: None };
-                        add_job(blocks, cluster.score, source);
+                        add_job(blocks, cluster.score, 0.0, source);
                     }
                 }
                 Rows::Overlay { .. } => {}

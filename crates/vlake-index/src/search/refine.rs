@@ -9,6 +9,7 @@ use vlake_vector::{
     prefetch, prefetch_line,
 };
 
+use super::ambiguity::CODE_DEVIATION_COUNT;
 use super::query::{MissingSections, Part, Query, Refine, Rows};
 use super::ranking::Node;
 use super::round::{Candidate, Round, RoundResult, Sample, select_candidates};
@@ -19,10 +20,6 @@ use crate::run::{Detail, DetailKind, MAX_CELL_ROW_COUNT, RefineLayout};
 const PREFETCH_SIZE_BYTES: usize = 1024;
 /// The first batch has this many hits beyond the number of candidates.
 const EXTRA_HIT_COUNT: usize = 8;
-
-/// A row stays a candidate for rescoring up to this many deviations of its code's error below the
-/// threshold.
-const CODE_DEVIATION_COUNT: f32 = 4.0;
 
 /// The rows of one scan job.
 pub(super) struct Source {
@@ -222,15 +219,20 @@ impl<'a> Refiner<'a> {
             cluster_node: probe.node,
             cell: source.cell,
         });
-        let deviation = self.query.compute_code_deviation(code_step, score as f32);
-        let max_key = bound.min(score as f32 + CODE_DEVIATION_COUNT * deviation);
+        let compute_deviation = |step| self.query.compute_code_deviation(step, score as f32);
+        // A row with a fine code must also survive the errors of the rows that set the threshold.
+        let is_fine = detail_kind == DetailKind::Fine;
+        let record_step = self.query.model.get_record_kind().compute_step(entry.residual.scale);
+        let max_deviation = compute_deviation(if is_fine { record_step } else { code_step });
+        let max_key = bound.min(score as f32 + CODE_DEVIATION_COUNT * max_deviation);
         if max_key >= threshold {
             let Entry { file_id, row, .. } = entry;
             self.candidates.push(Candidate {
                 key,
                 score,
                 max_key,
-                fine_deviation: if detail_kind == DetailKind::Fine { deviation } else { 0.0 },
+                deviation: compute_deviation(code_step),
+                is_fine,
                 id: entry.id.into(),
                 file_id,
                 row,

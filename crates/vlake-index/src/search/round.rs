@@ -150,10 +150,12 @@ pub(super) struct Candidate {
     pub key: f32,
     /// Exact if the entry has the row's vector. It orders rows whose keys are equal after rounding.
     pub score: f64,
-    /// The highest key that the row could have without the error of its code.
+    /// The highest key that the row could have without the errors of the codes.
     pub max_key: f32,
-    /// The standard deviation of `score` if the row has a fine code, else zero.
-    pub fine_deviation: f32,
+    /// The standard deviation of the error in `score`.
+    pub deviation: f32,
+    /// Whether the row has a fine code.
+    pub is_fine: bool,
     pub id: RowId,
     pub file_id: FileId,
     pub row: u32,

@@ -1,7 +1,7 @@
 //! The recall promise as a property of every distribution and every class of queries.
 //!
 //! `VLAKE_RECALL_SEEDS=0..500` selects the random distributions, and `VLAKE_RECALL_SCALE=10`
-//! multiplies the rows and the deletes of every test.
+//! multiplies the rows of every test.
 
 use std::env;
 use std::ops::Range;
@@ -10,7 +10,7 @@ use vlake_core::Metric;
 use vlake_workload::Vectors;
 use vlake_workload::ndarray::s;
 
-use crate::distribution::{Distribution, LargeComponent, PLAIN, Sampler};
+use crate::distribution::{Distribution, LargeComponent, PLAIN, RareDimensions, Sampler};
 use crate::table::{Measurement, TestTable};
 
 const QUERY_COUNT: usize = 100;
@@ -23,7 +23,7 @@ const DELETED_NEIGHBOR_COUNT: usize = 100;
 const LOOP_STEP_COUNT: usize = 100;
 
 fn get_scale() -> usize {
-    env::var("VLAKE_RECALL_SCALE").map_or(1, |scale| scale.parse().unwrap())
+    env::var("VLAKE_RECALL_SCALE").map_or(1001, |scale| scale.parse().unwrap())
 }
 
 fn get_seeds() -> Range<u64> {
@@ -61,8 +61,9 @@ async fn measure_classes(distribution: Distribution, seed: u64) -> Vec<Measureme
 
     let label = format!("seed {seed}, results deleted");
     let query = sampler.draw_rows(1);
-    measurements
-        .push(table.measure_delete_loop(&label, &query, get_scale() * LOOP_STEP_COUNT).await);
+    measurements.push(
+        table.measure_delete_loop(&label, &query, get_scale().isqrt() * LOOP_STEP_COUNT).await,
+    );
     measurements
 }
 
@@ -85,8 +86,8 @@ async fn random_distributions() {
 async fn small_groups_in_many_dimensions() {
     let groups = Distribution { group_size: 30, spread: 0.3, ..PLAIN };
     check_distributions([
-        (1, Distribution { metric: Metric::Cosine, dimension: 768, ..groups }),
-        (2, Distribution { metric: Metric::Dot, dimension: 1024, ..groups }),
+        (1001, Distribution { metric: Metric::Cosine, dimension: 768, ..groups }),
+        (1002, Distribution { metric: Metric::Dot, dimension: 1024, ..groups }),
     ])
     .await;
 }
@@ -95,8 +96,8 @@ async fn small_groups_in_many_dimensions() {
 async fn groups_of_near_duplicates() {
     let groups = Distribution { dimension: 128, group_size: 50, spread: 1e-4, ..PLAIN };
     check_distributions([
-        (3, groups),
-        (4, Distribution { group_size: 12, spread: 1e-6, ..groups }),
+        (1003, groups),
+        (1004, Distribution { group_size: 12, spread: 1e-6, ..groups }),
     ])
     .await;
 }
@@ -105,8 +106,8 @@ async fn groups_of_near_duplicates() {
 async fn one_component_of_a_much_larger_scale() {
     let plain = Distribution { dimension: 32, ..PLAIN };
     check_distributions([
-        (5, Distribution { large_component: LargeComponent::Discrete(2e5), ..plain }),
-        (6, Distribution { large_component: LargeComponent::Normal(1e3), ..plain }),
+        (1005, Distribution { large_component: LargeComponent::Discrete(2e5), ..plain }),
+        (1006, Distribution { large_component: LargeComponent::Normal(1e3), ..plain }),
     ])
     .await;
 }
@@ -114,7 +115,7 @@ async fn one_component_of_a_much_larger_scale() {
 #[tokio::test(start_paused = true)]
 async fn few_distinct_vectors() {
     check_distributions([(
-        7,
+        1007,
         Distribution { group_size: 6000 * get_scale(), spread: 0.0, ..PLAIN },
     )])
     .await;
@@ -122,6 +123,20 @@ async fn few_distinct_vectors() {
 
 #[tokio::test(start_paused = true)]
 async fn rarely_used_dimensions() {
-    let rare = Distribution { dimension: 384, decay: 1.0, has_rare_dimensions: true, ..PLAIN };
-    check_distributions([(8, Distribution { metric: Metric::Cosine, ..rare })]).await;
+    let rare = Distribution { dimension: 384, decay: 1.0, ..PLAIN };
+    check_distributions([
+        (
+            1008,
+            Distribution {
+                metric: Metric::Cosine,
+                rare_dimensions: RareDimensions::FewRows,
+                ..rare
+            },
+        ),
+        (
+            1009,
+            Distribution { metric: Metric::Dot, rare_dimensions: RareDimensions::Sparse, ..rare },
+        ),
+    ])
+    .await;
 }

@@ -22,20 +22,34 @@ pub struct Distribution {
     pub dimension: usize,
     /// The mean number of rows in a group.
     pub group_size: usize,
+    /// Whether a few groups have most of the rows.
+    pub is_skewed: bool,
     /// The norm of the noise. With 0, the rows of a group are identical.
     pub spread: f32,
     /// The deviation of component `i` is proportional to `(i + 8) ^ -decay`.
     pub decay: f32,
     /// Whether the noise ignores `decay`.
     pub is_noise_isotropic: bool,
-    /// Whether the last sixteenth of the components is zero in all but a few groups.
-    pub has_rare_dimensions: bool,
+    pub rare_dimensions: RareDimensions,
+    /// Whether values are rounded to a few levels, so that distances tie.
+    pub is_rounded: bool,
     pub large_component: LargeComponent,
     /// The ratio of the largest norm of a group to the smallest.
     pub norm_ratio: f32,
     /// The norm of a vector that is added to all rows.
     pub offset: f32,
     pub scale: f32,
+}
+
+/// How rows use the last components.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum RareDimensions {
+    /// Like the others.
+    None,
+    /// The last sixteenth is zero, except in a few groups that have half of their squared norm there.
+    FewRows,
+    /// The last half is zero, except for one component of each group with a twentieth of its squared norm.
+    Sparse,
 }
 
 /// What is added to the first component of each group, with its scale.
@@ -51,10 +65,12 @@ pub const PLAIN: Distribution = Distribution {
     metric: Metric::L2,
     dimension: 64,
     group_size: 1,
+    is_skewed: false,
     spread: 0.5,
     decay: 0.0,
     is_noise_isotropic: false,
-    has_rare_dimensions: false,
+    rare_dimensions: RareDimensions::None,
+    is_rounded: false,
     large_component: LargeComponent::None,
     norm_ratio: 1.0,
     offset: 0.0,
@@ -76,7 +92,13 @@ impl Distribution {
             spread: choose(rng, &[0.0, 1e-6, 1e-4, 1e-2, 0.1, 0.3, 0.3, 0.6, 1.0]),
             decay: choose(rng, &[0.0, 0.5, 1.0, 1.0, 2.0]),
             is_noise_isotropic: rng.random_bool(0.3),
-            has_rare_dimensions: rng.random_bool(0.3),
+            is_skewed: rng.random_bool(0.3),
+            rare_dimensions: match rng.random_range(0..6) {
+                0 => RareDimensions::FewRows,
+                1 => RareDimensions::Sparse,
+                _ => RareDimensions::None,
+            },
+            is_rounded: rng.random_bool(0.1),
             large_component: match rng.random_range(0..8) {
                 0 => LargeComponent::Normal(component_scale),
                 1 => LargeComponent::Discrete(component_scale),
@@ -104,7 +126,7 @@ impl Sampler {
         let create_deviations = |decay: f32, norm: f32| {
             let mut deviations =
                 Array1::from_shape_fn(distribution.dimension, |i| (i as f32 + 8.0).powf(-decay));
-            if distribution.has_rare_dimensions {
+            if distribution.rare_dimensions != RareDimensions::None {
                 deviations.slice_mut(s![get_rare_start(&distribution)..]).fill(0.0);
             }
             &deviations * (norm / deviations.dot(&deviations).sqrt())
@@ -142,10 +164,10 @@ impl Sampler {
 
     /// Queries that lie mostly in the last components, which rows use rarely or least.
     pub fn draw_rare_queries(&mut self, count: usize) -> Vectors {
-        let start = get_rare_start(&self.distribution);
+        let distribution = self.distribution;
         self.draw_vectors(count, 0..self.group_count, |vector, rng| {
             *vector *= 0.3;
-            fill_rare_dimensions(vector, start, rng);
+            fill_rare_dimensions(&distribution, vector, 1.0, rng);
         })
     }
 
@@ -159,16 +181,30 @@ impl Sampler {
         let Distribution { dimension, norm_ratio, offset, scale, .. } = self.distribution;
         let mut vectors = Vectors::zeros((count, dimension));
         for mut row in vectors.rows_mut() {
-            let group = self.rng.random_range(groups.clone());
+            let position =
+                self.rng.random::<f64>().powi(if self.distribution.is_skewed { 4 } else { 1 });
+            let group = groups.start + (position * (groups.end - groups.start) as f64) as u64;
             let group_rng =
                 &mut Xoshiro256PlusPlus::seed_from_u64(self.seed << 42 | group << 1 | 1);
             let mut vector = draw_normal(group_rng, dimension) * &self.deviations[0];
-            if self.distribution.has_rare_dimensions && group % RARE_GROUP_STRIDE == 1 {
-                fill_rare_dimensions(&mut vector, get_rare_start(&self.distribution), group_rng);
-                vector *= 0.7;
+            match self.distribution.rare_dimensions {
+                RareDimensions::FewRows if group % RARE_GROUP_STRIDE == 1 => {
+                    vector *= 0.7;
+                    fill_rare_dimensions(&self.distribution, &mut vector, 0.7, group_rng);
+                }
+                RareDimensions::Sparse => {
+                    fill_rare_dimensions(&self.distribution, &mut vector, 0.22, group_rng)
+                }
+                _ => {}
             }
             vector += &(draw_normal(&mut self.rng, dimension) * &self.deviations[1]);
             modify(&mut vector, &mut self.rng);
+            if self.distribution.is_rounded {
+                // The largest value is never rounded to zero, because a zero vector has no cosine.
+                let step =
+                    vector.fold(0.0, |max: f32, value| max.max(value.abs())).log2().floor().exp2();
+                vector.mapv_inplace(|value| (value / step).round() * step);
+            }
             vector[0] += match self.distribution.large_component {
                 LargeComponent::None => 0.0,
                 LargeComponent::Normal(scale) => scale * draw_normal(group_rng, 1)[0],
@@ -184,13 +220,23 @@ impl Sampler {
 }
 
 fn get_rare_start(distribution: &Distribution) -> usize {
-    distribution.dimension - distribution.dimension.div_ceil(16)
+    let divisor = if distribution.rare_dimensions == RareDimensions::Sparse { 2 } else { 16 };
+    distribution.dimension - distribution.dimension.div_ceil(divisor)
 }
 
-/// Gives the components from `start` on a norm of about 1.
-fn fill_rare_dimensions(vector: &mut Array1<f32>, start: usize, rng: &mut Xoshiro256PlusPlus) {
-    let count = vector.len() - start;
-    vector.slice_mut(s![start..]).assign(&(draw_normal(rng, count) / (count as f32).sqrt()));
+/// Adds values of about `norm` to the rare components.
+fn fill_rare_dimensions(
+    distribution: &Distribution,
+    vector: &mut Array1<f32>,
+    norm: f32,
+    rng: &mut Xoshiro256PlusPlus,
+) {
+    let mut values = vector.slice_mut(s![get_rare_start(distribution)..]);
+    let count = values.len();
+    match distribution.rare_dimensions {
+        RareDimensions::Sparse => values[rng.random_range(0..count)] += norm,
+        _ => values += &(draw_normal(rng, count) * (norm / (count as f32).sqrt())),
+    }
 }
 
 fn draw_normal(rng: &mut Xoshiro256PlusPlus, count: usize) -> Array1<f32> {
