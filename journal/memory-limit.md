@@ -24,5 +24,22 @@ The wrong guess was that searches hold little memory. Each one that waits keeps 
 which large searches and batches wait for their results' memory. Small searches take no reservation, so they never queue
 behind a large one. The two binaries also differ by other commits.
 
-**Not bounded.** Tombstones are part of a snapshot, and the size of a returned column is estimated at 4 KiB, so many
-millions of unfolded deletes, or very large column values, can exceed a small limit.
+## An audit of everything that grows
+
+Each row is one probe against a node of 256 MiB, as a client, with `VmHWM` as the peak. The runs were single, on a shared machine.
+
+| Probe | Peak before, MiB | Cause | Change |
+| --- | --- | --- | --- |
+| 2,040 idle connections; after a body of 120 KB each | 74; 93 | 16 and 26 KiB a connection | None |
+| 2,040 stalled uploads of 128 KiB | 575 | Bodies up to that size had no reservation, and the limit on connections allowed for nothing else | Bodies above 8 KiB reserve. Searches have their own budget, so uploads cannot fill it |
+| 150 batches whose responses are not read | 210 | The reservation ended before the response was sent | A budget for unsent responses, and a TCP user timeout |
+| 24 concurrent deletes of a million one-digit ids | 891 | 2 MB of JSON become 24 MB of ids, and then tombstones | A body reserves what is parsed from it |
+| 12 million tombstones without an index node | 701 | No budget | See below |
+| 400 tables with 66 appends each | 404 | 64 recent snapshots of 10 KB for each table | The tables share one budget |
+| A large node sends files of 14 MB to a small query node | 132 | Each waited for its decoding without a reservation | A file that finds no memory is dropped, and read from the store later |
+
+**Tombstones** are part of every node's snapshot, so a node cannot refuse them for itself. Each node announces a limit, a quarter
+of its memory for the index and the indexer. Half of the cluster's least limit begins a fold, and the whole refuses deletes.
+Paging tombstones out would need no refusal, but puts a read into the check of every result. It was not built.
+
+**The cost.** The new budgets first took a tenth of the index's memory on a node of 4 GiB. They are now capped, and take 5%.

@@ -107,13 +107,14 @@ impl MemoryPlan {
         let usable_bytes = (limit_bytes - limit_bytes / 6).saturating_sub(32 * MIB);
         let is_index_only = roles.iter().all(|role| *role == Role::Index);
         let (body_divisor, write_divisor) = if is_index_only { (32, 32) } else { (6, 4) };
+        let minor_bytes = (usable_bytes / 64).min(16 * MIB + usable_bytes / 512);
         let mut plan = Self {
             request_body_bytes: (usable_bytes / body_divisor).min(256 * MIB + usable_bytes / 64),
-            search_body_bytes: (usable_bytes / 64).min(256 * MIB),
+            search_body_bytes: minor_bytes,
             write_bytes: (usable_bytes / write_divisor).min(512 * MIB + usable_bytes / 32),
             result_bytes: (usable_bytes / 32).min(512 * MIB),
-            exact_result_bytes: (usable_bytes / 64).min(256 * MIB),
-            response_bytes: (usable_bytes / 64).min(256 * MIB),
+            exact_result_bytes: minor_bytes,
+            response_bytes: minor_bytes,
             catalog_bytes: (usable_bytes / 32).min(1024 * MIB),
             indexer_bytes: 0,
             query_bytes: 0,
@@ -151,7 +152,7 @@ pub fn create_request_budget(capacity_bytes: usize) -> MemoryBudget {
 }
 
 fn get_small_share_bytes(capacity_bytes: usize) -> usize {
-    (capacity_bytes / 16).clamp(2 * MIB, 64 * MIB)
+    (capacity_bytes / 16).clamp(2 * MIB, 16 * MIB)
 }
 
 #[cfg(test)]

@@ -1,0 +1,72 @@
+# One deadline, and one queue for each resource
+
+**Problem.** Overload control had 14 mechanisms and over 70 constants, and none enforced the promised 3 s. Each finding
+had added a rule, and the known violations grew from four to six. Two of them were rules that misfired: a restarted node
+refused searches because its compute pool had been 25 ms late, and pinned searches and batches had no age limit at all.
+No test could show an overload of the CPU, because work took no simulated time.
+
+## The simulator first
+
+A machine can now have one core. Its tasks and its two compute pools share that core by stride scheduling, with the
+kernel's weights. The code reports vector components and bytes at four places through a thread-local counter, which
+costs one addition. Each network interface is a FIFO queue with a bandwidth.
+
+| Option | Verdict |
+| --- | --- |
+| Charge the real CPU time of each poll | Not reproducible from a seed. Not built |
+| Charge only pool jobs | Most searches run on the I/O threads. Not built |
+| A fixed time for each poll, and a time for each reported value (chosen) | A refusal has a cost too, so goodput can fall |
+
+**Wrong guess:** that one price for a byte would do for any size of request. With appends of 20 rows at 10 µs a byte, the
+checksums of checkpoints took seconds, and the run measured the model instead of the system (84% goodput). Appends of 300
+rows at 1 µs a byte gave 98%.
+
+## The deadline
+
+A call has 2.9 s from its arrival, and is dropped then. Three things needed care.
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| How much longer does larger work get? | The larger of 2.9 s and a pessimistic estimate of its own work: 100 ms a read, 64 MB/s for scans, 1 MB/s for bodies | A sum would give a search with ten column reads 3.9 s |
+| What about work of unknown size? | Twice the time that decoding a body has taken counts as work | A small Parquet body can expand a thousandfold, and would otherwise fail on every retry |
+| What about a pause of the process? | It does not count | A writer that is paused across a GC round must still stage its file again. The first version failed that test |
+
+The first value was 2.7 s. Failing is the last resort, so it is now as late as the promise allows.
+
+## The queue
+
+New work waits once, behind started work, until its resource has room. For the CPU that means that the runtime has run its
+other ready tasks and that fewer than two jobs of searches for each thread are in the compute pool. The old probes measured
+the whole pool, so indexing on a restarted node refused searches that never used it. An unloaded node sends one search in 16
+for each thread through the queue, which replaces the timer task that watched the runtime.
+
+The rule for shedding went through four versions. All figures are from the simulator: one node, searches of 2.5 ms,
+three times the peak for 10 s including its onset, one seed (`cargo test -p vlake-sim overload -- --show-output`).
+
+| Rule | Goodput, of 408/s | p99 ms | What was wrong |
+| --- | --- | --- | --- |
+| CoDel on the waits of requests that leave: target 40 ms, interval 200 ms | 402 | 129 | A resource that stalls lets nothing leave, so detection came late: a search on a full link took 1.18 s |
+| Also feed it the expected wait of arrivals | | | Not measured by itself. It fixed that test. A burst on an idle node was still shed after 240 ms |
+| Shed only while arrivals exceed starts; interval 160 ms | 403 | 102 | The onset still set the p99 |
+| Begin at twice the target, on the expected wait: target 35 ms, interval 120 ms (chosen) | 403 | 43 | |
+
+The last step is a hysteresis, which I had set out to delete. Without it, one number must be both the delay that a node near
+its peak may reach and the delay of an overload. The old queue had three levels and two timers for that.
+
+| Overload, chosen rule | Peak a second | Goodput | p99 ms | Last refusal after the overload, ms |
+| --- | --- | --- | --- | --- |
+| Searches on the I/O thread | 408 | 403 | 43 | 0 |
+| Searches on the compute pool | 392 | 388 | 47 | 0 |
+| Pinned searches | 400 | 392 | 72 | 0 |
+| Searches whose owner is saturated | 410 | 410 | 86 | 0 |
+| Appends, CPU | 120 | 116 | 569 | 63 |
+
+**Not one queue after all, in two places.** A scan of seconds shows up in no delay until many have started, so its predicted
+cost is counted from its start and the excess is refused at once. And appends have their own lanes of the same queue: in one
+FIFO with the searches, an overload of searches would refuse two thirds of the commits.
+
+## Memory that blocks
+
+An `exact` batch held the budget for results for 40 s, and every search with a large `k` waited behind it. Bounding the wait
+alone would have turned those into refusals on an idle node. `exact` now has its own budget, and each request budget has a
+further share that only small requests can use, because a large upload blocked small ones in the same way.
