@@ -80,6 +80,17 @@ impl Config {
         }
     }
 
+    /// Adds the CPU costs and the bandwidth of machines that random clients cannot overload.
+    pub fn with_costs(self) -> Self {
+        let (fixed_time, value_time) = (Duration::from_micros(20), Duration::from_nanos(50));
+        let bandwidth = Bandwidth { machine_bytes_per_second: 10e6, store_bytes_per_second: 20e6 };
+        Self {
+            cpu_costs: Some(CpuCosts { fixed_time, value_time }),
+            bandwidth: Some(bandwidth),
+            ..self
+        }
+    }
+
     /// Draws everything from `seed`.
     pub fn generate(seed: u64) -> Self {
         let rng = &mut Environment::for_test(seed).create_rng();

@@ -28,6 +28,9 @@ struct Arguments {
     /// Runs each seed twice, and fails it if the runs differ.
     #[arg(long)]
     check_determinism: bool,
+    /// Lets work and transfers take time, so that other tasks run while a job is in the pool.
+    #[arg(long)]
+    charge_costs: bool,
 }
 
 #[derive(Default)]
@@ -51,11 +54,16 @@ impl Totals {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, crash_at_every_write, check_determinism } = Arguments::parse();
+    let Arguments { seed, count, crash_at_every_write, check_determinism, charge_costs } =
+        Arguments::parse();
+    let create_config = |seed| match charge_costs {
+        true => Config::generate(seed).with_costs(),
+        false => Config::generate(seed),
+    };
     let totals = Mutex::new(Totals::default());
     (seed..seed + count).par_bridge().for_each(|seed| {
         if !crash_at_every_write {
-            let run = || run_random_scenario(Config::generate(seed));
+            let run = || run_random_scenario(create_config(seed));
             let mut report = run();
             if check_determinism && run().digest != report.digest {
                 report.violations.insert(0, "a second run differs".to_owned());
@@ -65,7 +73,7 @@ fn main() -> ExitCode {
         let points = (0..)
             .flat_map(|write_index| CrashMode::ALL.map(|mode| CrashPoint { write_index, mode }));
         points.par_bridge().try_for_each(|point| {
-            let report = run_crash_scenario(Config::generate(seed), point);
+            let report = run_crash_scenario(create_config(seed), point);
             totals.lock().add(format!("seed {seed}, {point:?}"), &report);
             report.counters.get("crash_points").map(drop)
         });
