@@ -173,7 +173,7 @@ async fn nodes_with_room_for_less_than_two_generations_hand_their_memory_over() 
     let (mut cluster, _indexer) = TestCluster::create_indexed().await;
     let head = cluster.get_head().await;
     let index_bytes = measure_index_bytes(&head);
-    let nodes = cluster.start_query_nodes(8, index_bytes as usize * 3).await;
+    let nodes = cluster.start_query_nodes(8, index_bytes as usize * 14 / 5).await;
     cluster.rebuild_index().await;
     assert!(nodes.iter().all(|node| node.get_resident_bytes() < index_bytes * 19 / 10));
     // Any call to a peer would now take time.

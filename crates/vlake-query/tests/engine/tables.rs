@@ -48,7 +48,7 @@ async fn check_tables_become_warm(cluster: &TestCluster, node: &TestNode, names:
 
 #[tokio::test(start_paused = true)]
 async fn models_of_many_tables_stay_within_the_memory_and_follow_the_searches() {
-    const MEMORY_BYTES: usize = 512 << 10;
+    const MEMORY_BYTES: usize = 384 << 10;
     let mut cluster = TestCluster::create_empty(3600).await;
     let names = create_tables(&cluster, 500).await;
     let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
