@@ -36,6 +36,15 @@ pub struct Match {
     pub score: f32,
 }
 
+/// What [`Panels::find_large_products`] needs to know about a vector besides its code.
+#[derive(Clone, Copy)]
+pub struct ProductBound {
+    pub norm: f32,
+    /// Bounds the distance between the vector and its code.
+    pub error: f32,
+    pub limit: f32,
+}
+
 impl Panels {
     /// Codes will have `dimension` values, padded to the alignment.
     pub fn new(dimension: usize) -> Self {
@@ -118,6 +127,53 @@ impl Panels {
             }));
         }
         matches.truncate(self.row_count);
+    }
+
+    /// Returns each `(i, j)` for which the product of row `i` of `matrix` and row `j` of `self` may
+    /// reach the sum of their limits, given their errors. A NaN counts as reaching it.
+    pub fn find_large_products(
+        &self,
+        bounds: &[ProductBound],
+        matrix: &CodeMatrix,
+        matrix_bounds: &[ProductBound],
+    ) -> Vec<(usize, usize)> {
+        assert_eq!((bounds.len(), matrix_bounds.len()), (self.row_count, matrix.get_row_count()));
+        let (instruction_set, mut pairs) = (InstructionSet::get_active(), Vec::new());
+        let mut products = [[0; LANE_COUNT]; TILE_ROW_COUNT];
+        for (panel, ((lines, lane_scales), bounds)) in
+            self.iter().zip(bounds.chunks(LANE_COUNT)).enumerate()
+        {
+            let get_lanes = |get: fn(&ProductBound) -> f32| -> [f32; LANE_COUNT] {
+                array::from_fn(|lane| get(&bounds[lane.min(bounds.len() - 1)]))
+            };
+            let (norms, errors, limits) =
+                (get_lanes(|it| it.norm), get_lanes(|it| it.error), get_lanes(|it| it.limit));
+            for tile in matrix.iterate_tiles(TILE_ROW_COUNT) {
+                let products = &mut products[..tile.scales.len()];
+                instruction_set.multiply_panel(lines, tile.codes, tile.sums, products);
+                let rows = products.iter().zip(tile.scales).zip(&matrix_bounds[tile.first_row..]);
+                vectorize(
+                    #[inline(always)]
+                    || {
+                        for (offset, ((products, scale), row)) in rows.enumerate() {
+                            let are_small: [bool; LANE_COUNT] = array::from_fn(|lane| {
+                                let product = products[lane] as f32 * (lane_scales[lane] * scale);
+                                let error =
+                                    norms[lane] * row.error + errors[lane] * (row.norm + row.error);
+                                product + error - limits[lane] < row.limit
+                            });
+                            if are_small != [true; LANE_COUNT] {
+                                for lane in (0..bounds.len()).filter(|&lane| !are_small[lane]) {
+                                    pairs
+                                        .push((tile.first_row + offset, panel * LANE_COUNT + lane));
+                                }
+                            }
+                        }
+                    },
+                );
+            }
+        }
+        pairs
     }
 
     /// Adds the product of row `i` of `matrix` and row `j` of `self` to `sums[i][j]`. The number of

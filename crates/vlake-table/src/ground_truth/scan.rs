@@ -17,15 +17,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use vlake_core::{FileId, Metric, Neighbor, RowIdRef};
-use vlake_vector::{CodeMatrix, Panels, compute_dot, compute_dot_f64, vectorize};
+use vlake_vector::{CodeMatrix, Panels, ProductBound, compute_dot, compute_dot_f64};
 
 use super::{NEIGHBOR_COUNT, TestQuery};
 use crate::DistanceFunction;
 use crate::scan::{get_point_factor, subtract_center};
 
-/// The products of this many queries with this many rows stay in the L1 cache.
-const GROUP_QUERY_COUNT: usize = 128;
-const TILE_ROW_COUNT: usize = 32;
+/// The rows that are multiplied before the queries' limits are raised. Their codes stay in the cache.
+const TILE_ROW_COUNT: usize = 128;
 /// The queries whose median is the center.
 const CENTER_SAMPLE_COUNT: usize = 63;
 /// Bounds the relative rounding error of an `f32` sum over the largest dimension.
@@ -38,7 +37,7 @@ const F64_TOLERANCE: f64 = 1e-13;
 pub struct NeighborScan {
     space: ResidualSpace,
     queries: Vec<Query>,
-    groups: Vec<QueryGroup>,
+    codes: Panels,
 }
 
 struct ResidualSpace {
@@ -53,26 +52,11 @@ struct Query {
     vector: Arc<[f32]>,
     offset: f64,
     scale: f64,
-    half_squared_norm: f32,
+    bound: ProductBound,
     /// The nearest rows so far, nearest first.
     neighbors: Mutex<Vec<Neighbor>>,
     /// The bits of an `f64`. No farther row can enter `neighbors`.
     max_distance: AtomicU64,
-}
-
-struct QueryGroup {
-    codes: Panels,
-    norms: [f32; GROUP_QUERY_COUNT],
-    errors: [f32; GROUP_QUERY_COUNT],
-}
-
-/// The terms of a bound that depend on one residual.
-struct Magnitudes {
-    norm: f32,
-    /// Bounds the distance between the residual and its code.
-    error: f32,
-    /// A lower bound. Zero under dot.
-    half_squared_norm: f32,
 }
 
 impl ResidualSpace {
@@ -101,8 +85,9 @@ impl ResidualSpace {
         subtract_center(vector, factor, &self.center, 1.0 / self.unit, residual);
     }
 
-    /// Returns the codes of the row-major `residuals`, which it overwrites.
-    fn quantize_residuals(&self, residuals: &mut [f32]) -> (CodeMatrix, Vec<Magnitudes>) {
+    /// Returns the codes of the row-major `residuals`, which it overwrites. Each limit is a lower
+    /// bound of half the squared norm, or zero under dot.
+    fn quantize_residuals(&self, residuals: &mut [f32]) -> (CodeMatrix, Vec<ProductBound>) {
         let codes = CodeMatrix::quantize(residuals, self.center.len());
         let norm_weight = if self.metric == Metric::Dot { 0.0 } else { 0.5 - F32_TOLERANCE };
         let measure_residual = |(index, residual): (usize, &mut [f32])| {
@@ -111,11 +96,11 @@ impl ResidualSpace {
             let code_error = compute_dot(residual, residual).sqrt();
             let error = code_error + F32_TOLERANCE * norm + self.min_error;
             let min_norm = (norm - self.min_error).max(0.0);
-            Magnitudes { norm, error, half_squared_norm: norm_weight * min_norm * min_norm }
+            ProductBound { norm, error, limit: norm_weight * min_norm * min_norm }
         };
         let rows = residuals.chunks_exact_mut(self.center.len()).enumerate();
-        let magnitudes = rows.map(measure_residual).collect();
-        (codes, magnitudes)
+        let bounds = rows.map(measure_residual).collect();
+        (codes, bounds)
     }
 
     /// Writes the query's residual or direction, and returns its offset and scale.
@@ -136,9 +121,10 @@ impl Query {
         f64::from_bits(self.max_distance.load(Ordering::Relaxed))
     }
 
-    /// A row is too far if its dot product, less half its squared norm, is below this.
-    fn compute_min_score(&self) -> f32 {
-        self.half_squared_norm - ((self.get_max_distance() - self.offset) / self.scale) as f32
+    /// A row is too far if its dot product is below the sum of its limit and this one.
+    fn compute_bound(&self) -> ProductBound {
+        let slack = (self.get_max_distance() - self.offset) / self.scale;
+        ProductBound { limit: self.bound.limit - slack as f32, ..self.bound }
     }
 
     /// Returns whether `neighbor` is among the nearest rows so far.
@@ -161,31 +147,26 @@ impl NeighborScan {
     /// Looks for rows within each query's radius. There must be at least one query.
     pub fn new(metric: Metric, test_queries: &[TestQuery]) -> Self {
         let space = ResidualSpace::new(metric, test_queries);
-        let (dimension, mut queries) = (space.center.len(), Vec::new());
-        let create_group = |test_queries: &[TestQuery]| {
-            let mut residuals = vec![0.0; GROUP_QUERY_COUNT * dimension];
-            let pairs = test_queries.iter().zip(residuals.chunks_exact_mut(dimension));
-            let terms: Vec<_> =
-                pairs.map(|(query, output)| space.transform_query(&query.vector, output)).collect();
-            let (matrix, magnitudes) = space.quantize_residuals(&mut residuals);
-            for (index, (offset, scale)) in terms.into_iter().enumerate() {
-                queries.push(Query {
-                    vector: test_queries[index].vector.clone(),
-                    offset,
-                    scale,
-                    half_squared_norm: magnitudes[index].half_squared_norm,
-                    neighbors: Mutex::default(),
-                    max_distance: test_queries[index].radius.to_bits().into(),
-                });
-            }
-            let mut codes = Panels::new(dimension);
-            (0..GROUP_QUERY_COUNT).for_each(|index| codes.push(matrix.get_row(index)));
-            let norms = std::array::from_fn(|index| magnitudes[index].norm);
-            let errors = std::array::from_fn(|index| magnitudes[index].error);
-            QueryGroup { codes, norms, errors }
-        };
-        let groups = test_queries.chunks(GROUP_QUERY_COUNT).map(create_group).collect();
-        Self { space, queries, groups }
+        let dimension = space.center.len();
+        let mut residuals = vec![0.0; test_queries.len() * dimension];
+        let pairs = test_queries.iter().zip(residuals.chunks_exact_mut(dimension));
+        let terms = Vec::from_iter(
+            pairs.map(|(query, output)| space.transform_query(&query.vector, output)),
+        );
+        let (matrix, bounds) = space.quantize_residuals(&mut residuals);
+        let (mut queries, mut codes) = (Vec::new(), Panels::new(dimension));
+        for (index, (query, (offset, scale))) in test_queries.iter().zip(terms).enumerate() {
+            codes.push(matrix.get_row(index));
+            queries.push(Query {
+                vector: query.vector.clone(),
+                offset,
+                scale,
+                bound: bounds[index],
+                neighbors: Mutex::default(),
+                max_distance: query.radius.to_bits().into(),
+            });
+        }
+        Self { space, queries, codes }
     }
 
     /// Scans live rows, each given by its file, position, id and vector. Returns those that are now
@@ -195,36 +176,26 @@ impl NeighborScan {
         rows: impl Iterator<Item = (FileId, u32, RowIdRef<'a>, &'a [f32])>,
     ) -> Vec<(usize, Neighbor)> {
         let (rows, dimension) = (Vec::from_iter(rows), self.space.center.len());
-        // The padding of the last group stays infinite, so that no row reaches it.
-        let mut min_scores = vec![[f32::INFINITY; GROUP_QUERY_COUNT]; self.groups.len()];
-        let pairs = min_scores.as_flattened_mut().iter_mut().zip(&self.queries);
-        pairs.for_each(|(min_score, query)| *min_score = query.compute_min_score());
-        let (mut found, mut residuals) = (Vec::new(), vec![0.0; TILE_ROW_COUNT * dimension]);
-        let mut products = [[0.0; GROUP_QUERY_COUNT]; TILE_ROW_COUNT];
+        let mut query_bounds = Vec::from_iter(self.queries.iter().map(Query::compute_bound));
+        let (mut found, mut residuals) = (Vec::new(), Vec::new());
         for tile in rows.chunks(TILE_ROW_COUNT) {
-            let residuals = &mut residuals[..tile.len() * dimension];
+            residuals.resize(tile.len() * dimension, 0.0);
             let pairs = tile.iter().zip(residuals.chunks_exact_mut(dimension));
             pairs.for_each(|((.., vector), output)| self.space.write_residual(vector, output));
-            let (codes, magnitudes) = self.space.quantize_residuals(residuals);
-            let products = &mut products[..tile.len()];
-            for (group_index, group) in self.groups.iter().enumerate() {
-                products.as_flattened_mut().fill(0.0);
-                group.codes.add_products(&codes, products.as_flattened_mut());
-                let min_scores = &mut min_scores[group_index];
-                for (row, lane) in group.find_candidates(products, &magnitudes, min_scores) {
-                    let query_index = group_index * GROUP_QUERY_COUNT + lane;
-                    let Some(query) = self.queries.get(query_index) else { continue };
-                    let (file_id, row, id, vector) = tile[row];
-                    let function = DistanceFunction::new(self.space.metric, &query.vector);
-                    let distance = function.compute_distance(vector);
-                    if distance <= query.get_max_distance() {
-                        let neighbor = Neighbor { id: id.into(), file_id, row, distance };
-                        if query.insert_neighbor(&neighbor) {
-                            found.push((query_index, neighbor));
-                        }
+            let (codes, bounds) = self.space.quantize_residuals(&mut residuals);
+            for (index, query_index) in
+                self.codes.find_large_products(&query_bounds, &codes, &bounds)
+            {
+                let (query, (file_id, row, id, vector)) = (&self.queries[query_index], tile[index]);
+                let function = DistanceFunction::new(self.space.metric, &query.vector);
+                let distance = function.compute_distance(vector);
+                if distance <= query.get_max_distance() {
+                    let neighbor = Neighbor { id: id.into(), file_id, row, distance };
+                    if query.insert_neighbor(&neighbor) {
+                        found.push((query_index, neighbor));
                     }
-                    min_scores[lane] = query.compute_min_score();
                 }
+                query_bounds[query_index] = query.compute_bound();
             }
         }
         self.retain_nearest(&mut found);
@@ -237,38 +208,6 @@ impl NeighborScan {
             let neighbors = self.queries[*query_index].neighbors.lock();
             neighbors.last().is_some_and(|farthest| neighbor.compare_distance(farthest).is_le())
         });
-    }
-}
-
-impl QueryGroup {
-    /// Returns the row and the query of each pair whose upper bound reaches the query's `min_score`.
-    fn find_candidates(
-        &self,
-        products: &[[f32; GROUP_QUERY_COUNT]],
-        rows: &[Magnitudes],
-        min_scores: &[f32; GROUP_QUERY_COUNT],
-    ) -> Vec<(usize, usize)> {
-        let mut candidates = Vec::new();
-        vectorize(
-            #[inline(always)]
-            || {
-                for (row_index, (products, row)) in products.iter().zip(rows).enumerate() {
-                    let code_norm = row.norm + row.error;
-                    // An overflow gives NaN, which is not too far.
-                    let is_too_far = |lane: usize| {
-                        let error = self.norms[lane] * row.error + self.errors[lane] * code_norm;
-                        products[lane] + error - min_scores[lane] < row.half_squared_norm
-                    };
-                    let lanes = 0..GROUP_QUERY_COUNT;
-                    if !lanes.clone().fold(true, |are_too_far, lane| are_too_far & is_too_far(lane))
-                    {
-                        let near_lanes = lanes.filter(|&lane| !is_too_far(lane));
-                        candidates.extend(near_lanes.map(|lane| (row_index, lane)));
-                    }
-                }
-            },
-        );
-        candidates
     }
 }
 
