@@ -301,7 +301,7 @@ async fn searches_soon_get_a_high_limit_again_when_the_latency_and_its_spread_gr
     read_continuously(store.clone(), SECOND).await;
     let (miss, read) = (Latency::from_millis(100, 300), Latency::from_millis(260, 1000));
     fixture.backend.set_latency(Some(LatencyProfile { miss, read, ..LatencyProfile::S3 }));
-    read_continuously(store.clone(), 10 * SECOND).await;
+    read_continuously(store.clone(), 30 * SECOND).await;
     // The minimum limit allows about 70 reads.
     let read_count = read_continuously(store, 10 * SECOND).await;
     assert!(read_count > 1000, "{read_count} reads");

@@ -24,6 +24,9 @@ const SAMPLE_PATH: &str = "_cluster/latency-sample";
 const INITIAL_IDLE_LATENCY: Duration = Duration::from_millis(40);
 /// Most samples of an idle store are within this factor of its fastest one.
 const LATENCY_SPREAD: u32 = 5;
+/// A queue changes slowly, and the latency of a slow store varies from one sample to the next. So this
+/// part of the difference between two samples adds to a class's drift.
+const VARIATION_DIVISOR: u32 = 4;
 /// A request signals congestion if it takes this long, or this many times the idle latency, plus its
 /// size at this rate. A store with saturated disks can still answer the samples promptly.
 const LATE_REQUEST_DELAY: Duration = Duration::from_millis(500);
@@ -222,8 +225,8 @@ impl Limiter {
         class: StoreClass,
         shape: RequestShape,
     ) -> Option<Duration> {
-        // Of the class that follows a slower store first.
-        let idle_latency = self.state.lock().classes[StoreClass::Search as usize].idle_latency;
+        let idle_latencies = self.state.lock().classes.each_ref().map(|class| class.idle_latency);
+        let idle_latency = idle_latencies.into_iter().max().expect("there are classes");
         let delay = LATE_REQUEST_DELAY.max(LATE_REQUEST_FACTOR * idle_latency);
         (matches!(shape.direction, Direction::Write) || class.get_parameters().yields_to_late_reads)
             .then(|| delay + shape.get_transfer_time(LATE_BYTES_PER_SECOND))
@@ -287,8 +290,9 @@ impl Limiter {
             let [was_late, is_late] =
                 sample_latencies.map(|latency| latency >= class.get_max_latency());
             // While the limit can still fall, a late sample is a queue and must not become the norm.
-            if is_late && class.is_at_minimum() {
-                class.idle_latency += class.parameters.drift;
+            if (is_late || has_congestion_signals) && class.is_at_minimum() {
+                let variation = sample_latencies[0].abs_diff(sample_latencies[1]);
+                class.idle_latency += class.parameters.drift + variation / VARIATION_DIVISOR;
             }
             class.update_limit((was_late && is_late) || has_congestion_signals, !is_late);
         }
