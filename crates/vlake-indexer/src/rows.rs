@@ -17,7 +17,7 @@ use crate::resources::{Job, Resources};
 /// The file list is read from the catalog in pages of this many files.
 const FILE_PAGE_SIZE: usize = 1024;
 /// The pieces of files that one job fetches at once.
-const PIECE_CONCURRENCY: usize = 4;
+const PIECE_CONCURRENCY: usize = 32;
 /// What a job holds for each piece besides its bytes: the file's record, its layout and a stream.
 const PIECE_OVERHEAD_BYTES: usize = 2 << 10;
 /// The text of an id is decoded, and then copied to the output.
