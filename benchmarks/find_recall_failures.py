@@ -239,16 +239,18 @@ def run_case(seed: int, options: argparse.Namespace, directory: Path) -> bool:
     held_out, rows = rows[:QUERY_COUNT], rows[QUERY_COUNT:]
     classes, is_live = create_query_classes(rng, held_out, rows), np.ones(len(rows), bool)
     indexed_count = len(rows)
+    # The smaller change stays in deltas and tombstones, and the larger one starts a fold.
+    changed_count = len(rows) * (15 if seed % 2 else 6) // 100
     if change.endswith("region"):
         rows = rows[np.argsort(rows @ rng.normal(size=rows.shape[1]), kind="stable")]
-        region = slice(len(rows) * 85 // 100, None)
+        region = slice(len(rows) - changed_count, None)
         classes["region"] = rng.permutation(rows[region])[:QUERY_COUNT]
         if change == "append_region":
             indexed_count = region.start
         else:
             is_live[region] = False
     elif change == "append_copies":
-        copies = np.repeat(held_out, len(rows) // 8 // QUERY_COUNT, axis=0)
+        copies = np.repeat(held_out, changed_count // QUERY_COUNT + 1, axis=0)
         copies = copies * (1 + rng.normal(size=copies.shape) * rng.choice([0.1, 0.01, 0.001]))
         rows = np.concatenate([rows, copies.astype(np.float32)])
         is_live = np.ones(len(rows), bool)
