@@ -47,6 +47,22 @@ def write_duckdb_types(path: Path) -> dict[str, Any]:
     }
 
 
+def write_duckdb_version_2(path: Path) -> dict[str, Any]:
+    """Its deltas overflow 32 bits, its null arrays are padded, and it shreds variants."""
+    duckdb.sql(f"""copy (select * from (values
+        (0, [1, 0], 2147483647, [[1, 2], null]::int[2][], {{'a': 1, 'b': [1.5, null]}}::variant),
+        (1, [0, 1], -2147483647, null, {{'a': 2, 'c': {{'d': date '2020-01-02'}}}}::variant))
+        as rows(id, vector, hash, pairs, payload)) to '{path}' (parquet_version v2)""")
+    return {
+        "hash": [2147483647, -2147483647],
+        "pairs": [[[1, 2], None], None],
+        "payload": [
+            {"a": 1, "b": ["1.5", None], "c": None},
+            {"a": 2, "b": None, "c": {"d": "2020-01-02"}},
+        ],
+    }
+
+
 def write_polars_types(path: Path) -> dict[str, Any]:
     values = [-(1 << 127), (1 << 100) + 1]
     waits = [datetime.timedelta(seconds=-1.5), None]
@@ -73,7 +89,14 @@ def write_pandas_types(path: Path) -> dict[str, Any]:
 
 
 @pytest.mark.parametrize(
-    "write_file", [write_duckdb_types, write_polars_types, write_spark_types, write_pandas_types]
+    "write_file",
+    [
+        write_duckdb_types,
+        write_duckdb_version_2,
+        write_polars_types,
+        write_spark_types,
+        write_pandas_types,
+    ],
 )
 def test_types_keep_their_values(
     store: Path, url: str, create_table: CreateTable, write_file: Any
@@ -160,7 +183,8 @@ def test_skipped_rows_keep_their_positions_through_a_rebuild(
     rows = pa.table({"id": [10, 11, 12, 13], "vector": [None, [1.0, 0.0], None, [0.0, 1.0]]})
     tables = [create_table(2) for _ in range(3)]
     path = store / f"{tables[0].name}.parquet"
-    pq.write_table(rows, path)
+    # DuckDB writes a null array as one entry for each element.
+    duckdb.from_arrow(rows).select("id, vector::float[2] as vector").write_parquet(str(path))
     tables[0].add_files([path.name], skip_null_vectors=True)
     tables[1].upsert(rows, skip_null_vectors=True)
     assert "skipped 2" in run_ingest(url, tables[2], path, "--skip-null-vectors").stdout

@@ -196,3 +196,32 @@ async fn newer_format_version_is_named_in_the_error() {
         node.stop().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn columns_of_stored_files_are_read_and_an_index_node_records_their_names() {
+    let store = copy_store().await;
+    for roles in [&[Role::Query][..], &Role::ALL] {
+        let node = start_node(store.clone(), roles).await;
+        sleep(Duration::from_secs(1)).await;
+        for table in read_expected_tables() {
+            let search_column = async |name: &str| {
+                let request = SearchRequest::new(table.queries[0].clone(), 1);
+                let request = SearchRequest { columns: vec![name.to_owned()], ..request };
+                let response =
+                    node.search(&table.name, request).await.map_err(|error| error.kind());
+                response.map(|it| {
+                    it.results[0].columns.as_ref().unwrap().parse().unwrap()[name].clone()
+                })
+            };
+            assert!(search_column("label").await.unwrap().is_u64());
+            let is_recorded = roles.contains(&Role::Index);
+            let expected = if is_recorded {
+                Err(vlake_core::ErrorKind::InvalidArgument)
+            } else {
+                Ok(Value::Null)
+            };
+            assert_eq!(search_column("lable").await, expected);
+        }
+        node.stop().await;
+    }
+}

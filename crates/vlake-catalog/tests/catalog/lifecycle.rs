@@ -232,7 +232,13 @@ async fn registered_paths_are_canonical_and_outside_managed_directories() {
     let of_future_table = "raw/data/1/0/5-0123456789abcdef.parquet";
     let managed = ["./media//data/a.parquet", "media/log/a", "_cluster/secret", of_future_table];
     let managed = managed.into_iter().chain(["_staging/a.parquet", "_checks/a.parquet"]);
-    for path in ["", ".", "/etc/a", "raw/../a", "s3://lake/a", "a\n"].into_iter().chain(managed) {
+    // Only the store knows its sources, and rejects the path of any other location.
+    assert_eq!(resolve("s3://lake//a/./b").await.unwrap(), ["s3://lake/a/b"]);
+    assert_eq!(resolve("file:///etc/a").await.unwrap(), ["/etc/a"]);
+    for path in ["", ".", "/", "/etc/../a", "raw/../a", "s3://lake/../a", "gs://lake/a", "a\n"]
+        .into_iter()
+        .chain(managed)
+    {
         assert_eq!(get_error_kind(resolve(path).await), Some(ErrorKind::InvalidArgument), "{path}");
     }
 }

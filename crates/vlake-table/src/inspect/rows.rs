@@ -154,11 +154,13 @@ impl VectorChecker {
     fn check_levels_with_nulls(&mut self, page: &Page, mut value_index: u64) -> Result<()> {
         for (repetition, definition) in page.decode_levels()? {
             let is_null_vector = definition < self.list_definition_level;
-            if repetition == 0 && is_null_vector && self.skips_null_vectors {
+            if is_null_vector && self.skips_null_vectors {
                 self.check_row_end(value_index)?;
-                let position =
-                    self.started_row_count + u64::from(self.positions.get_skipped_count());
-                self.positions.skip_position(position as u32);
+                // DuckDB pads a null array of a fixed size with an entry for each element.
+                if repetition == 0 {
+                    let skipped_count = u64::from(self.positions.get_skipped_count());
+                    self.positions.skip_position((self.started_row_count + skipped_count) as u32);
+                }
                 continue;
             }
             if repetition == 0 {

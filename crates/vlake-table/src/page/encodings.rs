@@ -15,7 +15,7 @@ use parquet::errors::Result as ParquetResult;
 use parquet::schema::types::{ColumnDescriptor, Type};
 use vlake_core::{Error, Result};
 
-use super::{ByteReader, Page, visit_runs};
+use super::{ByteReader, Page, ValueType, visit_runs};
 use crate::errors::create_decoder_error;
 
 /// The memory of the values that the library decodes at once.
@@ -129,6 +129,14 @@ impl Page {
             return (0..value_count).try_for_each(|_| visit(format.read_plain(&mut reader)?, 1));
         }
         self.check_delta_counts(value_count)?;
+        if (format.physical_type, self.encoding)
+            == (PhysicalType::INT32, Encoding::DELTA_BINARY_PACKED)
+        {
+            // DuckDB computes the deltas in 64 bits, and the low bits of the sums are the same.
+            let format = ValueType::Int64.get_format();
+            return self
+                .transcode::<Int64Type>(format, value_count, &mut |value| visit(&value[..4], 1));
+        }
         let transcode = match format.physical_type {
             PhysicalType::BOOLEAN => Self::transcode::<BoolType>,
             PhysicalType::INT32 => Self::transcode::<Int32Type>,

@@ -20,7 +20,7 @@ pub(crate) use encodings::{Dictionary, PhysicalFormat};
 use hybrid::visit_runs;
 pub(crate) use levels::MaxLevels;
 pub(crate) use thrift::{ByteReader, visit_integers};
-pub(crate) use values::{ColumnType, ValueType};
+pub(crate) use values::{ColumnType, ValueType, decode_int32_deltas};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PageKind {

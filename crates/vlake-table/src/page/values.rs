@@ -164,3 +164,19 @@ fn check_size(size_bytes: usize, max_size_bytes: usize) -> Result<()> {
     }
     Ok(())
 }
+
+/// Converts a DELTA_BINARY_PACKED section of at most `max_count` INT32 values to PLAIN.
+pub(crate) fn decode_int32_deltas(values: Bytes, max_count: usize) -> Result<Bytes> {
+    let mut header = ByteReader(&values);
+    let [_block_size, _miniblock_count, value_count] =
+        [(); 3].map(|()| header.read_varint().unwrap_or(0));
+    let page = Page {
+        encoding: Encoding::DELTA_BINARY_PACKED,
+        values,
+        levels: MaxLevels::default(),
+        entry_count: 0,
+        repetition_levels: Bytes::new(),
+        definition_levels: Bytes::new(),
+    };
+    page.decode_values(ValueType::Int32, max_count.min(value_count as usize), None, usize::MAX)
+}

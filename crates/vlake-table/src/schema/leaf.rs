@@ -48,6 +48,8 @@ pub(crate) enum LeafType {
     Interval,
     /// The type of a column without values.
     Null,
+    /// The metadata or the value of a variant. It has no JSON text by itself, and is written as it is.
+    VariantBytes,
 }
 
 impl LeafType {
@@ -133,7 +135,7 @@ impl LeafType {
             Self::String => "string",
             Self::Json => "JSON",
             Self::Uuid => "UUID",
-            Self::Binary => "binary",
+            Self::Binary | Self::VariantBytes => "binary",
             Self::Date => "date",
             Self::Time(_) => "time",
             Self::Timestamp { .. } => "timestamp",
@@ -165,6 +167,7 @@ impl LeafType {
             Self::String | Self::Json => {
                 2 + value.len() + 5 * value.iter().filter(is_escaped).count()
             }
+            Self::VariantBytes => value.len(),
             Self::Binary => 2 + 2 * value.len(),
             _ => MAX_SCALAR_TEXT_SIZE_BYTES,
         }
@@ -175,6 +178,10 @@ impl LeafType {
         let decode_integer = |bytes: &[u8]| i128::from_le_bytes(extend_integer(bytes, true));
         let decode_nanos = |unit: TimeUnit| decode_integer(value) * unit.0;
         let text = match self {
+            Self::VariantBytes => {
+                output.extend_from_slice(value);
+                return Ok(());
+            }
             Self::Null => return write_serialized(&(), output),
             Self::Boolean => return write_serialized(&(value != [0]), output),
             Self::Integer { is_signed: true } => {

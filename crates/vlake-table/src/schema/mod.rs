@@ -6,6 +6,7 @@
 mod hints;
 mod leaf;
 mod temporal;
+mod variant;
 
 use std::fmt;
 use std::ops::Range;
@@ -19,6 +20,8 @@ use crate::page::{MaxLevels, PhysicalFormat};
 use hints::Hints;
 pub(crate) use hints::{PANDAS_KEY, RangeIndex, visit_arrow_schema};
 pub(crate) use leaf::{LeafType, encode_json_string};
+pub(crate) use temporal::{TimeUnit, get_utc_zone};
+pub(crate) use variant::{Shredded, TypedValue};
 
 pub(crate) struct FileSchema {
     pub columns: Vec<(String, Node)>,
@@ -50,6 +53,8 @@ pub(crate) enum Shape {
     Struct(Vec<(String, Node)>),
     List(Box<Node>),
     Map(Box<[Node; 2]>),
+    /// The metadata, and the value.
+    Variant(Box<Node>, Box<Shredded>),
 }
 
 impl FileSchema {
@@ -107,6 +112,7 @@ impl fmt::Display for Node {
                 write!(formatter, "a struct of ({})", names.join(", "))
             }
             Shape::List(element) => write!(formatter, "a list of {element}"),
+            Shape::Variant(..) => formatter.write_str("a variant"),
             Shape::Map(_) => formatter.write_str("a map"),
         }
     }
@@ -162,7 +168,10 @@ impl Builder<'_> {
             fields => {
                 let build =
                     |field: &Type| (field.name().to_owned(), self.build_field(field, levels));
-                return Shape::Struct(fields.iter().map(|field| &**field).map(build).collect());
+                let fields: Vec<_> = fields.iter().map(|field| &**field).map(build).collect();
+                let is_variant = matches!(logical_type, Some(LogicalType::Variant(_)));
+                let variant = is_variant.then(|| variant::build_variant(&fields, &mut self.leaves));
+                return variant.flatten().unwrap_or(Shape::Struct(fields));
             }
         };
         let levels = levels.get_element_levels();

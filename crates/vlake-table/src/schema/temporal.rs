@@ -21,7 +21,7 @@ impl TimeUnit {
     pub const NANOSECOND: Self = Self(1);
 }
 
-pub(super) fn get_utc_zone() -> Tz {
+pub(crate) fn get_utc_zone() -> Tz {
     "+00:00".parse().expect("the offset is valid")
 }
 

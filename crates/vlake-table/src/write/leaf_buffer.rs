@@ -1,7 +1,8 @@
 //! Copies the levels and physical values of a leaf from one Parquet file to another.
 
 use parquet::basic::Type as PhysicalType;
-use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_typed_column_reader};
+use parquet::column::page::PageReader;
+use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::{
     AsBytes, BoolType, ByteArrayType, DataType, DoubleType, FixedLenByteArrayType, FloatType,
     Int32Type, Int64Type, Int96Type,
@@ -10,8 +11,10 @@ use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::writer::SerializedRowGroupWriter;
 use parquet::schema::types::ColumnDescPtr;
 
+use super::delta_pages::Int32Pages;
 use super::vector_chunk::{FlatValues, encode_vector_chunk};
 use crate::InputRules;
+use crate::page::MaxLevels;
 
 pub(super) type RowGroupWriter<'a> = SerializedRowGroupWriter<'a, Vec<u8>>;
 
@@ -30,7 +33,7 @@ pub(super) fn write_chunk<T: DataType>(
 
 /// The entries of one leaf for the rows of a piece.
 pub(super) trait LeafBuffer {
-    fn start_chunk(&mut self, reader: ColumnReader);
+    fn start_chunk(&mut self, pages: Box<dyn PageReader>);
 
     /// Returns the size of the rows' values and nulls.
     fn read_rows(&mut self, row_count: usize) -> ParquetResult<usize>;
@@ -94,8 +97,13 @@ impl<T: DataType> TypedBuffer<T> {
 }
 
 impl<T: DataType> LeafBuffer for TypedBuffer<T> {
-    fn start_chunk(&mut self, reader: ColumnReader) {
-        self.reader = Some(get_typed_column_reader(reader));
+    fn start_chunk(&mut self, mut pages: Box<dyn PageReader>) {
+        if T::get_physical_type() == PhysicalType::INT32 {
+            let (repetition, definition) =
+                (self.column.max_rep_level() as u8, self.column.max_def_level() as u8);
+            pages = Box::new(Int32Pages { pages, levels: MaxLevels { repetition, definition } });
+        }
+        self.reader = Some(ColumnReaderImpl::new(self.column.clone(), pages));
     }
 
     fn read_rows(&mut self, row_count: usize) -> ParquetResult<usize> {

@@ -6,6 +6,7 @@
 
 mod arrow;
 mod cpu_queue;
+mod delta_pages;
 mod gate;
 mod input;
 mod json;

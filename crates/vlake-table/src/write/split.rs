@@ -137,7 +137,7 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
                 for (index, buffer) in
                     self.buffers.iter_mut().enumerate().filter(|_| self.unread_row_count > 0)
                 {
-                    buffer.start_chunk(row_group.get_column_reader(index)?);
+                    buffer.start_chunk(row_group.get_column_page_reader(index)?);
                 }
                 continue;
             }

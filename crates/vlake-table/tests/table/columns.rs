@@ -139,6 +139,31 @@ async fn nested_values_of_new_and_old_writers_are_assembled() {
 }
 
 #[tokio::test]
+async fn variant_joins_its_typed_and_binary_parts() {
+    let fields = "required group payload (VARIANT) { required binary metadata; optional binary value;
+        optional group typed_value { required group count { optional binary value; optional int32 typed_value; } } }";
+    let content = write_file(fields, |group| {
+        let metadata = b"\x01\x01\x00\x04tags".to_vec();
+        write_leaf::<ByteArrayType>(group, &[metadata.clone().into(), metadata.into()], &[], &[]);
+        // An object whose field 0 is an array of a short string and an int8; a truncated array.
+        let object = [2, 1, 0, 0, 9, 3, 2, 0, 2, 4, 5, b'a', 12, 0xfe];
+        write_leaf::<ByteArrayType>(
+            group,
+            &[object.to_vec().into(), vec![3, 9].into()],
+            &[1, 1],
+            &[],
+        );
+        write_leaf::<ByteArrayType>(group, &[], &[1, 0], &[]);
+        write_leaf::<Int32Type>(group, &[7], &[2, 0], &[]);
+    });
+    assert_values(
+        content,
+        json!([{"payload": {"tags": ["a", -2], "count": 7}}, {"payload": "0309"}]),
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn row_that_spans_pages_is_read_whole() {
     // Row 0 has the values 0..250, in three pages of 100 values each.
     let write_pages = |group: &mut RowGroup<'_>| {

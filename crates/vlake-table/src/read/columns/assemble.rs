@@ -6,7 +6,8 @@ use vlake_core::Result;
 
 use super::entries::{Entry, LeafEntries};
 use super::memory::ChargedVec;
-use crate::schema::{Node, Shape, encode_json_string};
+use super::variant::write_variant;
+use crate::schema::{Node, Shape, Shredded, TypedValue, encode_json_string};
 
 /// The entries of a leaf that are not written yet.
 struct Cursor<'a> {
@@ -64,15 +65,11 @@ impl<'a> Assembler<'a> {
     pub fn write_value(&mut self, node: &Node, output: &mut ChargedVec<u8>) -> Result<()> {
         let definition = self.peek_entry(node).map(|entry| entry.definition);
         if definition < Some(node.levels.definition) {
-            return self.write_constant(node, b"null", output);
+            self.take_entries(node);
+            return output.extend(b"null");
         }
-        let is_empty = definition == Some(node.levels.definition);
         match &node.shape {
-            Shape::Leaf(_) => {
-                let cursor =
-                    self.cursors.get_mut(&node.leaves.start).expect("the leaf has an entry");
-                output.extend(cursor.take_entry())
-            }
+            Shape::Leaf(_) => output.extend(self.take_entries(node)),
             Shape::Struct(fields) => {
                 for (index, (name, field)) in fields.iter().enumerate() {
                     output.extend(if index == 0 { b"{" } else { b"," })?;
@@ -82,8 +79,10 @@ impl<'a> Assembler<'a> {
                 }
                 output.extend(b"}")
             }
-            Shape::List(_) if is_empty => self.write_constant(node, b"[]", output),
-            Shape::Map(_) if is_empty => self.write_constant(node, b"{}", output),
+            Shape::Variant(metadata, value) => {
+                let metadata = self.take_entries(metadata);
+                self.write_shredded(metadata, value, b"null", output)
+            }
             Shape::List(element) => self.write_elements(node, *b"[]", output, |this, output| {
                 this.write_value(element, output)
             }),
@@ -103,7 +102,11 @@ impl<'a> Assembler<'a> {
         write_element: impl Fn(&mut Self, &mut ChargedVec<u8>) -> Result<()>,
     ) -> Result<()> {
         output.extend(&[opening])?;
-        write_element(self, output)?;
+        if self.peek_entry(node).is_some_and(|entry| entry.definition > node.levels.definition) {
+            write_element(self, output)?;
+        } else {
+            self.take_entries(node);
+        }
         while self.peek_entry(node).is_some_and(|entry| entry.repetition > node.levels.repetition) {
             output.extend(b",")?;
             write_element(self, output)?;
@@ -124,17 +127,70 @@ impl<'a> Assembler<'a> {
         output.extend(encode_json_string(&String::from_utf8_lossy(&text)).as_bytes())
     }
 
-    /// A null or empty value has one entry in each of its leaves.
-    fn write_constant(
+    /// Writes `missing_text` if the variant has no value, as for a field that its object lacks.
+    fn write_shredded(
         &mut self,
-        node: &Node,
-        text: &[u8],
+        metadata: &[u8],
+        value: &Shredded,
+        missing_text: &[u8],
         output: &mut ChargedVec<u8>,
     ) -> Result<()> {
-        for (_, cursor) in self.cursors.range_mut(node.leaves.clone()) {
-            cursor.take_entry();
+        let remainder = value.remainder.as_ref().map_or(&[][..], |node| self.take_entries(node));
+        let is_defined = |node: &Node| {
+            self.peek_entry(node).is_some_and(|it| it.definition >= node.levels.definition)
+        };
+        let Some((node, typed_value)) = value.typed.as_ref().filter(|(node, _)| is_defined(node))
+        else {
+            value.typed.iter().for_each(|(node, _)| _ = self.take_entries(node));
+            return if remainder.is_empty() {
+                output.extend(missing_text)
+            } else {
+                write_variant(metadata, remainder, output)
+            };
+        };
+        let fields = match typed_value {
+            TypedValue::Scalar => return self.write_value(node, output),
+            TypedValue::Array(element) => {
+                return self.write_elements(node, *b"[]", output, |this, output| {
+                    this.write_shredded(metadata, element, b"null", output)
+                });
+            }
+            TypedValue::Object(fields) => fields,
+        };
+        // The typed fields continue the object of the remainder.
+        let start = output.values.len();
+        write_variant(metadata, remainder, output)?;
+        if output.values[start] != b'{' {
+            output.values.truncate(start);
+            output.extend(b"{}")?;
         }
-        output.extend(text)
+        output.values.pop();
+        for (name, field) in fields {
+            let field_start = output.values.len();
+            output.extend(if field_start > start + 1 { b"," } else { b"" })?;
+            output.extend(encode_json_string(name).as_bytes())?;
+            output.extend(b":")?;
+            let value_start = output.values.len();
+            self.write_shredded(metadata, field, b"", output)?;
+            if output.values.len() == value_start {
+                output.values.truncate(field_start);
+            }
+        }
+        output.extend(b"}")
+    }
+
+    /// Passes a value that is a leaf, null or empty, and so has one entry in each of its leaves.
+    /// Returns the text of a leaf.
+    fn take_entries(&mut self, node: &Node) -> &'a [u8] {
+        let mut text = &[][..];
+        for (_, cursor) in self.cursors.range_mut(node.leaves.clone()) {
+            text = cursor.take_entry();
+            // DuckDB pads a null array of a fixed size with an entry for each element.
+            while cursor.peek_entry().is_some_and(|it| it.repetition > node.levels.repetition) {
+                cursor.take_entry();
+            }
+        }
+        text
     }
 
     fn peek_entry(&self, node: &Node) -> Option<Entry> {

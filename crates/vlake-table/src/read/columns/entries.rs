@@ -84,9 +84,8 @@ impl SpanDecoder<'_> {
             while let [(value_index, entry_index), rest @ ..] = targets
                 && *value_index < value_end
             {
-                output.text.reserve(leaf_type.estimate_json_size_bytes(value))?;
                 let start = output.text.values.len();
-                leaf_type.write_json(value, &mut output.text.values)?;
+                output.text.write_leaf(leaf_type, value)?;
                 output.entries.values[*entry_index].size_bytes = (output.text.values.len() - start)
                     .try_into()
                     .map_err(|_| Error::invalid_argument("the text of a value exceeds 4 GiB"))?;

@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::MutexGuard;
 use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Reservation, Result};
 
+use crate::schema::LeafType;
+
 /// A small request draws on no budget. The limit on the number of searches bounds their memory.
 const UNRESERVED_SIZE_BYTES: usize = 128 << 10;
 
@@ -166,5 +168,13 @@ impl<T: Clone> ChargedVec<T> {
     #[inline]
     pub fn extend(&mut self, values: &[T]) -> Result<()> {
         self.reserve(values.len()).map(|()| self.values.extend_from_slice(values))
+    }
+}
+
+impl ChargedVec<u8> {
+    /// Appends the JSON text of a PLAIN value.
+    pub fn write_leaf(&mut self, leaf_type: LeafType, value: &[u8]) -> Result<()> {
+        self.reserve(leaf_type.estimate_json_size_bytes(value))?;
+        leaf_type.write_json(value, &mut self.values)
     }
 }

@@ -8,6 +8,7 @@ mod decoder;
 mod entries;
 mod memory;
 mod spans;
+mod variant;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
