@@ -65,6 +65,12 @@ def test_upsert_delete_and_old_snapshot(create_table: CreateTable) -> None:
     assert table.search([0, 0, 0]).num_rows == 0
 
 
+def test_retention_can_be_changed(create_table: CreateTable) -> None:
+    table = create_table(3)
+    assert table.set_retention(3600).retention_seconds == 3600
+    assert table.get_status().retention_seconds == 3600
+
+
 def test_matrix_search_spans_several_requests_of_one_snapshot(create_table: CreateTable) -> None:
     vectors = np.random.default_rng(1).normal(size=(2100, 16)).astype(np.float32)
     table = create_table(16)

@@ -26,7 +26,7 @@ pub use table::{
     ClassRecallStatus, CreateTableRequest, FileInfo, FileList, GcResponse, ListFilesRequest,
     ListSnapshotsRequest, ListStoreFilesRequest, RebuildError, RebuildProgress, RebuildResponse,
     RecallStatus, Sample, SampleRequest, SampledRow, SnapshotInfo, SnapshotList, StoreFile,
-    StoreFileList, TableStatus, VerifyRequest, VerifyResponse,
+    StoreFileList, TableStatus, UpdateTableRequest, VerifyRequest, VerifyResponse,
 };
 pub use vector::{Vector, VectorEncoding};
 pub use vlake_core::{IdType, Metric, RowFormat, RowId, SnapshotId};

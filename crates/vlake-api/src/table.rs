@@ -56,6 +56,14 @@ impl CreateTableRequest {
     }
 }
 
+/// The settings to change.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UpdateTableRequest {
+    /// Applies to every snapshot that has not expired yet.
+    pub retention_seconds: u64,
+}
+
 /// A table's settings and its newest snapshot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TableStatus {

@@ -34,7 +34,11 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
             next.last_operation_snapshot = state.id;
             apply_operation(&mut next, operation)?;
         }
-        Change::RaiseWatermarks(watermarks) => raise_watermarks(&mut next, watermarks)?,
+        Change::RaiseWatermarks { watermarks, retention_seconds } => {
+            let current = state.identity.settings.retention_seconds;
+            require!(current <= *retention_seconds, "retention_seconds has risen to {current}");
+            raise_watermarks(&mut next, watermarks)?;
+        }
         Change::Checkpoint(checkpoint) => checkpoint.install(&mut next)?,
     }
     next.recovery_objects.extend(command.side_object.clone().map(|path| (state.id, path)));
@@ -169,6 +173,9 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             calibration.ground_truth = ground_truth.clone().or(calibration.ground_truth.take());
         }
         Operation::RequestRebuild => state.is_rebuild_requested = true,
+        Operation::SetRetention { retention_seconds } => {
+            Arc::make_mut(&mut state.identity).settings.retention_seconds = *retention_seconds;
+        }
         Operation::BeginBuild { replaced_generation, parameters } => {
             require!(state.build.is_none(), "a build is registered");
             let current = state.generation.as_ref().map(|generation| generation.number);

@@ -13,7 +13,11 @@ use crate::{DataFile, Operation};
 pub(crate) enum Change {
     Operation(Operation),
     /// Expires snapshots, moves the fence and forgets keys. A lower value changes nothing.
-    RaiseWatermarks(Watermarks),
+    /// Requires that the table's retention is at most the `retention_seconds` that was applied.
+    RaiseWatermarks {
+        watermarks: Watermarks,
+        retention_seconds: u64,
+    },
     /// Requires its parent to be the latest checkpoint.
     Checkpoint(Checkpoint),
 }
@@ -55,7 +59,7 @@ impl Command {
         let mut objects: Vec<ObjectUse> = self.side_object.iter().map(Into::into).collect();
         match &*self.change {
             Change::Checkpoint(checkpoint) => objects.extend(checkpoint.list_objects()),
-            Change::RaiseWatermarks(_) => {}
+            Change::RaiseWatermarks { .. } => {}
             Change::Operation(operation) => match operation {
                 Operation::PublishDeltas { deltas, .. } => {
                     objects.extend(deltas.iter().map(|delta| (&delta.object).into()));
@@ -86,6 +90,7 @@ impl Command {
                 | Operation::RecordColumns { .. }
                 | Operation::BeginFold { .. }
                 | Operation::RequestRebuild
+                | Operation::SetRetention { .. }
                 | Operation::BeginBuild { .. }
                 | Operation::AbandonBuild { .. } => {}
             },
@@ -98,7 +103,7 @@ impl Change {
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::Operation(operation) => operation.get_name(),
-            Self::RaiseWatermarks(_) => "expire",
+            Self::RaiseWatermarks { .. } => "expire",
             Self::Checkpoint(_) => "checkpoint",
         }
     }

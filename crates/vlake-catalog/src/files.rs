@@ -64,7 +64,7 @@ impl FileChunk {
         });
         let staged_snapshots =
             staged.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
-        let paths = Arc::new(PathTable::new(files.iter().map(|file| &*file.path)));
+        let paths = Arc::new(PathTable::new(&files));
         let writes = (objects.stage(state, Arc::new(files)), objects.stage(state, paths));
         let (files, paths) = future::try_join(writes.0, writes.1).await?;
         Ok(Self { file_ids, files, paths, deletion_vectors: None, staged_snapshots })
@@ -102,6 +102,11 @@ pub(crate) async fn get_files(
     check_file_ids(state, &file_ids)?;
     let (start, end) = (file_ids.start, file_ids.end);
     let read_chunk = move |chunk: FileChunk| async move {
+        if end - start == 1
+            && let Some(file) = read_record(objects, state, &chunk, start).await?
+        {
+            return Ok(vec![file]);
+        }
         let files = objects.load::<Vec<DataFile>>(&chunk.files).await?;
         let Range { start: chunk_start, end: chunk_end } = chunk.file_ids;
         let indexes = start.saturating_sub(chunk_start)..end.min(chunk_end) - chunk_start;
@@ -116,6 +121,34 @@ pub(crate) async fn get_files(
         file.index = None;
     }
     Ok(files)
+}
+
+/// Reads only the block of the record, if the table's chunks would not fit in the cache. Returns
+/// `None` if the caller must read the whole chunk.
+async fn read_record(
+    objects: &Objects,
+    state: &State,
+    chunk: &FileChunk,
+    id: FileId,
+) -> Result<Option<DataFile>> {
+    let paths = load_paths(objects, chunk).await?;
+    let chunk_memory_bytes = paths.get_chunk_size_bytes() * <Vec<DataFile>>::MEMORY_FACTOR;
+    let is_large = chunk_memory_bytes * state.file_chunks.len() as u64
+        > objects.options.cache_size_bytes as u64 / 2;
+    let record = paths.find_record((id - chunk.file_ids.start) as usize).filter(|_| is_large);
+    let Some((block, index)) = record else { return Ok(None) };
+    let Range { start, end } = block.byte_range;
+    let key: Arc<str> = format!("{}#{start}", chunk.files).into();
+    if let Some(files) = objects.find_cached::<Vec<DataFile>>(&key) {
+        return Ok(files.get(index).cloned());
+    }
+    let content = match objects.store.get_range(&chunk.files, start.into()..end.into()).await {
+        Err(error) if error.is_damage() => return Ok(None),
+        content => content?,
+    };
+    let Some(files) = block.decode(&content).map(Arc::new) else { return Ok(None) };
+    objects.insert(key, files.clone());
+    Ok(files.get(index).cloned())
 }
 
 pub(crate) async fn get_file_path(objects: &Objects, state: &State, id: FileId) -> Result<String> {
@@ -135,7 +168,7 @@ pub(crate) async fn load_paths(objects: &Objects, chunk: &FileChunk) -> Result<A
         Err(error) if error.is_damage() => {
             let files: Vec<DataFile> = Box::pin(objects.read(&chunk.files)).await?;
             tracing::warn!(%error, "computed a path table from its file chunk");
-            let paths = Arc::new(PathTable::new(files.iter().map(|file| &*file.path)));
+            let paths = Arc::new(PathTable::new(&files));
             objects.insert(chunk.paths.clone(), paths.clone());
             Ok(paths)
         }
@@ -161,8 +194,8 @@ pub(crate) fn cache_sealed_paths(objects: &Objects, previous: &State, next: &Sta
     let sealed = previous.get_tail_start()..next.get_tail_start();
     if sealed.end <= previous.next_file_id {
         for chunk in select_chunks(next, &sealed) {
-            let paths = iterate_tail(previous, &chunk.file_ids).map(|file| &*file.path);
-            objects.insert(chunk.paths.clone(), Arc::new(PathTable::new(paths)));
+            let files: Vec<DataFile> = iterate_tail(previous, &chunk.file_ids).cloned().collect();
+            objects.insert(chunk.paths.clone(), Arc::new(PathTable::new(&files)));
         }
     }
 }

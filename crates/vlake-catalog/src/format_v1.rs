@@ -203,7 +203,9 @@ impl From<Change> for command::Change {
     fn from(change: Change) -> Self {
         match change {
             Change::Operation(operation) => Self::Operation(operation.into()),
-            Change::RaiseWatermarks(watermarks) => Self::RaiseWatermarks(watermarks),
+            Change::RaiseWatermarks(watermarks) => {
+                Self::RaiseWatermarks { watermarks, retention_seconds: u64::MAX }
+            }
             Change::Checkpoint(checkpoint) => Self::Checkpoint(checkpoint.into()),
         }
     }

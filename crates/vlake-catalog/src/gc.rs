@@ -108,7 +108,7 @@ impl Table {
         Ok(Round { deleted_count, last_change: head.get_last_change(), idle_time })
     }
 
-    /// Returns a head that has the raised watermarks.
+    /// Returns a head that has the raised watermarks, unless the retention has risen meanwhile.
     async fn raise_watermarks(&self, head: &Snapshot, ages: &Ages) -> Result<Snapshot> {
         let (options, old) = (self.get_options(), head.get_state().watermarks);
         let retention = Duration::from_secs(head.get_settings().retention_seconds);
@@ -126,8 +126,11 @@ impl Table {
             return Ok(head.clone());
         }
         let watermarks = Watermarks { oldest_snapshot, fence, oldest_key_snapshot };
-        self.submit(head, Change::RaiseWatermarks(watermarks), None, Deadline::NONE).await?;
-        self.get_cached_head()
+        let change = Change::RaiseWatermarks { watermarks, retention_seconds: retention.as_secs() };
+        match self.submit(head, change, None, Deadline::NONE).await {
+            Err(error) if error.kind() != ErrorKind::Conflict => Err(error),
+            _ => self.get_cached_head(),
+        }
     }
 
     pub(crate) async fn sweep_with_retries(

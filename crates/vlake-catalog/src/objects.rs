@@ -103,6 +103,10 @@ impl Objects {
         Ok(cached.value.downcast().expect("a path's extension determines its type"))
     }
 
+    pub fn find_cached<T: StoredObject>(&self, key: &Arc<str>) -> Option<Arc<T>> {
+        self.cache.get(key)?.value.downcast().ok()
+    }
+
     async fn load_missing<T: StoredObject>(&self, path: &Arc<str>) -> Result<CachedObject> {
         let read = async {
             let content = self.store.get(path).await?;

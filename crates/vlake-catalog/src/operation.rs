@@ -87,6 +87,9 @@ pub enum Operation {
     /// Records a request that the next `BeginBuild` takes over.
     RequestRebuild,
 
+    /// Changes the retention of all snapshots that have not expired yet.
+    SetRetention { retention_seconds: u64 },
+
     /// Registers a build of all current files. Its id is the snapshot of the commit. No build may
     /// be registered, and `replaced_generation` must be the current generation's number.
     BeginBuild { replaced_generation: Option<u64>, parameters: Bytes },
@@ -120,6 +123,7 @@ impl Operation {
             Self::FoldShard { .. } => "fold_shard",
             Self::SetSearchEffort { .. } => "set_search_effort",
             Self::RequestRebuild => "request_rebuild",
+            Self::SetRetention { .. } => "set_retention",
             Self::BeginBuild { .. } => "begin_build",
             Self::AbandonBuild { .. } => "abandon_build",
             Self::RecordBuildFailure { .. } => "record_build_failure",

@@ -2,13 +2,19 @@
 //!
 //! Every search result names its file, and results are spread over all files. Each path is stored as
 //! the lengths of the prefix and the suffix that it shares with the previous path, and the bytes
-//! between them. Each block starts with a whole path.
+//! between them. Each block starts with a whole path. The table also locates each block's records in
+//! the file chunk, so that one record costs a small read.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use vlake_core::Result;
 use vlake_core::envelope::Format;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::objects::StoredObject;
+use crate::DataFile;
+use crate::objects::{StoredObject, measure_encoded_size};
 
 const BLOCK_PATH_COUNT: usize = 32;
 
@@ -19,16 +25,62 @@ type Difference<'a> = (usize, usize, &'a [u8]);
 pub(crate) struct PathTable {
     block_offsets: Vec<u32>,
     differences: Bytes,
+    /// Empty in version 1.
+    record_blocks: Vec<RecordBlock>,
+}
+
+/// The encoded records of one block of files, within their file chunk.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RecordBlock {
+    pub byte_range: Range<u32>,
+    checksum: u32,
+}
+
+impl RecordBlock {
+    /// Returns `None` if `content` is damaged, or comes from a chunk of another format version.
+    pub fn decode(&self, mut content: &[u8]) -> Option<Vec<DataFile>> {
+        (xxh3_64(content) as u32 == self.checksum).then_some(())?;
+        let mut files = Vec::new();
+        while !content.is_empty() {
+            let file;
+            (file, content) = postcard::take_from_bytes(content).ok()?;
+            files.push(file);
+        }
+        Some(files)
+    }
 }
 
 impl StoredObject for PathTable {
-    const FORMAT: Format = Format { name: "path table", magic: *b"VLPT", version: 1 };
+    const FORMAT: Format = Format { name: "path table", magic: *b"VLPT", version: 2 };
     const EXTENSION: &'static str = "paths";
     const MEMORY_FACTOR: u64 = 1;
+
+    fn decode(sealed: &[u8]) -> Result<Self> {
+        Self::FORMAT.decode_or_upgrade(sealed, |(block_offsets, differences)| Self {
+            block_offsets,
+            differences,
+            record_blocks: Vec::new(),
+        })
+    }
 }
 
 impl PathTable {
-    pub fn new<'a>(paths: impl Iterator<Item = &'a str>) -> Self {
+    /// `files` are all of one chunk.
+    pub fn new(files: &[DataFile]) -> Self {
+        // The chunk starts with the number of its records.
+        let mut end = measure_encoded_size(&files.len()) as u32;
+        let describe_block = |files: &[DataFile]| {
+            let add_file = |bytes, file| postcard::to_extend(file, bytes).expect("a vector grows");
+            let content: Vec<u8> = files.iter().fold(Vec::new(), add_file);
+            let start = end;
+            end += content.len() as u32;
+            RecordBlock { byte_range: start..end, checksum: xxh3_64(&content) as u32 }
+        };
+        let record_blocks = files.chunks(BLOCK_PATH_COUNT).map(describe_block).collect();
+        Self { record_blocks, ..Self::from_paths(files.iter().map(|file| &*file.path)) }
+    }
+
+    pub fn from_paths<'a>(paths: impl Iterator<Item = &'a str>) -> Self {
         let (mut block_offsets, mut differences) = (Vec::new(), Vec::new());
         let mut previous: &[u8] = &[];
         for (index, path) in paths.map(str::as_bytes).enumerate() {
@@ -44,7 +96,21 @@ impl PathTable {
             differences = postcard::to_extend(&difference, differences).expect("a vector grows");
             previous = path;
         }
-        Self { block_offsets, differences: differences.into_boxed_slice().into() }
+        Self {
+            block_offsets,
+            differences: differences.into_boxed_slice().into(),
+            record_blocks: Vec::new(),
+        }
+    }
+
+    /// The block of the record at `index`, and the record's index within it.
+    pub fn find_record(&self, index: usize) -> Option<(&RecordBlock, usize)> {
+        Some((self.record_blocks.get(index / BLOCK_PATH_COUNT)?, index % BLOCK_PATH_COUNT))
+    }
+
+    /// 0 if it is unknown.
+    pub fn get_chunk_size_bytes(&self) -> u64 {
+        self.record_blocks.last().map_or(0, |block| block.byte_range.end.into())
     }
 
     /// Returns `None` if `index` is out of range or the table is malformed.

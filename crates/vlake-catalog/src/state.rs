@@ -19,7 +19,7 @@ use crate::{
     TableSettings, WriteRoute,
 };
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub name: String,
     pub uuid: u128,

@@ -11,7 +11,7 @@ use crate::Calibration;
 
 use crate::Column;
 
-/// Fixed when the table is created.
+/// Fixed when the table is created, apart from `retention_seconds`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSettings {
     pub dimension: usize,

@@ -63,7 +63,7 @@ proptest! {
 
     #[test]
     fn path_table_returns_every_path(paths in vec("[abéè/]{0,12}", 0..100)) {
-        let table = PathTable::new(paths.iter().map(String::as_str));
+        let table = PathTable::from_paths(paths.iter().map(String::as_str));
         for (index, path) in paths.iter().enumerate() {
             prop_assert_eq!(table.get_path(index), Some(path.clone()));
         }

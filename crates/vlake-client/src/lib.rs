@@ -83,6 +83,15 @@ impl Client {
         self.connection.write(request, None).await
     }
 
+    pub async fn update_table(
+        &self,
+        table: &str,
+        request: &UpdateTableRequest,
+    ) -> Result<TableStatus> {
+        let builder = self.connection.create_request(Method::PATCH, &["v1", "tables", table]);
+        self.connection.write(builder.json(request), None).await
+    }
+
     pub async fn list_tables(&self) -> Result<Vec<String>> {
         self.connection.fetch_json(self.create_get(&["v1", "tables"])).await
     }

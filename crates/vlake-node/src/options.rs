@@ -115,7 +115,7 @@ impl MemoryPlan {
             result_bytes: (usable_bytes / 32).min(512 * MIB),
             exact_result_bytes: minor_bytes,
             response_bytes: minor_bytes,
-            catalog_bytes: (usable_bytes / 32).min(1024 * MIB),
+            catalog_bytes: usable_bytes / 32,
             indexer_bytes: 0,
             query_bytes: 0,
         };

@@ -2,12 +2,13 @@
 
 use vlake_api::{
     ClassRecallStatus, CreateTableRequest, ListSnapshotsRequest, MAX_PAGE_SIZE, RebuildError,
-    RebuildProgress, RecallStatus, SnapshotInfo, SnapshotList, TableStatus,
+    RebuildProgress, RecallStatus, SnapshotInfo, SnapshotList, TableStatus, UpdateTableRequest,
 };
 use vlake_catalog::{
-    Calibration, ClassRecall, Generation, IdempotencyKey, Snapshot, SnapshotSummary, TableSettings,
+    Calibration, ClassRecall, Generation, IdempotencyKey, Operation, Snapshot, SnapshotSummary,
+    TableSettings,
 };
-use vlake_core::Result;
+use vlake_core::{ErrorKind, Result};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Node, Tasks, resolve_limit};
@@ -34,6 +35,25 @@ impl Node {
             index_role.discover_tables();
         }
         Ok(self.describe_table(&created).await)
+    }
+
+    /// Answers with the snapshot that made the change, as long as that is retained.
+    pub async fn update_table(
+        &self,
+        table: &str,
+        request: UpdateTableRequest,
+        idempotency_key: Option<String>,
+    ) -> Result<TableStatus> {
+        let content = serde_json::to_string(&request).expect("a request serializes");
+        let key = create_key(idempotency_key, &content);
+        let (table, head) = self.open_snapshot(table, None).await?;
+        let operation = Operation::SetRetention { retention_seconds: request.retention_seconds };
+        let receipt = table.commit_with_key(&head, operation, key.as_ref()).await?;
+        let snapshot = match table.get_snapshot(receipt.snapshot).await {
+            Err(error) if error.kind() == ErrorKind::SnapshotExpired => table.get_cached_head()?,
+            snapshot => snapshot?,
+        };
+        Ok(self.describe_table(&snapshot).await)
     }
 
     pub async fn list_tables(&self) -> Result<Vec<String>> {

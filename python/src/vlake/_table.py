@@ -286,6 +286,11 @@ class Table:
         """Return the settings and the state of the newest snapshot."""
         return parse_status(self._transport.read(self._path))
 
+    def set_retention(self, retention_seconds: int) -> TableStatus:
+        """Change how long a snapshot stays readable after the commit that superseded it."""
+        body = encode_json({"retention_seconds": retention_seconds})
+        return parse_status(self._transport.write(self._path, body, method="PATCH"))
+
     def request_rebuild(self, *, wait: bool = False, timeout: float | None = None) -> None:
         """Request an index generation with new centroids. The indexer also does so by itself.
 

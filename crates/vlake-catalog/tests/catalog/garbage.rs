@@ -68,6 +68,30 @@ async fn background_rounds_expire_snapshots_and_add_few_commits_to_an_idle_table
 }
 
 #[tokio::test(start_paused = true)]
+async fn changed_retention_binds_a_round_that_began_before_it() {
+    let fixture = Fixture::new().await;
+    let (writer, collector) = (fixture.start_node().await, fixture.start_node().await);
+    let set_retention = async |retention_seconds| {
+        writer.commit(Operation::SetRetention { retention_seconds }).await.unwrap().snapshot
+    };
+    writer.append(&[1]).await;
+    sleep(RETENTION * 2).await;
+    let (mut injection, resume) = collector.pause_once(is_log_put);
+    let raise_retention = async {
+        injection.wait_until_triggered().await;
+        set_retention(3600).await;
+        drop(resume);
+    };
+    assert_eq!(futures::join!(collect(&collector), raise_retention).0, 1);
+    sleep(RETENTION * 2).await;
+    assert_eq!(collect(&fixture.start_node().await).await, 1);
+
+    let snapshot = set_retention(1).await;
+    sleep(4 * SECOND).await;
+    assert_eq!(collect(&collector).await, snapshot);
+}
+
+#[tokio::test(start_paused = true)]
 async fn writer_that_pauses_across_the_fence_and_a_gc_round_is_fenced() {
     let fixture = Fixture::new().await;
     let (writer, collector) = (fixture.start_node().await, fixture.start_node().await);

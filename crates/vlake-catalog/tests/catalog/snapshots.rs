@@ -203,6 +203,37 @@ async fn lost_root_is_replaced_although_its_side_objects_and_its_parent_have_exp
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_record_of_a_file_list_that_exceeds_the_cache_costs_a_small_read() {
+    let options = CatalogOptions {
+        chunk_file_count: 1024,
+        cache_size_bytes: 256 << 10,
+        ..Default::default()
+    };
+    let fixture = Fixture::with_options(0, options, RETENTION).await;
+    let node = fixture.start_node().await;
+    append_files(&node, 0..3500).await;
+    let expected = node.get_head().await.get_files(0..3500).await.unwrap();
+    let cold = fixture.start_node().await;
+    let head = cold.get_head().await;
+    head.prefetch_file_paths().await.unwrap();
+    let count_bytes = || cold.store.get_totals(RequestKind::Get).size_bytes;
+    let chunk = fixture.store.head(&fixture.list_paths(".files").await[0]).await.unwrap().unwrap();
+    for id in (0..3000).step_by(37) {
+        let size_bytes = count_bytes();
+        assert_eq!(head.get_file(id).await.unwrap(), expected[id as usize]);
+        assert!((1..chunk.size_bytes / 16).contains(&(count_bytes() - size_bytes)));
+    }
+
+    let mut content = fixture.store.get(&chunk.path).await.unwrap().to_vec();
+    content[20] ^= 1;
+    fixture.store.put(&chunk.path, content.into()).await.unwrap();
+    let head = fixture.start_node().await.get_head().await;
+    let results = join_all([0, 1024, 2048].map(|id| head.get_file(id))).await;
+    let kinds: Vec<_> = results.into_iter().filter_map(get_error_kind).collect();
+    assert_eq!(kinds, [ErrorKind::Corrupt]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn damaged_path_tables_and_file_chunks_are_restored_by_verify() {
     let fixture = Fixture::new().await;
     let node = fixture.start_node().await;

@@ -25,6 +25,8 @@ use self::output::Output;
 pub enum ClientCommand {
     /// Create a table
     CreateTable(Invocation<tables::CreateTable>),
+    /// Change a table's retention
+    UpdateTable(Invocation<tables::UpdateTable>),
     /// Drop a table. Its files are deleted after its retention window
     DropTable(Invocation<tables::DropTable>),
     /// Append or upsert the rows of Parquet, .npy or JSON Lines files
@@ -59,6 +61,7 @@ impl ClientCommand {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::CreateTable(invocation) => invocation.run().await,
+            Self::UpdateTable(invocation) => invocation.run().await,
             Self::DropTable(invocation) => invocation.run().await,
             Self::Ingest(invocation) => invocation.run().await,
             Self::AddFiles(invocation) => invocation.run().await,

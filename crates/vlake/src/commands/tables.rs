@@ -1,4 +1,4 @@
-//! `create-table`, `drop-table`, `snapshots` and `files`.
+//! `create-table`, `update-table`, `drop-table`, `snapshots` and `files`.
 
 use anyhow::Result;
 use chrono::DateTime;
@@ -6,6 +6,7 @@ use clap::Args;
 use serde_json::json;
 use vlake_client::{
     Client, CreateTableRequest, FileList, IdType, ListFilesRequest, ListSnapshotsRequest, Metric,
+    UpdateTableRequest,
 };
 
 use super::Command;
@@ -49,6 +50,24 @@ impl Command for CreateTable {
         };
         let status = client.create_table(&request).await?;
         output.print(&status, |status| format!("created table {}", status.name))
+    }
+}
+
+#[derive(Args)]
+pub struct UpdateTable {
+    /// The table's name
+    table: String,
+    /// How long a snapshot stays readable after the commit that superseded it
+    #[arg(long)]
+    retention_seconds: u64,
+}
+
+impl Command for UpdateTable {
+    async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let request = UpdateTableRequest { retention_seconds: self.retention_seconds };
+        output.print(&client.update_table(&self.table, &request).await?, |status| {
+            format!("table {} keeps snapshots for {} s", status.name, status.retention_seconds)
+        })
     }
 }
 

@@ -28,6 +28,15 @@ fn table_is_created_listed_dropped_and_created_again_empty() {
     }
     assert_eq!([status.get("generation"), status.get("rebuild")], [Some(&Value::Null); 2]);
 
+    let update =
+        |body| send_request(server.create_request(Method::PATCH, "/v1/tables/t").json(&body));
+    assert_eq!(
+        update(json!({"retention_seconds": 77})).expect_status(200)["retention_seconds"],
+        77
+    );
+    assert_eq!(server.get_status()["retention_seconds"], 77);
+    update(json!({"dimension": 3})).expect_error(400, "invalid_argument", "dimension");
+
     send_request(server.create_request(Method::DELETE, "/v1/tables/t")).expect_status(200);
     assert_eq!(server.get("/v1/tables").expect_status(200), json!([]));
     server.get("/v1/tables/t").expect_error(404, "table_not_found", "t");

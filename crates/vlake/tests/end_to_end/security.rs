@@ -42,6 +42,7 @@ fn tokens_decide_access_and_stay_out_of_the_log() {
     for call in ["append", "upsert", "files", "delete", "rebuild", "gc", "verify"] {
         send("read-secret", Method::POST, &format!("/v1/tables/t/{call}"), "{}").expect_status(403);
     }
+    send("read-secret", Method::PATCH, "/v1/tables/t", "{}").expect_status(403);
     send("read-secret", Method::DELETE, "/v1/tables/t", "").expect_status(403);
     send("new-secret", Method::DELETE, "/v1/tables/t", "").expect_status(200);
     for (path, body) in [("/v1/node/faults", "{}"), ("/v1/node/latency", r#"{"profile": "s3"}"#)] {

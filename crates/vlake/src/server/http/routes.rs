@@ -59,7 +59,7 @@ enum Errors {
 pub fn create_router(services: Arc<Services>) -> Router {
     let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(create_table, list_tables))
-        .routes(routes!(get_table_status, drop_table))
+        .routes(routes!(get_table_status, update_table, drop_table))
         .routes(routes!(append))
         .routes(routes!(upsert))
         .routes(routes!(add_files, list_files))
@@ -152,6 +152,21 @@ async fn get_table_status(
     TableName(table): TableName,
 ) -> ApiResult<Json<TableStatus>> {
     Ok(Json(services.node.get_table_status(&table).await?))
+}
+
+/// Changes a table's retention.
+#[utoipa::path(
+    patch, path = "/v1/tables/{table}", params(TablePath, KeyHeader),
+    request_body = UpdateTableRequest,
+    responses((status = 200, description = "OK", body = TableStatus), Errors),
+)]
+async fn update_table(
+    services: Context,
+    TableName(table): TableName,
+    IdempotencyKey(key): IdempotencyKey,
+    JsonBody(request): JsonBody<UpdateTableRequest>,
+) -> ApiResult<Json<TableStatus>> {
+    Ok(Json(services.node.update_table(&table, request, key).await?))
 }
 
 /// Drops a table. Its files are deleted after the retention window.
