@@ -224,7 +224,11 @@ impl Table {
                     return;
                 }
             }
-            let competitor_count = self.inner.head.count_competitors();
+            // A connected node that has hedged is also waiting for this one, so a pause would not help it.
+            let is_connected =
+                self.inner.peers.as_ref().is_some_and(|it| it.cluster.is_connected());
+            let competitor_count =
+                if is_connected { 0 } else { self.inner.head.count_competitors() };
             streak.pause_if_due(self.get_options(), competitor_count).await;
             let mut replies = Vec::new();
             let outcomes: Vec<_> = match self.commit_batch(&mut streak, &mut replies).await {

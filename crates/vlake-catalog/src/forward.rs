@@ -11,12 +11,12 @@ use futures::future;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use vlake_cluster::{Address, Cluster, Delivery, Role, Service};
-use vlake_core::{Deadline, Result};
+use vlake_core::{Deadline, Result, SnapshotId};
 
 use crate::command::StoredCommand;
 use crate::committer::{Outcome, Submission};
 use crate::peers::{Peers, Update};
-use crate::{Catalog, CatalogOptions, Table};
+use crate::{Catalog, Table};
 
 const COMMIT: Service<(String, Submission<StoredCommand>, Deadline), (Outcome, Update)> =
     Service::new("catalog.commit.v2");
@@ -34,27 +34,34 @@ pub(crate) fn compute_committer_timeout(deadline: Deadline) -> Duration {
 pub(crate) struct Schedule {
     deadline: Deadline,
     started_at: Instant,
+    /// The cached head at `started_at`.
+    first_snapshot: SnapshotId,
     hedge_delay: Duration,
 }
 
 impl Schedule {
-    pub fn start(deadline: Deadline) -> Self {
+    pub fn start(deadline: Deadline, first_snapshot: SnapshotId) -> Self {
         let hedge_delay = compute_committer_timeout(deadline);
-        Self { deadline, started_at: Instant::now(), hedge_delay }
+        Self { deadline, started_at: Instant::now(), first_snapshot, hedge_delay }
     }
 
     /// Returns after `hedge_delay`, once the time since the start exceeds three of this node's puts and
-    /// a pause. A committer on the same store needs at most two puts and a pause.
-    async fn wait_until_hedge_is_due(&self, cluster: &Cluster, options: &CatalogOptions) {
-        let hedge_at = self.started_at + self.hedge_delay;
+    /// a pause. A committer on the same store needs at most two puts and a pause. If the log has
+    /// advanced meanwhile, the committer is probably working, and gets a second `hedge_delay`.
+    async fn wait_until_hedge_is_due(&self, table: &Table, cluster: &Cluster) {
+        let mut hedge_at = self.started_at + self.hedge_delay;
         sleep_until(hedge_at - self.hedge_delay / 3).await;
         loop {
             // The check itself takes the third put.
-            let limit = options.fit_put_duration(self.started_at.elapsed());
-            let limit = limit.max(Duration::from_millis(1));
-            if cluster.is_store_faster_than(limit).await {
-                return sleep_until(hedge_at).await;
+            let limit = table.get_options().fit_put_duration(self.started_at.elapsed());
+            if cluster.is_store_faster_than(limit.max(Duration::from_millis(1))).await {
+                break;
             }
+        }
+        sleep_until(hedge_at).await;
+        if table.inner.head.get_id() > self.first_snapshot {
+            hedge_at += self.hedge_delay;
+            sleep_until(hedge_at).await;
         }
     }
 }
@@ -86,7 +93,7 @@ impl Table {
         let no_committer = Notify::new();
         let forward = self.forward_commit(peers, committer, &submission, schedule, &no_committer);
         let commit_directly = async {
-            let hedge = schedule.wait_until_hedge_is_due(&peers.cluster, self.get_options());
+            let hedge = schedule.wait_until_hedge_is_due(self, &peers.cluster);
             future::select(pin!(no_committer.notified()), pin!(hedge)).await;
             metrics::counter!("vlake_catalog_forward_failures_total").increment(1);
             self.commit_locally(submission.clone()).await

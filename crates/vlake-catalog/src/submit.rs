@@ -112,7 +112,7 @@ impl Table {
                 checked_snapshot: state.id,
                 command: command.clone(),
             };
-            let schedule = *schedule.get_or_insert_with(|| Schedule::start(deadline));
+            let schedule = *schedule.get_or_insert_with(|| Schedule::start(deadline, state.id));
             match self.commit_through_any_node(submission, schedule).await? {
                 Outcome::Committed(receipt) => return Ok(receipt),
                 Outcome::Stale if self.inner.head.get_id() == state.id => {
