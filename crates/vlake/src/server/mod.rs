@@ -22,8 +22,8 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use vlake_cluster::{TcpTransport, get_api_address};
-use vlake_core::{Compute, Environment, MemoryBudget};
-use vlake_node::{MemoryPlan, Node, NodeOptions, create_request_budget};
+use vlake_core::{Compute, Environment};
+use vlake_node::{MemoryPlan, Node, NodeOptions};
 use vlake_storage::{
     DiskCache, InstrumentedStore, LimitedStore, MemoryStore, S3Options, Store, StoreClass,
     add_sources, check_put_if_absent, open_store,
@@ -95,12 +95,7 @@ async fn serve(arguments: ServeArguments, limits: Limits) -> Result<()> {
     };
     let node = services.node.clone();
     let plan = MemoryPlan::new(&arguments.roles, limits.memory_bytes);
-    let body_budgets = BodyBudgets {
-        searches: MemoryBudget::new(plan.search_body_bytes),
-        others: create_request_budget(plan.request_body_bytes),
-        responses: create_request_budget(plan.response_bytes),
-    };
-    let api = Api::new(services, tokens, body_budgets);
+    let api = Api::new(services, tokens, BodyBudgets::new(&plan));
     let listener =
         Listener { socket: sockets.http, tls, max_connection_count: limits.connection_count };
     let shutdown = CancellationToken::new();

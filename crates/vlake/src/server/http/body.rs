@@ -1,5 +1,6 @@
 //! Keeps the bodies of requests and responses within the size limit and the memory budgets.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::header::{CONTENT_ENCODING, EXPECT};
@@ -7,11 +8,14 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method};
 use axum::response::Response;
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use vlake_api::{MAX_BODY_SIZE_BYTES, MAX_DELETE_ID_COUNT};
 use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Reservation, Result};
+use vlake_node::{MemoryPlan, create_request_budget};
 
 /// The body of every single search fits in this.
 pub const SMALL_BODY_SIZE_BYTES: usize = 128 << 10;
@@ -28,6 +32,14 @@ const BYTES_PER_TIMEOUT: f64 = 10e6;
 /// How long a client may send nothing in the middle of a body.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
+/// The connection's buffer grows up to this size while it reads a body.
+const MAX_READ_BUFFER_BYTES: usize = 128 << 10;
+/// The refused bodies that are read at once. The others stay in the kernel meanwhile.
+const MAX_DISCARD_COUNT: usize = 32;
+/// A refused search with a body up to this size is not counted, so that it never waits for uploads.
+const MAX_UNCOUNTED_DISCARD_BYTES: u64 = 32 << 10;
+/// The responses that may wait for their budget, although their memory is already allocated.
+const MAX_WAITING_RESPONSE_COUNT: usize = 2;
 
 pub struct RequestBody {
     pub content: Bytes,
@@ -69,10 +81,12 @@ impl CallKind {
 
 pub struct BodyBudgets {
     /// For small searches alone, which therefore never wait behind uploads.
-    pub searches: MemoryBudget,
-    pub others: MemoryBudget,
+    searches: MemoryBudget,
+    others: MemoryBudget,
     /// For responses that their clients have not read yet.
-    pub responses: MemoryBudget,
+    responses: MemoryBudget,
+    waiting_responses: Semaphore,
+    discards: Arc<Semaphore>,
 }
 
 pub async fn read_body(
@@ -96,10 +110,11 @@ pub async fn read_body(
             let is_declared = required_size == declared_size;
             let (size_bytes, budget) = budgets.select_size(required_size, is_declared, kind);
             if size_bytes > MAX_UNRESERVED_SIZE_BYTES {
-                let size_bytes = kind.estimate_memory_bytes(size_bytes);
+                let size_bytes =
+                    kind.estimate_memory_bytes(size_bytes) + size_bytes.min(MAX_READ_BUFFER_BYTES);
                 // A task that waits while it holds a reservation can deadlock.
                 drop(reservation);
-                reservation = Some(reserve_memory(size_bytes, budget, "the body").await?);
+                reservation = Some(reserve_memory(size_bytes, budget).await?);
             }
             // Only the pages that get written become resident.
             content.reserve_exact(size_bytes - content.len());
@@ -113,6 +128,16 @@ pub async fn read_body(
 }
 
 impl BodyBudgets {
+    pub fn new(plan: &MemoryPlan) -> Self {
+        Self {
+            searches: MemoryBudget::new(plan.search_body_bytes),
+            others: create_request_budget(plan.request_body_bytes),
+            responses: create_request_budget(plan.response_bytes),
+            waiting_responses: Semaphore::new(MAX_WAITING_RESPONSE_COUNT),
+            discards: Arc::new(Semaphore::new(MAX_DISCARD_COUNT)),
+        }
+    }
+
     /// Returns the size to allocate for a body of at least `size_bytes`, and its budget. A chunked
     /// body grows in three steps, because a task that waits for memory again and again can starve.
     fn select_size(
@@ -149,8 +174,12 @@ pub async fn reserve_response(response: Response, budgets: &BodyBudgets) -> Resu
     if size_bytes <= MAX_UNRESERVED_RESPONSE_BYTES {
         return Ok(response);
     }
+    let (size_bytes, waiter) = (size_bytes as usize, budgets.waiting_responses.try_acquire());
+    let timeout = if waiter.is_ok() { RESERVATION_TIMEOUT } else { Duration::ZERO };
+    let deadline = Deadline::expire_after(timeout);
     let _reservation =
-        reserve_memory(size_bytes as usize, &budgets.responses, "the response").await?;
+        budgets.responses.reserve_until(deadline, size_bytes, "the response").await?;
+    drop(waiter);
     let (parts, body) = response.into_parts();
     let content = body
         .collect()
@@ -162,13 +191,17 @@ pub async fn reserve_response(response: Response, budgets: &BodyBudgets) -> Resu
 
 /// Reads and drops the body of a refused request. Closing the connection instead would give a
 /// client that is still sending a reset in place of the response.
-pub fn discard_body(headers: &HeaderMap, mut body: Incoming) {
+pub fn discard_body(headers: &HeaderMap, mut body: Incoming, budgets: &BodyBudgets) {
     // A client that waits for `100 Continue` is not sending.
-    if !body.is_end_stream() && !headers.contains_key(EXPECT) {
-        tokio::spawn(timeout(DISCARD_TIMEOUT, async move {
-            while let Some(Ok(_)) = body.frame().await {}
-        }));
+    if body.is_end_stream() || headers.contains_key(EXPECT) {
+        return;
     }
+    let is_small = body.size_hint().exact().is_some_and(|size| size <= MAX_UNCOUNTED_DISCARD_BYTES);
+    let turn = (!is_small).then(|| budgets.discards.clone().acquire_owned());
+    tokio::spawn(timeout(DISCARD_TIMEOUT, async move {
+        let _turn = OptionFuture::from(turn).await;
+        while let Some(Ok(_)) = body.frame().await {}
+    }));
 }
 
 fn check_body_size(size_bytes: usize, budget: &MemoryBudget) -> Result<()> {
@@ -183,13 +216,9 @@ fn check_body_size(size_bytes: usize, budget: &MemoryBudget) -> Result<()> {
     Err(Error::new(ErrorKind::TooLarge, format!("a body of {size_bytes} bytes exceeds {limit}")))
 }
 
-async fn reserve_memory(
-    size_bytes: usize,
-    budget: &MemoryBudget,
-    purpose: &str,
-) -> Result<Reservation> {
+async fn reserve_memory(size_bytes: usize, budget: &MemoryBudget) -> Result<Reservation> {
     let duration = RESERVATION_TIMEOUT.mul_f64((size_bytes as f64 / BYTES_PER_TIMEOUT).max(1.0));
-    budget.reserve_until(Deadline::expire_after(duration), size_bytes, purpose).await
+    budget.reserve_until(Deadline::expire_after(duration), size_bytes, "the body").await
 }
 
 async fn read_chunk(body: &mut Incoming) -> Result<Option<Bytes>> {

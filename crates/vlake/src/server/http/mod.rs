@@ -114,7 +114,7 @@ impl Api {
         {
             Ok(body) => body,
             Err(error) => {
-                discard_body(&parts.headers, body);
+                discard_body(&parts.headers, body, &self.body_budgets);
                 return Err(error);
             }
         };
