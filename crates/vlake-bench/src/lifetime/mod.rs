@@ -74,6 +74,9 @@ pub struct Arguments {
     /// The searches of each day's measurement of CPU time.
     #[arg(long, default_value = "500")]
     queries: NonZeroUsize,
+    /// How often that measurement is repeated.
+    #[arg(long, default_value = "3")]
+    passes: NonZeroUsize,
     /// Recall is measured against brute force on every such day, and on the last.
     #[arg(long, default_value = "30")]
     recall_interval: NonZeroUsize,
@@ -248,7 +251,7 @@ fn add_fresh_costs(days: &mut [Day], first_cpu_ms: f64, last_cpu_ms: f64) {
 }
 
 impl Run<'_> {
-    /// Returns the CPU time of a search on a new generation: the median of five measurements.
+    /// Returns the CPU time of a search on a new generation.
     async fn measure_fresh_build(&self) -> Result<f64> {
         let writer = &self.cluster.writer;
         let get_number = |head: &Snapshot| head.get_generation().map(|it| it.number);
@@ -257,19 +260,20 @@ impl Run<'_> {
         let is_done = |head: &Snapshot| is_idle(head) && !head.is_rebuild_requested();
         wait_for_head(writer, |head| get_number(head) > previous_number && is_done(head)).await?;
         sleep(RELEASE_DELAY).await;
-        let mut cpu_times = Vec::new();
-        for _ in 0..5 {
-            cpu_times.push(self.measure_cost().await?.0.cpu_ms);
-        }
-        cpu_times.sort_by(f64::total_cmp);
-        Ok(cpu_times[2])
+        Ok(self.measure_cost().await?.0.cpu_ms)
     }
 
+    /// Returns the cheapest of several passes, because other programs can only add CPU time.
     async fn measure_cost(&self) -> Result<(SearchCost, Vec<Vec<i64>>)> {
-        for node in &self.cluster.query_nodes {
-            node.get_query_engine().wait_until_warm().await;
+        let concurrency = 2 * self.arguments.threads.get();
+        let measure = || measure_cost(&self.cluster, &self.cost_queries, concurrency);
+        let (mut cost, results) = measure().await?;
+        for _ in 1..self.arguments.passes.get() {
+            let other = measure().await?.0;
+            cost.cpu_ms = cost.cpu_ms.min(other.cpu_ms);
+            cost.store_read_count += other.store_read_count;
         }
-        measure_cost(&self.cluster, &self.cost_queries, 2 * self.arguments.threads.get()).await
+        Ok((cost, results))
     }
 
     async fn measure_day(&mut self, day: usize, live: LiveSearches) -> Result<Day> {

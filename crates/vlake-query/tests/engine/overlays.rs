@@ -199,3 +199,28 @@ async fn search_does_not_wait_for_the_deltas_of_an_older_snapshot() {
     timeout(Duration::from_millis(100), pinned).await.unwrap_err();
     timeout(Duration::from_millis(100), node.search(query)).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn search_on_the_snapshot_before_a_fold_reads_no_delta_on_a_full_node() {
+    let (mut cluster, indexer) = create_table(100).await;
+    commit_deltas(&mut cluster).await;
+    indexer.node.stop().await;
+    let directory = tempfile::tempdir().unwrap();
+    let configure = |options: &mut NodeOptions| {
+        options.disk_cache = Some(DiskCache::open(directory.path(), 1 << 30).unwrap());
+        // Refine sections take all that the scan codes leave.
+        options.query.memory_bytes = 640 << 10;
+        options.query.read_size_bytes = 512 << 10;
+    };
+    let node = cluster.start_node("query", Role::Query, configure).await;
+    let snapshot = Some(cluster.get_head().await.get_id());
+    let request = SearchRequest { snapshot, ..SearchRequest::new(cluster.queries[0].clone(), K) };
+    let only_fold = |options: &mut NodeOptions| options.indexer.min_rebuild_growth_factor = 10.0;
+    let _indexer = cluster.start_node("folding-indexer", Role::Index, only_fold).await;
+    for _ in 0..200 {
+        let stats = node.node.search(TABLE, request.clone()).await.unwrap().stats;
+        assert_eq!(stats.storage_read_count, 0);
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert!(cluster.get_head().await.get_generation().unwrap().deltas.is_empty());
+}

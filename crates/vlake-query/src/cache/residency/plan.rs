@@ -44,6 +44,10 @@ const STEPS_WITHOUT_DISK: [Grant; 4] = [
     WHOLE_SHARD,
 ];
 
+/// A base run that was just replaced keeps this many of those steps. They take little memory, and without
+/// them each search that is still on its snapshot would read every delta.
+const REPLACED_STEP_COUNT: usize = 2;
+
 /// A shard that this node should hold.
 pub(super) struct Demand {
     pub table: Arc<TableState>,
@@ -79,6 +83,21 @@ impl Table {
     fn is_active(&self) -> bool {
         self.used_at.is_some_and(|time| time.elapsed() < ACTIVE_DURATION)
     }
+
+    /// The slots of retained snapshots that the head does not have.
+    fn list_replaced_slots(&self) -> Vec<Arc<ShardSlot>> {
+        let current_slots = self.current.as_ref().map_or(&[][..], |index| &index.slots);
+        let mut slots = Vec::new();
+        for index in self.state.list_indexes().iter().filter(|index| !index.is_pending) {
+            let is_replaced = |(shard, slot): &(usize, &Arc<ShardSlot>)| {
+                current_slots.get(*shard).is_none_or(|current| !Arc::ptr_eq(current, slot))
+            };
+            slots.extend(
+                index.slots.iter().enumerate().filter(is_replaced).map(|(_, it)| it.clone()),
+            );
+        }
+        slots
+    }
 }
 
 /// Frees what is no longer granted, and returns what is missing, most urgent first.
@@ -106,11 +125,16 @@ pub(super) fn plan_loads(cache: &Cache) -> Vec<Load> {
     let steps =
         if cache.loader.disk.is_some() { &STEPS_WITH_DISK[..] } else { &STEPS_WITHOUT_DISK };
     for is_active in [true, false] {
-        for table in tables.iter().filter(|table| table.is_active() == is_active) {
-            plan.grant_routing(table);
-        }
+        let tables = tables.iter().filter(|table| table.is_active() == is_active);
+        tables.clone().for_each(|table| plan.grant_routing(table));
+        let replaced_slots: Vec<_> = tables.flat_map(Table::list_replaced_slots).collect();
         let owned = demands.iter().filter(|it| it.need == Need::Owned && it.is_active == is_active);
-        steps.iter().for_each(|&grant| plan.grant_shards(owned.clone(), grant));
+        for (index, &grant) in steps.iter().enumerate() {
+            plan.grant_shards(owned.clone(), grant);
+            if index < REPLACED_STEP_COUNT {
+                replaced_slots.iter().for_each(|slot| plan.keep_loaded(slot, grant));
+            }
+        }
     }
     for (need, grant) in [
         (Need::Owned, Grant::with_entries(Level::Scan)),
@@ -119,7 +143,9 @@ pub(super) fn plan_loads(cache: &Cache) -> Vec<Load> {
     ] {
         plan.grant_shards(demands.iter().filter(|demand| demand.need == need), grant);
     }
-    plan.grant_loaded_parts(&tables);
+    for index in tables.iter().flat_map(|table| table.state.list_indexes()) {
+        index.slots.iter().for_each(|slot| plan.keep_loaded(slot, WHOLE_SHARD));
+    }
     let free_bytes = plan.grants.free_bytes;
     cache.loader.set_section_capacity(shares.min_section_cache_bytes as u64 + free_bytes);
     plan.release_memory(cache, &tables);
@@ -204,24 +230,21 @@ impl Plan {
     /// Skips the shards whose directory is not granted.
     fn grant_shards<'a>(&mut self, demands: impl Iterator<Item = &'a Demand>, grant: Grant) {
         for demand in demands {
-            let allocation = self.grants.get_allocation(demand.get_slot());
-            let grant =
-                if demand.is_loadable { grant } else { grant.intersect(allocation.get_loaded()) };
-            if allocation.granted.level > Level::Absent {
-                self.grants.extend_grant(demand.get_slot(), grant, false);
+            let slot = demand.get_slot();
+            if !demand.is_loadable {
+                self.keep_loaded(slot, grant);
+            } else if self.grants.get_allocation(slot).granted.level > Level::Absent {
+                self.grants.extend_grant(slot, grant, false);
             }
         }
     }
 
-    fn grant_loaded_parts(&mut self, tables: &[Table]) {
-        for index in tables.iter().flat_map(|table| table.state.list_indexes()) {
-            for slot in &index.slots {
-                let allocation = self.grants.get_allocation(slot);
-                let loaded = allocation.get_loaded();
-                if allocation.granted.level > Level::Absent {
-                    self.grants.extend_grant(slot, loaded, false);
-                }
-            }
+    /// Grants the part of `grant` that is in memory already.
+    fn keep_loaded(&mut self, slot: &Arc<ShardSlot>, grant: Grant) {
+        let allocation = self.grants.get_allocation(slot);
+        let grant = grant.intersect(allocation.get_loaded());
+        if allocation.granted.level > Level::Absent {
+            self.grants.extend_grant(slot, grant, false);
         }
     }
 
