@@ -16,7 +16,7 @@ wrote. Three things ruled out the `parquet` crate's Arrow reader for ids and vec
 
 | Option | Result |
 | --- | --- |
-| The Arrow reader with a row selection | Memory of a whole column chunk; see above. Kept for `columns` only. |
+| The Arrow reader with a row selection | Memory of a whole column chunk; see above. Kept for `columns` at first, and [later replaced](column-reads.md). |
 | The crate's `experimental` feature, which exports its decoders | Tried first. It pulls in the whole `arrow` facade and the variant crates, and still has the unbounded codecs. |
 | A permanent sidecar with checksums and page positions | One more object and one more dependent read for each file, and a file index is collected while these must stay. Not built. |
 | A *layout* in the catalog's file record | Chosen. About 200 bytes for 1,000 rows of 768 dimensions. A point read is one request with no footer. |
