@@ -39,11 +39,14 @@ pub struct Trial<T> {
 }
 
 impl<T> Calibration<T> {
-    /// With `may_decrease`, the result can be below `initial_effort`.
-    pub fn new(initial_effort: f32, may_decrease: bool) -> Self {
-        let effort = initial_effort.clamp(MIN_EFFORT, MAX_EFFORT);
-        let min_effort = if may_decrease { MIN_EFFORT } else { effort };
-        Self { min_effort, trial_effort: Some(effort), trials: Vec::new() }
+    pub fn new(initial_effort: f32) -> Self {
+        let trial_effort = Some(initial_effort.clamp(MIN_EFFORT, MAX_EFFORT));
+        Self { min_effort: MIN_EFFORT, trial_effort, trials: Vec::new() }
+    }
+
+    /// Rules out efforts below the first trial's. Call it before that trial is recorded.
+    pub fn keep_initial_effort(&mut self) {
+        self.min_effort = self.trial_effort.unwrap_or(MIN_EFFORT);
     }
 
     pub fn get_trial_effort(&self) -> Option<f32> {
@@ -96,17 +99,19 @@ mod tests {
     #[test]
     fn calibration_converges_from_either_side() {
         for initial_effort in [0.01, 1.0, 100.0] {
-            let create_calibration = || Calibration::new(initial_effort, true);
+            let create_calibration = || Calibration::new(initial_effort);
             let (effort, has_passed) = calibrate(create_calibration(), |it| f64::from(it) - 3.0);
             assert!(has_passed && (3.0..=3.0 * RESOLUTION).contains(&effort), "{effort}");
             assert_eq!(calibrate(create_calibration(), |_| 0.0), (MIN_EFFORT, true));
         }
-        assert_eq!(calibrate(Calibration::new(2.0, false), |_| 0.0), (2.0, true));
+        let mut calibration = Calibration::new(2.0);
+        calibration.keep_initial_effort();
+        assert_eq!(calibrate(calibration, |_| 0.0), (2.0, true));
     }
 
     #[test]
     fn missed_target_is_reported_with_the_effort_from_which_recall_stops_rising() {
         let get_margin = |effort: f32| f64::from(effort.min(4.0)) / 100.0 - 0.2;
-        assert_eq!(calibrate(Calibration::new(1.0, true), get_margin), (4.0, false));
+        assert_eq!(calibrate(Calibration::new(1.0), get_margin), (4.0, false));
     }
 }

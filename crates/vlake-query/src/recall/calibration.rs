@@ -1,23 +1,18 @@
-//! Finds the smallest `search_effort` at which each class of queries keeps the recall promise.
-//!
-//! A calibration is bounded by its work and has no timeout, so it takes longer on a busy node and
-//! has the same result: at most eight searches for each query.
+//! Calibrates a generation: before it is published, at intervals while its table changes, and when the
+//! monitor finds its recall too low.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
-use vlake_catalog::{
-    ClassRecall, Generation, MeasuredRecall, ObjectKind, ObjectRef, Operation, QueryClass, Snapshot,
-};
+use vlake_catalog::{Generation, MeasuredRecall, ObjectKind, ObjectRef, Operation, Snapshot};
 use vlake_cluster::{Member, Role, Service};
 use vlake_core::{Error, Priority, Result};
-use vlake_index::{Calibration, StopParameters, Trial, compute_recall_margin};
-use vlake_table::{GroundTruth, TestQuery};
+use vlake_index::StopParameters;
+use vlake_table::GroundTruth;
 
 use super::brute_force::scan_new_files;
-use super::evaluator::{Evaluator, MIN_CLASS_SIZE, list_classes};
+use super::evaluator::Evaluator;
 use super::{READ_COST, RecallMonitor};
 use crate::admission::Context;
 use crate::cache::hints::Origin;
@@ -26,14 +21,6 @@ use crate::fan_out::{LongService, Peers};
 
 const CALIBRATE: LongService<(Origin, Generation), MeasuredRecall> =
     Service::new("query.calibrate.v2");
-
-/// The searches in flight for each thread of the cluster's query nodes, and their limit. On a busy
-/// cluster each round of a search waits for the background threads of its slowest owner.
-const SEARCHES_PER_THREAD: usize = 2;
-const MAX_CONCURRENT_SEARCH_COUNT: usize = 128;
-
-/// A class passes if its recall lies one standard error above the target.
-const ERROR_COUNT: f64 = -1.0;
 
 /// Why the current generation is calibrated again.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,7 +65,7 @@ impl RecallMonitor {
         origin: Origin,
         generation: Generation,
     ) -> Result<MeasuredRecall> {
-        let searcher = &self.searcher;
+        let (searcher, _permit) = (&self.searcher, self.calibration_permits.acquire().await);
         let context = &Context::new(&searcher.resources, Priority::Background);
         let (table, view) = &origin.load_head(&searcher.cache).await?;
         let mut queries =
@@ -202,96 +189,5 @@ impl RecallMonitor {
             (self.get_background_store().get(&object.path).await?, snapshot.clone());
         let truth = context.compute(move || GroundTruth::decode(&bytes, snapshot.get_settings()));
         truth.await.map_err(|error| error.with_context(&object.path))
-    }
-}
-
-impl Evaluator<'_> {
-    /// With `may_decrease`, the result is below `initial_effort` if enough live queries have shown
-    /// that this suffices.
-    async fn find_effort(
-        &self,
-        mut queries: Vec<TestQuery>,
-        initial_effort: f32,
-        may_decrease: bool,
-    ) -> Result<MeasuredRecall> {
-        self.retain_indexed_rows(&mut queries).await?;
-        let scanned_ends = queries.iter().filter(|query| query.is_stored_row);
-        let file_id_end = scanned_ends.map(TestQuery::get_file_id_end).max().unwrap_or(0);
-        let first_effort = Calibration::<()>::new(initial_effort, false).get_trial_effort();
-        let first_effort = first_effort.expect("a calibration has a first trial");
-        let (stored, live) = queries.into_iter().partition(|query| query.is_stored_row);
-        let (mut queries, mut recalls) = self.select_queries(stored, first_effort).await?;
-        let (live_queries, live_recalls) = self.select_queries(live, first_effort).await?;
-        queries.extend(live_queries);
-        recalls.extend(live_recalls);
-
-        let classes = list_classes(queries.iter());
-        let has_live_classes = classes.iter().any(|(class, _)| *class == QueryClass::LiveDistant);
-        let mut calibration = Calibration::new(initial_effort, may_decrease && has_live_classes);
-        loop {
-            let measure_class = |(class, indexes): &(QueryClass, Vec<usize>)| ClassRecall {
-                class: *class,
-                query_count: indexes.len(),
-                recall: indexes.iter().map(|&i| recalls[i]).sum::<f64>() / indexes.len() as f64,
-            };
-            let measurement: Vec<ClassRecall> = classes.iter().map(measure_class).collect();
-            let margins = measurement
-                .iter()
-                .map(|class| compute_recall_margin(class.recall, class.query_count, ERROR_COUNT));
-            let (effort, read_count) =
-                (calibration.get_trial_effort(), self.context.get_read_count());
-            tracing::debug!(effort, read_count, ?measurement, "calibration trial ended");
-            calibration.record_trial(margins.fold(1.0, f64::min), measurement);
-            let Some(effort) = calibration.get_trial_effort() else { break };
-            let searches = queries.iter_mut().map(|query| self.measure_recall(query, effort));
-            recalls = self.run_searches(searches.collect()).await?;
-        }
-        let Trial { effort, recall_margin, measurement } = calibration.finish();
-        Ok(MeasuredRecall {
-            snapshot: self.index.snapshot.get_id(),
-            file_id_end,
-            search_effort: effort,
-            stop_rule_version: StopParameters::VERSION,
-            meets_target: recall_margin >= 0.0,
-            classes: measurement,
-        })
-    }
-
-    /// Measures `queries` at `effort`, and leaves out those that would begin after
-    /// `max_calibration_read_count` reads of the store.
-    async fn select_queries(
-        &self,
-        queries: Vec<TestQuery>,
-        effort: f32,
-    ) -> Result<(Vec<TestQuery>, Vec<f64>)> {
-        let max_read_count = self.context.get_read_count()
-            + self.context.resources.options.max_calibration_read_count;
-        let measure_within_budget = |(index, mut query): (usize, TestQuery)| async move {
-            if index >= MIN_CLASS_SIZE && self.context.get_read_count() > max_read_count {
-                return Ok(None);
-            }
-            let recall = self.measure_recall(&mut query, effort).await?;
-            Ok(Some((query, recall)))
-        };
-        let searches = queries.into_iter().enumerate().map(measure_within_budget).collect();
-        Ok(self.run_searches(searches).await?.into_iter().flatten().unzip())
-    }
-
-    /// Returns the results in the order of `searches`. A slow one does not delay the start of others.
-    async fn run_searches<T>(
-        &self,
-        searches: Vec<impl Future<Output = Result<T>>>,
-    ) -> Result<Vec<T>> {
-        let members = self.searcher.peers.cluster.get_view();
-        let node_count = members.filter_members(Role::Query).count().max(1);
-        let thread_count = self.context.resources.environment.get_compute().get_thread_count();
-        let concurrency =
-            MAX_CONCURRENT_SEARCH_COUNT.min(SEARCHES_PER_THREAD * node_count * thread_count);
-        let mut indexed_searches = Vec::new();
-        for (index, search) in searches.into_iter().enumerate() {
-            indexed_searches.push(async move { Result::<_>::Ok((index, search.await?)) });
-        }
-        let results = stream::iter(indexed_searches).buffer_unordered(concurrency);
-        Ok(results.try_collect::<BTreeMap<_, _>>().await?.into_values().collect())
     }
 }

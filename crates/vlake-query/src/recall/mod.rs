@@ -3,10 +3,12 @@
 //! - `calibration` finds a generation's search effort from its stored ground truth: before it is
 //!   published, at intervals while the table changes, and when the monitor finds recall too low.
 //! - `monitor` measures live queries, which `samples` keeps.
-//! - `evaluator` runs the searches of both, and `brute_force` scans data files for them.
+//! - `effort` tries efforts until each class of queries passes.
+//! - `evaluator` runs the searches of all these, and `brute_force` scans data files for them.
 
 mod brute_force;
 mod calibration;
+mod effort;
 mod evaluator;
 mod monitor;
 mod samples;
@@ -15,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;
 use vlake_storage::{Store, StoreClass};
 
@@ -28,16 +30,21 @@ use crate::search::Searcher;
 /// In the monitor's budget, a read of up to 1 MiB from the store counts as this much CPU time.
 const READ_COST: Duration = Duration::from_millis(5);
 
+/// Of pending generations. Each holds a ground truth of a few megabytes.
+const MAX_CONCURRENT_CALIBRATION_COUNT: usize = 4;
+
 pub(crate) struct RecallMonitor {
     searcher: Arc<Searcher>,
     samples: Mutex<Samples>,
     sample_added: Notify,
+    calibration_permits: Semaphore,
 }
 
 impl RecallMonitor {
     pub fn start(searcher: Arc<Searcher>) {
         let (samples, sample_added) = Default::default();
-        let monitor = Arc::new(Self { searcher, samples, sample_added });
+        let calibration_permits = Semaphore::new(MAX_CONCURRENT_CALIBRATION_COUNT);
+        let monitor = Arc::new(Self { searcher, samples, sample_added, calibration_permits });
         calibration::register_service(&monitor);
         samples::register_service(&monitor);
         let resources = &monitor.searcher.resources;

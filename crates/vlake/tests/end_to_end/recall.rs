@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use serde_json::json;
 use vlake_api::Sample;
-use vlake_core::Metric;
+use vlake_catalog::{Catalog, CatalogOptions, Operation};
+use vlake_core::{Environment, Metric};
+use vlake_storage::{S3Options, open_store};
 use vlake_workload::npy::write_array;
 use vlake_workload::{GroundTruth, Vectors};
 
@@ -48,21 +50,43 @@ fn sample_returns_only_live_rows_before_and_after_a_rebuild() {
     assert!(sample_ids(&format!("&snapshot={first_snapshot}"), 200).len() > 150);
 }
 
+/// Returns a snapshot of table `t` whose searches have far too little effort.
+#[tokio::main]
+async fn commit_bad_effort(server: &Server) -> u64 {
+    let location = server.get_directory().join("store");
+    let store = open_store(location.to_str().unwrap(), &S3Options::default()).unwrap();
+    let catalog = Catalog::new(Environment::for_system(1), store, None, CatalogOptions::default());
+    let table = catalog.open_table("t").await.unwrap();
+    let head = table.get_fresh_head().await.unwrap();
+    let (generation, search_effort) = (head.get_generation().unwrap().number, 0.001);
+    let operation =
+        Operation::SetSearchEffort { generation, search_effort, recall: None, ground_truth: None };
+    table.commit(&head, operation).await.unwrap().snapshot
+}
+
 #[test]
-fn recall_command_equals_brute_force_on_rows_with_a_large_norm() {
+fn recall_command_equals_brute_force_on_a_bad_index_of_rows_with_a_large_norm() {
+    const ROW_COUNT: usize = 20_000;
     let server = Server::start(&[]);
     server.create_table(32);
-    let mut vectors = generate_vectors(1, 3050, 32);
-    vectors.iter_mut().enumerate().for_each(|(id, vector)| vector[0] = (id % 5) as f32 * 1e6);
-    let [rows, queries] = [&vectors[..3000], &vectors[3000..]]
+    let mut vectors = generate_vectors(1, ROW_COUNT + 50, 32);
+    vectors.iter_mut().for_each(|vector| vector[0] = 1e6);
+    let (row_vectors, query_vectors) = vectors.split_at(ROW_COUNT);
+    let [rows, queries] = [row_vectors, query_vectors]
         .map(|vectors| Vectors::from_shape_vec((vectors.len(), 32), vectors.concat()).unwrap());
-    server.append_parquet(&create_rows(0, &vectors[..3000])).expect_status(200);
+    server.append_parquet(&create_rows(0, row_vectors)).expect_status(200);
     server.build_index();
+    assert_eq!(server.get_status()["recall"]["meets_target"], true);
+    let status = String::from_utf8(server.run_command("status t").stdout).unwrap();
+    assert!(status.contains("stored_dense") && !status.contains("MISSES"), "{status}");
     write_array(&server.get_directory().join("queries.npy"), &queries).unwrap();
 
-    let report = server.run_json_command("recall t --queries queries.npy --min-recall 0");
-    let results = vectors[3000..].iter().map(|query| {
-        let ids = server.search_ids(json!({"vector": query, "snapshot": report["snapshot"]}));
+    let snapshot = commit_bad_effort(&server);
+    let command = format!("recall t --queries queries.npy --snapshot {snapshot}");
+    expect_failure(server.run_command(&command), 4, &["below 0.95"]);
+    let report = server.run_json_command(&format!("{command} --min-recall 0"));
+    let results = query_vectors.iter().map(|query| {
+        let ids = server.search_ids(json!({"vector": query, "snapshot": snapshot}));
         ids.iter().map(|id| id.as_i64().unwrap()).collect()
     });
     let truth = GroundTruth::compute(&rows, &queries, Metric::L2, 10, |_, _| true);

@@ -1,0 +1,116 @@
+//! Finds the smallest `search_effort` at which each class of queries keeps the recall promise.
+//!
+//! This is bounded by its work and has no timeout, so it takes longer on a busy node and has the same
+//! result: at most eight searches for each query.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use vlake_catalog::{ClassRecall, MeasuredRecall, QueryClass};
+use vlake_cluster::Role;
+use vlake_core::Result;
+use vlake_index::{Calibration, StopParameters, Trial, compute_recall_margin};
+use vlake_table::TestQuery;
+
+use super::evaluator::{Evaluator, MIN_CLASS_SIZE, list_classes};
+
+/// The searches in flight for each thread of the cluster's query nodes, and their limit. On a busy
+/// cluster each round of a search waits for the background threads of its slowest owner.
+const SEARCHES_PER_THREAD: usize = 2;
+const MAX_CONCURRENT_SEARCH_COUNT: usize = 128;
+
+/// A class passes if its recall lies one standard error above the target.
+const ERROR_COUNT: f64 = -1.0;
+
+impl Evaluator<'_> {
+    /// With `may_decrease`, the result is below `initial_effort` if enough live queries have shown
+    /// that this suffices.
+    pub(super) async fn find_effort(
+        &self,
+        mut queries: Vec<TestQuery>,
+        initial_effort: f32,
+        may_decrease: bool,
+    ) -> Result<MeasuredRecall> {
+        self.retain_indexed_rows(&mut queries).await?;
+        let scanned_ends = queries.iter().filter(|query| query.is_stored_row);
+        let file_id_end = scanned_ends.map(TestQuery::get_file_id_end).max().unwrap_or(0);
+        let mut calibration = Calibration::new(initial_effort);
+        let first_effort = calibration.get_trial_effort().expect("a calibration has a first trial");
+        let (stored, live) = queries.into_iter().partition(|query| query.is_stored_row);
+        let (mut queries, mut recalls) = self.select_queries(stored, first_effort).await?;
+        let (live_queries, live_recalls) = self.select_queries(live, first_effort).await?;
+        queries.extend(live_queries);
+        recalls.extend(live_recalls);
+
+        let classes = list_classes(queries.iter());
+        let has_live_classes = classes.iter().any(|(class, _)| *class == QueryClass::LiveDistant);
+        if !(may_decrease && has_live_classes) {
+            calibration.keep_initial_effort();
+        }
+        loop {
+            let measure_class = |(class, indexes): &(QueryClass, Vec<usize>)| ClassRecall {
+                class: *class,
+                query_count: indexes.len(),
+                recall: indexes.iter().map(|&i| recalls[i]).sum::<f64>() / indexes.len() as f64,
+            };
+            let measurement: Vec<ClassRecall> = classes.iter().map(measure_class).collect();
+            let margins = measurement
+                .iter()
+                .map(|class| compute_recall_margin(class.recall, class.query_count, ERROR_COUNT));
+            let (effort, read_count) =
+                (calibration.get_trial_effort(), self.context.get_read_count());
+            tracing::debug!(effort, read_count, ?measurement, "calibration trial ended");
+            calibration.record_trial(margins.fold(1.0, f64::min), measurement);
+            let Some(effort) = calibration.get_trial_effort() else { break };
+            let searches = queries.iter_mut().map(|query| self.measure_recall(query, effort));
+            recalls = self.run_searches(searches.collect()).await?;
+        }
+        let Trial { effort, recall_margin, measurement } = calibration.finish();
+        Ok(MeasuredRecall {
+            snapshot: self.index.snapshot.get_id(),
+            file_id_end,
+            search_effort: effort,
+            stop_rule_version: StopParameters::VERSION,
+            meets_target: recall_margin >= 0.0,
+            classes: measurement,
+        })
+    }
+
+    /// Measures `queries` at `effort`, and leaves out those that would begin after
+    /// `max_calibration_read_count` reads of the store.
+    async fn select_queries(
+        &self,
+        queries: Vec<TestQuery>,
+        effort: f32,
+    ) -> Result<(Vec<TestQuery>, Vec<f64>)> {
+        let max_read_count = self.context.get_read_count()
+            + self.context.resources.options.max_calibration_read_count;
+        let measure_within_budget = |(index, mut query): (usize, TestQuery)| async move {
+            if index >= MIN_CLASS_SIZE && self.context.get_read_count() > max_read_count {
+                return Ok(None);
+            }
+            let recall = self.measure_recall(&mut query, effort).await?;
+            Ok(Some((query, recall)))
+        };
+        let searches = queries.into_iter().enumerate().map(measure_within_budget).collect();
+        Ok(self.run_searches(searches).await?.into_iter().flatten().unzip())
+    }
+
+    /// Returns the results in the order of `searches`. A slow one does not delay the start of others.
+    async fn run_searches<T>(
+        &self,
+        searches: Vec<impl Future<Output = Result<T>>>,
+    ) -> Result<Vec<T>> {
+        let members = self.searcher.peers.cluster.get_view();
+        let node_count = members.filter_members(Role::Query).count().max(1);
+        let thread_count = self.context.resources.environment.get_compute().get_thread_count();
+        let concurrency =
+            MAX_CONCURRENT_SEARCH_COUNT.min(SEARCHES_PER_THREAD * node_count * thread_count);
+        let mut indexed_searches = Vec::new();
+        for (index, search) in searches.into_iter().enumerate() {
+            indexed_searches.push(async move { Result::<_>::Ok((index, search.await?)) });
+        }
+        let results = stream::iter(indexed_searches).buffer_unordered(concurrency);
+        Ok(results.try_collect::<BTreeMap<_, _>>().await?.into_values().collect())
+    }
+}
