@@ -36,11 +36,24 @@ impl FilePrefix {
 
 pub fn compute_backlog_limits(options: &IndexerOptions, head: &Snapshot) -> BacklogLimits {
     let base_row_count = head.get_generation().map_or(0, |it| it.count_base_rows());
-    let settings = head.get_settings();
+    let max_delta_row_count = compute_max_delta_rows(options, head.get_settings(), base_row_count);
     BacklogLimits {
-        max_uncovered_row_count: options.max_uncovered_value_count / settings.dimension as u64,
-        max_delta_row_count: compute_max_delta_rows(options, settings, base_row_count),
+        max_uncovered_row_count: compute_scan_budget(options, head),
+        max_delta_row_count: max_delta_row_count.min(compute_model_capacity(options, head)),
     }
+}
+
+fn compute_scan_budget(options: &IndexerOptions, head: &Snapshot) -> u64 {
+    options.max_uncovered_value_count / head.get_settings().dimension as u64
+}
+
+/// The rows beyond which the current clusters are too large to search. A rebuild is due at half of
+/// them at the latest, and further writes wait for it.
+pub fn compute_model_capacity(options: &IndexerOptions, head: &Snapshot) -> u64 {
+    let Some(generation) = head.get_generation() else { return u64::MAX };
+    let trained_row_count = generation.trained_row_count.max(options.first_generation_row_count);
+    let row_count = 2.0 * options.rebuild_growth_factor * trained_row_count as f64;
+    (row_count as u64).max(compute_scan_budget(options, head))
 }
 
 pub fn compute_max_delta_rows(

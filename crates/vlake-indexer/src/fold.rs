@@ -11,6 +11,7 @@ use vlake_core::{Error, Result, SnapshotId};
 use vlake_index::ShardId;
 
 use crate::IndexerOptions;
+use crate::backlog::compute_backlog_limits;
 use crate::context::{Backoff, Context, NodeContext};
 use crate::merge::plan_merge;
 use crate::run::{Merger, write_base_run};
@@ -96,7 +97,10 @@ fn is_fold_due(
 ) -> bool {
     let (base_row_count, delta_row_count) =
         (generation.count_base_rows(), generation.count_delta_rows());
-    let threshold = compute_fold_row_count(options, base_row_count);
+    // Writes wait for a fold once the deltas exceed their limit.
+    let max_delta_row_count = compute_backlog_limits(options, head).max_delta_row_count;
+    let threshold =
+        compute_fold_row_count(options, base_row_count).min(max_delta_row_count.saturating_add(1));
     if head.get_build().is_some() {
         // No tombstone retires during a build, and deltas that outgrow the bases take about as
         // long to fold as the build takes to replace them.

@@ -3,7 +3,7 @@
 //! | Write | While the index is full | While its rows are pending |
 //! | --- | --- | --- |
 //! | Within the reserved rate | Commits at once | Never pending |
-//! | Within the scan's budget | Waits briefly, then gets `Overloaded` | Waits for a short queue |
+//! | Within the scan's budget | Waits briefly, then gets `Overloaded` | Waits briefly, then is released |
 //! | Bulk | Waits | Waits |
 //!
 //! No write waits for indexing that makes no progress. See journal/bulk-load.md.
@@ -21,7 +21,7 @@ use vlake_core::{Error, ErrorKind, MemoryBudget, Resource, Result, SnapshotId};
 use vlake_table::{CommitPermit, WriteGate};
 
 use crate::IndexerOptions;
-use crate::backlog::compute_backlog_limits;
+use crate::backlog::{compute_backlog_limits, compute_model_capacity};
 use crate::context::select_leader;
 use crate::health::wait_for_stall;
 use crate::resources::REQUEST_CONCURRENCY;
@@ -29,10 +29,12 @@ use crate::resources::REQUEST_CONCURRENCY;
 /// Each node may write one budget of the exact scan in this time without the gate. So the ordinary
 /// commits of a live table never wait for a bulk load, a fold or a first build.
 const RESERVED_BUDGET_INTERVAL: Duration = Duration::from_secs(8);
-/// The reserved rate of this long may be used at once.
+/// The reserved rate of this long may be used at once, and half of it by one write.
 const RESERVED_BURST_DURATION: Duration = Duration::from_secs(2);
-/// Leaves a write within the budget time for its delta. It grows with the size at the rate below.
-const ROOM_TIMEOUT: Duration = Duration::from_secs(1);
+/// Together they leave a write within the budget the promised 3 s. Both grow with its size at the
+/// rate below.
+const ROOM_TIMEOUT: Duration = Duration::from_millis(700);
+const PENDING_TIMEOUT: Duration = Duration::from_millis(1900);
 const TIMEOUT_VALUES_PER_SECOND: f64 = 1e6;
 /// Uncovered and queued rows together stay within this many budgets of the exact scan: one for the
 /// delta that is being built, and one for the next. A longer queue would only add latency.
@@ -40,6 +42,11 @@ const MAX_UNINDEXED_BUDGET_COUNT: u64 = 2;
 /// For this long after a table's writes have exceeded the scan's budget, all of them are queued.
 /// Otherwise a load would keep that budget full, and every search would scan it.
 const LOAD_DURATION: Duration = Duration::from_secs(2);
+/// A release costs every search, so the queue for writes with a timeout follows their waits. Its
+/// limit, in budgets, shrinks while they take over this share of the timeout, and grows otherwise.
+const TARGET_TIMEOUT_SHARE: f64 = 0.7;
+const INITIAL_QUEUE_LIMIT: f64 = 0.5;
+const MIN_QUEUE_LIMIT: f64 = 0.125;
 
 pub struct IndexGate {
     cluster: Cluster,
@@ -48,18 +55,25 @@ pub struct IndexGate {
     reserved_until: Mutex<Instant>,
     /// By table uuid, when its writes last exceeded the limits.
     loads: Mutex<BTreeMap<u128, Instant>>,
-    /// Counts vector components, not bytes.
+    /// In budgets of the exact scan.
+    queue_limit: Mutex<f64>,
+    /// The head does not show the writes in flight, so these bound their vector components: of those
+    /// that were admitted before their staging, and of the others.
+    direct_values: MemoryBudget,
     committing_values: MemoryBudget,
 }
 
 impl IndexGate {
     pub fn new(cluster: Cluster, options: IndexerOptions) -> Self {
-        let committing_values = MemoryBudget::new(options.max_uncovered_value_count as usize);
+        let budget = options.max_uncovered_value_count as usize;
+        let [direct_values, committing_values] = [budget / 2, budget / 4].map(MemoryBudget::new);
         Self {
             cluster,
             options,
             reserved_until: Mutex::new(Instant::now()),
             loads: Mutex::default(),
+            queue_limit: Mutex::new(INITIAL_QUEUE_LIMIT),
+            direct_values,
             committing_values,
         }
     }
@@ -77,10 +91,17 @@ impl IndexGate {
                 head.get_pending_writes().find_write(write.file_ids.start).is_none()
             };
             let is_bulk = write.is_deferred || self.is_bulk(&seen, write.row_count);
+            let (started_at, timeout) =
+                (Instant::now(), extend_timeout(PENDING_TIMEOUT, &seen, write.row_count));
             tokio::select! {
                 biased;
                 head = wait_for_head(table, &seen, is_visible) => drop(head?),
                 () = self.wait_for_stall(&seen, is_bulk) => release_write(table, &seen, write).await?,
+                () = sleep(timeout), if !is_bulk => release_write(table, &seen, write).await?,
+            }
+            if !is_bulk {
+                let is_late = started_at.elapsed() > timeout.mul_f64(TARGET_TIMEOUT_SHARE);
+                self.adapt_queue_limit(count_values(&seen, write.row_count), is_late);
             }
         }
         match table.find_visible_receipt(&seen, receipt).await {
@@ -121,66 +142,66 @@ impl IndexGate {
         wait_for_stall(&self.cluster, seen, timeout).await;
     }
 
-    /// The end of the reserved rate's use after `row_count` more rows, if they fit in it.
-    fn add_reserved_rows(
-        &self,
-        until: Instant,
-        head: &Snapshot,
-        row_count: u64,
-    ) -> Option<Instant> {
-        let budget = self.options.max_uncovered_value_count.max(1);
-        let share = (count_values(head, row_count) as f64 / budget as f64).min(1.0);
-        let now = Instant::now();
-        let end = now.max(until) + RESERVED_BUDGET_INTERVAL.mul_f64(share);
-        (end <= now + RESERVED_BURST_DURATION).then_some(end)
+    /// Whether `value_count` vector components fit in the reserved rate, against which they then count.
+    /// A write leaves as much as it takes, so that the writes of a load cannot starve smaller ones.
+    fn take_reserved_rate(&self, value_count: u64) -> bool {
+        let share = value_count as f64 / self.options.max_uncovered_value_count.max(1) as f64;
+        let duration = RESERVED_BUDGET_INTERVAL.mul_f64(share.min(1.0));
+        let (mut until, now) = (self.reserved_until.lock(), Instant::now());
+        let end = now.max(*until) + duration;
+        let is_available = end + duration <= now + RESERVED_BURST_DURATION;
+        if is_available {
+            *until = end;
+        }
+        is_available
     }
 
-    fn has_index_node(&self, head: &Snapshot) -> bool {
-        select_leader(&self.cluster, head.get_uuid(), 0).is_some()
+    /// A full queue of late writes halves the limit.
+    fn adapt_queue_limit(&self, value_count: u64, is_late: bool) {
+        let step = value_count as f64 / self.options.max_uncovered_value_count as f64 / 2.0;
+        let mut limit = self.queue_limit.lock();
+        *limit = (*limit + if is_late { -step } else { step })
+            .clamp(MIN_QUEUE_LIMIT, MAX_UNINDEXED_BUDGET_COUNT as f64);
     }
 
-    /// The limits for a commit of `row_count` rows, or `None` while the index has no room. Whether it
-    /// has does not depend on `row_count`, so that small writes cannot starve a large one.
+    fn record_load(&self, head: &Snapshot) {
+        self.loads.lock().insert(head.get_uuid(), Instant::now());
+    }
+
+    /// The limits for a commit of `row_count` rows, or `None` while the index has no room. A bulk
+    /// write needs no more room than another, so that small writes cannot starve it.
     fn select_limits(&self, head: &Snapshot, row_count: u64) -> Option<BacklogLimits> {
         let limits = compute_backlog_limits(&self.options, head);
         if head.route_write(&limits, row_count) == WriteRoute::Deferred {
             return Some(limits);
         }
         let BacklogLimits { max_uncovered_row_count: budget, max_delta_row_count } = limits;
-        let unindexed =
-            head.get_uncovered_row_count() + head.get_pending_writes().get_queued_row_count();
+        if head.get_generation().is_none() {
+            // No delta would end the wait of a queued write.
+            let limits =
+                BacklogLimits { max_uncovered_row_count: budget.saturating_mul(2), ..limits };
+            return (head.get_uncovered_row_count() <= budget).then_some(limits);
+        }
+        let queued = head.get_pending_writes().get_queued_row_count();
+        let unindexed = head.get_uncovered_row_count() + queued;
         let unfolded = head.get_generation().map_or(0, |it| it.estimate_unfolded_rows());
-        let has_room = unindexed / MAX_UNINDEXED_BUDGET_COUNT <= budget
-            && unindexed + unfolded <= max_delta_row_count;
+        let is_queue_short = queued as f64 <= *self.queue_limit.lock() * budget as f64;
+        let has_room = (is_queue_short || row_count > budget)
+            && unindexed / MAX_UNINDEXED_BUDGET_COUNT <= budget
+            && unindexed + unfolded <= max_delta_row_count
+            && head.get_row_count() + queued <= compute_model_capacity(&self.options, head);
 
+        if !has_room || unindexed + row_count > budget {
+            self.record_load(head);
+        }
         let mut loads = self.loads.lock();
         loads.retain(|_, exceeded_at| exceeded_at.elapsed() < LOAD_DURATION);
-        if !has_room || unindexed + row_count > budget {
-            loads.insert(head.get_uuid(), Instant::now());
-        }
         let queueing_limits = BacklogLimits {
             max_uncovered_row_count: 0,
             max_delta_row_count: max_delta_row_count.max(budget),
         };
-        let is_loading = loads.contains_key(&head.get_uuid()) && head.get_generation().is_some();
+        let is_loading = loads.contains_key(&head.get_uuid());
         has_room.then_some(if is_loading { queueing_limits } else { limits })
-    }
-
-    /// Whether the write is visible with its commit, and searches can carry it.
-    fn is_within_limits(&self, head: &Snapshot, row_count: u64) -> bool {
-        let limits = self.select_limits(head, row_count);
-        limits.is_some_and(|limits| head.route_write(&limits, row_count) == WriteRoute::Direct)
-    }
-
-    /// Whether the write may be committed without limits. Counts it against the reserved rate if so.
-    fn take_exemption(&self, head: &Snapshot, row_count: u64) -> bool {
-        if !self.has_index_node(head) {
-            return true;
-        }
-        let mut until = self.reserved_until.lock();
-        let end = self.add_reserved_rows(*until, head, row_count);
-        let end = end.filter(|_| !self.is_within_limits(head, row_count));
-        end.map(|end| *until = end).is_some()
     }
 
     async fn wait_for_room(
@@ -191,10 +212,6 @@ impl IndexGate {
     ) -> Result<CommitPermit> {
         let mut heads = None;
         loop {
-            if self.take_exemption(&get_head(table, seen)?, row_count) {
-                return Ok(CommitPermit::default());
-            }
-            // The head does not show the commits in flight, so their size is bounded.
             let reservation =
                 self.committing_values.reserve(count_values(seen, row_count) as usize).await;
             let head = get_head(table, seen)?;
@@ -213,10 +230,19 @@ impl IndexGate {
 
 #[async_trait]
 impl WriteGate for IndexGate {
-    fn is_visible_at_once(&self, head: &Snapshot, row_count: u64) -> bool {
-        self.is_within_limits(head, row_count)
-            || !self.has_index_node(head)
-            || self.add_reserved_rows(*self.reserved_until.lock(), head, row_count).is_some()
+    fn try_admit(&self, head: &Snapshot, row_count: u64) -> Option<CommitPermit> {
+        if select_leader(&self.cluster, head.get_uuid(), 0).is_none() {
+            return Some(CommitPermit::default());
+        }
+        let value_count = count_values(head, row_count);
+        let limits = self.select_limits(head, row_count);
+        if limits.is_some_and(|limits| head.route_write(&limits, row_count) == WriteRoute::Direct) {
+            match self.direct_values.try_reserve(value_count as usize) {
+                None => self.record_load(head),
+                reservation => return Some(CommitPermit { limits, reservation }),
+            }
+        }
+        self.take_reserved_rate(value_count).then(CommitPermit::default)
     }
 
     async fn admit_commit(
@@ -226,12 +252,11 @@ impl WriteGate for IndexGate {
         row_count: u64,
     ) -> Result<CommitPermit> {
         let is_bulk = self.is_bulk(seen, row_count);
-        let seconds = count_values(seen, row_count) as f64 / TIMEOUT_VALUES_PER_SECOND;
         tokio::select! {
             biased;
             permit = self.wait_for_room(table, seen, row_count) => permit,
             () = self.wait_for_stall(seen, is_bulk) => Ok(CommitPermit::default()),
-            () = sleep(ROOM_TIMEOUT + Duration::from_secs_f64(seconds)), if !is_bulk => {
+            () = sleep(extend_timeout(ROOM_TIMEOUT, seen, row_count)), if !is_bulk => {
                 let message = format!("the index has no room yet for {row_count} more rows");
                 Err(Error::overloaded(Resource::Index, message))
             }
@@ -244,13 +269,18 @@ pub struct DeferringGate;
 
 #[async_trait]
 impl WriteGate for DeferringGate {
-    fn is_visible_at_once(&self, _: &Snapshot, _: u64) -> bool {
-        false
+    fn try_admit(&self, _: &Snapshot, _: u64) -> Option<CommitPermit> {
+        None
     }
 
     async fn admit_commit(&self, _: &Table, _: &Snapshot, _: u64) -> Result<CommitPermit> {
         Ok(CommitPermit { limits: Some(BacklogLimits::ZERO), reservation: None })
     }
+}
+
+fn extend_timeout(timeout: Duration, seen: &Snapshot, row_count: u64) -> Duration {
+    timeout
+        + Duration::from_secs_f64(count_values(seen, row_count) as f64 / TIMEOUT_VALUES_PER_SECOND)
 }
 
 fn count_values(seen: &Snapshot, row_count: u64) -> u64 {

@@ -60,7 +60,11 @@ impl NodeOptions {
             },
             catalog: CatalogOptions { cache_size_bytes: plan.catalog_bytes, ..Default::default() },
             table: TableOptions::default(),
-            indexer: IndexerOptions { memory_bytes: plan.indexer_bytes, ..Default::default() },
+            indexer: IndexerOptions {
+                memory_bytes: plan.indexer_bytes,
+                max_uncovered_value_count: compute_scan_budget(memory_limit_bytes),
+                ..Default::default()
+            },
             query: QueryOptions {
                 memory_bytes: plan.query_bytes,
                 max_concurrent_query_count: (memory_limit_bytes / MEMORY_PER_SEARCH_BYTES)
@@ -82,6 +86,16 @@ impl NodeOptions {
             ..self
         }
     }
+}
+
+/// The vector components of uncovered files that a node of this size with all roles can cache. A node
+/// that writes takes the query nodes to be like itself.
+fn compute_scan_budget(memory_limit_bytes: usize) -> u64 {
+    const QUERY_BYTES_PER_VALUE: usize = 48;
+    let query_bytes = MemoryPlan::new(&Role::ALL, memory_limit_bytes).query_bytes;
+    IndexerOptions::default()
+        .max_uncovered_value_count
+        .min((query_bytes / QUERY_BYTES_PER_VALUE) as u64)
 }
 
 /// The budgets of a node's components. They are separate, so that no kind of work waits for memory

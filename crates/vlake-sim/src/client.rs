@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{
     BatchSearchRequest, ErrorCode, GcResponse, RowFormat, SearchRequest, SearchResponse,
 };
-use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, Resource, Result, SnapshotId};
 use vlake_node::Node;
 use vlake_storage::Store;
 
@@ -147,8 +147,9 @@ impl Machine {
         let world = &self.simulation.world;
         let write = world.history.lock().writes[index].write.clone();
         let id_type = world.config.table.id_type;
-        // A write that waits to be indexed is work that is larger by itself.
-        let is_bulk = world.config.has_bulk_writes && !write.get_added_rows().is_empty();
+        // A bulk write is work that is larger by itself.
+        let value_count = (write.get_added_rows().len() * world.config.table.dimension) as u64;
+        let is_bulk = value_count > world.config.options.indexer.max_uncovered_value_count;
         let time_limit = (!is_bulk).then_some(MAX_RESPONSE_TIME);
         let send = async move |node: Node| match &*write {
             Write::Append(rows) if index.is_multiple_of(2) => {
@@ -235,7 +236,12 @@ impl Machine {
             metrics::counter!("calls_to_healthy_nodes").increment(1);
             let is_permitted = simulation.world.history.lock().may_refuse
                 && error.is_some_and(|error| error.kind() == ErrorKind::Overloaded);
-            let has_failed = is_unavailable && !is_permitted && time_limit == MAX_RESPONSE_TIME;
+            let is_index_full =
+                error.and_then(Error::get_exhausted_resource) == Some(Resource::Index);
+            let has_failed = is_unavailable
+                && !is_permitted
+                && !is_index_full
+                && time_limit == MAX_RESPONSE_TIME;
             if elapsed >= time_limit || has_failed {
                 trace::report_violation(format_args!(
                     "blocked: {name} on healthy machine {machine} took {elapsed:?}, error {error:?}"

@@ -50,8 +50,6 @@ pub struct Config {
     /// Caches of a few KiB on S3 latency stand for a table that is far too large for its nodes. A
     /// search is then a long chain of reads, which gets a longer time limit.
     pub is_search_cold: bool,
-    /// The scan budget is so small that writes exceed it. Those that add rows have no time limit.
-    pub has_bulk_writes: bool,
     /// For all machines, apart from `address` and `roles`.
     pub options: NodeOptions,
 }
@@ -75,7 +73,6 @@ impl Config {
             bandwidth: None,
             client_timeout: Duration::from_secs(6),
             is_search_cold: false,
-            has_bulk_writes: false,
             options: create_small_options(dimension),
         }
     }

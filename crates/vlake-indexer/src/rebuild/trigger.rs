@@ -9,7 +9,7 @@ use vlake_index::MAX_PRECISION;
 
 use super::plan::Parameters;
 use crate::IndexerOptions;
-use crate::backlog::{FilePrefix, has_bulk_backlog};
+use crate::backlog::{FilePrefix, compute_backlog_limits, has_bulk_backlog};
 use crate::context::Context;
 use crate::resources::REQUEST_CONCURRENCY;
 use crate::rows::FILE_COST_ROW_COUNT;
@@ -87,10 +87,15 @@ impl Trigger {
         }
         let Some(generation) = head.get_generation() else {
             // Tombstones count too, because they retire only through a generation.
-            let scan_cost = FilePrefix::from_all_files(head).row_count
+            let row_count = head.get_row_count();
+            let scan_cost = row_count
                 + FILE_COST_ROW_COUNT * u64::from(head.get_next_file_id())
                 + head.get_tombstone_count() as u64;
-            return Ok((scan_cost >= options.first_generation_row_count).then_some("first"));
+            // The scan budget of a small node may end sooner, and then writes wait.
+            let is_due = scan_cost >= options.first_generation_row_count
+                || head.get_pending_writes().get_row_count() > 0
+                || row_count > compute_backlog_limits(options, head).max_uncovered_row_count;
+            return Ok(is_due.then_some("first"));
         };
         let trained_row_count =
             generation.trained_row_count.max(options.first_generation_row_count);

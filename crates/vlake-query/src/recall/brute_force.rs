@@ -36,6 +36,8 @@ pub(super) async fn scan_new_files(
     };
     // The scan ends before a pending write, whose rows the queries would otherwise never see.
     let covered_end = snapshot.get_covered_end();
+    let void_files = snapshot.get_pending_writes().get_void_files();
+    file_id = void_files.list_gaps(file_id..FileId::MAX).next().map_or(file_id, |ids| ids.start);
     let ranges = snapshot.list_visible_ranges(file_id..covered_end.max(file_id));
     let Some(end) = ranges.first().filter(|ids| ids.contains(&file_id)).map(|ids| ids.end) else {
         return Ok(false);

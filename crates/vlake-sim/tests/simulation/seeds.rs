@@ -56,7 +56,6 @@ fn promises_hold_under_random_faults() {
 fn promises_hold_for_pending_writes_under_random_faults() {
     let run_seed = |seed: u64| {
         let mut config = Config::generate(seed);
-        config.has_bulk_writes = true;
         let indexer = &mut config.options.indexer;
         indexer.max_uncovered_value_count =
             [0, 4][seed as usize % 2] * config.table.dimension as u64;

@@ -6,11 +6,11 @@ use vlake_core::{Reservation, Result};
 
 #[async_trait]
 pub trait WriteGate: Send + Sync {
-    /// Whether a write of `row_count` rows will probably be visible with its commit. Query nodes get
-    /// no other file in advance.
-    fn is_visible_at_once(&self, head: &Snapshot, row_count: u64) -> bool;
+    /// Admits a write of `row_count` rows before its staging, if it is to be visible with its commit.
+    /// Query nodes get no other file in advance.
+    fn try_admit(&self, head: &Snapshot, row_count: u64) -> Option<CommitPermit>;
 
-    /// Waits until a staged write of `row_count` rows may be committed to the table of `seen`.
+    /// Waits until a staged write that is not yet admitted may be committed to the table of `seen`.
     async fn admit_commit(
         &self,
         table: &Table,
@@ -32,8 +32,8 @@ pub(super) struct OpenGate;
 
 #[async_trait]
 impl WriteGate for OpenGate {
-    fn is_visible_at_once(&self, _: &Snapshot, _: u64) -> bool {
-        true
+    fn try_admit(&self, _: &Snapshot, _: u64) -> Option<CommitPermit> {
+        Some(CommitPermit::default())
     }
 
     async fn admit_commit(&self, _: &Table, _: &Snapshot, _: u64) -> Result<CommitPermit> {

@@ -179,12 +179,19 @@ impl Writer {
         };
         let (head, key) = (&head, key.as_ref());
         let prepared = Box::pin(self.prepare_write(timer, head, write, skips_null_vectors)).await?;
-        let operation = Box::pin(self.stage_operation(table, head, &prepared, gate)).await?;
+        let permit = match prepared.count_rows() {
+            0 => Some(CommitPermit::default()),
+            row_count => gate.try_admit(&table.get_cached_head()?, row_count),
+        };
+        let staging = self.stage_operation(table, head, &prepared, permit.is_some());
+        let operation = Box::pin(staging).await?;
         // A slow committer is no lack of capacity in the store.
         drop(staging_permits);
-        let permit = match operation.count_rows() {
-            0 => CommitPermit::default(),
-            count => timer.run_as_work(gate.admit_commit(table, head, count)).await?,
+        let permit = match permit {
+            Some(permit) => permit,
+            None => {
+                timer.run_as_work(gate.admit_commit(table, head, prepared.count_rows())).await?
+            }
         };
         let (head, deadline) = (head.clone(), timer.get_deadline());
         Box::pin(self.commit_write(table, head, (operation, prepared), key, permit, deadline)).await
@@ -204,7 +211,7 @@ impl Writer {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let operation = match staged_operation.take() {
                 Some(operation) => operation,
-                None => self.stage_operation(table, &head, &prepared, &OpenGate).await?,
+                None => self.stage_operation(table, &head, &prepared, true).await?,
             };
             let operation = permit.limits.into_iter().fold(operation, Operation::with_limits);
             match table.commit_with_deadline(&head, operation, key, deadline).await {
@@ -230,13 +237,13 @@ impl Writer {
         table: &Table,
         head: &Snapshot,
         prepared: &PreparedWrite,
-        gate: &dyn WriteGate,
+        sends_hint: bool,
     ) -> Result<Operation> {
         let rows = match prepared {
             PreparedWrite::Operation(operation) => return Ok(operation.clone()),
             PreparedWrite::Rows(rows) => rows,
         };
-        let files = vec![self.stage_rows(table, head, rows, gate).await?];
+        let files = vec![self.stage_rows(table, head, rows, sends_hint).await?];
         Ok(match rows.replaced_ids.clone() {
             None => Operation::Append { files },
             Some(ids) => Operation::Upsert { ids, files },
@@ -248,7 +255,7 @@ impl Writer {
         table: &Table,
         head: &Snapshot,
         rows: &PreparedRows,
-        gate: &dyn WriteGate,
+        sends_hint: bool,
     ) -> Result<DataFile> {
         let index = rows.index.as_ref().map(|content| ObjectRef {
             path: head.create_staged_path(ObjectKind::FileIndex),
@@ -263,7 +270,7 @@ impl Writer {
         };
         let send_hint = async {
             if let Some(observer) = &self.observer
-                && gate.is_visible_at_once(head, file.row_count.into())
+                && sends_hint
             {
                 let hint = observer.observe_file(table, &file, rows.content.clone());
                 tokio::time::timeout(self.options.hint_timeout, hint).await.ok();

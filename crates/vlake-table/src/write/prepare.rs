@@ -29,6 +29,15 @@ pub(super) enum PreparedWrite {
     Rows(PreparedRows),
 }
 
+impl PreparedWrite {
+    pub fn count_rows(&self) -> u64 {
+        match self {
+            Self::Operation(operation) => operation.count_rows(),
+            Self::Rows(rows) => rows.file.row_count.into(),
+        }
+    }
+}
+
 pub(super) struct PreparedRows {
     /// Without a path and a file index, which depend on the snapshot.
     pub file: DataFile,
@@ -48,10 +57,7 @@ impl Writer {
         skips_null_vectors: bool,
     ) -> Result<u64> {
         let timer = CallTimer::new(Deadline::NONE);
-        Ok(match self.prepare_write(&timer, head, write, skips_null_vectors).await? {
-            PreparedWrite::Operation(operation) => operation.count_rows(),
-            PreparedWrite::Rows(rows) => rows.file.row_count.into(),
-        })
+        Ok(self.prepare_write(&timer, head, write, skips_null_vectors).await?.count_rows())
     }
 
     pub(super) async fn prepare_write(
