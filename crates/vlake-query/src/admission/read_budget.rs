@@ -9,7 +9,7 @@ use vlake_core::{
 
 /// The first read of a search waits while this many others wait for a read. They take turns, so each
 /// then takes at most about this many times as long as it would alone.
-const MAX_WAITING_SEARCH_COUNT: usize = 4;
+const MAX_WAITING_SEARCH_COUNT: usize = 2;
 /// The target delay and the interval of that queue. A cold search takes several reads of the store.
 const QUEUE_DELAY: Duration = Duration::from_millis(400);
 
