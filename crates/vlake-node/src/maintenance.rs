@@ -4,8 +4,8 @@ use vlake_api::{GcResponse, RebuildResponse};
 use vlake_catalog::Operation;
 use vlake_core::Result;
 
+use crate::Node;
 use crate::tables::create_key;
-use crate::{Node, run_call};
 
 impl Node {
     pub async fn request_rebuild(
@@ -14,11 +14,8 @@ impl Node {
         idempotency_key: Option<String>,
     ) -> Result<RebuildResponse> {
         let key = create_key(idempotency_key, "rebuild");
-        let commit = async {
-            let (table, head) = self.open_snapshot(table, None).await?;
-            table.commit_with_key(&head, Operation::RequestRebuild, key.as_ref()).await
-        };
-        Ok(RebuildResponse { snapshot: run_call("the rebuild request", commit).await?.snapshot })
+        let (_, receipt) = self.commit_operation(table, Operation::RequestRebuild, key).await?;
+        Ok(RebuildResponse { snapshot: receipt.snapshot })
     }
 
     pub async fn collect_garbage(&self, table: &str) -> Result<GcResponse> {

@@ -5,13 +5,13 @@ use vlake_api::{
     RebuildProgress, RecallStatus, SnapshotInfo, SnapshotList, TableStatus, UpdateTableRequest,
 };
 use vlake_catalog::{
-    Calibration, ClassRecall, Generation, IdempotencyKey, Operation, Snapshot, SnapshotSummary,
-    TableSettings,
+    Calibration, ClassRecall, Generation, IdempotencyKey, Operation, Receipt, Snapshot,
+    SnapshotSummary, Table, TableSettings,
 };
 use vlake_core::{ErrorKind, Result};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Node, Tasks, resolve_limit};
+use crate::{Node, Tasks, resolve_limit, run_call};
 
 impl Node {
     pub async fn create_table(
@@ -29,8 +29,8 @@ impl Node {
             vector_column: request.vector_column,
             retention_seconds: request.retention_seconds,
         };
-        let created =
-            self.shared.catalog.commit_creation(&request.name, settings, key.as_ref()).await?;
+        let commit = self.shared.catalog.commit_creation(&request.name, settings, key.as_ref());
+        let created = run_call("the creation", commit).await?;
         if let Some(Tasks { index_role: Some(index_role), .. }) = &*self.shared.tasks.lock() {
             index_role.discover_tables();
         }
@@ -46,9 +46,8 @@ impl Node {
     ) -> Result<TableStatus> {
         let content = serde_json::to_string(&request).expect("a request serializes");
         let key = create_key(idempotency_key, &content);
-        let (table, head) = self.open_snapshot(table, None).await?;
         let operation = Operation::SetRetention { retention_seconds: request.retention_seconds };
-        let receipt = table.commit_with_key(&head, operation, key.as_ref()).await?;
+        let (table, receipt) = self.commit_operation(table, operation, key).await?;
         let snapshot = match table.get_snapshot(receipt.snapshot).await {
             Err(error) if error.kind() == ErrorKind::SnapshotExpired => table.get_cached_head()?,
             snapshot => snapshot?,
@@ -61,7 +60,8 @@ impl Node {
     }
 
     pub async fn drop_table(&self, table: &str, idempotency_key: Option<String>) -> Result<()> {
-        self.shared.catalog.drop_table(table, create_key(idempotency_key, "drop").as_ref()).await
+        let key = create_key(idempotency_key, "drop");
+        run_call("the drop", self.shared.catalog.drop_table(table, key.as_ref())).await
     }
 
     pub async fn get_table_status(&self, table: &str) -> Result<TableStatus> {
@@ -84,6 +84,21 @@ impl Node {
         };
         let snapshots = table.list_snapshots(end, limit).await?.into_iter().map(describe).collect();
         Ok(SnapshotList { oldest_snapshot: head.get_oldest_snapshot(), snapshots })
+    }
+
+    /// Commits an operation that needs no planning, within the deadline.
+    pub(crate) async fn commit_operation(
+        &self,
+        table: &str,
+        operation: Operation,
+        key: Option<IdempotencyKey>,
+    ) -> Result<(Table, Receipt)> {
+        let commit = async {
+            let (table, head) = self.open_snapshot(table, None).await?;
+            let receipt = table.commit_with_key(&head, operation, key.as_ref()).await?;
+            Ok((table, receipt))
+        };
+        run_call("the commit", commit).await
     }
 
     async fn describe_table(&self, head: &Snapshot) -> TableStatus {
