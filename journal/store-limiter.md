@@ -1,0 +1,70 @@
+# One store limiter, and hedging
+
+**Problem.** Seven [pacers](store-pacing.md) had three samplers, each with its own idle latency. Uncovered scans yielded at a queue of
+20 ms and appends at 40 ms, but rebuilds only at 50 ms. None saw a 503, because the S3 client retried below them. One lost response held
+a request for 30 s. Behind the new [proxy](#checks-behind-the-proxy), release 0.1.0 broke `NeverBlocked` 276 times in one round.
+
+All figures without a binary are from `vlake-storage/tests/limiter.rs`, in simulated time.
+
+## One window or one limit for each class
+
+I first planned one window that the classes share by priority. On paper it fails between nodes: an index node and a query node see the
+same late samples and halve alike, so they get equal shares. I did not build it. Each class has its own limit and target delay, on one
+series of samples, so a lower class reaches its minimum before a higher one is touched. Two nodes on a link of 1,000 reads a second, 300 s:
+
+| Higher class; lower class | Reads of the higher | Reads of the lower |
+| --- | --- | --- |
+| Search; write | 293,444 | 6,553 |
+| Search; background | 283,909 | 16,088 |
+| Write; background | 278,890 | 21,107 |
+
+Within a class, first-in, first-out would put one row behind the parts of a bulk load, and smallest-first would starve the parts. In
+max-min admission an item sees each larger one in flight at its own size. That replaced the separate queues for small and large writes.
+
+## A slow store looks like a queue
+
+This took most of the time. A store whose latency grows tenfold for good gives late samples, as a queue does. The table has the reads in
+consecutive periods of 10 s after that change; about 8,000 are possible. Each row adds one change.
+
+| Change | Reads | The write class's share against background work |
+| --- | --- | --- |
+| One late sample halves the limit; the idle latency drifts by 1 ms at the minimum | Under 600 for all of 130 s | |
+| Two late samples in a row halve it | Over 3,000 after 70 s | 93% |
+| The drift is a sixteenth of the idle latency (rejected) | Over 6,000 after 20 s | 54% |
+| It is 10 ms if the delay exceeds every target (rejected) | Between 200 and 6,000 throughout | 93% |
+| The idle latency falls by a quarter of the difference, not at once | Over 6,000 after 60 s | 93% |
+| Each class has its own drift, plus a quarter of the difference between two samples (chosen) | Searches: about 7,800 after 25 s | 93% |
+
+The fourth row failed because one very fast sample reset the idle latency. It also let a rebuild accept a constant delay of 200 ms
+within seconds, which `rebuild_keeps_few_reads_in_flight_while_the_store_is_congested` rightly forbids. A queue changes slowly and a slow
+store's latency is noisy, so the variation tells them apart.
+
+I then blamed the limiter for a rebuild that still missed its 120 s on such a store. A trace showed a limit of 17 MiB with 4 MiB in use: a
+job fetched only 4 files at once. With 32, the rebuild takes 98 s in place of 110 to 121 s.
+
+## Throttling
+
+A store passes 1,000 requests a second and answers 503 to the rest. After a decrease, the limit first returned to whatever had completed
+in one interval. That doubled it straight back, and 20% of the requests were throttled. TCP's slow-start threshold keeps that under 10%.
+
+## Hedging
+
+A token budget for hedges was the plan. It cannot serve both cases: when all connections are lost at once, every request needs a hedge,
+and in a congested store none should get one. RACK's rule does: a request counts as lost when a similar one that started later has
+completed. Without that evidence one probe goes out at a time. After a silent outage of 10 s, 500 requests all end within a second, for
+fewer than 100 extra requests. With S3 latency, under 2% of the requests are hedged.
+
+- **Progress.** A read of unknown size, such as a model, may take minutes. The store reports arriving bytes through a task-local, which
+  keeps it out of the `Store` trait. The progress of a request body cannot be seen through `object_store`, so puts go in parts of 8 MiB.
+- **Parts** had been hidden inside the S3 backend. They are now requests of the trait, so they are limited and hedged, and injected
+  latency applies to each.
+- **Listings** are now sorted, so a hedge can continue after the last path.
+- **Tests that pause a request** to force a race stopped working, because the hedge passed the pause. `Fault::Hold` reports progress.
+
+## Absent objects
+
+A HEAD response has no body, so it cannot tell `NoSuchKey` from `NoSuchBucket`. `head` therefore reads the first byte. A directory store
+compares the inode of `_staging` after each call. The root's own inode would miss a root that was emptied.
+
+`object_store` fails a page of a listing on one invalid key, and offers no hook. Signing the request here would have duplicated its
+endpoint logic, so a layer below the client parses the response and hands it an empty page.
