@@ -255,6 +255,18 @@ async fn throttling_lowers_the_request_rate_and_fails_no_background_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn occasional_throttling_does_not_slow_searches() {
+    let fixture = Fixture::new().await;
+    fixture.backend.set_latency(Some(LatencyProfile::S3));
+    let environment = Environment::for_test(2);
+    fixture
+        .set_hook(move |_| environment.generate_u64().is_multiple_of(5).then_some(Fault::Throttle));
+    let store = fixture.start_node().with_class(StoreClass::Search);
+    // The minimum limit allows about 350 reads.
+    assert!(read_continuously(store, 10 * SECOND).await > 20_000);
+}
+
+#[tokio::test(start_paused = true)]
 async fn large_calls_beyond_the_capacity_are_refused_and_small_ones_pass() {
     let fixture = Fixture::new().await;
     fixture.limit_link(20.0 * MIB as f64);

@@ -74,7 +74,7 @@ async fn guarantees_hold_under_faults_on_minio() {
     let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").unwrap();
     let store = format!("s3://lake/history-{}", std::process::id());
     let keys = ["--s3-access-key", "testkey", "--s3-secret-key", "testsecret"];
-    let arguments = ["--seed", "2", "--store", &store, "--s3-endpoint", &endpoint];
+    let arguments = ["--seed", "2", "--store", &store, "--s3-endpoint", &endpoint, "--store-proxy"];
     run_check(&[&arguments[..], &keys].concat(), &[]).await;
 }
 

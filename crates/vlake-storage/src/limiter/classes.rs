@@ -31,6 +31,8 @@ pub(super) struct ClassParameters {
     pub max_limit: u64,
     /// The queue in the store or the network at which the class yields.
     pub target_delay: Duration,
+    /// The share of late or throttled requests, in this class or a higher one, at which it yields.
+    pub max_congested_share: f64,
     /// Added to the class's idle latency with each sample that is late at its minimum limit, in case
     /// the store has become slower for good. A lower class takes longer to accept that.
     pub drift: Duration,
@@ -48,6 +50,7 @@ const SEARCH: ClassParameters = ClassParameters {
     initial_limit: 64 * MIB,
     max_limit: 4096 * MIB,
     target_delay: Duration::from_millis(80),
+    max_congested_share: 0.5,
     drift: Duration::from_millis(25),
     yields_to_late_reads: true,
     retry_timeout: Duration::from_secs(3),
@@ -63,6 +66,7 @@ const WRITE: ClassParameters = ClassParameters {
     initial_limit: 16 * MIB,
     max_limit: 1024 * MIB,
     target_delay: Duration::from_millis(40),
+    max_congested_share: 0.25,
     drift: Duration::from_millis(1),
     ..SEARCH
 };
@@ -72,6 +76,7 @@ const BACKGROUND: ClassParameters = ClassParameters {
     initial_limit: 16 * MIB,
     max_limit: 512 * MIB,
     target_delay: Duration::from_millis(20),
+    max_congested_share: 0.1,
     drift: Duration::from_micros(200),
     yields_to_late_reads: false,
     retry_timeout: Duration::from_secs(300),

@@ -32,9 +32,10 @@ const VARIATION_DIVISOR: u32 = 4;
 const LATE_REQUEST_DELAY: Duration = Duration::from_millis(500);
 const LATE_REQUEST_FACTOR: u32 = 8;
 const LATE_BYTES_PER_SECOND: f64 = 8e6;
-/// A limit grows by at least one part in this many, and falls if more than one in this many requests
-/// is late or throttled.
+/// A limit grows by at least one part in this many.
 const STEP_DIVISOR: u64 = 8;
+/// The weight that earlier signals keep with each update, so that a few requests do not decide alone.
+const SIGNAL_DECAY: f64 = 0.75;
 /// After this long without work, a limit no longer describes the store and starts afresh.
 const LIMIT_LIFETIME: Duration = Duration::from_secs(10);
 /// The store counts as congested for this long after a limit was halved.
@@ -95,6 +96,8 @@ struct ClassState {
     ticket_count: usize,
     released_at: Instant,
     interval: IntervalCounts,
+    /// The decaying sums of [`IntervalCounts::signal_counts`].
+    recent_signals: [[f64; 2]; 2],
 }
 
 /// Since the last update of the limit.
@@ -121,6 +124,7 @@ impl ClassState {
             ticket_count: 0,
             released_at: Instant::now(),
             interval: IntervalCounts::default(),
+            recent_signals: Default::default(),
         }
     }
 
@@ -153,9 +157,17 @@ impl ClassState {
         self.admit_waiters();
     }
 
-    fn has_congestion_signals(&self) -> bool {
-        let mut counts = self.interval.signal_counts.iter();
-        counts.any(|[prompt, congested]| congested * STEP_DIVISOR > prompt + congested)
+    /// Returns the recent share of late or throttled requests, or zero if this interval had none.
+    fn update_congested_share(&mut self) -> f64 {
+        let mut share: f64 = 0.0;
+        for (recent, counts) in self.recent_signals.iter_mut().zip(self.interval.signal_counts) {
+            *recent = [0, 1].map(|signal| SIGNAL_DECAY * recent[signal] + counts[signal] as f64);
+            let [prompt, congested] = *recent;
+            if counts[Signal::Congested as usize] > 0 {
+                share = share.max(congested / (prompt + congested));
+            }
+        }
+        share
     }
 
     fn update_limit(&mut self, is_congested: bool, may_grow: bool) {
@@ -283,10 +295,11 @@ impl Limiter {
     /// `sample_latencies` are the last two. One late sample may be chance, and only stops the growth.
     fn update_limits(&self, sample_latencies: [Duration; 2]) {
         let [commits, limited_classes @ ..] = &mut self.state.lock().classes;
-        let mut has_congestion_signals = commits.has_congestion_signals();
+        let mut congested_share = commits.update_congested_share();
         commits.interval = IntervalCounts::default();
         for class in limited_classes {
-            has_congestion_signals |= class.has_congestion_signals();
+            congested_share = congested_share.max(class.update_congested_share());
+            let has_congestion_signals = congested_share > class.parameters.max_congested_share;
             let [was_late, is_late] =
                 sample_latencies.map(|latency| latency >= class.get_max_latency());
             // While the limit can still fall, a late sample is a queue and must not become the norm.

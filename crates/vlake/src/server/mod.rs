@@ -8,6 +8,7 @@ mod core_claims;
 mod health;
 mod http;
 mod injection;
+mod metric_descriptions;
 mod process;
 mod sockets;
 mod table_metrics;

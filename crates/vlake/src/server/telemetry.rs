@@ -13,6 +13,7 @@ use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{Layer, fmt, registry};
 
 use super::arguments::LogFormat;
+use super::metric_descriptions::DESCRIPTIONS;
 
 const DURATION_BUCKETS: [f64; 20] = [
     0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5,
@@ -49,6 +50,10 @@ pub fn install_metrics_recorder() -> Result<PrometheusHandle> {
         .set_buckets(&COUNT_BUCKETS)?
         .set_buckets_for_metric(Matcher::Suffix("_seconds".to_owned()), &DURATION_BUCKETS)?
         .install_recorder()?;
+    // The exporter keeps descriptions by name, whatever the metric's type.
+    for &(name, description) in DESCRIPTIONS {
+        metrics::describe_counter!(name, description);
+    }
     for name in RARE_EVENT_COUNTERS {
         metrics::counter!(name).increment(0);
     }
@@ -62,7 +67,14 @@ pub fn install_metrics_recorder() -> Result<PrometheusHandle> {
     Ok(handle)
 }
 
-pub fn record_process_metrics() {
+pub fn render_metrics(handle: &PrometheusHandle) -> String {
+    record_process_metrics();
+    // The library's counters hold only integers.
+    let declaration = "# TYPE process_cpu_seconds_total";
+    handle.render().replacen(&format!("{declaration} gauge"), &format!("{declaration} counter"), 1)
+}
+
+fn record_process_metrics() {
     let (Ok(process_id), Ok(mut system)) = (sysinfo::get_current_pid(), System::new()) else {
         return;
     };

@@ -263,6 +263,13 @@ fn metrics_and_openapi_describe_the_calls() {
     for line in [&expected, "vlake_gc_failures_total 0\n"] {
         assert!(metrics.as_str().unwrap().contains(line), "{metrics}");
     }
+    let text = metrics.as_str().unwrap();
+    for (name, kind) in
+        text.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split_once(' '))
+    {
+        assert!(text.contains(&format!("# HELP {name} ")), "{name} has no description");
+        assert_eq!(name.ends_with("_total"), kind == "counter", "{name} is a {kind}");
+    }
 
     let document = server.get("/openapi.json").expect_status(200);
     assert!(document["paths"]["/v1/tables/{table}/search"]["post"].is_object());

@@ -472,6 +472,5 @@ async fn check_readiness(services: Context) -> ApiResult<Json<Value>> {
     responses((status = 200, description = "OK", body = String), Errors),
 )]
 async fn get_metrics(services: Context) -> impl IntoResponse {
-    telemetry::record_process_metrics();
-    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], services.metrics.render())
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], telemetry::render_metrics(&services.metrics))
 }
