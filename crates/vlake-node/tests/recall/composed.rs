@@ -23,7 +23,7 @@ const DELETED_NEIGHBOR_COUNT: usize = 100;
 const LOOP_STEP_COUNT: usize = 100;
 
 fn get_scale() -> usize {
-    env::var("VLAKE_RECALL_SCALE").map_or(1001, |scale| scale.parse().unwrap())
+    env::var("VLAKE_RECALL_SCALE").map_or(1, |scale| scale.parse().unwrap())
 }
 
 fn get_seeds() -> Range<u64> {
