@@ -64,3 +64,17 @@ fn files_indexes_a_table_in_which_most_files_have_no_rows() {
     let reports = run_command(directory.path(), arguments);
     assert!(reports[0]["file_count"].as_u64().unwrap() >= 300, "{reports:?}");
 }
+
+#[test]
+fn lifetime_follows_the_appends_upserts_and_deletes_of_each_day() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "lifetime --rows 20000 --dimension 16 --days 2 --day-seconds 0 --query-nodes 2 \
+                     --upsert-share 0.5 --delete-share 0.2 --queries 20 --threads 1 --index-threads 1";
+    let report = &run_command(directory.path(), arguments)[0];
+    // Each day has 30 commits of 5 rows. Half of them are upserts, and each deletes one row.
+    let last_day = &report["days"][2];
+    assert_eq!(last_day["live_row_count"], 20_000 + 2 * (75 - 30));
+    assert_eq!(last_day["delta_row_count"], 2 * 150);
+    assert!(last_day["recall"].as_f64().unwrap() > 0.5, "{last_day}");
+    assert_eq!(report["indexing_failure_count"], 0);
+}

@@ -225,11 +225,8 @@ impl TableState {
         };
         let context = Context::new(&cache.resources, Priority::Foreground);
         let load_overlays = async {
-            if let Some(index) = &view.index
-                && let Err(error) = index.extend_resident_overlays(&context, None).await
-            {
-                tracing::warn!(table = self.handle.get_name(), %error, "could not load deltas");
-                self.report_index_error(&cache.resources, index, &error);
+            if let Some(index) = &view.index {
+                self.load_deltas(&context, index).await;
             }
         };
         let (files, ()) =
@@ -237,6 +234,17 @@ impl TableState {
                 .await;
         if let Err(error) = files {
             tracing::warn!(table = self.handle.get_name(), %error, "could not load uncovered files");
+        }
+    }
+
+    pub(super) async fn load_deltas(
+        self: &Arc<Self>,
+        context: &Context<'_>,
+        index: &Arc<IndexView>,
+    ) {
+        if let Err(error) = index.extend_resident_overlays(context, None).await {
+            tracing::warn!(table = self.handle.get_name(), %error, "could not load deltas");
+            self.report_index_error(context.resources, index, &error);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Loads what the plan has granted to one shard.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use vlake_core::Result;
+use vlake_core::{Priority, Result};
 use vlake_index::{ScanSection, SegmentInfo};
 
 use super::grants::Level;
@@ -18,15 +18,15 @@ pub(super) async fn load_grant(cache: &Cache, context: &Context<'_>, load: &Load
         && (loaded.level < Level::Overlays || grant.has_entries && !loaded.has_entries)
     {
         demand.index.load_resident_overlays(context, demand.shard, *overlay_bytes).await?;
+        demand.table.reset_resolved_shards();
         // Deltas may have been published meanwhile.
-        demand.table.load_head(cache).await;
+        if let Some(index) = demand.table.get_head_view(cache).and_then(|view| view.index.clone()) {
+            let foreground = Context::new(context.resources, Priority::Foreground);
+            demand.table.load_deltas(&foreground, &index).await;
+        }
     }
     if grant.level > loaded.level.max(Level::Overlays) {
         load_sections(cache, context, load, &shard).await?;
-        if loaded.level > Level::Overlays {
-            demand.table.reset_resolved_shards();
-        }
-    } else {
         demand.table.reset_resolved_shards();
     }
     Ok(())

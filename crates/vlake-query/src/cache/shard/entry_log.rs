@@ -206,7 +206,9 @@ impl EntryReader for EntryLog {
     }
 
     fn prefetch_entry(&self, number: u32) {
-        if let Ok(bytes) = self.locate_entry(number) {
+        if self.is_in_memory
+            && let Ok(bytes) = self.locate_entry(number)
+        {
             Entry::prefetch(bytes);
         }
     }
