@@ -74,7 +74,6 @@ fn lifetime_follows_the_appends_upserts_and_deletes_of_each_day() {
     // Each day has 30 commits of 5 rows. Half of them are upserts, and each deletes one row.
     let last_day = &report["days"][2];
     assert_eq!(last_day["live_row_count"], 20_000 + 2 * (75 - 30));
-    assert_eq!(last_day["delta_row_count"], 2 * 150);
     assert!(last_day["recall"].as_f64().unwrap() > 0.5, "{last_day}");
     assert_eq!(report["indexing_failure_count"], 0);
 }

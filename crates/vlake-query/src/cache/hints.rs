@@ -165,21 +165,20 @@ async fn receive_change(cache: Arc<Cache>, (origin, change): (Origin, Change)) -
         let index = indexes.find(|index| index.generation.model == *model);
         index.ok_or_else(|| Error::conflict(format!("model {:?} is not in use", model.path)))
     };
+    let extend_overlays = async |model: &ObjectRef, next_delta: Option<&DeltaRun>| {
+        let folds = table.list_pending_folds();
+        find_index(model)?.extend_resident_overlays(&context, &folds, next_delta).await
+    };
     match change {
-        Change::Delta { model, delta } => {
-            find_index(&model)?.extend_resident_overlays(&context, Some(&delta)).await
-        }
+        Change::Delta { model, delta } => extend_overlays(&model, Some(&delta)).await,
         Change::Base { model, shard, base } => {
-            let apply_fold = || {
-                let mut generation = Generation::clone(&find_index(&model)?.generation);
-                Arc::make_mut(&mut generation.bases)[shard] = base.clone();
-                Result::<_>::Ok(create_pending_index(generation))
-            };
-            let index = apply_fold()?;
+            let mut generation = Generation::clone(&find_index(&model)?.generation);
+            Arc::make_mut(&mut generation.bases)[shard] = base;
+            let index = create_pending_index(generation);
             table.retain_pending_index(Some(shard), index.clone());
             cache.wait_for_slots(&index.slots[shard..=shard]).await?;
-            // Again, with the deltas that were published during the load.
-            apply_fold()?.extend_resident_overlays(&context, None).await
+            // Deltas may have been published during the load.
+            extend_overlays(&model, None).await
         }
         Change::Generation(generation) => {
             let index = create_pending_index(generation);

@@ -141,23 +141,21 @@ impl IndexView {
     }
 
     /// Brings the resident overlays up to the view's `covered_end`, and beyond it by `next_delta`,
-    /// which is not published yet.
+    /// which is not published yet. That includes the shards of `folds`, whose own deltas are older.
     pub(super) async fn extend_resident_overlays(
         self: &Arc<Self>,
         context: &Context<'_>,
+        folds: &[(usize, Arc<Self>)],
         next_delta: Option<&DeltaRun>,
     ) -> Result<()> {
-        let file_id_end = self.covered_end.max(next_delta.map_or(0, |delta| delta.file_ids.end));
-        let mut loads = Vec::new();
-        for (index, slot) in self.slots.iter().enumerate() {
+        let deltas: Vec<_> = self.generation.deltas.iter().chain(next_delta).cloned().collect();
+        let folds = folds.iter().filter(|(_, fold)| Arc::ptr_eq(&fold.model, &self.model));
+        let own_shards = (0..self.slots.len()).map(|index| (index, self));
+        let (mut loads, deltas) = (Vec::new(), &deltas);
+        for (index, view) in own_shards.chain(folds.map(|(index, fold)| (*index, fold))) {
             loads.push(async move {
-                let Some(shard) = slot.get().filter(|it| it.overlays.file_ids.end < file_id_end)
-                else {
-                    return Ok(());
-                };
-                let mut deltas = self.generation.get_shard_deltas(index).to_vec();
-                deltas.extend(next_delta.cloned());
-                self.extend_overlays(context, index, shard, &deltas).await.map(drop)
+                let Some(shard) = view.slots[index].get() else { return Ok(()) };
+                view.extend_overlays(context, index, shard, deltas).await.map(drop)
             });
         }
         let results = stream::iter(loads).buffer_unordered(CONCURRENT_READ_COUNT);

@@ -156,6 +156,12 @@ impl TableState {
         self.retained.lock().pending.values().cloned().collect()
     }
 
+    /// With the shard of each.
+    pub(super) fn list_pending_folds(&self) -> Vec<(usize, Arc<IndexView>)> {
+        let pending = &self.retained.lock().pending;
+        pending.iter().filter_map(|(shard, index)| Some(((*shard)?, index.clone()))).collect()
+    }
+
     pub fn list_indexes(&self) -> Vec<Arc<IndexView>> {
         let retained = self.retained.lock();
         let published = retained.views.values().filter_map(|(view, _)| view.index.as_ref());
@@ -242,7 +248,8 @@ impl TableState {
         context: &Context<'_>,
         index: &Arc<IndexView>,
     ) {
-        if let Err(error) = index.extend_resident_overlays(context, None).await {
+        let folds = self.list_pending_folds();
+        if let Err(error) = index.extend_resident_overlays(context, &folds, None).await {
             tracing::warn!(table = self.handle.get_name(), %error, "could not load deltas");
             self.report_index_error(context.resources, index, &error);
         }

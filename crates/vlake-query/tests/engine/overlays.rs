@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 use vlake_api::SearchRequest;
 use vlake_cluster::Role;
 use vlake_node::NodeOptions;
-use vlake_storage::{DiskCache, Fault};
+use vlake_storage::{DiskCache, Fault, Store};
 
 use crate::harness::{BASE_ROW_COUNT, K, TABLE, TestCluster, TestNode};
 
@@ -223,4 +223,25 @@ async fn search_on_the_snapshot_before_a_fold_reads_no_delta_on_a_full_node() {
         sleep(Duration::from_millis(20)).await;
     }
     assert!(cluster.get_head().await.get_generation().unwrap().deltas.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn loaded_fold_follows_the_deltas_until_it_is_published() {
+    let (mut cluster, _indexer) = create_table(100).await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    let head = cluster.get_head().await;
+    let get_overlay_bytes = || node.node.get_query_engine().get_memory_usage().overlay_bytes;
+    // A copy of a base run stands in for the result of a fold.
+    for (shard, base) in head.get_generation().unwrap().bases.iter().enumerate() {
+        let path = format!("{}.copy", base.object.path);
+        let content = cluster.store.get(&base.object.path).await.unwrap();
+        cluster.store.put(&path, content).await.unwrap();
+        let mut base = base.clone();
+        base.object.path = path.into();
+        cluster.writer.node.get_query_engine().warm_base(&head, shard, &base).await;
+    }
+    commit_delta(&mut cluster).await;
+    let both_bytes = get_overlay_bytes();
+    let other_node = cluster.start_node("other", Role::Query, |_| {}).await;
+    assert_eq!(both_bytes, 2 * other_node.node.get_query_engine().get_memory_usage().overlay_bytes);
 }
