@@ -23,6 +23,7 @@ async fn create_table(max_delta_count: usize) -> (TestCluster, TestNode) {
     indexer.node.stop().await;
     let configure = |options: &mut NodeOptions| {
         options.indexer.fold_ratio = 10.0;
+        options.indexer.max_delta_ratio = 10.0;
         options.indexer.min_rebuild_growth_factor = 10.0;
         options.indexer.max_delta_count = max_delta_count;
     };
