@@ -94,3 +94,17 @@ The same commit starts a repeat when the head moves, not when the probe ends. Th
 | Send the entry before its put, and search the tentative snapshot | It gains only if an entry is visible early in its put, as the injected latency has it. If it appears late, the probes prove the old snapshot and the work is lost |
 | Answer from the snapshot that the probe proved, although the head has moved since | It saves only the searches that meet an announcement in a probe's return trip, and conflicts with the early repeat |
 | Probe entry N+2 during the pause for N+1 | The slowest searches are the repeated ones, whose probe is already hidden |
+
+## Probes on a slow store
+
+After a fixed 60 ms, every node gave up on its probing peer and read the store, so a store that slowed down got twice the probes. The
+timeout, the interval and the hedge delay now follow a running median of the probes' durations. A mean was not tried, because one hung
+probe would then space the next twenty. In the simulated test, 12 nodes send under half as many probes at 80 ms as at 10 ms.
+
+The pause for MinIO is gone: see [key locks](key-locks.md).
+
+## Single file records
+
+`rescore` and `columns` need a file's record, which cost a chunk of 1.1 MB once the file list exceeded the cache. The path table, which
+is cached anyway, now has the byte range and the checksum of each 32 records, for 1 KB a chunk. A directory inside the chunk would have
+cost a second read. Smaller tables still read whole chunks, because one read then serves all later results.

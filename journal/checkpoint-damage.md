@@ -22,3 +22,10 @@ Otherwise each paused node would replay the whole log when it wakes.
 
 Key chunks and deletion vectors are not restored. A key chunk merges all earlier ones, and deletion vectors come from
 the index builds, not from the log.
+
+## The parent is kept
+
+A damaged root could not be replaced once GC had deleted its parent and a side object, and the simulator's test of damaged objects
+passed or failed with the timing of GC. Starting GC's own replay at the parent would double its reads, and a second copy of each root
+would leave the replay nearly untested. The state lists the parent's root and the side objects since then instead, so GC keeps them and
+`verify` checks them.

@@ -43,3 +43,38 @@ in simulated time only.
 Once a sender waited up to 2 s for a committer that stores entries, simulator seed 39003909 blocked a delete for 3.5 s. Its first
 attempt was delayed for 1.5 s and came back stale, because a checkpoint had passed, and its second was lost. Each had its own
 timeout. Now all attempts share 2 s, which was the worst case of two attempts before.
+
+## One rule in place of three
+
+The progress call, the remembered slow commit and the shared 2 s are gone. A sender now hedges after a third of the time until its
+deadline, or two thirds if the log has advanced, and only once a small put of its own fits three times into the time that has
+passed. When the committer becomes unreachable, the sender goes to its successor at once and does not race. The simulated tests
+of the earlier rules pass, among them the 40 nodes with puts of 1.2 s.
+
+Two wrong guesses:
+
+- I counted two puts for a healthy committer and forgot its pause. In the simulator's overload test one commit hedged, the
+  race slowed the rest, and writes ended with 503. The rule counts the pause now.
+- The turns below first applied to every competitor. On a saturated MinIO, one hedge made the committer pause after each entry,
+  which made further commits hedge: 75 lost puts in 15 s with 40 clients. A connected competitor is waiting for the committer
+  too, so it gets no turn now. Together with the second third, that gave 0 lost puts in two runs; I did not time the two apart.
+
+## Nodes that cannot forward
+
+With one node paused and the peer links split, writes had taken 3.1 and 3.9 s, once. The cause is the fairness rule. A committer
+paused once in 600 ms, and all others competed for that one gap, so the wait had a geometric tail with steps of 0.7 s.
+The slowest commit of 300 simulated seconds, with S3 latency, two closed-loop clients a node and all links cut:
+
+| Pause | 2 nodes | 3 nodes | 5 nodes | 8 nodes |
+| --- | --- | --- | --- | --- |
+| One gap in 600 ms | | | 8.1 s | |
+| After each entry, a gap for each writer since the node's previous entry | 2.0 s | 2.8 s | 2.5 s | 2.9 s |
+| After each entry, a gap for each other writer of the last 16 entries (chosen) | 0.9 s | 1.2 s | 2.2 s | 2.7 s |
+
+The second rule let a node that won twice begin another 600 ms. The price of the third is the number of entries during a
+partition: with 5 nodes, 1,551 in place of 6,596. Each entry still holds up to 256 commits.
+
+## A lost reply
+
+A log put waited 2 s for its timeout. It is now sent again after 200 ms more than the fastest recent put, or three usual puts if
+that is later. Both have the same content, so it does not matter which one is stored.
