@@ -3,16 +3,14 @@
 //! A put that does not report success has an unknown outcome. The committer then reads the log and
 //! plans the batch again: if its entry was stored, every command finds its own key in the state.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
 
 use crate::apply::apply;
@@ -21,7 +19,7 @@ use crate::command::{Change, Command, StoredCommand};
 use crate::head::{Head, create_table_not_found_error};
 use crate::log::{Body, Entry, is_large_batch};
 use crate::state::State;
-use crate::write_window::WriteWindow;
+use crate::write_window::{MAX_QUEUE_DELAY, WriteWindow};
 use crate::{CatalogOptions, Receipt, Snapshot, Table};
 
 const MAX_BATCH_SIZE: usize = 256;
@@ -326,16 +324,29 @@ impl Table {
     async fn put_with_hedge(&self, entry: &Entry, usual_duration: Duration) -> Result<bool> {
         let (log, window, started_at) =
             (&self.inner.log, &self.inner.committer.window, Instant::now());
-        let limit = window.lock().get_put_duration_limit();
+        let (limit, was_unloaded) = {
+            let window = window.lock();
+            (window.get_put_duration_limit(), window.is_unloaded())
+        };
         let hedge = async {
-            sleep(limit).await;
-            window.lock().record_congestion();
-            sleep_until(started_at + usual_duration * HEDGE_PUT_COUNT).await;
+            sleep(limit.max(usual_duration * HEDGE_PUT_COUNT)).await;
             log.put(entry).await
         };
-        let result = future::select(pin!(log.put(entry)), pin!(hedge)).await.factor_first().0;
+        let report_congestion = async {
+            sleep(limit).await;
+            loop {
+                window.lock().record_congestion();
+                sleep(MAX_QUEUE_DELAY).await;
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = log.put(entry) => result,
+            result = hedge => result,
+            never = report_congestion => never,
+        };
         if matches!(result, Ok(true)) {
-            window.lock().record_put(started_at.elapsed());
+            window.lock().record_put(started_at.elapsed(), was_unloaded);
         }
         result
     }

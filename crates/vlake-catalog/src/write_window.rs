@@ -9,11 +9,11 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-/// The store is congested if a put takes this much longer than the fastest recent one.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
-/// How long the fastest put and a congestion are remembered.
+/// The store is congested if a put takes this much longer than one without load.
+pub(crate) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// How long a congestion is remembered.
 const HISTORY_DURATION: Duration = Duration::from_secs(10);
-const INITIAL_LIMIT_BYTES: u64 = 32 << 20;
+const INITIAL_LIMIT_BYTES: u64 = 16 << 20;
 const MIN_LIMIT_BYTES: u64 = 1 << 20;
 /// An upload has about this much in flight, whatever its size.
 const MAX_COUNTED_SIZE_BYTES: u64 = 16 << 20;
@@ -32,8 +32,8 @@ pub(crate) struct WriteWindow {
     queue: BTreeMap<QueuePosition, (u64, oneshot::Sender<()>)>,
     /// The end and the size of each upload of the last [`MAX_QUEUE_DELAY`].
     completions: VecDeque<(Instant, u64)>,
-    /// The end and the duration of recent puts, without those that a later and faster one follows.
-    fastest_puts: VecDeque<(Instant, Duration)>,
+    /// Only a put without load raises it, so that a standing queue does not pass for a slow store.
+    base_put_duration: Duration,
     congested_at: Option<Instant>,
 }
 
@@ -45,7 +45,7 @@ impl WriteWindow {
             admitted_bytes: 0,
             queue: BTreeMap::new(),
             completions: VecDeque::new(),
-            fastest_puts: VecDeque::new(),
+            base_put_duration: Duration::ZERO,
             congested_at: None,
         }
     }
@@ -79,13 +79,18 @@ impl WriteWindow {
         self.admitted.contains_key(&id)
     }
 
+    /// Whether the cluster uploads no more than the limit always permits.
+    pub fn is_unloaded(&self) -> bool {
+        self.admitted.len() <= 1 || self.admitted_bytes <= MIN_LIMIT_BYTES
+    }
+
     pub fn is_congested(&self) -> bool {
         self.congested_at.is_some_and(|at| at.elapsed() < HISTORY_DURATION)
     }
 
     /// A put that takes this long shows congestion.
     pub fn get_put_duration_limit(&self) -> Duration {
-        self.fastest_puts.front().map_or(Duration::ZERO, |(_, fastest)| *fastest) + MAX_QUEUE_DELAY
+        self.base_put_duration + MAX_QUEUE_DELAY
     }
 
     /// Halves the limit. It stays above what the writers have just uploaded within the permitted
@@ -101,23 +106,36 @@ impl WriteWindow {
     }
 
     /// Raises the limit if writes wait and the put was fast: by an eighth, or twofold without a
-    /// recent congestion.
-    pub fn record_put(&mut self, duration: Duration) {
+    /// recent congestion. `was_unloaded` is [`Self::is_unloaded`] at the start of the put.
+    pub fn record_put(&mut self, duration: Duration, was_unloaded: bool) {
+        if duration < self.base_put_duration || was_unloaded && self.is_unloaded() {
+            self.base_put_duration = duration;
+        }
         if duration < self.get_put_duration_limit() && !self.queue.is_empty() {
-            self.limit_bytes += self.limit_bytes / if self.is_congested() { 8 } else { 1 };
+            let used_bytes = self.limit_bytes.max(self.admitted_bytes);
+            self.limit_bytes = used_bytes + used_bytes / if self.is_congested() { 8 } else { 1 };
             self.admit_waiting_writes();
         }
-        self.fastest_puts
-            .retain(|(at, other)| *other < duration && at.elapsed() < HISTORY_DURATION);
-        self.fastest_puts.push_back((Instant::now(), duration));
     }
 
     fn forget_old_completions(&mut self) {
         while self.completions.pop_front_if(|(at, _)| at.elapsed() > MAX_QUEUE_DELAY).is_some() {}
     }
 
+    /// Larger writes never take the minimum limit from a small one, which would otherwise wait for
+    /// them to drain after each decrease.
+    fn has_room(&self, size_bytes: u64) -> bool {
+        let smaller_sizes =
+            self.admitted.values().filter(|other| other.ilog2() <= size_bytes.ilog2());
+        self.admitted_bytes < self.limit_bytes
+            || smaller_sizes.sum::<u64>() + size_bytes < MIN_LIMIT_BYTES
+    }
+
     fn admit_waiting_writes(&mut self) {
-        while self.admitted_bytes < self.limit_bytes
+        while self
+            .queue
+            .first_key_value()
+            .is_some_and(|(_, (size_bytes, _))| self.has_room(*size_bytes))
             && let Some(((_, _, id), (size_bytes, sender))) = self.queue.pop_first()
         {
             if sender.send(()).is_ok() {

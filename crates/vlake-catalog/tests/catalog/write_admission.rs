@@ -53,7 +53,6 @@ impl Bench {
                 Some(Fault::PauseBefore(link.clone().transfer(0).boxed()))
             });
         }
-        nodes[0].delete(&[1]).await;
         Self { nodes, link }
     }
 
@@ -87,6 +86,10 @@ fn compute_capacity(size_bytes: u64) -> usize {
 async fn overload_is_refused_in_time_and_keeps_the_goodput() {
     for (size_bytes, latency) in [(1 << 20, 10), (13 << 20, 10), (1 << 20, 300)] {
         let bench = Bench::start(Duration::from_millis(latency)).await;
+        // Without this put, the committer first meets the store under load.
+        if latency > 10 {
+            bench.nodes[0].delete(&[1]).await;
+        }
         let capacity = compute_capacity(size_bytes);
         let loads = (bench.run_load(3 * capacity, size_bytes), bench.run_load(80, 1000));
         let (refused_count, small_refused_count) = join(loads.0, loads.1).await;
@@ -103,6 +106,7 @@ async fn overload_is_refused_in_time_and_keeps_the_goodput() {
 async fn committer_that_is_slow_or_cut_off_refuses_no_write() {
     for is_cut_off in [false, true] {
         let bench = Bench::start(Duration::from_millis(10)).await;
+        bench.nodes[0].delete(&[1]).await;
         let is_committer = |node: &&Node| count_log_puts(node) > 0;
         let committer = bench.nodes.iter().find(is_committer).unwrap();
         if is_cut_off {

@@ -169,9 +169,10 @@ impl Writer {
             let (Write::Append { content, .. } | Write::Upsert { content, .. }) = &write else {
                 return Ok(None);
             };
-            let store_permit = self.store.admit_call(content.len()).await.map_err(Err)?;
+            // The cluster's queue comes first, so that a write does not wait out both.
             let upload_permit = table.admit_write(content.len() as u64, timer.get_deadline()).await;
-            Ok(Some((store_permit, upload_permit.map_err(Err)?)))
+            let upload_permit = upload_permit.map_err(Err)?;
+            Ok(Some((upload_permit, self.store.admit_call(content.len()).await.map_err(Err)?)))
         };
         let (head, staging_permits) = match future::try_join(read_head, admit).await {
             Ok(outputs) => outputs,
