@@ -19,6 +19,10 @@ The first division was half buffer and half jobs, less 24 MiB for an S3 upload o
 dimensions that left room for one segment a task. Now a merge gives three quarters to its jobs, and
 the upload's share is what the store reports. This change was not timed by itself.
 
+At 512 MiB and 100 million rows, about 480 spills met a fan-in of about 230, and a pass rewrote all of them: 25 of 109 s. Now a merge of
+many runs takes half of its task's memory for reads in place of a quarter, which doubles the fan-in. A pass that can reach the fan-in by
+merging at most half of the spills merges only those: 40 of 480 for a fan-in of 450.
+
 ## The allocator was the real cost
 
 The first version stayed under the limit, but used 2.3 to 2.7 times the CPU. The wrong guess was

@@ -27,6 +27,20 @@ More tasks would let the first nodes claim a whole step, so a node runs at most 
 | 2M x 768, S3 latency | 71; 0.6 | 22.8; 1.8 |
 | 20M x 64, no latency | 11.1 and 12.9; 5.4 | 8.5 and 11.3; 5.8 |
 
-Peak RSS doubles or triples, and stays within the limit. The build is not yet bound by the CPU at these sizes. Concurrent parts are next.
+Peak RSS doubles or triples, and stays within the limit. The build was not yet bound by the CPU at these sizes.
+
+## Overlapping the rest of a task
+
+A task still waited in turn for its step's first listing, its claim, its reads, each part of its upload and its marker.
+
+| Change | Saves |
+| --- | --- |
+| An upload keeps an eighth of the task's memory in flight, as concurrent parts | All but the last part's latency, and the limit of 80 MB/s |
+| The task starts while its claim is being put, and is cancelled if that is rejected | One put for each task |
+| The step's listing runs beside the tasks. Before, no task started or was collected during one | One listing at the start of each step, and one a second |
+| 128 jobs or reads in flight in place of 32 | Rounds of reads when a merge opens its spills |
+
+Claiming the next task in advance was not built: a killed node would lose more tasks than it runs. The gains were not measured one by one,
+because the machine was saturated by other work, which a build on idle cores yields to.
 
 **A wrong measurement.** The first run showed no waiting at all, because `vlake-bench build` accepted `--s3-latency` and ignored it.
