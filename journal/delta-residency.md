@@ -47,10 +47,15 @@ reads grow 3.1 times, because fewer rows then share a block.
 - **Store reads on the day of a fold**, 678 in one of two folds. A node's memory is always full, because refine sections take what is
   left. The plan that followed a fold gave the replaced base run's overlays to them, while searches were still on the previous snapshot.
   A replaced run now keeps its overlays and heads before any shard gets its scan sections.
+- **Two store reads during one fold of ten.** The likely cause is a delta between the fold's load and its commit, which only the current
+  base run got. Loaded folds now follow each delta too; the benchmark was not run again.
+- **1,196 store reads on one day without a fold**, whose p99 was 569 ms on a machine with a load of 70. An owner that was taken for dead would
+  explain them. That was not confirmed.
 - **Store reads on ordinary days** were a fault of the model. It has a thousandth of the commits at their real size, so scaling the budget
   of uncovered files made each file a thousand times too large for it. Only the index's memory is scaled now.
 - **Scanned rows grow by a third** over a fold cycle, for 8% more rows: a search scans about a fifth of the cells of the clusters that it
-  opens, but all of their overlays. Ranking an overlay like a cell would save that, at a risk to the recall of new rows. It was not tried.
+  opens, but all of their overlays. CPU time grows about 1.4 times, on a noisy machine.
+  A `fold_ratio` of 0.06 should bring that to 1.3, for a third more bytes written by folds. Ranking an overlay like a cell would save that, at a risk to the recall of new rows. It was not tried.
 
 ## Directories
 
