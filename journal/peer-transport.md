@@ -66,3 +66,23 @@ On real machines the limits were different, and each showed only there:
 
 What is left is 50 calls a search. [Zones](zones.md) cap a round at half the nodes. An owner that drops cells below a
 threshold from the coordinator would remove most of the bytes; that was not built.
+
+## No timer, and the sender writes
+
+With [two rounds a search](seed-round.md), a tick of 2 to 8 ms in each would be a large part of the latency, and fewer calls would share
+it. The tick is gone. Three ways to write a frame were compared on 5M x 64, with four nodes of one core on loopback and no writes, one
+run each. A node that holds the whole index took 1.03 ms of CPU a search at 1,000 a second, and 0.56 ms at 6,000. The build had no
+link-time optimization.
+
+| Who writes the frame | CPU ms at 1,000/s | For each call, µs | CPU ms at 6,000/s | For each call, µs | Answered of 6,000/s |
+| --- | --- | --- | --- | --- | --- |
+| The connection's task, after a yield | 1.95 | 181 | 0.83 | 60 | 4,834 |
+| The sender (chosen) | 1.73 | 134 | 0.69 | 29 | 5,688 |
+| The sender, unless a trial shows that the task's writes carry several frames | 2.00 | 191 | 0.86 | 67 | 4,671 |
+
+**Wrong guess:** that a saturated node needs the batching, as the echo above did. A real call has a scan between two frames, so the
+handover to the task costs more than the shared writes save.
+
+The cost of a call includes the owner's preparation of the query. At a low rate it is still five times the saturated one, and a local search
+doubles too: each wake-up finds cold caches. Allocation and copies were a seventh of the profile, so a thread now keeps its buffers between
+rounds; that change was not measured by itself. Sending the prepared query, which would save the owner its projection, was not tried.
