@@ -107,15 +107,15 @@ async fn two_lost_responses_delay_no_request_by_more_than_a_few_round_trips() {
             async { assert_eq!(store.list_directories("").await.unwrap(), ["many"]) }.boxed(),
         ];
         for request in requests {
-            timeout(SECOND * 6 / 10, request).await.unwrap();
+            timeout(SECOND * 8 / 10, request).await.unwrap();
         }
-        // Three pages, and a part, a shorter part and their completion.
+        // Three pages. Then two parts and their completion, which may take as long as at 1 MB/s.
         let objects = timeout(2 * SECOND, store.list_all("many")).await.unwrap().unwrap();
         assert!(
             objects.len() == 2500 && objects.is_sorted_by(|left, right| left.path < right.path)
         );
         let content = Bytes::from(vec![7; 9 * MIB]);
-        timeout(4 * SECOND, store.put("large", content.clone())).await.unwrap().unwrap();
+        timeout(25 * SECOND, store.put("large", content.clone())).await.unwrap().unwrap();
         assert!(store.get("large").await.unwrap() == content);
     }
 }
@@ -264,6 +264,19 @@ async fn occasional_throttling_does_not_slow_searches() {
     let store = fixture.start_node().with_class(StoreClass::Search);
     // The minimum limit allows about 350 reads.
     assert!(read_continuously(store, 10 * SECOND).await > 20_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_that_fill_a_link_from_the_start_are_not_hedged() {
+    let fixture = Fixture::new().await;
+    fixture.limit_link(25e6);
+    let content = Bytes::from(vec![0; 2 * MIB]);
+    let upload = async |_| {
+        let store = fixture.start_node().with_class(StoreClass::Write);
+        join_all((0..10).map(async |_| store.put("new", content.clone()).await.unwrap())).await;
+    };
+    join_all((0..4).map(upload)).await;
+    assert_eq!(fixture.take_sent_count(), 40);
 }
 
 #[tokio::test(start_paused = true)]

@@ -134,7 +134,12 @@ impl Shared {
             let mut fault = self.fault.subscribe();
             let action = self.choose_action(*fault.borrow_and_update(), &request);
             match action {
-                Action::Forward => self.send_request(&mut server, &request.bytes).await?,
+                Action::Forward => tokio::select! {
+                    biased;
+                    result = self.send_request(&mut server, &request.bytes) => result?,
+                    // The client has given up, so the rest would not cross the link.
+                    _ = client.peek(&mut chunk) => return Ok(()),
+                },
                 Action::Delay(delay) => {
                     sleep(delay).await;
                     self.send_request(&mut server, &request.bytes).await?;

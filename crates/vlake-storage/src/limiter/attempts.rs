@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use vlake_core::{ErrorKind, Result};
 
 use super::StoreClass;
+use super::latencies::SLOW_BYTES_PER_SECOND;
 use super::limits::{Limiter, Signal};
 use crate::progress::Progress;
 
@@ -117,7 +118,12 @@ async fn repeat_request<T, F: Future<Output = Result<T>>>(
                 let now = Instant::now();
                 let is_silent =
                     progress.get_latest_time().is_none_or(|time| time + hedge_delay <= now);
+                // An upload shows no progress, and its copy would add to a full link.
+                let may_be_uploading = matches!(shape.direction, Direction::Write)
+                    && now < started_at + shape.get_transfer_time(SLOW_BYTES_PER_SECOND)
+                    && limiter.is_congested(class);
                 if shape.is_hedged
+                    && !may_be_uploading
                     && is_silent
                     && limiter.latencies.lock().allow_hedge(shape, started_at)
                 {

@@ -63,7 +63,7 @@ const WRITE: ClassParameters = ClassParameters {
     label: "write",
     read_cost: REQUEST_COST,
     min_limit: MIB,
-    initial_limit: 16 * MIB,
+    initial_limit: 9 * MIB / 2,
     max_limit: 1024 * MIB,
     target_delay: Duration::from_millis(40),
     max_congested_share: 0.25,

@@ -19,7 +19,7 @@ const SMOOTHING_DIVISOR: u32 = 8;
 const INITIAL_LATENCY: Duration = Duration::from_millis(60);
 /// The bounds on the delay grow by the transfer time at these rates.
 const FAST_BYTES_PER_SECOND: f64 = 32e6;
-const SLOW_BYTES_PER_SECOND: f64 = 1e6;
+pub const SLOW_BYTES_PER_SECOND: f64 = 1e6;
 /// Requests are similar if they have one direction, and their sizes are within a factor of 4.
 const SMALLEST_GROUP_SIZE_BYTES: u64 = 64 << 10;
 const GROUP_COUNT: usize = 6;
@@ -35,10 +35,17 @@ struct Group {
     next_probe_at: Option<Instant>,
 }
 
+impl Group {
+    fn get_mean_latency(&self, shape: RequestShape) -> Duration {
+        self.mean_latency
+            .unwrap_or(INITIAL_LATENCY + shape.get_transfer_time(FAST_BYTES_PER_SECOND))
+    }
+}
+
 impl Latencies {
     /// Doubles with each of the request's earlier hedges.
     pub fn get_hedge_delay(&mut self, shape: RequestShape, hedge_count: u32) -> Duration {
-        let mean_latency = self.get_group(shape).mean_latency.unwrap_or(INITIAL_LATENCY);
+        let mean_latency = self.get_group(shape).get_mean_latency(shape);
         let min_delay = MIN_HEDGE_DELAY + shape.get_transfer_time(FAST_BYTES_PER_SECOND);
         let delay = min_delay.max(LATENCY_FACTOR * mean_latency);
         delay.saturating_mul(2u32.saturating_pow(hedge_count)).min(get_max_delay(shape))
@@ -47,7 +54,7 @@ impl Latencies {
     pub fn record_completion(&mut self, shape: RequestShape, started_at: Instant) {
         let (group, latency) =
             (self.get_group(shape), started_at.elapsed().min(get_max_delay(shape)));
-        let mean = group.mean_latency.unwrap_or(INITIAL_LATENCY);
+        let mean = group.get_mean_latency(shape);
         group.mean_latency = Some(mean - mean / SMOOTHING_DIVISOR + latency / SMOOTHING_DIVISOR);
         group.latest_start = group.latest_start.max(Some(started_at));
     }

@@ -37,6 +37,8 @@ use crate::{Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, Upload}
 const MAX_PUT_SIZE_BYTES: usize = 8 << 20;
 /// How much of such a put is in flight at once.
 const PUT_WINDOW_SIZE_BYTES: usize = 4 * MAX_PUT_SIZE_BYTES;
+/// Larger work takes turns with the rest, part by part, in the queue of requests.
+const MAX_RESERVED_SIZE_BYTES: usize = 4 << 20;
 /// Leaves a call most of its deadline for its transfers and its commit.
 const MAX_ADMISSION_DELAY: Duration = Duration::from_millis(800);
 /// A large call may wait for as long as its bytes take at this rate.
@@ -246,8 +248,7 @@ impl Store for LimitedStore {
         if self.class == StoreClass::Commit {
             return StorePermit::default();
         }
-        // Large work takes turns with the rest, part by part, in the queue of requests.
-        let cost = self.class.compute_cost(true, size_bytes.min(MAX_PUT_SIZE_BYTES) as u64);
+        let cost = self.class.compute_cost(true, size_bytes.min(MAX_RESERVED_SIZE_BYTES) as u64);
         self.limiter.acquire_permit(self.class, Stage::Admission, cost).await
     }
 
