@@ -8,7 +8,7 @@ mod searches;
 mod table;
 
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ use vlake_core::Environment;
 use vlake_node::Node;
 use vlake_storage::{S3Options, Store, open_store};
 use vlake_workload::live::QueryMix;
-use vlake_workload::{Dataset, Vectors};
+use vlake_workload::{Dataset, RowSource, Vectors};
 
 use self::cluster::Cluster;
 use self::searches::{LiveSearches, SearchCost, measure_cost, search_during};
@@ -143,20 +143,23 @@ struct Run<'a> {
 
 pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let metrics = PrometheusBuilder::new().install_recorder()?;
+    let directory = tempfile::tempdir_in(&arguments.directory)?;
     let writer_runtime = embedded::create_runtime(arguments.index_threads.get())?;
-    let measure = measure_lifetime(arguments, writer_runtime.handle(), &metrics);
+    let measure = measure_lifetime(arguments, directory.path(), writer_runtime.handle(), &metrics);
     let report = embedded::create_runtime(arguments.threads.get())?.block_on(measure)?;
     println!("{}", serde_json::to_string(&report)?);
-    Ok(())
+    // Ends the tasks that still write to the directory.
+    drop(writer_runtime);
+    Ok(directory.close()?)
 }
 
 async fn measure_lifetime(
     arguments: &Arguments,
+    directory: &Path,
     writer_runtime: &Handle,
     metrics: &PrometheusHandle,
 ) -> Result<Report> {
-    let directory = tempfile::tempdir_in(&arguments.directory)?;
-    let store_directory = directory.path().join("store");
+    let store_directory = directory.join("store");
     std::fs::create_dir(&store_directory)?;
     let store = open_store(&store_directory.to_string_lossy(), &S3Options::default())?;
     let dataset = Arc::new(Dataset::generate(arguments.seed, arguments.dimension.get()));
@@ -169,7 +172,7 @@ async fn measure_lifetime(
     let mut run = Run {
         arguments,
         cost_queries: Vectors::from_shape_vec(shape, values.collect())?,
-        cluster: Cluster::start(arguments, store.clone(), directory.path(), writer_runtime).await?,
+        cluster: Cluster::start(arguments, store.clone(), directory, writer_runtime).await?,
         table: TableModel::new(dataset, arguments.rows, arguments.seed),
         written_bytes: 0,
         store,
@@ -283,7 +286,7 @@ impl Run<'_> {
         let has_recall = day % self.arguments.recall_interval == 0 || day == self.arguments.days;
         let recall = has_recall.then(|| {
             let count = RECALL_QUERY_COUNT.min(rows.len());
-            let queries = vlake_workload::RowSource::read_rows(&self.cost_queries, 0..count);
+            let queries = self.cost_queries.read_rows(0..count);
             self.table.compute_truth(&queries).compute_mean_recall(rows.into_iter().take(count))
         });
         let head = wait_for_head(&self.cluster.writer, |_| true).await?;
