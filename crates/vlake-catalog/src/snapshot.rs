@@ -57,6 +57,13 @@ impl Snapshot {
         &self.get_state().identity.settings
     }
 
+    /// The objects that the snapshot keeps only in case its checkpoint root is damaged.
+    pub fn list_recovery_objects(&self) -> Vec<Arc<str>> {
+        let state = self.get_state();
+        let objects = state.recovery_objects.iter();
+        objects.filter(|(id, _)| *id <= state.checkpoint.snapshot).map(|it| it.1.clone()).collect()
+    }
+
     pub fn get_oldest_snapshot(&self) -> SnapshotId {
         self.get_state().watermarks.oldest_snapshot
     }

@@ -72,6 +72,8 @@ impl Simulation {
     /// checkpoints move only with commits, so this keeps committing.
     async fn wait_until_garbage_is_deleted(&self) -> Result<()> {
         let mut suspects = self.list_collectable_paths().await?;
+        // What the next checkpoint replaces stays for its recovery. What the last one replaced must go.
+        let replaced = self.read_head().await?.list_recovery_objects();
         let deletion = self.wait_until("the garbage is deleted", async || {
             self.write(Write::Delete(Vec::new())).await;
             sleep(COMMIT_INTERVAL).await;
@@ -84,6 +86,10 @@ impl Simulation {
                 referenced.extend(generation.bases.iter().map(|base| &*base.object.path));
                 referenced.extend(generation.deltas.iter().map(|delta| &*delta.object.path));
             }
+            let recovery_objects = head.list_recovery_objects();
+            referenced.extend(
+                recovery_objects.iter().filter(|it| !replaced.contains(it)).map(|it| &**it),
+            );
             suspects.retain(|path| existing.contains(path) && !referenced.contains(path.as_str()));
             Ok(suspects.is_empty().then_some(()))
         });
