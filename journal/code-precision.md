@@ -46,3 +46,16 @@ No row is known in advance to lie in a future shell, so every row needs the extr
 | Nearest 30 deleted | 39%; 0.984 | 0; 0.988 |
 | Results deleted | 78%; 0.993 | 0; 0.984 |
 | Nearest 200 deleted | 100%; 0.996 | 13%; 0.976 |
+| Stored bytes a row | 106 | 122 |
+
+At 768 dimensions, only 61 bytes a row are left within the target of 900, and deltas already take most of them. Rescoring begins at about 100 deleted rows there:
+25% of the searches in a loop that deletes its results, and 96% with the nearest 200 deleted. The gains below are computed from the spectrum of the differences between
+queries and their 200th neighbors. None was built.
+
+| Second code | Bytes | Error falls by, generated 768-d | Real text, 384-d |
+| --- | --- | --- | --- |
+| One bit for every value | 96 or 48 | 2 | 2 |
+| Two bits on the leading 128 principal axes | 34 | 1.65 | 1.59 |
+| Two bits on the leading 192 | 50 | 1.9 | 2.0 |
+
+Each only moves the depth at which rescoring begins by that factor. Reading just the rows next to the k-th would halve the reads near that depth, and save little beyond it.

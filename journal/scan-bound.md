@@ -78,7 +78,7 @@ bound's failure probability falls as their power of -1.3. A client that deleted 
 | --- | --- |
 | 2.9 deviations | 0.894 |
 | 3.3, at which the expected loss is 1.5% | 0.871, because one missed group of three rows stayed for 40 steps |
-| **3.6** | See the end |
+| **3.6** | Above 0.96 in 105 further distributions |
 
 The seed round does not know the deleted rows yet. Restarting whenever the final count asked for half a deviation more cost 2.4 extra rounds at 200
 deleted rows. The search now extrapolates the count from the seed round, and restarts only from about 600 rows, directly after that round: 1.1 extra rounds.
@@ -88,3 +88,10 @@ deleted rows. The search now extrapolates the count from the seed round, and res
 Training dropped all copies of a row, so five vectors shared one cluster. The error of a cell's score then ranked 300 cells of one vector before the
 first cell of a nearer one. Training now keeps up to two clusters' worth of copies, which gives such a vector a cluster of its own and an exact score.
 Counting tied cells in the stop rule would also work, but would scan every copy of a placeholder vector.
+
+## Rows outside the trained radius
+
+An independent search found a recall of 0 for up to a tenth of the `dot` queries, after rows from a distant region were appended. Under `dot` such rows are the
+best results of many queries, but they join the nearest cluster, whose centroid and radius say nothing about them. The catalog now lists the 16 clusters with the
+farthest such rows, and a search opens each one whose Cauchy-Schwarz bound reaches the k-th score. A dedicated overflow cluster would have needed no catalog field,
+but would put all drifted rows on one shard.

@@ -128,6 +128,7 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             for delta in deltas {
                 generation.added_row_count += delta.row_count;
                 generation.added_squared_error_sum += delta.squared_error_sum;
+                generation.outlying_clusters.extend(delta.outlying_clusters.iter());
                 generation.deltas.push(delta.clone());
             }
             reveal_writes(state, |write| !write.is_deferred && write.file_ids.end <= covered_end);

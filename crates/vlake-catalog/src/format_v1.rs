@@ -47,7 +47,13 @@ pub(crate) struct DeltaRun {
 
 impl From<DeltaRun> for crate::DeltaRun {
     fn from(DeltaRun { object, file_ids, row_count, squared_error_sum }: DeltaRun) -> Self {
-        Self { object, file_ids, row_count, squared_error_sum }
+        Self {
+            object,
+            file_ids,
+            row_count,
+            squared_error_sum,
+            outlying_clusters: Default::default(),
+        }
     }
 }
 
@@ -77,6 +83,7 @@ impl From<Generation> for crate::Generation {
             trained_row_count: generation.trained_row_count,
             added_row_count: generation.added_row_count,
             added_squared_error_sum: generation.added_squared_error_sum,
+            outlying_clusters: Default::default(),
         }
     }
 }
@@ -116,6 +123,7 @@ impl From<BuildOutput> for crate::BuildOutput {
             calibration: Default::default(),
             bases: output.bases,
             extension: output.extension,
+            outlying_clusters: Default::default(),
             deltas: upgrade_all(output.deltas),
             deletion_vectors: output.deletion_vectors,
         }

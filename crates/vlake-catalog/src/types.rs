@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vlake_core::{Error, FileId, IdType, MAX_DIMENSION, Metric, Result, SnapshotId};
+use vlake_core::{
+    Error, FileId, IdType, MAX_DIMENSION, Metric, OutlyingClusters, Result, SnapshotId,
+};
 
 use crate::Calibration;
 
@@ -103,6 +105,7 @@ pub struct DeltaRun {
     pub row_count: u64,
     /// The sum of the rows' squared distances to their centroids.
     pub squared_error_sum: f64,
+    pub outlying_clusters: OutlyingClusters,
 }
 
 /// The folds that bring every shard's base to `file_id_end`.
@@ -140,6 +143,8 @@ pub struct Generation {
     /// Sums over the later files that the generation covers, in base runs or in deltas.
     pub added_row_count: u64,
     pub added_squared_error_sum: f64,
+    /// Over all covered files.
+    pub outlying_clusters: OutlyingClusters,
 }
 
 impl Generation {
@@ -218,6 +223,9 @@ impl Build {
                 + deltas.iter().map(|delta| delta.row_count).sum::<u64>(),
             added_squared_error_sum: extension.squared_error_sum
                 + deltas.iter().map(|delta| delta.squared_error_sum).sum::<f64>(),
+            outlying_clusters: (output.outlying_clusters.iter())
+                .chain(deltas.iter().flat_map(|delta| delta.outlying_clusters.iter()))
+                .collect(),
         }
     }
 }
@@ -248,6 +256,8 @@ pub struct BuildOutput {
     /// Each shard's base run and its number of entries.
     pub bases: Vec<(RunObject, u64)>,
     pub extension: BaseExtension,
+    /// Of the rows of the base runs.
+    pub outlying_clusters: OutlyingClusters,
     /// The catch-up deltas: contiguous, from the end of the base runs.
     pub deltas: Vec<DeltaRun>,
     /// The positions of all rows that the build dropped because a tombstone hid them.

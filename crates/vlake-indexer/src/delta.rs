@@ -150,6 +150,13 @@ pub async fn build_delta(
         }
         runs = merged_runs;
     }
-    let squared_error_sum = encoded.squared_error_sum;
-    Ok(DeltaRun { object: runs.remove(0), file_ids, row_count, squared_error_sum })
+    let (squared_error_sum, outlying_clusters) =
+        (encoded.squared_error_sum, encoded.outlying_clusters);
+    Ok(DeltaRun {
+        object: runs.remove(0),
+        file_ids,
+        row_count,
+        squared_error_sum,
+        outlying_clusters,
+    })
 }

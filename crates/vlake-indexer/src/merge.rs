@@ -170,6 +170,7 @@ async fn merge_deltas(
         file_ids: join_file_ids(inputs),
         row_count: inputs.iter().map(|delta| delta.row_count).sum(),
         squared_error_sum: inputs.iter().map(|delta| delta.squared_error_sum).sum(),
+        outlying_clusters: inputs.iter().flat_map(|delta| delta.outlying_clusters.iter()).collect(),
     };
     context
         .commit(Operation::MergeDeltas { generation: generation.number, inputs: paths, output })

@@ -27,7 +27,7 @@ pub use kernels::{InstructionSet, prefetch, prefetch_line, vectorize};
 pub use kmeans::{Clustering, assign_points, refine_kmeans, train_kmeans};
 pub use matrix::{CodeMatrix, compute_mean};
 pub use panel::{Match, Panels, ProductBound};
-pub use principal::{compute_principal_axes, measure_axis_variances};
+pub use principal::{compute_principal_axes, measure_axis_variances, orthonormalize};
 pub use quantize::{QuantizedQuery, find_max_magnitude, quantize_i8, quantize_two_levels};
 pub use rotation::Rotation;
 pub use scan_code::{BLOCK_ROW_COUNT, Bf16, Hits, LookupTables, ScanCodec, ScanJob};

@@ -40,8 +40,8 @@ pub fn measure_axis_variances(points: &[f32], axes: &[f32], dimension: usize) ->
     coordinates.chunks_exact(points.len() / dimension).map(|axis| compute_dot(axis, axis)).collect()
 }
 
-/// Modified Gram-Schmidt.
-fn orthonormalize(rows: &mut [f32], dimension: usize) {
+/// Modified Gram-Schmidt on linearly independent rows.
+pub fn orthonormalize(rows: &mut [f32], dimension: usize) {
     for start in (0..rows.len()).step_by(dimension) {
         let (axis, later_rows) = rows[start..].split_at_mut(dimension);
         let norm = compute_dot(axis, axis).sqrt();

@@ -118,7 +118,7 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
 /// With one cluster, a file's segment is an index of that file alone, whose lists are the cells.
 fn train_one_cluster(sample: &Vectors) -> Result<Model> {
     let values = sample.as_slice().context("rows are not row-major")?;
-    let transform = Transform::train(Metric::Cosine, sample.ncols(), values, 0, 0);
+    let transform = Transform::train(Metric::Cosine, sample.ncols(), values, &[], 0, 0);
     let branches = vec![Branch::train(&transform, &transform.apply(values), 1, 0)];
     Ok(Model::new(transform, branches, IndexOptions::default(), 1, ShardMap::default()))
 }

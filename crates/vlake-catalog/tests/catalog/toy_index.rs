@@ -121,7 +121,13 @@ impl ToyIndex {
     ) -> Result<DeltaRun> {
         let rows = self.read_files(seen, ids.clone()).await?;
         let (object, row_count) = (self.write_run(path, &rows).await?, rows.len() as u64);
-        Ok(DeltaRun { object, file_ids: ids, row_count, squared_error_sum: 0.0 })
+        Ok(DeltaRun {
+            object,
+            file_ids: ids,
+            row_count,
+            squared_error_sum: 0.0,
+            outlying_clusters: Default::default(),
+        })
     }
 
     pub async fn stage_delta(&self, seen: &Snapshot, file_ids: Range<FileId>) -> Result<Operation> {
@@ -209,6 +215,7 @@ impl ToyIndex {
         let output = BuildOutput {
             model,
             search_effort: 1.0,
+            outlying_clusters: Default::default(),
             calibration: Default::default(),
             bases,
             extension,

@@ -26,8 +26,8 @@ type Segments = Vec<(ScanSection, RefineSection)>;
 
 impl Index {
     /// A row's id is its number.
-    pub fn build(rows: &impl RowSource, dimension: usize) -> Self {
-        let model = train_model(rows, dimension);
+    pub fn build(rows: &impl RowSource, dimension: usize, queries: &[f32]) -> Self {
+        let model = train_model(rows, dimension, queries);
         let mut buckets = Vec::new();
         buckets.resize_with(model.get_cluster_count(), Mutex::<Entries>::default);
         (0..rows.get_row_count()).into_par_iter().step_by(CHUNK_ROW_COUNT).for_each(|start| {
@@ -94,13 +94,13 @@ fn build_segments(model: &Model, entries: &[Entry<'_>]) -> Segments {
     entries.chunks(model.get_max_segment_row_count()).map(build_segment).collect()
 }
 
-fn train_model(rows: &impl RowSource, dimension: usize) -> Model {
+fn train_model(rows: &impl RowSource, dimension: usize, queries: &[f32]) -> Model {
     let (row_count, options) = (rows.get_row_count(), IndexOptions::default());
     let cluster_count = row_count.div_ceil(options.cluster_row_count);
     let chunk_count = (cluster_count * CENTROID_SAMPLE_COUNT).div_ceil(CHUNK_ROW_COUNT).max(2);
     let read_sample = |index: usize| read_chunk(rows, index * row_count / chunk_count);
     let transform_rows = [read_sample(0), read_sample(chunk_count - 1)].concat();
-    let transform = Transform::train(Metric::Cosine, dimension, &transform_rows, 0, 1);
+    let transform = Transform::train(Metric::Cosine, dimension, &transform_rows, queries, 0, 1);
     let chunks: Vec<Vec<f32>> = (0..chunk_count)
         .into_par_iter()
         .map(|index| transform.apply(&read_sample(index)))

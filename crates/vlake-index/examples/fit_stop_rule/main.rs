@@ -43,6 +43,9 @@ struct Arguments {
     /// The stored-like queries of each table. The other classes have fewer.
     #[arg(long, default_value_t = 1200)]
     queries: usize,
+    /// The further queries from which each model learns its query axes, a fifth of them cross-modal.
+    #[arg(long, default_value_t = 0)]
+    live_queries: usize,
     /// The least effort that calibration chooses.
     #[arg(long, default_value_t = 0.6)]
     min_effort: f32,
@@ -64,7 +67,7 @@ fn main() -> Result<()> {
         Some(path) => serde_json::from_slice(&std::fs::read(path)?)?,
         None => serde_json::to_value(StopParameters::FITTED)?,
     };
-    let build_table = |name: &String| Table::build(name, arguments.queries);
+    let build_table = |name: &String| Table::build(name, arguments.queries, arguments.live_queries);
     let mut tables = arguments.fit.iter().map(build_table).collect::<Result<Vec<_>>>()?;
     report_tables(&mut tables, &parameters, arguments.min_effort);
     for change in &arguments.vary {

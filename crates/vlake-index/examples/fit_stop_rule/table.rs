@@ -127,7 +127,7 @@ pub struct Table {
 
 impl Table {
     /// `name` is a directory with `base.npy` and `queries.npy`, or `ROWSxDIMENSION:SEED`.
-    pub fn build(name: &str, query_count: usize) -> Result<Self> {
+    pub fn build(name: &str, query_count: usize, live_query_count: usize) -> Result<Self> {
         let (dataset, row_count) = if Path::new(name).is_dir() {
             (Dataset::load(Path::new(name))?, usize::MAX)
         } else {
@@ -149,7 +149,16 @@ impl Table {
         };
         let queries =
             [load_queries(&CLASSES[0], TRUE_NEIGHBOR_COUNT), load_queries(&CLASSES[1], 10)];
-        let index = Index::build(&rows, dimension);
+        let read_live_queries = |class, count| {
+            let values =
+                dataset.read_queries(class, query_count + count).into_raw_vec_and_offset().0;
+            values.get(query_count * dimension..).unwrap_or_default().to_vec()
+        };
+        let live_queries = [
+            read_live_queries(QueryClass::InDistribution, live_query_count * 4 / 5),
+            read_live_queries(QueryClass::CrossModal, live_query_count / 5),
+        ];
+        let index = Index::build(&rows, dimension, &live_queries.concat());
         let query_count = queries[0].0.get_row_count();
         Ok(Self { name: name.into(), dimension, effort: 1.0, index, queries, query_count })
     }

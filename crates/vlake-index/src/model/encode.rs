@@ -1,7 +1,7 @@
 //! Turns rows into entries, a batch at a time, so that rows share the loads of the centroids.
 
 use bytemuck::cast_slice;
-use vlake_core::{FileId, RowIdRef};
+use vlake_core::{FileId, Metric, OutlyingClusters, RowIdRef};
 use vlake_vector::{CodeMatrix, Match, Panels, ScaledCode, compute_dot, quantize_two_levels};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -64,6 +64,19 @@ impl Model {
             entries.push(Entry { cluster, file_id, row, id, residual, detail });
         }
         squared_error_sum
+    }
+
+    /// Lists the clusters of `entries` that lie more than a typical radius beyond their cluster's. Under the
+    /// other metrics there are none, because a query near such a row is also routed like it.
+    pub fn find_outlying_clusters(&self, entries: &Entries) -> OutlyingClusters {
+        if self.transform.metric != Metric::Dot {
+            return OutlyingClusters::default();
+        }
+        let typical_radius = self.get_training_error().sqrt() as f32;
+        let measure_excess = |Entry { cluster, residual, .. }| {
+            (cluster, residual.compute_squared_norm().sqrt() - self.get_radius(cluster))
+        };
+        entries.iter().map(measure_excess).filter(|&(_, excess)| excess > typical_radius).collect()
     }
 
     /// Returns the branch of the nearest cluster of each of the row-major `points`.

@@ -42,8 +42,12 @@ impl Model {
         let point_dimension = center.len().next_multiple_of(DIMENSION_ALIGNMENT);
         let dimension = projection.as_ref().map_or(point_dimension, CodeMatrix::get_row_count);
         let outside_share = 1.0 - RETAINED_VARIANCE;
-        let upgrade_projection =
-            |axes| Projection { axes, outside_share, outside_squared_norm: outside_share };
+        let upgrade_projection = |axes| Projection {
+            axes,
+            query_axes: Vec::new(),
+            outside_share,
+            outside_squared_norm: outside_share,
+        };
         let scan_space = ScanSpace {
             dimension,
             bit_count: if dimension < 192 { 2 } else { 1 },

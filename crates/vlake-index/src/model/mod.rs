@@ -2,6 +2,7 @@
 
 mod encode;
 mod format_v1;
+mod query_axes;
 mod scan_space;
 mod transform;
 mod tree;
@@ -19,8 +20,8 @@ use vlake_vector::ScaledCode;
 
 pub use self::encode::SourceRow;
 pub(crate) use self::scan_space::ScanSpace;
-pub(crate) use self::transform::DistanceScale;
 pub use self::transform::Transform;
+pub(crate) use self::transform::{DistanceScale, MAX_STRETCH};
 pub use self::tree::Branch;
 pub(crate) use self::tree::Centroids;
 use crate::run::DetailKind;
@@ -77,7 +78,7 @@ pub struct Model {
     /// For each branch, the ids of its clusters.
     pub(crate) cluster_ids: Vec<Vec<ClusterId>>,
     /// For each cluster id, its branch and its index there.
-    locations: Vec<(u32, u32)>,
+    pub(crate) locations: Vec<(u32, u32)>,
     shard_count: usize,
     has_short_codes: bool,
     /// Whether any cluster keeps its rows' vectors.
@@ -235,6 +236,11 @@ impl Model {
             && (self.options.precision >= MAX_PRECISION
                 || self.locations.get(cluster as usize).is_some_and(is_marked));
         if keeps_vectors { DetailKind::Vector } else { DetailKind::Fine }
+    }
+
+    pub(crate) fn get_radius(&self, cluster: ClusterId) -> f32 {
+        let (branch, child) = self.locations[cluster as usize];
+        self.branches[branch as usize].clusters.radii[child as usize]
     }
 
     pub(crate) fn get_centroid(&self, cluster: ClusterId) -> ScaledCode<'_> {

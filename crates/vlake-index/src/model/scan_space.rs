@@ -8,9 +8,10 @@
 use serde::{Deserialize, Serialize};
 use vlake_vector::{
     CodeMatrix, DIMENSION_ALIGNMENT, Panels, QuantizedQuery, Rotation, ScaledCode, ScanCodec,
-    compute_dot, compute_principal_axes, measure_axis_variances, train_kmeans,
+    compute_dot, compute_principal_axes, measure_axis_variances, orthonormalize, train_kmeans,
 };
 
+use super::query_axes::{WeightedAxis, learn_query_axes};
 use super::transform::find_median;
 
 /// The share of the variance that the scan space keeps. See journal/scan-codes.md.
@@ -40,12 +41,22 @@ pub(crate) struct ScanSpace {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Projection {
-    /// Orthonormal.
+    /// Orthonormal, apart from the weights of `query_axes`.
     pub axes: CodeMatrix,
+    pub query_axes: Vec<QueryAxis>,
     /// The share of a typical residual's squared norm that lies outside the scan space.
     pub outside_share: f32,
     /// The same as a squared norm. It does not fall as clusters get smaller.
     pub outside_squared_norm: f32,
+}
+
+/// A direction along which `axes` multiply a point by a weight `w`; see [`super::query_axes`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct QueryAxis {
+    /// A unit vector of the scan space.
+    direction: Vec<f32>,
+    /// `1 - 1 / w^2`.
+    discount: f32,
 }
 
 impl ScanSpace {
@@ -59,7 +70,13 @@ impl ScanSpace {
 
     /// Returns the subspace in which the residuals of `points` vary most, or `self` if none is much
     /// smaller. Fits axes on three quarters of the points, and counts on the rest how many are needed.
-    pub(super) fn reduce_dimension(self, mut points: Vec<f32>, seed: u64) -> Self {
+    /// `queries` are those of [`learn_query_axes`].
+    pub(super) fn reduce_dimension(
+        self,
+        mut points: Vec<f32>,
+        queries: Vec<Vec<Vec<f32>>>,
+        seed: u64,
+    ) -> Self {
         let (dimension, row_count) = (self.dimension, points.len() / self.dimension);
         let max_axis_count =
             MAX_DIMENSION.min(dimension * 2 / 3 / DIMENSION_ALIGNMENT * DIMENSION_ALIGNMENT);
@@ -67,6 +84,13 @@ impl ScanSpace {
             return self;
         }
         let squared_norm = replace_by_residual_directions(&mut points, dimension, seed);
+        let query_axes = learn_query_axes(queries, &points, seed);
+        // The query axes are in the scan space anyway, and the others must be independent of them.
+        for WeightedAxis { direction, .. } in &query_axes {
+            for point in points.chunks_exact_mut(dimension) {
+                add_multiple(point, -compute_dot(point, direction), direction);
+            }
+        }
         let (fitted, held_out) = points.split_at(row_count * 3 / 4 * dimension);
         let axes = compute_principal_axes(fitted, dimension, max_axis_count, seed);
         let variances = measure_axis_variances(held_out, &axes, dimension);
@@ -77,10 +101,12 @@ impl ScanSpace {
         else {
             return self;
         };
-        let axes = mix_axes(&axes[..axis_count * dimension], dimension, seed);
+        let (axes, query_axes) =
+            combine_axes(&axes[..axis_count * dimension], &query_axes, dimension, seed);
         let outside_share = MIN_OUTSIDE_SHARE.max(1.0 - measure_share(axis_count));
         let projection = Projection {
             axes: CodeMatrix::quantize(&axes, dimension),
+            query_axes,
             outside_share,
             outside_squared_norm: outside_share * squared_norm,
         };
@@ -89,7 +115,10 @@ impl ScanSpace {
 
     pub(super) fn is_consistent(&self, point_dimension: usize) -> bool {
         let dimension = self.dimension;
-        let is_projection_valid = |it: &Projection| it.axes.has_shape(dimension, point_dimension);
+        let is_projection_valid = |it: &Projection| {
+            it.axes.has_shape(dimension, point_dimension)
+                && it.query_axes.iter().all(|axis| axis.direction.len() == dimension)
+        };
         ScanCodec::is_valid(dimension, self.bit_count)
             && self.projection.as_ref().map_or(dimension == point_dimension, is_projection_valid)
             && self.row_rotation.as_ref().is_none_or(|rotation| rotation.has_dimension(dimension))
@@ -104,9 +133,33 @@ impl ScanSpace {
         self.projection.as_ref().map_or(0.0, |projection| projection.outside_share)
     }
 
+    /// The squared norm that `coordinates` have without the weights of the query axes.
+    pub fn measure_squared_norm(&self, coordinates: &[f32]) -> f32 {
+        (compute_dot(coordinates, coordinates) - self.measure_weight_excess(coordinates)).max(0.0)
+    }
+
+    /// What the weights of the query axes add to the squared norm of `coordinates`.
+    pub fn measure_weight_excess(&self, coordinates: &[f32]) -> f32 {
+        let measure =
+            |axis: &QueryAxis| axis.discount * compute_dot(&axis.direction, coordinates).powi(2);
+        self.get_query_axes().iter().map(measure).sum()
+    }
+
+    /// Converts the `coordinates` of a point as a row to those as a query. The dot product of a query's
+    /// and a row's coordinates is that of the points, inside the scan space.
+    pub fn convert_to_query(&self, coordinates: &mut [f32]) {
+        for QueryAxis { direction, discount } in self.get_query_axes() {
+            add_multiple(coordinates, -discount * compute_dot(direction, coordinates), direction);
+        }
+    }
+
+    fn get_query_axes(&self) -> &[QueryAxis] {
+        self.projection.as_ref().map_or(&[], |projection| &projection.query_axes)
+    }
+
     /// The squared norm outside the scan space of a vector with `squared_norm` and `coordinates`.
     pub fn measure_outside(&self, squared_norm: f32, coordinates: &[f32]) -> f32 {
-        let measure = |_| (squared_norm - compute_dot(coordinates, coordinates)).max(0.0);
+        let measure = |_| (squared_norm - self.measure_squared_norm(coordinates)).max(0.0);
         self.projection.as_ref().map_or(0.0, measure)
     }
 
@@ -118,7 +171,7 @@ impl ScanSpace {
         })
     }
 
-    /// Returns the coordinates of `point` on the axes of the cells' codes.
+    /// Returns the coordinates of `point` as a row, on the axes of the cells' codes.
     pub fn project(&self, point: &[f32]) -> Vec<f32> {
         let Some(Projection { axes, .. }) = &self.projection else { return point.to_vec() };
         let mut coordinates = vec![0.0; self.dimension];
@@ -172,20 +225,39 @@ fn replace_by_residual_directions(points: &mut [f32], dimension: usize, seed: u6
     find_median(squared_norms).unwrap_or(0.0) as f32
 }
 
-/// Rotates the axes within their span, so that each has the same variance and a sign bit is worth
-/// the same on each.
-fn mix_axes(axes: &[f32], dimension: usize, seed: u64) -> Vec<f32> {
-    let rotation = Rotation::new(axes.len() / dimension, seed);
-    let mut mixed = axes.to_vec();
+fn add_multiple(vector: &mut [f32], factor: f32, other: &[f32]) {
+    vector.iter_mut().zip(other).for_each(|(value, other)| *value += factor * other);
+}
+
+/// Replaces the last of the principal `axes` by the weighted `query_axes`. Then rotates all within their
+/// span, so that each has the same variance and a sign bit is worth the same on each.
+fn combine_axes(
+    axes: &[f32],
+    query_axes: &[WeightedAxis],
+    dimension: usize,
+    seed: u64,
+) -> (Vec<f32>, Vec<QueryAxis>) {
+    let axis_count = axes.len() / dimension;
+    let values = query_axes.iter().flat_map(|axis| &axis.direction).chain(axes);
+    let mut axes: Vec<f32> = values.copied().take(axes.len()).collect();
+    orthonormalize(&mut axes, dimension);
+    let rotation = Rotation::new(axis_count, seed);
+    let mut rotated_axes = Vec::new();
+    for (index, &WeightedAxis { squared_weight, .. }) in query_axes.iter().enumerate() {
+        axes[index * dimension..][..dimension]
+            .iter_mut()
+            .for_each(|value| *value *= squared_weight.sqrt());
+        let mut direction = vec![0.0; axis_count];
+        direction[index] = 1.0;
+        rotation.apply(&mut direction);
+        rotated_axes.push(QueryAxis { direction, discount: 1.0 - squared_weight.recip() });
+    }
     for column_index in 0..dimension {
         let mut column: Vec<f32> =
             axes[column_index..].iter().step_by(dimension).copied().collect();
         rotation.apply(&mut column);
-        mixed[column_index..]
-            .iter_mut()
-            .step_by(dimension)
-            .zip(column)
-            .for_each(|(slot, value)| *slot = value);
+        let slots = axes[column_index..].iter_mut().step_by(dimension);
+        slots.zip(column).for_each(|(slot, value)| *slot = value);
     }
-    mixed
+    (axes, rotated_axes)
 }

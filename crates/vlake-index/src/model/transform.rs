@@ -9,6 +9,8 @@ use vlake_vector::{DIMENSION_ALIGNMENT, Rotation, ScanCodec, compute_dot_f64, ve
 
 use super::scan_space::{MAX_SAMPLE_ROW_COUNT, ScanSpace};
 
+/// The greatest length at which a cosine query is searched.
+pub(crate) const MAX_STRETCH: f32 = 4.0;
 const MEDIAN_SAMPLE_ROW_COUNT: usize = 255;
 /// Larger coordinates are clamped, so that squares stay finite in `f32`.
 const MAX_COORDINATE: f64 = 1e12;
@@ -52,12 +54,14 @@ impl DistanceScale {
 }
 
 impl Transform {
-    /// `sample` holds at least one row-major vector; 8,192 are enough. `precision` is that of
+    /// `sample` holds at least one row-major vector; 8,192 are enough. `queries` are any number of
+    /// recent ones, for which the scan codes are made more precise. `precision` is that of
     /// [`crate::IndexOptions`].
     pub fn train(
         metric: Metric,
         dimension: usize,
         sample: &[f32],
+        queries: &[f32],
         precision: u8,
         seed: u64,
     ) -> Self {
@@ -72,9 +76,23 @@ impl Transform {
         if precision == 0 {
             let rows = take_evenly(sample, dimension, MAX_SAMPLE_ROW_COUNT);
             let points = transform.apply_to_rows(rows);
-            transform.scan_space = transform.scan_space.reduce_dimension(points, seed);
+            let queries = queries
+                .chunks_exact(dimension)
+                .map(|query| transform.list_query_points(query))
+                .collect();
+            transform.scan_space = transform.scan_space.reduce_dimension(points, queries, seed);
         }
         transform
+    }
+
+    /// The point of `query`, and under cosine also that at the greatest length that a search gives it.
+    fn list_query_points(&self, query: &[f32]) -> Vec<Vec<f32>> {
+        let mut points = vec![self.apply_to_query(query).0];
+        if self.metric == Metric::Cosine {
+            points.push(points[0].clone());
+            self.stretch_query(&mut points[1], MAX_STRETCH);
+        }
+        points
     }
 
     pub(super) fn is_consistent(&self) -> bool {

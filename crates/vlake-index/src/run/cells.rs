@@ -13,7 +13,7 @@
 //! rounding can lower its bound by more than a negligible share of the margin.
 
 use vlake_core::Metric;
-use vlake_vector::{Bf16, ScanCodec, compute_dot, compute_squared_distance};
+use vlake_vector::{Bf16, ScanCodec, compute_dot};
 
 use crate::model::ScanSpace;
 use crate::{ClusterId, Entry, Model};
@@ -33,13 +33,13 @@ pub(crate) fn get_centroid_share(codec: ScanCodec) -> f32 {
 pub(super) struct CellEncoder<'a> {
     space: &'a ScanSpace,
     pub codec: ScanCodec,
-    /// The cluster's centroid in the scan space.
+    /// The coordinates of a query at the cluster's centroid.
     cluster_centroid: Vec<f32>,
     /// 1 if scores include `-|r|^2 / 2`, and 0 under dot, where no term depends on a centroid.
     norm_weight: f32,
     /// The current cell's centroid minus the cluster's.
     cell_offset: Vec<f32>,
-    /// The current cell's centroid, on the axes of the rows' codes.
+    /// The coordinates of a query at the current cell's centroid, on the axes of the rows' codes.
     cell_centroid: Vec<f32>,
     /// What the score of that centroid has beyond the part that a search derives from the cell's code.
     cell_bias: f32,
@@ -50,7 +50,8 @@ pub(super) struct CellEncoder<'a> {
 impl<'a> CellEncoder<'a> {
     pub fn new(model: &'a Model, cluster: ClusterId) -> Self {
         let space = &model.transform.scan_space;
-        let cluster_centroid = space.project(&model.get_centroid(cluster).decode());
+        let mut cluster_centroid = space.project(&model.get_centroid(cluster).decode());
+        space.convert_to_query(&mut cluster_centroid);
         let mut cell_centroid = cluster_centroid.clone();
         space.rotate_to_row_axes(&mut cell_centroid);
         let zeros = vec![0.0; cluster_centroid.len()];
@@ -70,22 +71,30 @@ impl<'a> CellEncoder<'a> {
     /// Appends the code of `mean`, an offset from the cluster's centroid, as cell `cell_index`.
     /// Returns the squared distance between the mean and the cell's centroid.
     pub fn begin_cell(&mut self, blocks: &mut Vec<u8>, cell_index: usize, mean: &[f32]) -> f32 {
-        let (centroid, weight) = (&self.cluster_centroid, self.norm_weight);
+        let (space, centroid, weight) = (self.space, &self.cluster_centroid, self.norm_weight);
         let (factor, offset) =
             self.codec.push_row(blocks, cell_index, mean, &mut self.levels, |levels| {
-                let (factor, term) = fit_code(mean, compute_dot(mean, mean), centroid, levels);
+                let factor = fit_factor(mean, compute_dot(mean, mean), levels);
+                let term =
+                    factor * compute_dot(centroid, levels) + space.measure_squared_norm(mean) / 2.0;
                 (Bf16::round(factor), Bf16::round(-weight * term))
             });
         let share = get_centroid_share(self.codec);
         for (index, level) in self.levels.iter().enumerate() {
             self.cell_offset[index] = share * factor.widen() * level;
-            self.cell_centroid[index] = centroid[index] + self.cell_offset[index];
+            self.cell_centroid[index] = self.cell_offset[index];
+            self.residual[index] = mean[index] - self.cell_offset[index];
         }
-        self.space.rotate_to_row_axes(&mut self.cell_centroid);
-        let cell_offset = &self.cell_offset;
-        let term = compute_dot(centroid, cell_offset) + compute_dot(cell_offset, cell_offset) / 2.0;
+        space.convert_to_query(&mut self.cell_centroid);
+        self.cell_centroid
+            .iter_mut()
+            .zip(centroid)
+            .for_each(|(value, centroid)| *value += centroid);
+        space.rotate_to_row_axes(&mut self.cell_centroid);
+        let term = compute_dot(centroid, &self.cell_offset)
+            + space.measure_squared_norm(&self.cell_offset) / 2.0;
         self.cell_bias = -weight * term - share * offset.widen();
-        compute_squared_distance(mean, cell_offset)
+        space.measure_squared_norm(&self.residual)
     }
 
     /// Appends `entry` as row `row` of the current cell.
@@ -111,10 +120,13 @@ impl<'a> CellEncoder<'a> {
         {
             *residual = value - offset;
         }
+        let weight_excess = self.space.measure_weight_excess(residual);
         self.space.rotate_to_row_axes(residual);
-        let squared_norm = compute_dot(residual, residual) + outside_squared_norm;
+        let weighted_squared_norm = compute_dot(residual, residual) + outside_squared_norm;
+        let squared_norm = weighted_squared_norm - weight_excess;
         self.codec.push_row(blocks, row, residual, &mut self.levels, |levels| {
-            let (factor, term) = fit_code(residual, squared_norm, &self.cell_centroid, levels);
+            let factor = fit_factor(residual, weighted_squared_norm, levels);
+            let term = factor * compute_dot(&self.cell_centroid, levels) + squared_norm / 2.0;
             let offset = Bf16::round_up(self.cell_bias - self.norm_weight * term);
             (Bf16::round(if is_outlier { -factor } else { factor }), offset)
         });
@@ -122,11 +134,9 @@ impl<'a> CellEncoder<'a> {
     }
 }
 
-/// Returns the factor of the code of `residual`, which is exact as a bf16, and the term that a squared
-/// distance subtracts from the score. `squared_norm` includes the part outside the scan space.
-fn fit_code(residual: &[f32], squared_norm: f32, centroid: &[f32], levels: &[f32]) -> (f32, f32) {
+/// The result is exact as a bf16. `squared_norm` includes the part of `residual` outside the scan space.
+fn fit_factor(residual: &[f32], squared_norm: f32, levels: &[f32]) -> f32 {
     let min_overlap = MIN_CODE_COSINE * (squared_norm * levels.len() as f32).sqrt();
     let overlap = compute_dot(residual, levels).max(min_overlap).max(f32::MIN_POSITIVE);
-    let factor = Bf16::round(squared_norm / overlap).widen();
-    (factor, factor * compute_dot(centroid, levels) + squared_norm / 2.0)
+    Bf16::round(squared_norm / overlap).widen()
 }

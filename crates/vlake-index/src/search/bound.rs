@@ -38,14 +38,31 @@ const MIN_VIOLATION: f32 = 1e-30;
 const WIDENING_FACTOR: f32 = 2.0;
 const MAX_DEVIATION_COUNT: f32 = 64.0;
 
+pub(super) struct QueryNorms {
+    pub squared_norm: f32,
+    /// The same after the division along the query axes.
+    pub scanned_squared_norm: f32,
+    /// Of the part outside the scan space.
+    pub outside_squared_norm: f32,
+}
+
+impl QueryNorms {
+    /// What remains of the query's `squared_distance` from a centroid after the division along the query
+    /// axes. Most centroids lie near zero there, but those of a query's neighbors may not.
+    #[inline]
+    fn reduce_distance(&self, squared_distance: f32) -> f32 {
+        let reduced = squared_distance - (self.squared_norm - self.scanned_squared_norm);
+        reduced.max(self.scanned_squared_norm).min(squared_distance)
+    }
+}
+
 /// The errors of one query's estimates, in units of a row's factor.
 pub(super) struct ScanErrors {
     code_variance: f32,
     row_rounding_variance: f32,
     /// For a row that equals its cell's mean.
     cell_rounding_variance: f32,
-    /// Of the query's part outside the scan space.
-    outside_squared_norm: f32,
+    norms: QueryNorms,
     typical_outside_share: f32,
     outlier_weight: f32,
 }
@@ -63,7 +80,7 @@ impl ScanErrors {
     pub fn new(
         space: &ScanSpace,
         [cell_tables, row_tables]: [&LookupTables; 2],
-        outside_squared_norm: f32,
+        norms: QueryNorms,
     ) -> Self {
         let codec = space.get_codec();
         let cell_weight = get_centroid_share(codec) / codec.get_relative_error();
@@ -74,7 +91,7 @@ impl ScanErrors {
             cell_rounding_variance: compute_variance(
                 cell_weight * cell_tables.get_rounding_error(),
             ),
-            outside_squared_norm,
+            norms,
             typical_outside_share: space.get_outside_share(),
             outlier_weight: MAX_OUTSIDE_NORM_RATIO * (codec.get_dimension() as f32).sqrt(),
         }
@@ -86,8 +103,9 @@ impl ScanErrors {
     /// Any other row gets that times the share of the scores' variance that lies there, beyond the share
     /// for which the row's factor allows.
     pub fn compute_margins(&self, deviation_count: f32, squared_distance: f32) -> Margins<'_> {
+        let squared_distance = self.norms.reduce_distance(squared_distance);
         let (outside, share) =
-            (self.outside_squared_norm.min(squared_distance), self.typical_outside_share);
+            (self.norms.outside_squared_norm.min(squared_distance), self.typical_outside_share);
         let variance = outside * share + (squared_distance - outside) * (1.0 - share);
         let excess_share = (outside * share / variance - share).max(0.0);
         let outlier_margin = self.outlier_weight * outside.sqrt();
@@ -113,6 +131,7 @@ impl Margins<'_> {
     #[inline]
     pub fn compute_for_cell(&self, squared_distance: f32, correlation: f32) -> [f32; 2] {
         let count = self.deviation_count + SHARED_ERROR_DEVIATION_COUNT * correlation * correlation;
+        let squared_distance = self.errors.norms.reduce_distance(squared_distance);
         let discount = self.discounted_squared_norm.min(MAX_DISCOUNT_SHARE * squared_distance);
         let variance = self.errors.code_variance * (squared_distance - discount)
             + self.errors.row_rounding_variance

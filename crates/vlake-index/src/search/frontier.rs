@@ -43,6 +43,10 @@ impl Frontier {
         &self.visited_nodes
     }
 
+    pub fn is_visited(&self, node: u32) -> bool {
+        self.visited_masks.get(node as usize / 64).is_some_and(|mask| mask >> (node % 64) & 1 == 1)
+    }
+
     pub fn is_exhausted(&self) -> bool {
         self.visited_nodes.len() == self.scores.len()
     }

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use vlake_core::Neighbor;
+use vlake_core::{Neighbor, OutlyingClusters};
 use vlake_vector::get_sort_key;
 
 use super::ambiguity::{is_ambiguous, retain_ambiguous};
@@ -33,8 +33,9 @@ const NEGLIGIBLE_GROWTH: f32 = 0.12;
 const SAMPLED_CELL_COUNT: f32 = 128.0;
 /// The number of rows whose rank is predicted.
 const FORECAST_ROW_COUNT: usize = 12;
-/// A shard scans at most this times the target of the whole search, however wrong the forecast is.
-const MAX_SHARD_OVERSHOOT: f32 = 1.5;
+/// However wrong the forecast is, a shard scans no more cells than the whole search still lacks, or
+/// than this share of the target.
+const MIN_SHARD_SHARE: f32 = 0.3;
 /// The targets grow by this factor for each round that ends with fewer than `k` live rows.
 const SHORTAGE_GROWTH: f32 = 3.0;
 /// A bound that was this many deviations narrower than the deleted rows require is not worth a new search.
@@ -50,6 +51,7 @@ pub struct Search<'a> {
     stretch: f32,
     distance_scale: DistanceScale,
     router: Router,
+    outlying_clusters: OutlyingClusters,
     /// The rounds that were planned since the start or the last restart.
     round_count: usize,
     /// Best first.
@@ -93,6 +95,7 @@ impl<'a> Search<'a> {
             stretch: query.stretch,
             distance_scale: query.distance_scale,
             router: Router::new(query),
+            outlying_clusters: OutlyingClusters::default(),
             round_count: 0,
             candidates: Vec::new(),
             samples: Vec::new(),
@@ -106,6 +109,11 @@ impl<'a> Search<'a> {
             work: WorkCounts::default(),
             discarded_work: WorkCounts::default(),
         }
+    }
+
+    /// `outlying_clusters` are those of the generation.
+    pub fn with_outlying_clusters(self, outlying_clusters: OutlyingClusters) -> Self {
+        Self { outlying_clusters, ..self }
     }
 
     /// Returns `None` when the search is complete.
@@ -219,7 +227,8 @@ impl<'a> Search<'a> {
     /// Routes the query again with the length `stretch`, and returns its first clusters.
     fn restart(&mut self, query: &mut Query<'_>, stretch: f32) -> Vec<u32> {
         query.set_stretch(stretch);
-        let search = Self::with_parameters(query, self.k, self.rule.effort, self.rule.parameters);
+        let search = Self::with_parameters(query, self.k, self.rule.effort, self.rule.parameters)
+            .with_outlying_clusters(self.outlying_clusters.clone());
         let min_deviation_count = self.min_deviation_count;
         *self = Self { discarded_work: self.get_work(), min_deviation_count, ..search };
         // Only a query that is far from all rows is stretched.
@@ -285,12 +294,16 @@ impl<'a> Search<'a> {
         };
         let samples = &self.samples[..sample_count.min(self.samples.len())];
         self.rule.measure_samples(query, &self.router.clusters, samples, self.hidden_keys.len());
-        let new_nodes = self.router.find_pending_clusters(query, &self.rule, samples);
+        let threshold = self.candidates.get(self.rule.k - 1).map_or(f32::MIN, |last| last.key);
+        let outlying_nodes =
+            self.router.find_outlying_nodes(query, &self.outlying_clusters, threshold);
+        let mut new_nodes = self.router.find_pending_clusters(query, &self.rule, samples);
+        new_nodes.retain(|node| !outlying_nodes.contains(node));
+        new_nodes.extend(&outlying_nodes);
         let clusters = &self.router.clusters;
         let opened_nodes = clusters.get_visited_nodes();
 
         let rows: Vec<_> = samples.iter().filter_map(|row| Some((row.key, row.cell?))).collect();
-        let threshold = self.candidates.get(self.rule.k - 1).map_or(f32::MIN, |last| last.key);
         let ranking = self.rule.measure_ranking(&rows, threshold);
         let cells_per_cluster = self.work.opened_cell_count as f32 / opened_nodes.len() as f32;
         let create_forecast = |nodes: &[u32]| {
@@ -303,7 +316,9 @@ impl<'a> Search<'a> {
         let scanned_count = self.work.scanned_cell_count as f32;
         let needs_cells =
             target_count > (1.0 + min_growth) * scanned_count && self.count_unscanned_cells() > 0;
-        if !needs_cells && new_nodes.len() as f32 <= min_growth * opened_nodes.len() as f32 {
+        let needs_clusters = !outlying_nodes.is_empty()
+            || new_nodes.len() as f32 > min_growth * opened_nodes.len() as f32;
+        if !needs_cells && !needs_clusters {
             return None;
         }
         // If the last round found fewer cells than predicted, this one asks for as many more.
@@ -313,7 +328,7 @@ impl<'a> Search<'a> {
         let min_priority =
             forecast.map_or(f32::NEG_INFINITY, |forecast| forecast.find_priority(requested_count));
         self.requested_cell_count = requested_count;
-        let max_cell_count = MAX_SHARD_OVERSHOOT * target_count - scanned_count.min(target_count);
+        let max_cell_count = (target_count - scanned_count).max(MIN_SHARD_SHARE * target_count);
         Some(self.create_round(query, &new_nodes, ranking, min_priority, max_cell_count))
     }
 

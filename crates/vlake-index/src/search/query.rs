@@ -7,7 +7,7 @@ use vlake_vector::{
     BLOCK_ROW_COUNT, LookupTables, ScanJob, compute_dot, get_sort_key, prefetch_line,
 };
 
-use super::bound::ScanErrors;
+use super::bound::{QueryNorms, ScanErrors};
 use super::buffers::{Buffers, borrow_buffers};
 use super::cached_cells::scan_cached_cells;
 use super::refine::{Refiner, Source};
@@ -98,6 +98,9 @@ impl<'a> Query<'a> {
         let (space, squared_norm) = (&model.transform.scan_space, compute_dot(&point, &point));
         let mut coordinates = space.project(&point);
         let outside_squared_norm = space.measure_outside(squared_norm, &coordinates);
+        space.convert_to_query(&mut coordinates);
+        let scanned_squared_norm = compute_dot(&coordinates, &coordinates) + outside_squared_norm;
+        let norms = QueryNorms { squared_norm, scanned_squared_norm, outside_squared_norm };
         let cell_tables = space.get_codec().create_tables(&coordinates);
         space.rotate_to_row_axes(&mut coordinates);
         let row_tables = space.get_codec().create_tables(&coordinates);
@@ -109,7 +112,7 @@ impl<'a> Query<'a> {
             distance_scale,
             stretch,
             vector: vector.to_vec(),
-            errors: ScanErrors::new(space, [&cell_tables, &row_tables], outside_squared_norm),
+            errors: ScanErrors::new(space, [&cell_tables, &row_tables], norms),
             cell_tables,
             row_tables,
         }

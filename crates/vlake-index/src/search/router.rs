@@ -1,6 +1,7 @@
 //! Finds a query's clusters in the centroid tree.
 
-use vlake_vector::QuantizedQuery;
+use vlake_core::OutlyingClusters;
+use vlake_vector::{QuantizedQuery, compute_dot};
 
 use super::frontier::Frontier;
 use super::query::Query;
@@ -45,6 +46,34 @@ impl Router {
         let rows: Vec<_> =
             samples.iter().map(|row| (row.key, self.clusters.get_node(row.cluster_node))).collect();
         rule.find_pending(&rule.parameters.cluster, &mut self.clusters, &rows)
+    }
+
+    /// Returns the nodes of the unvisited `outlying_clusters` whose farthest row could score above
+    /// `threshold`, and opens their branches. The query is one under dot, and has a norm of 1.
+    pub fn find_outlying_nodes(
+        &mut self,
+        query: &Query<'_>,
+        outlying_clusters: &OutlyingClusters,
+        threshold: f32,
+    ) -> Vec<u32> {
+        let (model, mut nodes) = (query.model, Vec::new());
+        for (cluster, excess) in outlying_clusters.iter() {
+            let Some(&(branch, child)) = model.locations.get(cluster as usize) else { continue };
+            let score = compute_dot(&query.point, &model.get_centroid(cluster).decode());
+            if score + model.get_radius(cluster) + excess <= threshold {
+                continue;
+            }
+            if !self.branches.is_visited(branch) {
+                self.open_branches(query, &[branch]);
+            }
+            let first_node = self.opened_branches.iter().find(|opened| opened.0 == branch);
+            nodes.extend(
+                first_node
+                    .map(|opened| opened.1 + child)
+                    .filter(|&node| !self.clusters.is_visited(node)),
+            );
+        }
+        nodes
     }
 
     pub fn is_exhausted(&self) -> bool {

@@ -7,10 +7,10 @@
 
 use super::frontier::Frontier;
 use crate::Model;
+use crate::model::MAX_STRETCH;
 
 /// A smaller stretch gains less than routing the query again costs.
 const MIN_STRETCH: f32 = 1.4;
-const MAX_STRETCH: f32 = 4.0;
 /// Most scanned rows lie farther from the query than the nearest cluster does.
 const STRETCH_EXPONENT: f32 = 2.0;
 

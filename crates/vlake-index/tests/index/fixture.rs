@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use vlake_core::{FileId, Metric, RowIdRef};
+use vlake_core::{FileId, Metric, OutlyingClusters, RowIdRef};
 use vlake_index::{
     Branch, Entries, IndexOptions, Model, Overlay, RefineSection, ScanSection, Segment,
     SegmentDirectory, SegmentInfo, ShardMap, SourceRow, Transform,
@@ -28,19 +28,25 @@ pub fn generate_rows(row_count: usize, dimension: usize, seed: u64) -> Vec<f32> 
 }
 
 pub fn train_model(metric: Metric, rows: &[f32], dimension: usize, shard_map: ShardMap) -> Model {
-    train_model_with_precision(metric, rows, dimension, shard_map, 0)
+    train_model_with(metric, rows, dimension, shard_map, Training::default())
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Training<'a> {
+    pub precision: u8,
+    pub queries: &'a [f32],
 }
 
 /// Six branches, so that routing does not open all of them at once.
-pub fn train_model_with_precision(
+pub fn train_model_with(
     metric: Metric,
     rows: &[f32],
     dimension: usize,
     shard_map: ShardMap,
-    precision: u8,
+    Training { precision, queries }: Training<'_>,
 ) -> Model {
     let options = IndexOptions { cluster_row_count: 100, cell_row_count: 25, precision };
-    let transform = Transform::train(metric, dimension, rows, precision, 1);
+    let transform = Transform::train(metric, dimension, rows, queries, precision, 1);
     let (points, point_dimension) = (transform.apply(rows), transform.get_point_dimension());
     let clustering = train_kmeans(&points, point_dimension, 6, 5, 1);
     let branches = (0..clustering.centroids.len() / point_dimension).map(|branch| {
@@ -83,6 +89,7 @@ pub struct Index {
     pub object: Bytes,
     pub directory: SegmentDirectory,
     pub segments: Vec<LoadedSegment>,
+    pub outlying_clusters: OutlyingClusters,
     pub overlays: Vec<(Overlay, Entries)>,
 }
 
@@ -114,7 +121,14 @@ impl Index {
             refine: RefineSection::open(&model, info, slice_object(&object, &info.refine)).unwrap(),
         };
         let segments = directory.get_segments().iter().map(open_segment).collect();
-        Self { model, object, directory, segments, overlays }
+        Self {
+            outlying_clusters: model.find_outlying_clusters(entries),
+            model,
+            object,
+            directory,
+            segments,
+            overlays,
+        }
     }
 }
 

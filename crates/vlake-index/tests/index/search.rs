@@ -6,14 +6,14 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use vlake_core::{FileId, Metric, Neighbor, ReadMode, RowId, RowIdRef};
 use vlake_index::{
-    MAX_PRECISION, Part, Query, Refine, Round, RoundResult, Rows, Search, SectionKind, SegmentInfo,
-    SegmentReader, ShardMap,
+    MAX_PRECISION, Model, Part, Query, Refine, Round, RoundResult, Rows, Search, SectionKind,
+    SegmentInfo, SegmentReader, ShardMap,
 };
 use vlake_vector::{compute_dot_f64, compute_squared_distance_f64};
 use vlake_workload::{Generator, GroundTruth, Stream};
 
 use crate::fixture::{
-    FILE_ROW_COUNT, Index, encode_rows, generate_rows, train_model, train_model_with_precision,
+    FILE_ROW_COUNT, Index, Training, encode_rows, generate_rows, train_model, train_model_with,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -122,7 +122,8 @@ fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>
 
 fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neighbor>, u64) {
     let mut query = Query::new(&index.model, vector);
-    let mut search = Search::new(&query, request.k, request.effort);
+    let mut search = Search::new(&query, request.k, request.effort)
+        .with_outlying_clusters(index.outlying_clusters.clone());
     while let Some(round) = search.plan_round(&mut query) {
         let mut result = RoundResult::default();
         for owner in (0..request.owner_count).rev() {
@@ -141,17 +142,17 @@ fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neigh
 }
 
 fn build_index(metric: Metric, rows: &[f32], dimension: usize, base_end: FileId) -> Index {
-    build_index_with_precision(metric, rows, dimension, base_end, 0)
+    build_index_with(metric, rows, dimension, base_end, Training::default())
 }
 
-fn build_index_with_precision(
+fn build_index_with(
     metric: Metric,
     rows: &[f32],
     dimension: usize,
     base_end: FileId,
-    precision: u8,
+    training: Training<'_>,
 ) -> Index {
-    let model = train_model_with_precision(metric, rows, dimension, ShardMap::Hashed, precision);
+    let model = train_model_with(metric, rows, dimension, ShardMap::Hashed, training);
     let entries = encode_rows(&model, rows, dimension);
     Index::build(model, &entries, base_end)
 }
@@ -203,7 +204,13 @@ fn higher_precision_gives_more_precise_distances() {
     for (metric, dimension) in [(Metric::Cosine, 300), (Metric::L2, 40), (Metric::Dot, 150)] {
         let (rows, queries) = (generate_rows(2000, dimension, 1), generate_rows(20, dimension, 2));
         let measure_error = |precision| {
-            let index = build_index_with_precision(metric, &rows, dimension, 15, precision);
+            let index = build_index_with(
+                metric,
+                &rows,
+                dimension,
+                15,
+                Training { precision, ..Training::default() },
+            );
             let mut error_sum = 0.0;
             for (query, residency) in queries
                 .chunks(dimension)
@@ -287,6 +294,68 @@ fn only_rows_that_leave_the_scan_space_get_a_wide_bound() {
     assert!(old_count * 10 < old_count_before * 11, "{old_count_before} and {old_count} refined");
     // The new rows are fewer by a factor of 12, and farther from the queries than the old ones.
     assert!(new_count * 12 > old_count * 3, "{new_count} new and {old_count} old rows refined");
+}
+
+/// The share of the 10 nearest `rows` of `queries` that searches find, and the rows that they refine.
+fn measure_searches(index: &Index, metric: Metric, rows: &[f32], queries: &[f32]) -> (f64, usize) {
+    let (dimension, refined_count, mut match_count) =
+        (index.model.get_dimension(), Cell::new(0), 0);
+    let is_hidden = |_| {
+        refined_count.update(|count| count + 1);
+        false
+    };
+    for query in queries.chunks(dimension) {
+        let distances =
+            Vec::from_iter(rows.chunks(dimension).map(|row| compute_distance(metric, query, row)));
+        let limit = *distances.clone().select_nth_unstable_by(9, f64::total_cmp).1;
+        let neighbors = run_search(index, query, Request { is_hidden: &is_hidden, ..REQUEST }).0;
+        match_count += neighbors
+            .iter()
+            .filter(|row| distances[parse_number((&row.id).into())] <= limit)
+            .count();
+    }
+    (match_count as f64 / (10 * queries.len() / dimension) as f64, refined_count.get())
+}
+
+#[test]
+fn dot_search_finds_new_rows_far_outside_the_radius_of_their_cluster() {
+    const DIMENSION: usize = 40;
+    let mut rows = generate_rows(30_000, DIMENSION, 1);
+    let model = train_model(Metric::Dot, &rows, DIMENSION, ShardMap::Neighboring);
+    let offsets = generate_rows(1, DIMENSION, 2).into_iter().cycle();
+    let new_rows = generate_rows(100, DIMENSION, 3).into_iter().zip(offsets);
+    rows.extend(new_rows.map(|(value, offset)| value + 30.0 * offset));
+    let (entries, queries) =
+        (encode_rows(&model, &rows, DIMENSION), generate_rows(100, DIMENSION, 4));
+    for base_end in [300, FileId::MAX] {
+        let mut index = Index::build(Model::decode(&model.encode()).unwrap(), &entries, base_end);
+        let recall = measure_searches(&index, Metric::Dot, &rows, &queries).0;
+        index.outlying_clusters = Default::default();
+        let unlisted_recall = measure_searches(&index, Metric::Dot, &rows, &queries).0;
+        assert!(recall >= 0.97 && unlisted_recall < 0.95, "{recall} and {unlisted_recall}");
+    }
+}
+
+#[test]
+fn query_axes_halve_the_refined_rows_of_queries_with_an_offset() {
+    const DIMENSION: usize = 384;
+    let generator = Generator::new(3, DIMENSION);
+    let [rows, stored_like, cross_modal] =
+        [(Stream::Base, 10_000), (Stream::Query, 300), (Stream::CrossModalQuery, 150)].map(
+            |(stream, count)| generator.generate_rows(stream, 0..count).into_raw_vec_and_offset().0,
+        );
+    let queries = [&stored_like, &cross_modal].map(|queries| queries.split_at(100 * DIMENSION));
+    let live_queries = [queries[0].1, queries[1].1].concat();
+    for metric in [Metric::Cosine, Metric::Dot] {
+        let [before, after] = [&[][..], &live_queries].map(|live_queries| {
+            let training = Training { queries: live_queries, ..Training::default() };
+            let index = build_index_with(metric, &rows, DIMENSION, 95, training);
+            queries.map(|(queries, _)| measure_searches(&index, metric, &rows, queries))
+        });
+        let summary = format!("{metric:?}: {before:?} and {after:?}");
+        assert!(after.iter().all(|(recall, _)| *recall >= 0.95), "{summary}");
+        assert!(after[0].1 * 10 < before[0].1 * 11 && after[1].1 * 2 < before[1].1, "{summary}");
+    }
 }
 
 #[test]
@@ -381,8 +450,13 @@ fn recall_holds_while_the_results_of_a_query_are_deleted_again_and_again() {
     let rows = generator.generate_rows(Stream::Base, 0..100_000);
     let queries = generator.generate_rows(Stream::Query, 0..100);
     // Fine codes order the rows as a rescore would. At this dimension, the scan codes are the usual ones.
-    let index =
-        build_index_with_precision(Metric::Cosine, rows.as_slice().unwrap(), 64, FileId::MAX, 1);
+    let index = build_index_with(
+        Metric::Cosine,
+        rows.as_slice().unwrap(),
+        64,
+        FileId::MAX,
+        Training { precision: 1, ..Training::default() },
+    );
     let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, 300, |_, _| true);
     let mut match_count = 0;
     for (query_index, query) in queries.outer_iter().enumerate() {

@@ -112,7 +112,7 @@ fn progress_report_is_decoded_or_rejected() {
 #[test]
 fn markers_of_training_and_of_runs_are_decoded_or_rejected() {
     let vectors = generate_values(3 * 40);
-    let transform = Transform::train(Metric::L2, 3, &vectors, 0, 1);
+    let transform = Transform::train(Metric::L2, 3, &vectors, &[], 0, 1);
     let points = transform.apply(&vectors);
     check_marker(&vec![Branch::train(&transform, &points, 2, 1)], drop);
     check_marker(&Root { transform, centroids: points[..64].to_vec() }, drop);
@@ -127,6 +127,7 @@ fn markers_of_training_and_of_runs_are_decoded_or_rejected() {
                 spills,
                 deletion_vectors,
                 squared_error_sum: 0.5,
+                outlying_clusters: [(3, 2.0)].into_iter().collect(),
                 ..Assignment::default()
             },
             files,

@@ -86,6 +86,12 @@ impl Rebuild {
         Ok(QueryScan { queries, scan })
     }
 
+    pub(super) async fn list_live_queries(&self) -> Vec<Arc<[f32]>> {
+        let Some(observer) = &self.context.node.observer else { return Vec::new() };
+        let count = self.plan.parameters.options.sample_query_count;
+        observer.list_live_queries(&self.snapshot, count).await
+    }
+
     async fn collect_queries(
         self: Arc<Self>,
         resources: Arc<Resources>,
@@ -95,10 +101,8 @@ impl Rebuild {
         let stored_rows = self.choose_sampled_rows(&resources, &samples, count).await?;
         let mut queries =
             Vec::from_iter(stored_rows.into_iter().map(|it| TestQuery::new(it, true)));
-        if let Some(observer) = &self.context.node.observer {
-            let live_queries = observer.list_live_queries(&self.snapshot, count).await;
-            queries.extend(live_queries.into_iter().map(|vector| TestQuery::new(vector, false)));
-        }
+        let live_queries = self.list_live_queries().await;
+        queries.extend(live_queries.into_iter().map(|vector| TestQuery::new(vector, false)));
         // A repeated query adds no information, and its ties are the costliest rows to scan.
         let mut seen = FxHashSet::default();
         queries.retain(|it| {

@@ -239,6 +239,7 @@ impl Rebuild {
             },
             bases,
             extension,
+            outlying_clusters: assignment.outlying_clusters,
             deltas: Vec::new(),
             deletion_vectors: assignment.deletion_vectors,
         };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vlake_catalog::{BaseExtension, ObjectKind, ObjectRef, RunObject, Snapshot};
-use vlake_core::{FileId, Result};
+use vlake_core::{FileId, OutlyingClusters, Result};
 use vlake_index::{Model, ShardId};
 
 use super::ground_truth::{FoundRows, QueryScan, TaskScan};
@@ -24,6 +24,7 @@ pub(super) struct Assignment {
     /// Of the rows that were dropped.
     pub deletion_vectors: Vec<ObjectRef>,
     pub squared_error_sum: f64,
+    pub outlying_clusters: OutlyingClusters,
     pub found_rows: FoundRows,
 }
 
@@ -32,6 +33,7 @@ impl Assignment {
         self.spills.extend(other.spills);
         self.deletion_vectors.extend(other.deletion_vectors);
         self.squared_error_sum += other.squared_error_sum;
+        self.outlying_clusters.extend(other.outlying_clusters.iter());
         self.found_rows.extend(other.found_rows);
     }
 }
@@ -101,7 +103,7 @@ impl Rebuild {
         range: RowRange,
     ) -> Result<Assignment> {
         let create_path = || self.create_scratch_path("spill");
-        let EncodedRows { runs, hidden_rows, squared_error_sum } = encode_rows(
+        let EncodedRows { runs, hidden_rows, squared_error_sum, outlying_clusters } = encode_rows(
             &self.context,
             &resources,
             &model,
@@ -120,6 +122,7 @@ impl Rebuild {
             spills: runs,
             deletion_vectors,
             squared_error_sum,
+            outlying_clusters,
             found_rows: scan.take_found_rows(),
         })
     }

@@ -174,11 +174,12 @@ impl Rebuild {
             (settings.metric, settings.dimension, self.plan.parameters.seed);
         let precision = self.plan.parameters.options.index.precision;
         let vectors = read_sections(resources, samples, ROOT_SECTION, dimension, 1).await?;
+        let queries = self.list_live_queries().await.concat();
         let train = move || {
             let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
             let rows =
                 vectors.chunks_exact(dimension).sample(&mut rng, TRANSFORM_ROW_COUNT).concat();
-            let transform = Transform::train(metric, dimension, &rows, precision, seed);
+            let transform = Transform::train(metric, dimension, &rows, &queries, precision, seed);
             let points = transform.apply(&vectors);
             (Root { transform, centroids: Vec::new() }, points)
         };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, TryStreamExt};
 use vlake_catalog::{DeletionVectors, RunObject, Snapshot};
-use vlake_core::{IdType, Result, RowIdRef};
+use vlake_core::{IdType, OutlyingClusters, Result, RowIdRef};
 use vlake_index::{Entries, Model, SourceRow};
 
 use super::Slice;
@@ -21,6 +21,7 @@ pub struct EncodedRows {
     /// The rows that were dropped because a tombstone hides them.
     pub hidden_rows: DeletionVectors,
     pub squared_error_sum: f64,
+    pub outlying_clusters: OutlyingClusters,
 }
 
 #[derive(Default)]
@@ -28,6 +29,7 @@ struct EncodedBatch {
     entries: Entries,
     hidden_rows: DeletionVectors,
     squared_error_sum: f64,
+    outlying_clusters: OutlyingClusters,
 }
 
 /// Encodes the rows of `range`, and writes a run to `create_path()` whenever the buffer is full.
@@ -68,7 +70,7 @@ pub async fn encode_rows(
     let mut output = EncodedRows::default();
     let mut buffer = create_buffer(remaining_row_count);
     while let Some((batches, _reservation)) = jobs.try_next().await? {
-        for EncodedBatch { entries, hidden_rows, squared_error_sum } in batches {
+        for EncodedBatch { entries, hidden_rows, squared_error_sum, outlying_clusters } in batches {
             let size_bytes = buffer.get_size_bytes() + entries.get_size_bytes();
             if size_bytes > buffer_size_bytes && !buffer.is_empty() {
                 output.runs.push(write_run(buffer).await?);
@@ -77,6 +79,7 @@ pub async fn encode_rows(
             remaining_row_count -= entries.len();
             buffer.append(&entries);
             output.squared_error_sum += squared_error_sum;
+            output.outlying_clusters.extend(outlying_clusters.iter());
             for (file_id, rows) in hidden_rows {
                 *output.hidden_rows.entry(file_id).or_default() |= rows;
             }
@@ -114,7 +117,8 @@ fn encode_batch(
     }
     let mut entries = Entries::with_capacity(size_bytes);
     let squared_error_sum = model.encode_rows(&rows, &mut entries);
-    EncodedBatch { entries, hidden_rows, squared_error_sum }
+    let outlying_clusters = model.find_outlying_clusters(&entries);
+    EncodedBatch { entries, hidden_rows, squared_error_sum, outlying_clusters }
 }
 
 async fn write_buffer(

@@ -32,7 +32,8 @@ fn get_seeds() -> Range<u64> {
     start.parse().unwrap()..end.parse().unwrap()
 }
 
-/// Measures each class of queries on the first generation, with deltas, and among deleted rows.
+/// Measures each class of queries on the first generation, with deltas, among deleted rows, and after
+/// a rebuild.
 async fn measure_classes(distribution: Distribution, seed: u64) -> Vec<Measurement> {
     println!("seed {seed}: {distribution:?}");
     let row_count = get_scale() * MAX_ROW_COUNT.min(VALUE_COUNT / distribution.dimension);
@@ -45,7 +46,8 @@ async fn measure_classes(distribution: Distribution, seed: u64) -> Vec<Measureme
         measurements.push(table.measure_recall(&label, queries, 10).await);
     };
     measure(&table, "like the rows", &queries).await;
-    measure(&table, "foreign", &sampler.draw_foreign_queries(QUERY_COUNT)).await;
+    let foreign_queries = sampler.draw_foreign_queries(QUERY_COUNT);
+    measure(&table, "foreign", &foreign_queries).await;
     measure(&table, "rare dimensions", &sampler.draw_rare_queries(QUERY_COUNT)).await;
 
     let added_row_count = (DELTA_ROW_SHARE * row_count as f64) as usize;
@@ -59,11 +61,15 @@ async fn measure_classes(distribution: Distribution, seed: u64) -> Vec<Measureme
     table.delete((0..queries.nrows()).flat_map(|index| truth.get_ids(index))).await;
     measure(&table, "nearest rows deleted", &queries).await;
 
-    let label = format!("seed {seed}, results deleted");
-    let query = sampler.draw_rows(1);
-    measurements.push(
-        table.measure_delete_loop(&label, &query, get_scale().isqrt() * LOOP_STEP_COUNT).await,
-    );
+    let (label, query) = (format!("seed {seed}, results deleted"), sampler.draw_rows(1));
+    let step_count = get_scale().isqrt() * LOOP_STEP_COUNT;
+    let loop_measurement = table.measure_delete_loop(&label, &query, step_count).await;
+
+    // No tombstone marks the deleted rows any more.
+    table.rebuild().await;
+    measure(&table, "foreign after a rebuild", &foreign_queries).await;
+    measure(&table, "nearest rows deleted before a rebuild", &queries).await;
+    measurements.push(loop_measurement);
     measurements
 }
 
@@ -139,4 +145,30 @@ async fn rarely_used_dimensions() {
         ),
     ])
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_axes_from_foreign_traffic() {
+    for (seed, metric) in [(1010, Metric::Cosine), (1011, Metric::L2)] {
+        let distribution =
+            Distribution { metric, dimension: 384, group_size: 15, decay: 1.0, ..PLAIN };
+        let row_count = get_scale() * VALUE_COUNT / 2 / distribution.dimension;
+        let mut sampler = Sampler::new(distribution, row_count, seed);
+        let table =
+            TestTable::build_monitored(distribution.metric, sampler.draw_rows(row_count)).await;
+        let foreign_queries = sampler.draw_foreign_queries(2 * QUERY_COUNT);
+        table.send_traffic(&foreign_queries.slice(s![QUERY_COUNT.., ..]).to_owned()).await;
+        table.rebuild().await;
+        let model = serde_json::json!(table.read_model().await);
+        let axes = model["transform"]["scan_space"]["projection"]["query_axes"].as_array();
+        assert!(axes.is_some_and(|axes| !axes.is_empty()), "seed {seed}: {axes:?}");
+        for (class, queries) in [
+            ("foreign", foreign_queries.slice(s![..QUERY_COUNT, ..]).to_owned()),
+            ("foreign with another offset", sampler.draw_foreign_queries(QUERY_COUNT)),
+            ("like the rows", sampler.draw_rows(QUERY_COUNT)),
+            ("rare dimensions", sampler.draw_rare_queries(QUERY_COUNT)),
+        ] {
+            table.check_recall(&format!("seed {seed}, {class}"), &queries, 10).await;
+        }
+    }
 }

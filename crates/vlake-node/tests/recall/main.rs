@@ -283,3 +283,15 @@ async fn rows_of_another_scale_than_the_training_rows() {
     table.wait_until(|status| status.uncovered_row_count == 0).await;
     data.check_recall("a million times longer than the training rows", &table).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_rows_far_outside_the_radius_of_their_cluster() {
+    let data = Data::generate(25, 4 * ROW_COUNT);
+    let mut table = TestTable::build_once(Metric::Dot, data.rows.clone()).await;
+    let offset = generate_noise(25, (1, 64)) * 3.0;
+    table.append(&(&data.rows.slice(s![..100, ..]) + &offset)).await;
+    table.wait_until(|status| status.uncovered_row_count == 0).await;
+    data.check_recall("outlying rows in a delta", &table).await;
+    table.rebuild().await;
+    data.check_recall("outlying rows in a base run", &table).await;
+}

@@ -10,8 +10,9 @@ use tokio::time::{sleep, timeout};
 use vlake_api::{CreateTableRequest, RowFormat, SearchRequest, SearchStats, TableStatus};
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::{Environment, Metric, RowId};
+use vlake_index::Model;
 use vlake_node::{Node, NodeOptions};
-use vlake_storage::MemoryStore;
+use vlake_storage::{MemoryStore, Store};
 use vlake_workload::live::create_record_batch;
 use vlake_workload::ndarray::{ArrayView1, Axis};
 use vlake_workload::{GroundTruth, Vectors};
@@ -24,6 +25,7 @@ const INDEX_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct TestTable {
     node: Node,
+    store: Arc<MemoryStore>,
     metric: Metric,
     /// A row's id is its index.
     rows: Vectors,
@@ -56,6 +58,27 @@ impl TestTable {
         Self::build_with_options(metric, rows, |value| value, disable_rebuilds).await
     }
 
+    /// A table whose monitor samples searches, so that a rebuild learns from them.
+    pub async fn build_monitored(metric: Metric, rows: Vectors) -> Self {
+        let enable_monitor = |options: &mut NodeOptions| options.query.monitor_cpu_share = 1.0;
+        Self::build_with_options(metric, rows, |value| value, enable_monitor).await
+    }
+
+    /// Searches for each of `queries`, slowly enough for the monitor to sample it.
+    pub async fn send_traffic(&self, queries: &Vectors) {
+        for query in queries.rows() {
+            self.search("traffic", query, 10).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    pub async fn read_model(&self) -> Model {
+        let table = self.node.get_catalog().open_table("t").await.unwrap();
+        let head = table.get_fresh_head().await.unwrap();
+        let path = &head.get_generation().unwrap().model.path;
+        Model::decode(&self.store.get(path).await.unwrap()).unwrap()
+    }
+
     async fn build_with_options(
         metric: Metric,
         rows: Vectors,
@@ -69,12 +92,12 @@ impl TestTable {
         options.query.monitor_cpu_share = 0.0;
         configure(&mut options);
         let store = Arc::new(MemoryStore::default());
-        let node = Node::start(environment, store, transport, options).await.unwrap();
+        let node = Node::start(environment, store.clone(), transport, options).await.unwrap();
         let request = CreateTableRequest { metric, ..CreateTableRequest::new("t", rows.ncols()) };
         node.create_table(request, None).await.unwrap();
         let no_rows = Vectors::zeros((0, rows.ncols()));
         let mut table =
-            Self { node, metric, rows: no_rows, deleted_ids: BTreeSet::new(), transform };
+            Self { node, store, metric, rows: no_rows, deleted_ids: BTreeSet::new(), transform };
         table.append(&rows).await;
         if !rows.is_empty() {
             table.rebuild().await;

@@ -34,7 +34,8 @@ pub(crate) async fn search_index(
     let report_error = |error: &Error| table.report_index_error(context.resources, index, error);
     let executor = Executor::load(context, index, vector).await.inspect_err(report_error)?;
     let mut query = Query::new(&executor.model, vector);
-    let mut search = Search::with_parameters(&query, k, effort, parameters);
+    let mut search = Search::with_parameters(&query, k, effort, parameters)
+        .with_outlying_clusters(index.generation.outlying_clusters.clone());
     context.stages.start_stage(Stage::Local);
     for stage in iter::once(Stage::SeedRound).chain(iter::repeat(Stage::LaterRounds)) {
         let next_round;

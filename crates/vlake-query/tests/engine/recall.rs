@@ -65,6 +65,7 @@ async fn publish_index_that_lacks_rows(cluster: &mut TestCluster) {
     let output = BuildOutput {
         model: copy_object(&generation.model.path, ObjectKind::Model).await,
         search_effort: 1.0,
+        outlying_clusters: Default::default(),
         calibration: Calibration { ground_truth, ..Calibration::default() },
         bases,
         extension: Default::default(),
