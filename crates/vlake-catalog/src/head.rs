@@ -18,9 +18,10 @@ use crate::{Snapshot, files};
 /// The number of entries that a node asks for at once when it has found that it is behind.
 pub(crate) const READ_AHEAD_COUNT: u64 = 3;
 
-/// Searches in flight name the last few snapshots, so they stay in memory for a while whatever
-/// their size.
+/// Searches in flight name the last few snapshots, so they stay in memory for a while, even if
+/// they exceed a small cache by the size below.
 const MIN_RECENT_SNAPSHOT_COUNT: usize = 4;
+const MAX_EXCESS_SIZE_BYTES: usize = 16 << 20;
 
 /// A process counts as a competitor for this many entries after its last.
 const CONTENTION_ENTRY_COUNT: usize = 16;
@@ -159,9 +160,11 @@ impl HeadCache {
             installed_at,
         };
         history.recent.extend(snapshot.clone().zip(entry).map(create_recent));
-        while history.recent.len() > MIN_RECENT_SNAPSHOT_COUNT
-            && history.measure_replaced_bytes() > objects.options.cache_size_bytes
-        {
+        let get_max_size_bytes = |count| match count > MIN_RECENT_SNAPSHOT_COUNT {
+            true => objects.options.cache_size_bytes,
+            false => objects.options.cache_size_bytes + MAX_EXCESS_SIZE_BYTES,
+        };
+        while history.measure_replaced_bytes() > get_max_size_bytes(history.recent.len()) {
             evicted.extend(history.recent.pop_front());
         }
         history.head = Head { id, snapshot: snapshot.clone() };
