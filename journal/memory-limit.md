@@ -33,7 +33,7 @@ Each row is one probe against a node of 256 MiB, as a client, with `VmHWM` as th
 | 2,040 idle connections; after a body of 120 KB each | 74; 93 | 16 and 26 KiB a connection | None |
 | 2,040 stalled uploads of 128 KiB | 575 | Bodies up to that size had no reservation, and the limit on connections allowed for nothing else | Bodies above 8 KiB reserve. Searches have their own budget, so uploads cannot fill it |
 | 150 batches whose responses are not read | 210 | The reservation ended before the response was sent | A budget for unsent responses, and a TCP user timeout |
-| 24 concurrent deletes of a million one-digit ids | 891 | 2 MB of JSON become 24 MB of ids, and then tombstones | A body reserves what is parsed from it |
+| 24 concurrent deletes of a million one-digit ids | 891 | 2 MB of JSON become 24 MB of ids, and then tombstones | A body reserves what is parsed from it; see below |
 | 12 million tombstones without an index node | 701 | No budget | See below |
 | 400 tables with 66 appends each | 404 | 64 recent snapshots of 10 KB for each table | The tables share one budget |
 | A large node sends files of 14 MB to a small query node | 132 | Each waited for its decoding without a reservation | A file that finds no memory is dropped, and read from the store later |
@@ -41,5 +41,11 @@ Each row is one probe against a node of 256 MiB, as a client, with `VmHWM` as th
 **Tombstones** are part of every node's snapshot, so a node cannot refuse them for itself. Each node announces a limit, a quarter
 of its memory for the index and the indexer. Half of the cluster's least limit begins a fold, and the whole refuses deletes.
 Paging tombstones out would need no refusal, but puts a read into the check of every result. It was not built.
+
+**Two fixes were not enough by themselves.** With their reservations, the stalled uploads still took 355 MiB, because a connection's
+buffer grows while it discards a refused body. Discarding 32 at a time gave 118 MiB. And with the budget for tombstones, the deletes
+still took 416 MiB. My guess was the catalog's last four snapshots, which gave 346 MiB. A heap profile then showed the tombstones
+of all 16 deletes alive: the query engine keeps a superseded view for 3 s. Releasing those with many retired tombstones gave 159 MiB.
+The other probes ended at 149 MiB (unread responses), 99 MiB (tombstones) and 172 MiB (400 tables). The pushed files were not measured again.
 
 **The cost.** The new budgets first took a tenth of the index's memory on a node of 4 GiB. They are now capped, and take 5%.

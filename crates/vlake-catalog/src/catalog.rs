@@ -94,8 +94,7 @@ impl Catalog {
     /// Sums over the heads of the tables that this node has opened.
     pub fn measure_tombstones(&self) -> TombstoneUsage {
         let view = self.inner.cluster.as_ref().map(Cluster::get_view);
-        let limits = view.iter().flat_map(|view| &view.members).map(|it| it.tombstone_limit_bytes);
-        let limit_bytes = limits.min().unwrap_or(usize::MAX);
+        let limit_bytes = view.map_or(usize::MAX, |view| view.get_tombstone_limit_bytes());
         let mut usage = TombstoneUsage { size_bytes: 0, max_table_size_bytes: 0, limit_bytes };
         for head in
             self.inner.tables.read().values().filter_map(|table| table.inner.head.get().snapshot)

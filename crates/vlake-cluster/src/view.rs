@@ -65,6 +65,11 @@ pub struct View {
 }
 
 impl View {
+    /// The least [`Member::tombstone_limit_bytes`].
+    pub fn get_tombstone_limit_bytes(&self) -> usize {
+        self.members.iter().map(|member| member.tombstone_limit_bytes).min().unwrap_or(usize::MAX)
+    }
+
     pub fn find_member(&self, address: &str) -> Option<&Member> {
         let index = self.members.binary_search_by(|member| (*member.address).cmp(address)).ok()?;
         Some(&self.members[index])

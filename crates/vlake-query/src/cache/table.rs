@@ -28,6 +28,9 @@ use crate::fan_out::ShardOwners;
 /// to the shards of the new one that did not fit beside it.
 const HANDOVER_DELAY: Duration = Duration::from_millis(250);
 
+/// A superseded view may keep one part in this many of the limit for tombstones.
+const RETIRED_TOMBSTONE_DIVISOR: usize = 8;
+
 /// A snapshot with the cached objects that its queries need.
 #[derive(Clone)]
 pub(crate) struct View {
@@ -191,8 +194,13 @@ impl TableState {
         let mut retained = self.retained.lock();
         let Some(head) = self.head.load_full() else { return };
         let head = &head.snapshot;
-        let is_unused = |id: &SnapshotId, (_, used_at): &mut (_, Instant)| {
-            *id != head.get_id() && used_at.elapsed() >= delay
+        // Tombstones that the head has retired count against no budget, so many of them go at once.
+        let limit_bytes = cache.peers.cluster.get_view().get_tombstone_limit_bytes();
+        let max_tombstone_bytes =
+            head.get_tombstone_size_bytes() + limit_bytes / RETIRED_TOMBSTONE_DIVISOR;
+        let is_unused = |id: &SnapshotId, (view, used_at): &mut (Arc<View>, Instant)| {
+            let is_large = view.snapshot.get_tombstone_size_bytes() > max_tombstone_bytes;
+            *id != head.get_id() && (is_large || used_at.elapsed() >= delay)
         };
         let views: Vec<_> = retained.views.extract_if(.., is_unused).collect();
         retained.pushed_files.retain(|(_, pushed_at)| pushed_at.elapsed() < delay);
