@@ -37,6 +37,8 @@ pub struct Output {
 #[derive(Serialize)]
 struct Overload {
     peak_rate: f64,
+    /// Measured again afterwards. Appends enlarge their table, which changes what its index can absorb.
+    later_peak_rate: Option<f64>,
     /// The accepted calls a second in the overload, over the peak rate.
     goodput_share: f64,
     /// Of the accepted calls: in the first second of the overload, and in the worst later one.
@@ -56,6 +58,7 @@ impl Overload {
         let later_p99s = overload[1..].iter().map(|second| second.latency.p99_ms);
         Self {
             peak_rate,
+            later_peak_rate: None,
             goodput_share: answered_count as f64 / overload.len() as f64 / peak_rate,
             first_second_p99_ms: overload[0].latency.p99_ms,
             worst_later_p99_ms: later_p99s.fold(0.0, f64::max),
@@ -128,29 +131,10 @@ async fn measure_appends(
         }
     };
 
-    // A new table absorbs a burst before its index limits the rate, so the first half does not count.
-    let started_at = Instant::now();
-    let count_early_appends = async {
-        sleep(duration / 2).await;
-        Ok(accepted_count.get())
-    };
-    let run_writer = async |index| {
-        while started_at.elapsed() < duration {
-            match append(index).await {
-                Ok(()) => {}
-                Err(ClientError::Api { status: 429, .. }) => sleep(APPEND_PAUSE).await,
-                Err(error) => bail!(error),
-            }
-        }
-        Ok(())
-    };
-    let writers = try_join_all((0..WRITERS_PER_NODE * clients.len()).map(run_writer));
-    let (early_count, _) = tokio::try_join!(count_early_appends, writers)?;
-    let later_time = started_at.elapsed() - duration / 2;
-    let peak_rate = (accepted_count.get() - early_count) as f64 / later_time.as_secs_f64();
-
-    let timeline = offer_appends(peak_rate, duration, append).await;
-    let overload = Overload::new(peak_rate, &timeline);
+    let writer_count = WRITERS_PER_NODE * clients.len();
+    let peak_rate = measure_append_rate(writer_count, duration, append).await?;
+    let mut overload = Overload::new(peak_rate, &offer_appends(peak_rate, duration, append).await);
+    overload.later_peak_rate = Some(measure_append_rate(writer_count, duration, append).await?);
     let (file_count, accepted_count) =
         (clients[0].get_table_status(&table).await?.file_count, accepted_count.get());
     ensure!(
@@ -159,6 +143,30 @@ async fn measure_appends(
     );
     clients[0].drop_table(&table).await?;
     Ok(overload)
+}
+
+/// Returns the appends a second of writers that each send one at a time. A table absorbs a burst
+/// before its index limits the rate, so the first half of `duration` does not count.
+async fn measure_append_rate<Append: Future<Output = Result<(), ClientError>>>(
+    writer_count: usize,
+    duration: Duration,
+    append: impl Fn(usize) -> Append,
+) -> Result<f64> {
+    let (started_at, counted_time) = (Instant::now(), duration / 2..duration);
+    let run_writer = async |index| {
+        let mut count = 0;
+        while started_at.elapsed() < duration {
+            match append(index).await {
+                Ok(()) => count += u32::from(counted_time.contains(&started_at.elapsed())),
+                Err(ClientError::Api { status: 429, .. }) => sleep(APPEND_PAUSE).await,
+                Err(error) => bail!(error),
+            }
+        }
+        Ok(count)
+    };
+    let count: u32 = try_join_all((0..writer_count).map(run_writer)).await?.iter().sum();
+    ensure!(count > 0, "no append was accepted in {:?}", duration / 2);
+    Ok(f64::from(count) / (duration / 2).as_secs_f64())
 }
 
 /// Returns the appends of each second of the schedule.
