@@ -79,3 +79,20 @@ The limit on a shard's cells was tightened afterwards, from 1.5 times the target
 - **The fit may move every parameter.** Left free, it halved the effort for deleted rows and narrowed the bound, because its tables have no
   long delete loop and no tight groups. Those parameters are now fixed, and the recall tests own them.
 
+## Against forwarding to a home node
+
+The runner-up gives each node a region of neighboring shards, and forwards a search to the owner of its seed shard, which then coordinates
+it. The commit "Add home-node forwarding, for a comparison" has it, and the next one removes it. Both ran alternately on 8 machines of 8 cores,
+with 2.5M x 768, 10,000 searches a second and no writes, twice for 11 s each. In the viral traffic, half of the stored-like queries have one topic.
+
+| Traffic | Design | Calls of rounds | CPU ms a search | p50 ms | p99 ms | Slowest, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Zipf | Seed call | 8.6 | 3.18; 3.16 | 32; 38 | 70; 100 | 122; 231 |
+| | Home node | 7.4 | 3.06; 3.05 | 35; 31 | 93; 108 | 319; 518 |
+| Viral | Seed call | 8.0 | 3.06; 3.02 | 31; 34 | 76; 88 | 174; 178 |
+| | Home node | 6.6 | 2.95; 2.89 | 31; 27 | 84; 69 | 287; 291 |
+
+The home node saves a seventh of the calls, its forwarding included, and 4% of the CPU time. The p99 does not rank the two, and its slowest
+searches were slower in all four pairs. The seed call stays: a forwarded search cannot be hedged without repeating all of it, and regions move
+many shards when a node joins. **Wrong guess:** that viral traffic would overload the home node. With 35 branches on 8 nodes a region holds
+little of a search, so larger tables may show both effects more.

@@ -103,8 +103,6 @@ impl Model {
             .zip(&cluster_ids)
             .flat_map(|(branch, ids)| (0..ids.len() as u32).map(move |child| (branch, child)))
             .collect();
-        let ranks = rank_by_bisection(&centers, centers.len() / branches.len());
-        locations.sort_by_key(|&(branch, _)| ranks[branch as usize]);
         if shard_map == ShardMap::Hashed {
             locations.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(0));
         }
@@ -249,25 +247,4 @@ impl Model {
         let (branch, child) = self.locations[cluster as usize];
         self.branches[branch as usize].clusters.codes.get_row(child as usize)
     }
-}
-
-/// Orders row-major `centers` by recursive 2-means, so that any range of them is a region.
-fn rank_by_bisection(centers: &[f32], dimension: usize) -> Vec<usize> {
-    let mut groups = vec![(0..centers.len() / dimension).collect::<Vec<_>>()];
-    let (mut ranks, mut next_rank) = (vec![0; groups[0].len()], 0..);
-    while let Some(group) = groups.pop() {
-        let get_center = |index: &usize| &centers[index * dimension..][..dimension];
-        let points: Vec<f32> = group.iter().flat_map(get_center).copied().collect();
-        let sides =
-            vlake_vector::train_kmeans(&points, dimension, 2.min(group.len()), 8, 1).assignments;
-        let select =
-            |side| group.iter().zip(&sides).filter(move |it| *it.1 == side).map(|it| *it.0);
-        let halves: [Vec<usize>; 2] = [0, 1].map(|side| select(side).collect());
-        if halves.iter().any(Vec::is_empty) {
-            group.iter().zip(&mut next_rank).for_each(|(index, rank)| ranks[*index] = rank);
-        } else {
-            groups.extend(halves);
-        }
-    }
-    ranks
 }

@@ -5,7 +5,7 @@ mod long_calls;
 mod peer_loads;
 mod placement;
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -19,10 +19,6 @@ pub(crate) use self::long_calls::LongService;
 use self::peer_loads::PeerLoads;
 pub(crate) use self::placement::{Placement, ShardOwners, is_holder, select_remote_owners};
 use crate::QueryOptions;
-
-/// Selects regions of shards and the forwarding of searches, for a comparison. Set it on all nodes.
-pub(crate) static USES_HOME_NODES: LazyLock<bool> =
-    LazyLock::new(|| std::env::var_os("VLAKE_HOME_NODES").is_some());
 
 /// This node's view of the query nodes.
 pub(crate) struct Peers {

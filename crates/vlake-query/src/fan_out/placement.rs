@@ -92,14 +92,8 @@ impl ShardOwners {
         }
         let keys: Vec<_> =
             (0..shard_count).map(|shard| compute_shard_key(table_uuid, shard)).collect();
-        let mut owners = members.assign_owners(Role::Query, &keys, peers.replica_count);
-        let mut assignees = members.assign_loaders(Role::Query, &keys, peers.replica_count);
-        if *super::USES_HOME_NODES {
-            // Each node keeps its number of shards, and they become consecutive.
-            for lists in [&mut owners, &mut assignees] {
-                lists.sort_by_key(|list| list.first().map(|member| member.address.clone()));
-            }
-        }
+        let owners = members.assign_owners(Role::Query, &keys, peers.replica_count);
+        let assignees = members.assign_loaders(Role::Query, &keys, peers.replica_count);
         let placements = (owners.iter().zip(&assignees))
             .map(|(owners, assignees)| Placement::new(peers, owners, assignees))
             .collect();

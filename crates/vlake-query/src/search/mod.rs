@@ -8,7 +8,6 @@
 mod coordinator;
 mod data_files;
 mod executor;
-mod home_node;
 mod index_search;
 mod remote_round;
 mod sampler;
@@ -40,7 +39,6 @@ impl Searcher {
     pub fn start(resources: Arc<Resources>, peers: Arc<Peers>, cache: Arc<Cache>) -> Arc<Self> {
         let (shared_scans, sampler) = (SharedScans::default(), Sampler::default());
         let searcher = Arc::new(Self { resources, peers, cache, shared_scans, sampler });
-        home_node::register_service(&searcher);
         remote_round::register_service(&searcher);
         uncovered_scan::register_service(&searcher);
         searcher

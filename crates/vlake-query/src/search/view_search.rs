@@ -9,7 +9,6 @@ use vlake_table::{merge_neighbors, validate_vector};
 
 use super::Searcher;
 use super::data_files::rescore_neighbors;
-use super::home_node::forward_search;
 use super::index_search::{Answer, search_index};
 use super::uncovered_scan::scan_uncovered_files;
 use crate::admission::{Context, Stage};
@@ -29,10 +28,8 @@ pub(crate) async fn search_view(
     let search_covered_files = || async {
         let Some(index) = &view.index else { return Ok(Answer::default()) };
         let effort = (index.generation.search_effort, &StopParameters::FITTED);
-        let mut answer = match forward_search(searcher, context, table, index, vector, k).await {
-            Some(answer) => answer,
-            None => search_index(&searcher.peers, context, table, index, vector, k, effort).await?,
-        };
+        let mut answer =
+            search_index(&searcher.peers, context, table, index, vector, k, effort).await?;
         if answer.is_ambiguous {
             context.stages.start_stage(Stage::Rescoring);
             Box::pin(rescore_neighbors(context, view, vector, &mut answer.neighbors)).await?;
