@@ -47,6 +47,9 @@ job fetched only 4 files at once. With 32, the rebuild takes 98 s in place of 11
 A store passes 1,000 requests a second and answers 503 to the rest. After a decrease, the limit first returned to whatever had completed
 in one interval. That doubled it straight back, and 20% of the requests were throttled. TCP's slow-start threshold keeps that under 10%.
 
+All classes at first yielded when an eighth of the requests were throttled. Behind the proxy, which throttles a fifth at any rate, searches
+then fell to their minimum, and a cold one took 3.4 s. The threshold now follows the order of the classes, and counts decay over intervals.
+
 ## Hedging
 
 A token budget for hedges was the plan. It cannot serve both cases: when all connections are lost at once, every request needs a hedge,
@@ -68,3 +71,22 @@ compares the inode of `_staging` after each call. The root's own inode would mis
 
 `object_store` fails a page of a listing on one invalid key, and offers no hook. Signing the request here would have duplicated its
 endpoint logic, so a layer below the client parses the response and hands it an empty page.
+
+## Checks behind the proxy
+
+All on a machine that other work overloaded two to three times. 12 ingest nodes and 600 clients appended bodies of 1.07 MB through
+200 Mbit/s for 15 s, one run each. Each row from the third on adds a change.
+
+| Version | Accepted | Of those, over 3 s | 503 |
+| --- | --- | --- | --- |
+| Release 0.1.0, which has no deadline | 292 | 84 | 0 |
+| The limiter as first landed | 2 | 0 | 185 |
+| No hedge of an upload on a congested store; an initial limit of 9 MiB in place of 16; the proxy drops abandoned requests | 222 | 0 | 96 |
+| An initial limit of 4.5 MiB (two runs) | 232; 199 | 0; 3 | 47; 111 |
+
+**The second row was a congestion collapse that hedging caused.** No upload had completed, so there was no latency to go by, and each was
+probed twice. The deadline then cancelled all three copies, so none ever completed. The proxy made it worse by delivering cancelled
+requests. My simulated tests had missed it because they began with one node and a link that the initial limit did not fill.
+
+About 50 appends of the first second still fail, which is the initial limit of all nodes. Admission by the committer does not hold them
+back. A limit below one write, as a pause between writes, would be next.
