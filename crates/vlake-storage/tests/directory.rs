@@ -21,14 +21,18 @@ async fn staging_file_of_a_crashed_writer_is_removed_and_a_live_one_is_kept() {
     let store = open_directory(&directory);
     let mut live_upload = Upload::new(&Environment::for_test(0), store.clone(), "live", 0);
     live_upload.write("content".into()).await.unwrap();
-    let crashed_path = directory.path().join("_staging/crashed");
-    let crashed_file = File::create(&crashed_path).unwrap();
-    let created_at = crashed_file.metadata().unwrap().modified().unwrap();
-    crashed_file.set_modified(created_at - Duration::from_secs(3700)).unwrap();
+    let [crashed_path, foreign_path] = [".tmp0123456789abcDEF", "export.parquet"].map(|name| {
+        let path = directory.path().join("_staging").join(name);
+        let file = File::create(&path).unwrap();
+        let created_at = file.metadata().unwrap().modified().unwrap();
+        file.set_modified(created_at - Duration::from_secs(3700)).unwrap();
+        path
+    });
     assert_eq!(store.list_all("").await.unwrap(), []);
 
     open_directory(&directory).put("other", Bytes::new()).await.unwrap();
     assert!(!crashed_path.exists());
+    fs::remove_file(foreign_path).expect("a file that the store did not create is kept");
     live_upload.finish().await.unwrap();
     assert_eq!(store.get("live").await.unwrap(), "content");
     assert_eq!(fs::read_dir(directory.path().join("_staging")).unwrap().count(), 0);

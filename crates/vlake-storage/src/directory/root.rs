@@ -26,6 +26,8 @@ use tempfile::NamedTempFile;
 use crate::{ObjectMetadata, PutOutcome};
 
 pub const STAGING_DIRECTORY: &str = "_staging";
+const STAGING_FILE_PREFIX: &str = ".tmp";
+const STAGING_FILE_ID_LENGTH: usize = 16;
 /// A staging file without a write for this long is removed. A live writer then fails, so any
 /// value is safe.
 const ABANDONED_FILE_AGE: Duration = Duration::from_secs(3600);
@@ -121,7 +123,8 @@ impl Root {
     pub fn create_staging_file(&self) -> io::Result<NamedTempFile> {
         self.check_identity()?;
         let file = tempfile::Builder::new()
-            .rand_bytes(16)
+            .prefix(STAGING_FILE_PREFIX)
+            .rand_bytes(STAGING_FILE_ID_LENGTH)
             .permissions(fs::Permissions::from_mode(0o666))
             .tempfile_in(&self.staging_path)?;
         let now = get_modification_time(&file.as_file().metadata()?);
@@ -137,7 +140,9 @@ impl Root {
     fn remove_abandoned_files(&self, now: Duration) -> io::Result<()> {
         for entry in fs::read_dir(&self.staging_path)?.flatten() {
             let modified_at = entry.metadata().map(|metadata| get_modification_time(&metadata));
-            if modified_at.is_ok_and(|modified_at| modified_at + ABANDONED_FILE_AGE < now) {
+            if entry.file_name().to_str().is_some_and(is_staging_file_name)
+                && modified_at.is_ok_and(|modified_at| modified_at + ABANDONED_FILE_AGE < now)
+            {
                 // Another process may remove it first.
                 fs::remove_file(entry.path()).ok();
             }
@@ -216,6 +221,13 @@ impl Root {
         }
         Ok(())
     }
+}
+
+/// A user's directory may have had the name `_staging` first, and its files are not this store's.
+fn is_staging_file_name(name: &str) -> bool {
+    name.strip_prefix(STAGING_FILE_PREFIX).is_some_and(|id| {
+        id.len() == STAGING_FILE_ID_LENGTH && id.bytes().all(|byte| byte.is_ascii_alphanumeric())
+    })
 }
 
 fn get_identity(metadata: &fs::Metadata) -> (u64, u64) {
