@@ -196,27 +196,44 @@ async fn table_that_was_created_again_shares_nothing_with_the_dropped_one() {
     assert_eq!(cluster.compute_recall(&cluster.search_all(&node).await), 1.0);
 }
 
-#[tokio::test(start_paused = true)]
-async fn search_that_is_longer_than_the_retention_fails_at_its_deadline() {
-    const READ_TIME: Duration = Duration::from_secs(30);
+const BASE_READ_TIME: Duration = Duration::from_secs(30);
+
+/// Searches a table whose snapshots expire during each read of a base run. Returns the time until
+/// the search fails, and the message.
+async fn search_beyond_the_retention(call_timeout: Duration) -> (Duration, String) {
     let mut cluster = TestCluster::create_empty(1).await;
     cluster.append_rows(0..BASE_ROW_COUNT).await;
     let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
     cluster.wait_until_covered().await;
-    cluster.writer.store.set_fault_hook(|request| {
-        request.path.ends_with(".base").then(|| Fault::PauseBefore(Box::pin(sleep(READ_TIME))))
+    let reader =
+        cluster.start_node("reader", Role::Ingest, |it| it.query.call_timeout = call_timeout).await;
+    reader.store.set_fault_hook(|request| {
+        request.path.ends_with(".base").then(|| Fault::PauseBefore(Box::pin(sleep(BASE_READ_TIME))))
     });
     let rebuild_repeatedly = async {
         loop {
             cluster.rebuild_index().await;
-            sleep(READ_TIME / 3).await;
+            sleep(BASE_READ_TIME / 3).await;
         }
     };
     let (request, started_at) = (SearchRequest::new(cluster.queries[0].clone(), K), Instant::now());
     let error = tokio::select! {
-        response = cluster.writer.node.search(TABLE, request) => response.unwrap_err(),
+        response = reader.node.search(TABLE, request) => response.unwrap_err(),
         () = rebuild_repeatedly => unreachable!(),
     };
     assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
-    assert!(started_at.elapsed() < Duration::from_secs(3), "{:?}", started_at.elapsed());
+    (started_at.elapsed(), error.to_string())
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_that_is_longer_than_the_retention_fails_at_its_deadline() {
+    let (time, _) = search_beyond_the_retention(vlake_core::Deadline::CALL_TIMEOUT).await;
+    assert!(time < Duration::from_secs(3), "{time:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_with_a_late_deadline_is_repeated_only_three_times_after_an_expiry() {
+    let (time, message) = search_beyond_the_retention(100 * BASE_READ_TIME).await;
+    assert!(message.contains("retention_seconds"), "{message}");
+    assert_eq!(time.as_secs() / BASE_READ_TIME.as_secs(), 4);
 }
