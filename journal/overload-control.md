@@ -53,6 +53,10 @@ three times the peak for 10 s including its onset, one seed (`cargo test -p vlak
 The last step is a hysteresis, which I had set out to delete. Without it, one number must be both the delay that a node near
 its peak may reach and the delay of an overload. The old queue had three levels and two timers for that.
 
+A later run of the restart test refused one search at a third of the capacity. At 120 searches a second, the window for the growth
+held two arrivals, so its sign was noise. The window now covers at least 8 starts, and the growth must exceed 4 requests. The figures
+on this page were measured before that change.
+
 | Overload, chosen rule | Peak a second | Goodput | p99 ms | Last refusal after the overload, ms |
 | --- | --- | --- | --- | --- |
 | Searches on the I/O thread | 408 | 403 | 43 | 0 |
@@ -70,3 +74,11 @@ FIFO with the searches, an overload of searches would refuse two thirds of the c
 An `exact` batch held the budget for results for 40 s, and every search with a large `k` waited behind it. Bounding the wait
 alone would have turned those into refusals on an idle node. `exact` now has its own budget, and each request budget has a
 further share that only small requests can use, because a large upload blocked small ones in the same way.
+
+## On real processes
+
+`vlake-bench live --overload` on 300,000 x 64 rows, one query core and two index cores, 10 s of overload, one run, on a shared machine with
+a load average of 30 to 55. Searches kept 115% of their peak of 2,906 a second with a p99 of 39 ms, 2 were refused in the second after
+the overload and none later, and none was refused at 70% through 6 rebuilds. Appends kept only 35% of their peak of 176 a second, and
+recovered at once. The first refusal of most seconds came from the index's gate, after the write had been decoded and stored. The table grew throughout,
+so the run does not tell wasted work from a falling capacity. The benchmark now measures the peak again afterwards.

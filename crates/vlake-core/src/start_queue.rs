@@ -21,6 +21,10 @@ const INTERVAL_WINDOW_SIZE: u32 = 64;
 const INITIAL_LENGTH_PER_TURN: u32 = 16;
 /// Shedding begins at this multiple of the target, so that a node near its capacity can queue.
 const ONSET_FACTOR: u32 = 2;
+/// The growth is measured over at least this many starts, and must exceed half as many requests.
+/// Over fewer, random arrivals would look like an overload.
+const MIN_GROWTH_WINDOW_SIZE: u32 = 8;
+const MIN_GROWTH: f64 = MIN_GROWTH_WINDOW_SIZE as f64 / 2.0;
 /// A standing delay above this is shed even if the queue drains. It leaves a call 2 s for its work.
 const MAX_DELAY: Duration = Duration::from_secs(1);
 
@@ -37,7 +41,7 @@ struct State {
     /// The last start, or the arrival at an empty queue.
     advanced_at: Instant,
     mean_interval: Duration,
-    /// The arrivals less the starts. It decays with half the target delay as its time constant.
+    /// The arrivals less the starts. Its time constant is at least half the target delay.
     growth: f64,
     growth_updated_at: Instant,
 }
@@ -45,7 +49,9 @@ struct State {
 impl State {
     fn add_growth(&mut self, change: f64) {
         let now = Instant::now();
-        let age = (now - self.growth_updated_at).div_duration_f64(self.detector.get_target() / 2);
+        let window =
+            (self.detector.get_target() / 2).max(self.mean_interval * MIN_GROWTH_WINDOW_SIZE);
+        let age = (now - self.growth_updated_at).div_duration_f64(window);
         (self.growth, self.growth_updated_at) = (self.growth * (-age).exp() + change, now);
     }
 
@@ -55,7 +61,7 @@ impl State {
         let divisor = if self.detector.is_overloaded() { 1 } else { ONSET_FACTOR };
         self.detector.record_delay(queue_delay / divisor)
             && delay > self.detector.get_target()
-            && (self.growth > 0.0 || delay >= MAX_DELAY)
+            && (self.growth > MIN_GROWTH || delay >= MAX_DELAY)
     }
 }
 

@@ -149,9 +149,10 @@ async fn lasting_overload_keeps_the_queue_shorter_than_the_window() {
         }
         max_count
     };
-    // About 40 rounds fill the link for the target latency.
-    let max_count = future::join(searches, count_searches).await.1;
-    assert!((40..70).contains(&max_count), "{max_count} searches in flight");
+    let (answer_count, max_count) = future::join(searches, count_searches).await;
+    assert!(max_count < 70, "{max_count} searches in flight");
+    // The link carries one call a millisecond, and is busy for 99% of the 6 s.
+    assert!(answer_count >= 5940 / ROUND_COUNT, "{answer_count} answers");
 }
 
 #[tokio::test(start_paused = true)]
