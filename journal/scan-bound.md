@@ -62,6 +62,10 @@ The two kept options took the rare dimensions from 0.888 to 0.979, and replaced 
 They miss sparse rows that each have a little on one rare dimension, because such rows and queries have the norms of ordinary rows and
 cross-modal queries. Only the refined scores show the difference.
 
+Outliers also defeat the choice of cells, whose scores see only the scan space. In real text with 97% of the rows cut to 96 of 384 dimensions, random queries
+had a recall of 0.89, and 0.88 with the widest bound. Six times the clusters gave 0.91; 2.5 and 6 times the cells gave 0.957 and 0.99. A query whose best
+rows are outliers now gets up to 6 times its targets. **Wrong guess:** that only novel queries need this, which left the recall at 0.90.
+
 ## The check
 
 A row whose refined score exceeds its bound is a violation. If two of the ten results are violations, the search starts again with twice the

@@ -61,7 +61,7 @@ impl Model {
                 embed_hash(vector, fine_code);
                 Detail::Fine(cast_slice(fine_code))
             };
-            entries.push(Entry { cluster, file_id, row, id, residual, detail });
+            entries.push(Entry { cluster, file_id, row, id, residual, detail, is_outlier: false });
         }
         squared_error_sum
     }

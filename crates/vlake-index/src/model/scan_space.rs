@@ -163,11 +163,13 @@ impl ScanSpace {
         self.projection.as_ref().map_or(0.0, measure)
     }
 
-    /// Whether a residual has far more outside the scan space than those of the training rows.
-    pub fn is_outlier(&self, squared_norm: f32, outside_squared_norm: f32) -> bool {
+    /// Whether `residual`, which has `coordinates`, has far more outside the scan space than those of the
+    /// training rows.
+    pub fn is_outlier(&self, residual: ScaledCode<'_>, coordinates: &[f32]) -> bool {
         self.projection.as_ref().is_some_and(|typical| {
+            let squared_norm = residual.compute_squared_norm();
             let limit = typical.outside_squared_norm.max(typical.outside_share * squared_norm);
-            outside_squared_norm > OUTLIER_RATIO * limit
+            self.measure_outside(squared_norm, coordinates) > OUTLIER_RATIO * limit
         })
     }
 

@@ -99,10 +99,12 @@ impl<'a> CellEncoder<'a> {
 
     /// Appends `entry` as row `row` of the current cell.
     pub fn push_entry(&mut self, blocks: &mut Vec<u8>, row: usize, entry: &Entry<'_>) {
-        self.push_row(blocks, row, entry, &self.space.project(&entry.residual.decode()));
+        let coordinates = self.space.project(&entry.residual.decode());
+        let is_outlier = self.space.is_outlier(entry.residual, &coordinates);
+        self.push_row(blocks, row, &Entry { is_outlier, ..*entry }, &coordinates);
     }
 
-    /// As [`Self::push_entry`], given the `coordinates` of the entry's 8-bit code in the scan space.
+    /// As [`Self::push_entry`], given `is_outlier` and the `coordinates` of the entry's 8-bit code.
     /// Returns the row's squared distance from the cell's centroid.
     pub fn push_row(
         &mut self,
@@ -113,7 +115,6 @@ impl<'a> CellEncoder<'a> {
     ) -> f32 {
         let entry_squared_norm = entry.residual.compute_squared_norm();
         let outside_squared_norm = self.space.measure_outside(entry_squared_norm, coordinates);
-        let is_outlier = self.space.is_outlier(entry_squared_norm, outside_squared_norm);
         let residual = &mut self.residual;
         for ((residual, value), offset) in
             residual.iter_mut().zip(coordinates).zip(&self.cell_offset)
@@ -128,7 +129,7 @@ impl<'a> CellEncoder<'a> {
             let factor = fit_factor(residual, weighted_squared_norm, levels);
             let term = factor * compute_dot(&self.cell_centroid, levels) + squared_norm / 2.0;
             let offset = Bf16::round_up(self.cell_bias - self.norm_weight * term);
-            (Bf16::round(if is_outlier { -factor } else { factor }), offset)
+            (Bf16::round(if entry.is_outlier { -factor } else { factor }), offset)
         });
         squared_norm
     }

@@ -28,6 +28,8 @@ pub struct Entry<'a> {
     /// The point minus the cluster's centroid.
     pub(crate) residual: ScaledCode<'a>,
     pub(crate) detail: Detail<'a>,
+    /// Whether the residual lies far outside the scan space. Only a segment's builder sets it.
+    pub(crate) is_outlier: bool,
 }
 
 /// The fixed-size fields of a stored entry.
@@ -38,6 +40,7 @@ pub(super) struct Header {
     id: u64,
     file_id: FileId,
     row: u32,
+    /// Negative for an outlier.
     scale: Bf16,
     /// [`STRING_ID_FLAG`], plus a number that is 0 without a detail. In a buffer or block it is the
     /// detail's kind; in a refine section, its position counted from 1.
@@ -52,7 +55,7 @@ impl Header {
                 ((string_offset << 32 | id.len()) as u64, detail_number | STRING_ID_FLAG)
             }
         };
-        let scale = Bf16::round(entry.residual.scale);
+        let scale = Bf16::round(entry.residual.scale * if entry.is_outlier { -1.0 } else { 1.0 });
         Self { id, file_id: entry.file_id, row: entry.row, scale, flags }
     }
 
@@ -88,8 +91,17 @@ impl Header {
             0 => RowIdRef::Int64(self.id as i64),
             _ => RowIdRef::String(str::from_utf8(string).ok()?),
         };
-        let residual = ScaledCode { scale: self.scale.widen(), code: cast_slice(code) };
-        Some(Entry { cluster, file_id: self.file_id, row: self.row, id, residual, detail })
+        let (scale, is_outlier) = (self.scale.widen().abs(), self.scale.widen() < 0.0);
+        let residual = ScaledCode { scale, code: cast_slice(code) };
+        Some(Entry {
+            cluster,
+            file_id: self.file_id,
+            row: self.row,
+            id,
+            residual,
+            detail,
+            is_outlier,
+        })
     }
 }
 

@@ -55,7 +55,9 @@ impl Segment {
         keys.sort_unstable();
         let create_row = |key: u64| {
             let (cell, index) = ((key >> 48) as u32, usize::from(key as u16));
-            Row { entry: entries.get(index), coordinates: get_coordinates(index), cell }
+            let (entry, coordinates) = (entries.get(index), get_coordinates(index));
+            let is_outlier = model.transform.scan_space.is_outlier(entry.residual, coordinates);
+            Row { entry: Entry { is_outlier, ..entry }, coordinates, cell }
         };
         let rows: Vec<Row<'_>> = keys.into_iter().map(create_row).collect();
         let row_count = rows.len() as u32;

@@ -248,9 +248,11 @@ impl<'a> Search<'a> {
     /// scanned them. The best cell comes first.
     fn sort_best_samples(&mut self) {
         let compare = |left: &Sample, right: &Sample| {
-            let describe = |&Sample { bound, code_step, cluster_node, cell, .. }| {
+            let describe = |&Sample {
+                                bound, code_step, is_outlier, cluster_node, cell, ..
+                            }| {
                 let Node { score, radius } = cell.unwrap_or(Node { score: f32::MIN, radius: 0.0 });
-                ([score, radius, bound, code_step].map(get_sort_key), cluster_node)
+                ([score, radius, bound, code_step].map(get_sort_key), cluster_node, is_outlier)
             };
             right.key.total_cmp(&left.key).then_with(|| describe(right).cmp(&describe(left)))
         };

@@ -216,6 +216,7 @@ impl<'a> Refiner<'a> {
             key,
             bound,
             code_step,
+            is_outlier: entry.is_outlier,
             cluster_node: probe.node,
             cell: source.cell,
         });

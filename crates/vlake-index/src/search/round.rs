@@ -140,6 +140,8 @@ pub(super) struct Sample {
     pub bound: f32,
     /// The quantization step of the row's code; zero if the entry has the row's vector.
     pub code_step: f32,
+    /// Whether the row is one of a segment that lies far outside the scan space.
+    pub is_outlier: bool,
     pub cluster_node: u32,
     /// `None` for a row of an overlay.
     pub cell: Option<Node>,

@@ -25,6 +25,12 @@ const TYPICAL_CELL_RADIUS_RATIO: f32 = 0.85;
 const DRIFT_START: f32 = 0.9;
 const DRIFT_END: f32 = 1.15;
 
+/// A cell's score says little about its outliers. Drift therefore rises up to this over
+/// this range of their share of the best rows. See journal/scan-bound.md.
+const MAX_OUTLIER_DRIFT: f32 = 2.0;
+const OUTLIER_START: f32 = 0.1;
+const OUTLIER_END: f32 = 0.5;
+
 /// The share of the rows that a search misses falls as the effort to the power of minus one over this.
 const HIDDEN_EXPONENT: f32 = 0.75;
 
@@ -91,7 +97,11 @@ impl<'a> StopRule<'a> {
         let (start, end) = parameters.novelty_range;
         self.novelty = compute_ramp(distances.get_ratio(), start, end);
         self.flatness = self.compute_flatness(best_samples, excess_sum);
-        self.drift = compute_drift(spreads.get_ratio());
+        let outlier_count = best_samples.iter().filter(|sample| sample.is_outlier).count();
+        let outlier_share = outlier_count as f32 / best_samples.len() as f32;
+        let outlier_drift =
+            MAX_OUTLIER_DRIFT * compute_ramp(outlier_share, OUTLIER_START, OUTLIER_END);
+        self.drift = compute_drift(spreads.get_ratio()).max(outlier_drift);
         self.hidden_ratio = hidden_count as f32 / self.k as f32;
     }
 
