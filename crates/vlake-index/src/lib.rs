@@ -18,7 +18,7 @@ pub use run::{
 };
 pub use search::{
     Calibration, MissingSections, PROMISED_K, Part, Probe, Query, Refine, Round, RoundResult, Rows,
-    Search, Selection, StopParameters, Trial, WorkCounts, compute_recall_margin,
+    Search, Selection, StopParameters, TARGET_RECALL, Trial, WorkCounts,
 };
 
 pub type ClusterId = u32;

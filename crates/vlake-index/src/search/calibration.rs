@@ -3,25 +3,20 @@
 /// The `k` of the recall promise.
 pub const PROMISED_K: usize = 10;
 
-/// The promise is 0.95. The rest covers queries that differ from those that were measured.
-const TARGET_RECALL: f64 = 0.963;
-/// The typical standard deviation of one query's recall.
-const RECALL_DEVIATION: f64 = 0.07;
+/// The promise is 0.95. The rest covers the sampling error, and queries unlike the measured ones.
+pub const TARGET_RECALL: f64 = 0.965;
 /// Stored rows can be easier than real queries, for example if each has near-duplicates. See
 /// journal/search-cost.md for what a lower limit would gain.
 const MIN_EFFORT: f32 = 0.6;
 const MAX_EFFORT: f32 = 16.0;
 /// The search ends when a passing and a failing effort are within this ratio.
 const RESOLUTION: f32 = 1.2;
+/// Until there are both, each trial changes the effort by at least this to the power of its number,
+/// and by at most `MAX_STEP`.
+const MIN_STEP: f32 = 1.19;
+const MAX_STEP: f32 = 2.0;
 /// If no effort reaches the target, a higher one is not worth a smaller gain in recall than this.
 const MIN_RECALL_GAIN: f64 = 0.005;
-
-/// How far the mean `recall` of `query_count` queries lies above the target, after `error_count`
-/// standard errors have been added to it.
-pub fn compute_recall_margin(recall: f64, query_count: usize, error_count: f64) -> f64 {
-    let standard_error = RECALL_DEVIATION / (query_count as f64).sqrt();
-    (recall + error_count * standard_error).min(1.0) - TARGET_RECALL
-}
 
 /// `while let Some(effort) = calibration.get_trial_effort() { calibration.record_trial(...) }`.
 /// `T` is what the caller has measured in a trial.
@@ -33,9 +28,15 @@ pub struct Calibration<T> {
 
 pub struct Trial<T> {
     pub effort: f32,
-    /// Of the worst class of queries. The trial has passed unless this is negative.
-    pub recall_margin: f64,
+    /// Of the worst class of queries.
+    pub recall: f64,
     pub measurement: T,
+}
+
+impl<T> Trial<T> {
+    pub fn meets_target(&self) -> bool {
+        self.recall >= TARGET_RECALL
+    }
 }
 
 impl<T> Calibration<T> {
@@ -54,21 +55,24 @@ impl<T> Calibration<T> {
     }
 
     /// Records the result of the trial effort.
-    pub fn record_trial(&mut self, recall_margin: f64, measurement: T) {
+    pub fn record_trial(&mut self, recall: f64, measurement: T) {
         let effort = self.trial_effort.expect("the calibration has not ended");
-        self.trials.push(Trial { effort, recall_margin, measurement });
+        self.trials.push(Trial { effort, recall, measurement });
         let list_efforts = |has_passed: bool| {
-            let trials = self.trials.iter();
-            trials.filter(move |it| (it.recall_margin >= 0.0) == has_passed).map(|it| it.effort)
+            self.trials.iter().filter(move |it| it.meets_target() == has_passed).map(|it| it.effort)
         };
+        // The share of missed rows is about inversely proportional to the effort.
+        let miss_ratio = ((1.0 - recall) / (1.0 - TARGET_RECALL)) as f32;
+        let min_step = MIN_STEP.powi(self.trials.len() as i32);
+        let step = miss_ratio.max(miss_ratio.recip()).max(min_step).min(MAX_STEP);
         let efforts = (list_efforts(false).reduce(f32::max), list_efforts(true).reduce(f32::min));
         self.trial_effort = match efforts {
             (Some(failed), Some(passed)) => {
                 (passed > RESOLUTION * failed).then(|| (failed * passed).sqrt())
             }
-            (Some(failed), None) => (failed < MAX_EFFORT).then(|| MAX_EFFORT.min(2.0 * failed)),
+            (Some(failed), None) => (failed < MAX_EFFORT).then(|| MAX_EFFORT.min(step * failed)),
             (None, Some(passed)) => {
-                (passed > self.min_effort).then(|| self.min_effort.max(passed / 2.0))
+                (passed > self.min_effort).then(|| self.min_effort.max(passed / step))
             }
             (None, None) => None,
         };
@@ -76,9 +80,13 @@ impl<T> Calibration<T> {
 
     /// The cheapest trial that has passed, or else the cheapest with about the best recall.
     pub fn finish(self) -> Trial<T> {
-        let best_margin = self.trials.iter().map(|it| it.recall_margin).fold(f64::MIN, f64::max);
-        let min_margin = if best_margin >= 0.0 { 0.0 } else { best_margin - MIN_RECALL_GAIN };
-        let trials = self.trials.into_iter().filter(|trial| trial.recall_margin >= min_margin);
+        let best_recall = self.trials.iter().map(|trial| trial.recall).fold(0.0, f64::max);
+        let min_recall = if best_recall >= TARGET_RECALL {
+            TARGET_RECALL
+        } else {
+            best_recall - MIN_RECALL_GAIN
+        };
+        let trials = self.trials.into_iter().filter(|trial| trial.recall >= min_recall);
         trials.min_by(|left, right| left.effort.total_cmp(&right.effort)).expect("a trial has run")
     }
 }
@@ -87,31 +95,36 @@ impl<T> Calibration<T> {
 mod tests {
     use super::*;
 
-    /// Returns the effort, and whether it has passed.
-    fn calibrate(mut calibration: Calibration<()>, get_margin: fn(f32) -> f64) -> (f32, bool) {
+    /// Returns the effort, whether it has passed, and the number of trials.
+    fn calibrate(
+        mut calibration: Calibration<()>,
+        get_recall: fn(f64) -> f64,
+    ) -> (f32, bool, usize) {
         while let Some(effort) = calibration.get_trial_effort() {
-            calibration.record_trial(get_margin(effort), ());
+            calibration.record_trial(get_recall(effort.into()), ());
         }
-        let trial = calibration.finish();
-        (trial.effort, trial.recall_margin >= 0.0)
+        let (trial_count, trial) = (calibration.trials.len(), calibration.finish());
+        (trial.effort, trial.meets_target(), trial_count)
     }
 
     #[test]
-    fn calibration_converges_from_either_side() {
-        for initial_effort in [0.01, 1.0, 100.0] {
-            let create_calibration = || Calibration::new(initial_effort);
-            let (effort, has_passed) = calibrate(create_calibration(), |it| f64::from(it) - 3.0);
-            assert!(has_passed && (3.0..=3.0 * RESOLUTION).contains(&effort), "{effort}");
-            assert_eq!(calibrate(create_calibration(), |_| 0.0), (MIN_EFFORT, true));
+    fn calibration_converges_from_either_side_and_fast_from_nearby() {
+        let get_recall = |effort| 1.0 - (1.0 - TARGET_RECALL) * 3.0 / effort;
+        for (initial_effort, max_trial_count) in [(0.01, 6), (2.8, 2), (3.3, 2), (100.0, 6)] {
+            let (effort, has_passed, trial_count) =
+                calibrate(Calibration::new(initial_effort), get_recall);
+            assert!(has_passed && (2.999..=3.0 * RESOLUTION).contains(&effort), "{effort}");
+            assert!(trial_count <= max_trial_count, "{initial_effort}: {trial_count}");
+            assert_eq!(calibrate(Calibration::new(initial_effort), |_| 1.0).0, MIN_EFFORT);
         }
         let mut calibration = Calibration::new(2.0);
         calibration.keep_initial_effort();
-        assert_eq!(calibrate(calibration, |_| 0.0), (2.0, true));
+        assert_eq!(calibrate(calibration, |_| 1.0), (2.0, true, 1));
     }
 
     #[test]
     fn missed_target_is_reported_with_the_effort_from_which_recall_stops_rising() {
-        let get_margin = |effort: f32| f64::from(effort.min(4.0)) / 100.0 - 0.2;
-        assert_eq!(calibrate(Calibration::new(1.0), get_margin), (4.0, false));
+        let get_recall = |effort: f64| 0.8 + effort.min(4.0) / 100.0;
+        assert_eq!(calibrate(Calibration::new(1.0), get_recall), (4.0, false, 5));
     }
 }

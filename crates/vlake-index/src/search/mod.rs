@@ -24,7 +24,7 @@ mod selection;
 mod stop_rule;
 mod stretch;
 
-pub use self::calibration::{Calibration, PROMISED_K, Trial, compute_recall_margin};
+pub use self::calibration::{Calibration, PROMISED_K, TARGET_RECALL, Trial};
 pub use self::parameters::StopParameters;
 pub use self::planner::Search;
 pub use self::query::{MissingSections, Part, Query, Refine, Rows};

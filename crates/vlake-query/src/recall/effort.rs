@@ -1,7 +1,7 @@
 //! Finds the smallest `search_effort` at which each class of queries keeps the recall promise.
 //!
 //! This is bounded by its work and has no timeout, so it takes longer on a busy node and has the same
-//! result: at most eight searches for each query.
+//! result: two searches for each query if the effort stays about the same, and at most ten.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use vlake_catalog::{ClassRecall, MeasuredRecall, QueryClass};
 use vlake_cluster::Role;
 use vlake_core::Result;
-use vlake_index::{Calibration, StopParameters, Trial, compute_recall_margin};
+use vlake_index::{Calibration, StopParameters};
 use vlake_table::TestQuery;
 
 use super::evaluator::{Evaluator, MIN_CLASS_SIZE, list_classes};
@@ -18,9 +18,6 @@ use super::evaluator::{Evaluator, MIN_CLASS_SIZE, list_classes};
 /// cluster each round of a search waits for the background threads of its slowest owner.
 const SEARCHES_PER_THREAD: usize = 2;
 const MAX_CONCURRENT_SEARCH_COUNT: usize = 128;
-
-/// A class passes if its recall lies one standard error above the target.
-const ERROR_COUNT: f64 = -1.0;
 
 impl Evaluator<'_> {
     /// With `may_decrease`, the result is below `initial_effort` if enough live queries have shown
@@ -54,25 +51,23 @@ impl Evaluator<'_> {
                 recall: indexes.iter().map(|&i| recalls[i]).sum::<f64>() / indexes.len() as f64,
             };
             let measurement: Vec<ClassRecall> = classes.iter().map(measure_class).collect();
-            let margins = measurement
-                .iter()
-                .map(|class| compute_recall_margin(class.recall, class.query_count, ERROR_COUNT));
+            let min_recall = measurement.iter().map(|class| class.recall).fold(1.0, f64::min);
             let (effort, read_count) =
                 (calibration.get_trial_effort(), self.context.get_read_count());
             tracing::debug!(effort, read_count, ?measurement, "calibration trial ended");
-            calibration.record_trial(margins.fold(1.0, f64::min), measurement);
+            calibration.record_trial(min_recall, measurement);
             let Some(effort) = calibration.get_trial_effort() else { break };
             let searches = queries.iter_mut().map(|query| self.measure_recall(query, effort));
             recalls = self.run_searches(searches.collect()).await?;
         }
-        let Trial { effort, recall_margin, measurement } = calibration.finish();
+        let trial = calibration.finish();
         Ok(MeasuredRecall {
             snapshot: self.index.snapshot.get_id(),
             file_id_end,
-            search_effort: effort,
+            search_effort: trial.effort,
             stop_rule_version: StopParameters::VERSION,
-            meets_target: recall_margin >= 0.0,
-            classes: measurement,
+            meets_target: trial.meets_target(),
+            classes: trial.measurement,
         })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use vlake_catalog::Snapshot;
 use vlake_core::{Priority, Result};
-use vlake_index::compute_recall_margin;
+use vlake_index::TARGET_RECALL;
 use vlake_table::TestQuery;
 
 use super::RecallMonitor;
@@ -19,6 +19,8 @@ use crate::cache::TableState;
 /// The most queries that share one pass of brute force.
 const BATCH_QUERY_COUNT: usize = 64;
 
+/// The typical standard deviation of one query's recall.
+const RECALL_DEVIATION: f64 = 0.07;
 /// How many standard errors a class may lie below the target: over a full window, and at the
 /// decisions after each quarter of it.
 const FULL_ERROR_COUNT: f64 = 1.0;
@@ -41,8 +43,9 @@ impl TableSamples {
         }
         let error_count = if is_full { FULL_ERROR_COUNT } else { EARLY_ERROR_COUNT };
         let mut classes = self.compute_class_recalls(self.undecided_count).into_iter();
-        let is_low =
-            classes.any(|(recall, size)| compute_recall_margin(recall, size, error_count) < 0.0);
+        let is_low = classes.any(|(recall, size)| {
+            recall < TARGET_RECALL - error_count * RECALL_DEVIATION / (size as f64).sqrt()
+        });
         if is_full || is_low {
             self.undecided_count = 0;
         }
