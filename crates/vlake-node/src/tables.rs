@@ -153,7 +153,7 @@ pub(crate) fn create_key(key: Option<String>, content: &str) -> Option<Idempoten
 }
 
 fn describe_recall(calibration: &Calibration) -> Option<RecallStatus> {
-    let recall = calibration.recall.as_ref()?;
+    let recall = calibration.recall.as_ref().filter(|recall| !recall.classes.is_empty())?;
     let describe_class = |class: &ClassRecall| ClassRecallStatus {
         name: class.class.get_name().to_owned(),
         query_count: class.query_count as u64,

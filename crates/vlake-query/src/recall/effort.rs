@@ -72,7 +72,7 @@ impl Evaluator<'_> {
     }
 
     /// Measures `queries` at `effort`, and leaves out those that would begin after
-    /// `max_calibration_read_count` reads of the store.
+    /// `max_calibration_read_count` reads of the store, except for one class of stored rows.
     async fn select_queries(
         &self,
         queries: Vec<TestQuery>,
@@ -80,8 +80,10 @@ impl Evaluator<'_> {
     ) -> Result<(Vec<TestQuery>, Vec<f64>)> {
         let max_read_count = self.context.get_read_count()
             + self.context.resources.options.max_calibration_read_count;
+        let has_stored_class = queries.get(MIN_CLASS_SIZE - 1).is_some_and(|it| it.is_stored_row);
+        let min_count = if has_stored_class { MIN_CLASS_SIZE } else { 0 };
         let measure_within_budget = |(index, mut query): (usize, TestQuery)| async move {
-            if index >= MIN_CLASS_SIZE && self.context.get_read_count() > max_read_count {
+            if index >= min_count && self.context.get_read_count() > max_read_count {
                 return Ok(None);
             }
             let recall = self.measure_recall(&mut query, effort).await?;
