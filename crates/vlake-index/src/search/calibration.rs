@@ -7,13 +7,13 @@ pub const PROMISED_K: usize = 10;
 pub const TARGET_RECALL: f64 = 0.965;
 /// Stored rows can be easier than real queries, for example if each has near-duplicates. See
 /// journal/search-cost.md for what a lower limit would gain.
-const MIN_EFFORT: f32 = 0.6;
+const MIN_EFFORT: f32 = 0.45;
 const MAX_EFFORT: f32 = 16.0;
 /// The search ends when a passing and a failing effort are within this ratio.
-const RESOLUTION: f32 = 1.2;
+const RESOLUTION: f32 = 1.12;
 /// Until there are both, each trial changes the effort by at least this to the power of its number,
 /// and by at most `MAX_STEP`.
-const MIN_STEP: f32 = 1.19;
+const MIN_STEP: f32 = 1.11;
 const MAX_STEP: f32 = 2.0;
 /// If no effort reaches the target, a higher one is not worth a smaller gain in recall than this.
 const MIN_RECALL_GAIN: f64 = 0.005;
@@ -110,7 +110,7 @@ mod tests {
     #[test]
     fn calibration_converges_from_either_side_and_fast_from_nearby() {
         let get_recall = |effort| 1.0 - (1.0 - TARGET_RECALL) * 3.0 / effort;
-        for (initial_effort, max_trial_count) in [(0.01, 6), (2.8, 2), (3.3, 2), (100.0, 6)] {
+        for (initial_effort, max_trial_count) in [(0.01, 8), (2.8, 2), (3.2, 2), (100.0, 8)] {
             let (effort, has_passed, trial_count) =
                 calibrate(Calibration::new(initial_effort), get_recall);
             assert!(has_passed && (2.999..=3.0 * RESOLUTION).contains(&effort), "{effort}");

@@ -1,7 +1,7 @@
 //! Finds the smallest `search_effort` at which each class of queries keeps the recall promise.
 //!
 //! This is bounded by its work and has no timeout, so it takes longer on a busy node and has the same
-//! result: two searches for each query if the effort stays about the same, and at most ten.
+//! result: two searches for each query if the effort stays about the same, and about ten at most.
 
 use std::collections::BTreeMap;
 
