@@ -9,7 +9,8 @@ calibration held on an idle thread, and the waits for a fold or a generation end
 ## The plan
 
 Every part of an index is now granted by the plan. The same 400 tables peak at 413 MiB. The catalog and the indexer changed at the same
-time, so that figure is not this change's alone; the query engine's index took 65 MB of it.
+time, so that figure is not this change's alone; the query engine's index took 65 MB of it. Under a limit of 1 GiB, 1,000 such tables
+all got their index, answered 200 searches a second, and peaked at 727 MiB.
 
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
