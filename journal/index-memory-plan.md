@@ -44,4 +44,5 @@ without a timeout would hang on a lost response, so the caller asks every 10 s w
 A node of 256 MiB without a disk cache collapsed under 20 searches a second while 2M x 64 were loaded. The guess was that the cold path reads too
 many refine sections, because its batches share no threshold. But on the finished index a search takes 8 ms of CPU and reads 1.9 MB, against
 1.2 ms with enough memory. The table had a first generation of 8 clusters, trained on its first file, so each search read the whole index and
-starved the rebuild that would have ended that.
+starved the rebuild that would have ended that. Writes now wait for the rebuild of a model that the table has outgrown. The same load then
+answers all 1,974 searches within 0.6 s and peaks at 224 MiB, so the cold path was left as it is.
