@@ -4,9 +4,11 @@
 //! until commits time out. A permit affects only latency: a write proceeds without one whenever the
 //! committer does not answer.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future;
 use tokio::time::{sleep, timeout};
 use vlake_cluster::{Address, Cluster, Role, Service};
 use vlake_core::{Deadline, Error, ErrorKind, Resource, Result};
@@ -72,7 +74,22 @@ impl Table {
     async fn grant_permit(&self, id: PermitId, size_bytes: u64, max_wait: Duration) -> Result<()> {
         let window = &self.inner.committer.window;
         let admission = window.lock().request_permit(id, size_bytes);
-        timeout(max_wait, admission).await.ok();
+        // At the start of a burst no upload has ended, so no log put has measured the store yet.
+        let measure_store = async {
+            sleep(max_wait / 3).await;
+            while let Some(peers) =
+                self.inner.peers.as_ref().filter(|_| !window.lock().is_congested())
+            {
+                let limit = window.lock().get_put_duration_limit();
+                if peers.cluster.is_store_faster_than(limit).await {
+                    sleep(limit).await;
+                } else if !window.lock().is_congested() {
+                    window.lock().record_congestion();
+                }
+            }
+            future::pending::<()>().await;
+        };
+        timeout(max_wait, future::select(admission, pin!(measure_store))).await.ok();
         let mut window = window.lock();
         if window.is_admitted(id) {
             // The permit of a writer that has died expires.

@@ -103,6 +103,16 @@ async fn overload_is_refused_in_time_and_keeps_the_goodput() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn burst_is_refused_although_no_upload_has_ended_yet() {
+    let bench = Bench::start(Duration::from_millis(10)).await;
+    // Other traffic keeps the link busy for a second.
+    let other_traffic = bench.link.clone().transfer(LINK_BYTES_PER_SECOND as u64);
+    let writes = join_all((0..500).map(|index| bench.write(index, 1 << 20)));
+    let accepted_count = join(other_traffic, writes).await.1.into_iter().flatten().count();
+    assert!((1..50).contains(&accepted_count), "{accepted_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn committer_that_is_slow_or_cut_off_refuses_no_write() {
     for is_cut_off in [false, true] {
         let bench = Bench::start(Duration::from_millis(10)).await;
