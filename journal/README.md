@@ -10,6 +10,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Garbage collection that does not grow with the table](catalog-gc.md)
 - [Commits on a saturated store](commit-forwarding.md)
 - [A damaged checkpoint](checkpoint-damage.md)
+- [A node on a copy of the store](store-copies.md)
+- [Idle tables](idle-tables.md)
 
 ## Stores and data files
 
@@ -19,6 +21,9 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Reading and validating Parquet](parquet-access.md)
 - [The exact scan of uncovered files](exact-scan.md)
 - [Searches that block the store](shared-scan.md)
+- [One store limiter, and hedging](store-limiter.md)
+- [Reading `columns`](column-reads.md)
+- [Files from a data lake](lake-directories.md)
 
 ## The index and its search
 
@@ -30,6 +35,11 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Flat queries, deleted results and drift](flat-queries.md)
 - [Searching a cosine query at a greater length](query-stretch.md)
 - [The CPU time of a search in large tables](search-cost.md)
+- [A seed round, then one fused round](seed-round.md)
+- [A scan bound that holds on any data](scan-bound.md)
+- [Precision that follows the data](code-precision.md)
+- [Query axes](query-axes.md)
+- [Recall against exact ground truth](ground-truth.md)
 
 ## Building the index
 
@@ -42,6 +52,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Publishing a rebuild while the query nodes are saturated](busy-rebuild.md)
 - [A table that grows severalfold at once](bulk-load.md)
 - [Bounding write amplification](write-amplification.md)
+- [No task that grows with the table](bounded-work.md)
 
 ## Serving
 
@@ -51,6 +62,9 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Dividing the memory limit](memory-limit.md)
 - [Stalls below capacity](stalls.md)
 - [The cost around a search](http-overhead.md)
+- [Where the rows of deltas are kept](delta-residency.md)
+- [One plan for all index memory, and shared loads](index-memory-plan.md)
+- [One deadline, and one queue for each resource](overload-control.md)
 
 ## The cluster
 
@@ -59,11 +73,13 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Nodes that are slow, but alive](slow-nodes.md)
 - [Choosing between replicas, and the tail of a search that fans out](replica-choice.md)
 - [Overload of a cluster that fans out](fan-out-overload.md)
+- [One peer limit and one retry budget](peer-limit.md)
 
 ## Clients
 
 - [The Python client](python-client.md)
 - [Files and arguments as users give them](user-input.md)
+- [Backups, sources and standalone nodes](backup.md)
 
 ## Tests and measurements
 
