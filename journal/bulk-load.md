@@ -40,7 +40,31 @@ without any check.
 Tripling through deltas and folds writes the index about five times, and 0.1.0 needed one build. So a client that knows the size
 of its load defers it, and gets one build again.
 
-MEASUREMENTS
+## Sixty-four clients
+
+`add-files` kept the p99 at the first attempt. Sixty-four appending clients took four, each measured once on a saturated machine, with 2 million
+rows added to 1 million and S3 latency.
+
+| Version | Searches a second | p99, ms | Refused |
+| --- | --- | --- | --- |
+| 0.1.0 | 300 | 2,032 | 24% |
+| A queued write is released after 1.7 s | 500 | 1,442 | 27% |
+| No release for lateness; all writes are queued for 2 s after one exceeds the budget | 300 | 387, 222 | 0%, 1% |
+| A write is admitted before its staging or never direct; release again, with a queue limit that follows the waits (chosen) | 300 | 148 | 1.7% |
+
+The first version released half of all rows, and each release slowed the node further. The second read the store in most searches: a write
+that became direct only at its commit had not been sent to the query nodes. It also let an ordinary append wait 30 s for a slow first build, so
+the timeout had to return. What remains is the CPU time of 64 decodings at once on the serving node. Decoding a load at background priority is next.
+
+With one call that registers the same rows, 0.1.0 had a p99 of 2,916 ms and refused 62%. It is now 38 ms, and none is refused.
+
+## Wrong guesses
+
+- **That a floor of 1.4 million delta rows is harmless.** A node with 256 MiB folded 2 million rows into the 8 clusters of a first model. Writes now
+  wait for the rebuild at four times the trained rows.
+- **That every pending write can take effect when it becomes visible.** That holds while its call is open. A deferred call has returned, so a later
+  delete must hide its rows. Its tombstones now apply, do not retire before a build has the rows, and follow a release to the new ids. A
+  deferred upsert would need tombstones out of order, and is refused.
 
 ## Restarts of a build
 

@@ -113,7 +113,14 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             }
             let (file_ids, replaced_ids) = (append_files(state, files)?, replaced_ids.clone());
             let is_deferred = route == WriteRoute::Deferred;
-            state.pending.push(PendingWrite { file_ids, row_count, is_deferred, replaced_ids });
+            let is_acknowledged = limits.is_acknowledged;
+            state.pending.push(PendingWrite {
+                file_ids,
+                row_count,
+                is_deferred,
+                is_acknowledged,
+                replaced_ids,
+            });
         }
         Operation::ReleaseWrite { first_file_id, files } => {
             release_write(state, *first_file_id, files)?;
@@ -213,7 +220,9 @@ fn write_files(
     files: &[DataFile],
     replaced_ids: Option<&Arc<[RowId]>>,
 ) -> Result<()> {
-    add_tombstones(state, replaced_ids, state.pending.get_invisible_files().clone());
+    if replaced_ids.is_some() {
+        add_tombstones(state, replaced_ids, state.pending.list_later_files());
+    }
     append_files(state, files)?;
     state.row_count += count_rows(files);
     Ok(())
@@ -245,10 +254,11 @@ fn release_write(state: &mut State, first_file_id: FileId, files: &[DataFile]) -
         "files are not those of the pending file_ids {:?}",
         write.file_ids
     );
-    state.pending.add_void_files(write.file_ids);
+    state.pending.add_void_files(write.file_ids.clone());
     // GC deletes a file index once its first id is covered.
     let files: Vec<_> = files.iter().map(|file| DataFile { index: None, ..file.clone() }).collect();
-    append_files(state, &files)?;
+    let new_file_ids = append_files(state, &files)?;
+    state.tombstones.extend_to_files(write.file_ids.start, new_file_ids);
     state.build.as_ref().map(|build| build.id).map_or(Ok(()), |id| abandon_build(state, id))
 }
 
@@ -297,7 +307,8 @@ fn add_tombstones(state: &mut State, ids: Option<&Arc<[RowId]>>, invisible_files
 fn retire_tombstones(state: &mut State) {
     let (Some(generation), None) = (&state.generation, &state.build) else { return };
     let snapshot = generation.bases.iter().map(|base| base.applied_snapshot).min();
-    let file_id_end = generation.bases.iter().map(|base| base.file_id_end).min();
+    let file_id_ends = generation.bases.iter().map(|base| base.file_id_end);
+    let file_id_end = file_id_ends.chain(state.pending.get_first_deferred_file()).min();
     if let Some(end) = state.tombstones.retire(snapshot.unwrap_or(0), file_id_end.unwrap_or(0)) {
         state.retired_file_id_end = end;
     }

@@ -8,7 +8,8 @@
 //! ```
 //!
 //! A write takes effect in the snapshot that makes it visible: earlier tombstones do not hide its
-//! rows, and an upsert adds its own tombstones then. See journal/bulk-load.md.
+//! rows, and an upsert adds its own tombstones then. An append that is acknowledged with its commit
+//! is ordered by that commit instead, so later tombstones hide its rows. See journal/bulk-load.md.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,11 +24,14 @@ pub struct BacklogLimits {
     pub max_uncovered_row_count: u64,
     /// The budget of the deltas. A larger write needs a new generation.
     pub max_delta_row_count: u64,
+    /// Whether the writer returns without waiting until its rows are visible.
+    pub is_acknowledged: bool,
 }
 
 impl BacklogLimits {
-    /// Defers a write of any size.
-    pub const ZERO: Self = Self { max_uncovered_row_count: 0, max_delta_row_count: 0 };
+    /// Defers an append of any size, whose writer then returns.
+    pub const ZERO: Self =
+        Self { max_uncovered_row_count: 0, max_delta_row_count: 0, is_acknowledged: true };
 }
 
 /// How the rows of a write become visible.
@@ -46,6 +50,7 @@ pub struct PendingWrite {
     pub file_ids: Range<FileId>,
     pub row_count: u64,
     pub is_deferred: bool,
+    pub(crate) is_acknowledged: bool,
     /// The ids of an upsert.
     pub(crate) replaced_ids: Option<Arc<[RowId]>>,
 }
@@ -106,14 +111,24 @@ impl PendingWrites {
         self.void_files.join(self.iter().filter(|it| it.is_deferred).map(|it| it.file_ids.clone()))
     }
 
+    /// The files that a new tombstone must not hide, because their writes take effect after it.
+    pub(crate) fn list_later_files(&self) -> FileSet {
+        FileSet::default().join(list_unacknowledged_files(self.iter()))
+    }
+
+    /// The first file that no run holds although the coverage may have passed it.
+    pub(crate) fn get_first_deferred_file(&self) -> Option<FileId> {
+        self.iter().find(|write| write.is_deferred).map(|write| write.file_ids.start)
+    }
+
     pub(crate) fn push(&mut self, write: PendingWrite) {
         *self.get_counter(&write) += write.row_count;
         self.invisible_files = self.invisible_files.join([write.file_ids.clone()]);
         self.writes.push_back(write);
     }
 
-    /// Removes the writes that satisfy `predicate`. Returns them in order, each with the files that
-    /// were invisible just before it, if it is an upsert.
+    /// Removes the writes that satisfy `predicate`. Returns them in order, each with the
+    /// [`Self::list_later_files`] of just before it, if it is an upsert.
     pub(crate) fn remove_writes(
         &mut self,
         predicate: impl Fn(&PendingWrite) -> bool,
@@ -127,8 +142,9 @@ impl PendingWrites {
         self.invisible_files = self.void_files.join(kept.iter().map(get_file_ids));
         self.writes = kept.into();
         let add_files = |(index, write): (usize, &PendingWrite)| {
-            let later_files = removed[index..].iter().map(get_file_ids);
-            let files = write.replaced_ids.as_ref().map(|_| self.invisible_files.join(later_files));
+            let later_files = list_unacknowledged_files(removed[index..].iter());
+            let files =
+                write.replaced_ids.as_ref().map(|_| self.list_later_files().join(later_files));
             (write.clone(), files.unwrap_or_default())
         };
         removed.iter().enumerate().map(add_files).collect()
@@ -142,6 +158,12 @@ impl PendingWrites {
     fn get_counter(&mut self, write: &PendingWrite) -> &mut u64 {
         if write.is_deferred { &mut self.deferred_row_count } else { &mut self.queued_row_count }
     }
+}
+
+fn list_unacknowledged_files<'a>(
+    writes: impl Iterator<Item = &'a PendingWrite>,
+) -> impl Iterator<Item = Range<FileId>> {
+    writes.filter(|write| !write.is_acknowledged).map(|write| write.file_ids.clone())
 }
 
 /// File ids, as ordered ranges that neither overlap nor touch. Cheap to clone.
@@ -163,8 +185,9 @@ impl FileSet {
         gaps.map(move |(start, end)| start..end.min(file_ids.end)).filter(|gap| !gap.is_empty())
     }
 
-    fn join(&self, added: impl IntoIterator<Item = Range<FileId>>) -> Self {
-        let mut ranges: Vec<_> = self.0.iter().cloned().chain(added).collect();
+    pub(crate) fn join(&self, added: impl IntoIterator<Item = Range<FileId>>) -> Self {
+        let mut ranges: Vec<_> =
+            self.0.iter().cloned().chain(added).filter(|it| !it.is_empty()).collect();
         ranges.sort_by_key(|range| range.start);
         ranges.dedup_by(|next, previous| {
             let is_joined = next.start <= previous.end;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
-use vlake_core::{Error, Result, SnapshotId};
+use vlake_core::{Error, FileId, Result, SnapshotId};
 
 use crate::objects::{Objects, StoredObject};
 use crate::state::State;
@@ -26,8 +26,47 @@ pub(crate) struct TombstoneChunk {
     /// Of the checkpoint that wrote the object.
     pub checkpoint_snapshot: SnapshotId,
     last_snapshot: SnapshotId,
+    last_file_id_end: FileId,
     /// The object's earlier batches are retired.
     live_batch_count: usize,
+}
+
+/// The batches of a new chunk, and the last one's snapshot.
+type Group = (Vec<TombstoneBatch>, SnapshotId);
+
+/// Returns the chunks that stay, the new ones, and the remaining tombstones.
+fn plan_chunks(
+    state: &State,
+    min_id_count: usize,
+) -> (Vec<TombstoneChunk>, Vec<Group>, Tombstones) {
+    let live_batches: Vec<_> = state.tombstones.iterate_batches().collect();
+    let (mut chunks, mut kept_count) = (Vec::new(), 0);
+    for chunk in state.tombstone_chunks.iter() {
+        let is_stored = |batch: &&TombstoneBatch| batch.snapshot <= chunk.last_snapshot;
+        let stored = &live_batches[kept_count..];
+        let stored = &stored[..stored.partition_point(is_stored)];
+        // A release extends the last batches, which are then written again.
+        if stored.last().is_some_and(|batch| batch.file_id_end != chunk.last_file_id_end) {
+            break;
+        }
+        let live_batch_count = stored.len();
+        kept_count += live_batch_count;
+        if live_batch_count > 0 {
+            chunks.push(TombstoneChunk { live_batch_count, ..chunk.clone() });
+        }
+    }
+    let (mut groups, mut group, mut id_count) = (Vec::new(), Vec::new(), 0);
+    let mut batches = live_batches[kept_count..].iter().copied().peekable();
+    while let Some(batch) = batches.next() {
+        group.push(batch.clone());
+        id_count += batch.ids.len();
+        let ends_snapshot = batches.peek().is_none_or(|next| next.snapshot > batch.snapshot);
+        if ends_snapshot && id_count >= min_id_count {
+            groups.push((std::mem::take(&mut group), batch.snapshot));
+            id_count = 0;
+        }
+    }
+    (chunks, groups, group.into())
 }
 
 /// Returns the chunks of a checkpoint of `state`, and the tombstones that stay in its root.
@@ -35,38 +74,22 @@ pub(crate) async fn write_chunks(
     objects: &Objects,
     state: &State,
 ) -> Result<(Vec<TombstoneChunk>, Tombstones)> {
-    let mut batches = state.tombstones.iterate_batches().peekable();
-    let mut chunks = Vec::new();
-    for chunk in state.tombstone_chunks.iter() {
-        let take_batch = || batches.next_if(|batch| batch.snapshot <= chunk.last_snapshot);
-        let live_batch_count = std::iter::from_fn(take_batch).count();
-        if live_batch_count > 0 {
-            chunks.push(TombstoneChunk { live_batch_count, ..chunk.clone() });
-        }
-    }
-    let (mut groups, mut group, mut id_count) = (Vec::new(), Vec::new(), 0);
-    while let Some(batch) = batches.next() {
-        group.push(batch.clone());
-        id_count += batch.ids.len();
-        let ends_snapshot = batches.peek().is_none_or(|next| next.snapshot > batch.snapshot);
-        if ends_snapshot && id_count >= objects.options.chunk_tombstone_count {
-            groups.push((std::mem::take(&mut group), batch.snapshot));
-            id_count = 0;
-        }
-    }
-    let write_chunk = move |(group, last_snapshot): (Vec<TombstoneBatch>, _)| async move {
+    let (mut chunks, groups, rest) = plan_chunks(state, objects.options.chunk_tombstone_count);
+    let write_chunk = move |(group, last_snapshot): Group| async move {
         let live_batch_count = group.len();
+        let last_file_id_end = group[live_batch_count - 1].file_id_end;
         let path = objects.stage(state, Arc::new(group)).await?;
         Ok::<_, Error>(TombstoneChunk {
             path,
             checkpoint_snapshot: state.id,
             last_snapshot,
+            last_file_id_end,
             live_batch_count,
         })
     };
     let writes = stream::iter(groups).map(write_chunk).buffered(CHUNK_CONCURRENCY);
     chunks.extend(writes.boxed().try_collect::<Vec<_>>().await?);
-    Ok((chunks, group.into()))
+    Ok((chunks, rest))
 }
 
 /// Returns all tombstones of `root`, a decoded checkpoint root.

@@ -4,6 +4,7 @@
 //! A commit rebuilds only the small ones, and a lookup of a live id touches one cache line of each.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use hashbrown::HashTable;
@@ -25,6 +26,12 @@ pub(crate) struct TombstoneBatch {
     pub file_id_end: FileId,
     pub invisible_files: FileSet,
     pub ids: Arc<[RowId]>,
+}
+
+impl TombstoneBatch {
+    fn hides_file(&self, file_id: FileId) -> bool {
+        file_id < self.file_id_end && !self.invisible_files.contains(file_id)
+    }
 }
 
 /// In commit order, so neither `snapshot` nor `file_id_end` ever decreases.
@@ -110,7 +117,7 @@ impl Tombstones {
     pub fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId) -> bool {
         let hash = hash_id(id);
         let mut batches = self.layers.iter().filter_map(|layer| layer.find_last_batch(hash, id));
-        batches.any(|batch| file_id < batch.file_id_end && !batch.invisible_files.contains(file_id))
+        batches.any(|batch| batch.hides_file(file_id))
     }
 
     pub fn count_ids(&self) -> usize {
@@ -156,6 +163,25 @@ impl Tombstones {
         let merged = self.layers.split_off(kept_count);
         let batches = merged.iter().flat_map(|layer| &layer.batches).cloned().chain([batch]);
         self.layers.push(Arc::new(Layer::new(batches.collect())));
+    }
+
+    /// Makes the batches that apply to `file_id` also apply to `new_file_ids`, the table's last files.
+    pub fn extend_to_files(&mut self, file_id: FileId, new_file_ids: Range<FileId>) {
+        let extend_batch = |batch: &TombstoneBatch| match batch.hides_file(file_id) {
+            false => batch.clone(),
+            true => TombstoneBatch {
+                file_id_end: new_file_ids.end,
+                invisible_files: batch
+                    .invisible_files
+                    .join(Some(batch.file_id_end..new_file_ids.start)),
+                ..batch.clone()
+            },
+        };
+        for layer in &mut self.layers {
+            if layer.batches.iter().any(|batch| batch.hides_file(file_id)) {
+                *layer = Arc::new(Layer::new(layer.batches.iter().map(extend_batch).collect()));
+            }
+        }
     }
 
     /// Removes the batches up to `snapshot` that end at or before `file_id_end`. Returns the

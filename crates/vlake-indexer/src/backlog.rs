@@ -38,6 +38,7 @@ pub fn compute_backlog_limits(options: &IndexerOptions, head: &Snapshot) -> Back
     let base_row_count = head.get_generation().map_or(0, |it| it.count_base_rows());
     let max_delta_row_count = compute_max_delta_rows(options, head.get_settings(), base_row_count);
     BacklogLimits {
+        is_acknowledged: false,
         max_uncovered_row_count: compute_scan_budget(options, head),
         max_delta_row_count: max_delta_row_count.min(compute_model_capacity(options, head)),
     }

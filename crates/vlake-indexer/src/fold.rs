@@ -106,6 +106,10 @@ fn is_fold_due(
         // long to fold as the build takes to replace them.
         return (threshold..=base_row_count).contains(&delta_row_count);
     }
+    if head.get_pending_writes().get_deferred_row_count() > 0 {
+        // A build is about to begin, and only it applies the tombstones to these rows.
+        return false;
+    }
     // Tombstones on uncovered files retire only after those files' delta has been folded.
     let can_retire =
         !generation.deltas.is_empty() || head.get_covered_end() == head.get_next_file_id();

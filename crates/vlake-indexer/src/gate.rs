@@ -175,7 +175,7 @@ impl IndexGate {
         if head.route_write(&limits, row_count) == WriteRoute::Deferred {
             return Some(limits);
         }
-        let BacklogLimits { max_uncovered_row_count: budget, max_delta_row_count } = limits;
+        let BacklogLimits { max_uncovered_row_count: budget, max_delta_row_count, .. } = limits;
         if head.get_generation().is_none() {
             // No delta would end the wait of a queued write.
             let limits =
@@ -199,6 +199,7 @@ impl IndexGate {
         let queueing_limits = BacklogLimits {
             max_uncovered_row_count: 0,
             max_delta_row_count: max_delta_row_count.max(budget),
+            ..limits
         };
         let is_loading = loads.contains_key(&head.get_uuid());
         has_room.then_some(if is_loading { queueing_limits } else { limits })

@@ -68,6 +68,10 @@ impl Node {
             });
         }
         let is_deferred = options.is_deferred;
+        if is_deferred && matches!(write, Write::Upsert { .. }) {
+            let message = "defer is true, but an upsert cannot be deferred: later writes of its ids must come after it";
+            return Err(vlake_core::Error::invalid_argument(message));
+        }
         let Shared { catalog, writer, index_gate, .. } = &*self.shared;
         if matches!(write, Write::Delete { .. } | Write::Upsert { .. }) {
             catalog.measure_tombstones().check_capacity()?;

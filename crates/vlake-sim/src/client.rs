@@ -236,8 +236,8 @@ impl Machine {
             metrics::counter!("calls_to_healthy_nodes").increment(1);
             let is_permitted = simulation.world.history.lock().may_refuse
                 && error.is_some_and(|error| error.kind() == ErrorKind::Overloaded);
-            let is_index_full =
-                error.and_then(Error::get_exhausted_resource) == Some(Resource::Index);
+            let is_index_full = simulation.get_config().has_small_scan_budget()
+                && error.and_then(Error::get_exhausted_resource) == Some(Resource::Index);
             let has_failed = is_unavailable
                 && !is_permitted
                 && !is_index_full

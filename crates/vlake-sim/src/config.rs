@@ -88,6 +88,12 @@ impl Config {
         }
     }
 
+    /// Whether a run's few rows can fill the index, which then refuses writes.
+    pub(crate) fn has_small_scan_budget(&self) -> bool {
+        self.options.indexer.max_uncovered_value_count
+            < TABLE_ROW_COUNT * self.table.dimension as u64
+    }
+
     /// Draws everything from `seed`.
     pub fn generate(seed: u64) -> Self {
         let rng = &mut Environment::for_test(seed).create_rng();

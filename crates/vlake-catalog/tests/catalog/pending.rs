@@ -5,7 +5,8 @@ use vlake_core::{ErrorKind, RowIdRef};
 
 use crate::harness::*;
 
-const LIMITS: BacklogLimits = BacklogLimits { max_uncovered_row_count: 2, max_delta_row_count: 4 };
+const LIMITS: BacklogLimits =
+    BacklogLimits { max_uncovered_row_count: 2, max_delta_row_count: 4, is_acknowledged: false };
 
 /// Upserts `ids`, with one file for each.
 async fn upsert_gated(node: &Node, ids: &[i64]) -> Receipt {
@@ -80,6 +81,47 @@ async fn released_deferred_write_gets_new_ids_and_ends_the_build_that_has_its_ol
     node.force_checkpoint(&fixture.options).await;
     node.expire_history().await;
     node.assert_verified().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn delete_hides_an_acknowledged_write_whether_it_is_built_or_released() {
+    for is_released in [false, true] {
+        let fixture = Fixture::new().await;
+        let node = fixture.start_node().await;
+        node.append(&[0]).await;
+        node.rebuild().await;
+        let file = node.get_index().stage_file(&node.get_head().await, &[7, 8, 9]).await.unwrap();
+        let files = vec![file];
+        let append = Operation::Append { files: files.clone() };
+        node.commit(append.with_limits(BacklogLimits::ZERO)).await.unwrap();
+        node.delete(&Vec::from_iter([7, 8].into_iter().chain(100..120))).await;
+        node.append(&[8]).await;
+        node.force_checkpoint(&fixture.options).await;
+        if is_released {
+            node.commit(Operation::ReleaseWrite { first_file_id: 1, files }).await.unwrap();
+        } else {
+            // A fold that passes the deferred file must not retire its tombstones.
+            let mut delta =
+                node.get_index().stage_delta(&node.get_head().await, 2..3).await.unwrap();
+            let Operation::PublishDeltas { deltas, .. } = &mut delta else { unreachable!() };
+            deltas[0].file_ids.start = 1;
+            node.commit(delta).await.unwrap();
+            node.begin_fold().await;
+            for shard in 0..2 {
+                node.fold_shard(shard).await;
+            }
+            assert!(is_hidden(&node.get_head().await, 7, 1));
+            node.rebuild().await;
+            assert_eq!(node.read_ids().await, [0, 8, 9]);
+            continue;
+        }
+        for _ in 0..2 {
+            node.force_checkpoint(&fixture.options).await;
+        }
+        let head = fixture.start_node().await.get_head().await;
+        let hidden = [(7, 3), (8, 3), (9, 3), (8, 2)].map(|(id, file)| is_hidden(&head, id, file));
+        assert_eq!(hidden, [true, true, false, false]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
