@@ -262,7 +262,11 @@ async fn wait_on_a_slow_store_ends_when_the_committer_becomes_unreachable() {
     let committer = fixture.start_member(&[Role::Ingest]).await;
     let sender = fixture.start_member(&[Role::Index]).await;
     serialize_puts(&[committer.clone(), sender.clone()]);
+    let started_at = Instant::now();
     sender.delete(&[1]).await;
+    // The sender has waited beyond the usual hedge, because its own test puts are slow too.
+    assert!(started_at.elapsed() > Deadline::CALL_TIMEOUT / 3);
+    assert_eq!(sender.store.get_totals(RequestKind::PutIfAbsent).request_count, 0);
     sender.store.clear_fault_hook();
     let partition = Partition { blocks_outgoing: true, blocks_incoming: true };
     committer.cluster.as_ref().unwrap().set_partition(partition);
@@ -428,6 +432,36 @@ async fn commit_with_little_time_left_hedges_in_time_for_its_deadline() {
         .commit_with_deadline(&head, Operation::RequestRebuild, None, deadline)
         .await
         .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn sender_whose_direct_commit_does_not_win_forwards_to_the_next_committer() {
+    let mut direct_commit_count = 0;
+    // One of the two is the preferred committer.
+    for failing_index in 0..2 {
+        let fixture = Fixture::new().await;
+        let committers = join_all((0..2).map(|_| fixture.start_member(&[Role::Ingest]))).await;
+        let (sender, failing) =
+            (fixture.start_member(&[Role::Index]).await, &committers[failing_index]);
+        sleep(Duration::from_secs(6)).await;
+        let has_put = Arc::new(Mutex::new(false));
+        failing.store.set_fault_hook(|_| Some(Fault::PauseBefore(pending().boxed())));
+        let (cluster, hook_has_put) = (failing.cluster.clone().unwrap(), has_put.clone());
+        // The committer becomes unreachable only once the sender has begun its own put.
+        sender.store.set_fault_hook(move |request| {
+            is_log_put(&request).then(|| {
+                *hook_has_put.lock() = true;
+                cluster.set_partition(Partition { blocks_incoming: true, blocks_outgoing: true });
+                Fault::PauseBefore(pending().boxed())
+            })
+        });
+        let started_at = Instant::now();
+        sender.append(&[7]).await;
+        assert!(started_at.elapsed() < MAX_BLOCKED_DURATION, "{:?}", started_at.elapsed());
+        assert_eq!(sender.read_ids().await, [7]);
+        direct_commit_count += usize::from(*has_put.lock());
+    }
+    assert_eq!(direct_commit_count, 1);
 }
 
 #[tokio::test(start_paused = true)]
