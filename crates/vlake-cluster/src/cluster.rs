@@ -298,10 +298,10 @@ impl Cluster {
             |view: &View| view.find_member(address).is_some_and(|it| it.is_reachable);
         tokio::select! {
             biased;
-            response = call => response,
             () = views.wait_for(|view| !is_reachable(view)).map(drop) => {
                 Err(Error::unavailable(format!("{address} is unreachable")))
             }
+            response = call => response,
         }
     }
 

@@ -90,7 +90,7 @@ impl Peers {
         let call = self.cluster.call_with_delivery(peer, service, &request, Delivery::Control);
         tokio::select! {
             biased;
-            response = self.run_while_reachable(peer, call) => response,
+            response = self.cluster.run_while_reachable(peer, call) => response,
             () = self.wait_until_unconfirmed(peer, &request.0) => {
                 Err(Error::unavailable(format!("request to {peer} or its response was lost")))
             }

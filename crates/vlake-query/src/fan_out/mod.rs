@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use vlake_cluster::{Address, Cluster, Role, Service, View};
-use vlake_core::{Error, Result};
+use vlake_cluster::{Address, Cluster, Role, Service};
+use vlake_core::Result;
 
 pub(crate) use self::distribution::{CALL_TIMEOUT, Work, distribute_work};
 use self::long_calls::LongCalls;
@@ -71,23 +71,8 @@ impl Peers {
     where
         Response: DeserializeOwned,
     {
-        self.run_while_reachable(peer, self.cluster.call(peer, service, request, timeout)).await
-    }
-
-    async fn run_while_reachable<T>(
-        &self,
-        peer: &Address,
-        call: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        let mut views = self.cluster.watch_view();
-        let wait_until_unreachable = async {
-            let is_reachable = |view: &View| view.find_member(peer).is_some_and(|m| m.is_reachable);
-            drop(views.wait_for(|view| !is_reachable(view)).await);
-        };
-        tokio::select! {
-            biased;
-            () = wait_until_unreachable => Err(Error::unavailable(format!("{peer} is unreachable"))),
-            response = call => response,
-        }
+        self.cluster
+            .run_while_reachable(peer, self.cluster.call(peer, service, request, timeout))
+            .await
     }
 }
