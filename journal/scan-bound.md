@@ -99,3 +99,22 @@ An independent search found a recall of 0 for up to a tenth of the `dot` queries
 best results of many queries, but they join the nearest cluster, whose centroid and radius say nothing about them. The catalog now lists the 16 clusters with the
 farthest such rows, and a search opens each one whose Cauchy-Schwarz bound reaches the k-th score. A dedicated overflow cluster would have needed no catalog field,
 but would put all drifted rows on one shard.
+
+## What the fixes cost
+
+`fit_stop_rule --queries 800`, on the commits before and after format 2, one run each. The cost is that program's model of CPU time from the counted work, at the effort
+that calibration chooses. Wall times on the shared machine varied twofold and decided nothing, and it has no instruction counter.
+
+| Table | Queries | Recall before | After | Rows refined before | After | Cost before | After |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Generated, 500,000 x 768 | Stored-like | 0.968 | 0.967 | 167 | 156 | 467 | 449 |
+| | Cross-modal | 0.981 | 0.981 | 2,252 | 2,077 | 2,453 | 2,430 |
+| | Nearest 200 deleted | 0.997 | 0.997 | 2,265 | 3,412 | 5,358 | 5,871 |
+| Generated, 1M x 64 | Stored-like | 0.976 | 0.978 | 96 | 84 | 296 | 289 |
+| | Cross-modal | 0.977 | 0.986 | 268 | 228 | 922 | 923 |
+| Real text, 377,000 x 384 | Stored-like | 0.967 | 0.967 | 191 | 183 | 501 | 507 |
+| | Nearest 200 deleted | 0.997 | 0.999 | 2,962 | 4,863 | 4,434 | 5,466 |
+| Real image copies, 80,000 x 384 | Stored-like | 0.997 | 0.997 | 91 | 85 | 205 | 207 |
+
+The model does not count the second lookup table or the decoding of short codes. In `vlake-bench static`, resident RAM stayed at 51 and 22 bytes a row, and the stored index at
+839 bytes at 768 dimensions. At 64 dimensions it grew from 106 to 122.

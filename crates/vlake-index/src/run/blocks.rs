@@ -8,7 +8,7 @@ use vlake_core::{Error, Result};
 
 use crate::{BlockDirectory, BlockInfo, ClusterId, Entries, Entry, Model};
 
-const BLOCK_FORMAT: Format = Format { name: "entry block", magic: *b"VLEB", version: 1 };
+const BLOCK_FORMAT: Format = Format { name: "entry block", magic: *b"VLEB", version: 2 };
 
 pub struct BlockWriter {
     block_size_bytes: usize,
@@ -69,7 +69,7 @@ impl BlockWriter {
 impl Entries {
     /// Verifies and parses one block of a delta or spill object.
     pub fn decode_block(model: &Model, block: Bytes) -> Result<Self> {
-        let payload_size = BLOCK_FORMAT.open(&block)?.len();
+        let payload_size = BLOCK_FORMAT.open_any_version(&block)?.1.len();
         let mut payload = Vec::from(block);
         payload.truncate(payload_size);
         Self::parse(payload, model.transform.get_point_dimension(), model.get_cluster_count())
