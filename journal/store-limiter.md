@@ -90,3 +90,15 @@ requests. My simulated tests had missed it because they began with one node and 
 
 About 50 appends of the first second still fail, which is the initial limit of all nodes. Admission by the committer does not hold them
 back. A limit below one write, as a pause between writes, would be next.
+
+The history check with `--store-proxy --seed 1 --latency-limit-seconds 3 -- --small-thresholds` gave no wrong answer with the limiter.
+
+| Version | Link | Violations of `NeverBlocked` |
+| --- | --- | --- |
+| Release 0.1.0 | Unlimited | 276 |
+| The limiter as first landed | Unlimited | 1: the cold search under throttling |
+| With the changes above | Unlimited | 1: a GC round, whose put of a marker was not hedged, and failed after the retry timeout had passed |
+| With the changes above | 200 Mbit/s | 20: calls of up to 5.9 s, or 503 at the deadline, most of them around the restart of a node |
+
+Markers are now hedged, and the retry timeout starts at the first failure. The check was not repeated after that. The last row is not
+explained: the machine was overloaded, and the link's use was not recorded.

@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result, SnapshotId};
-use vlake_storage::{ObjectMetadata, Store};
+use vlake_storage::{ObjectMetadata, Store, StoreClass};
 
 use crate::lease::Leases;
 use crate::paths::{self, CLOCK_PATH};
@@ -82,7 +82,8 @@ impl Table {
 
     async fn write_marker(&self, id: SnapshotId) -> Result<()> {
         let path = paths::format_marker_path(self.get_name(), id);
-        let store = &self.inner.log.objects.store;
+        // Outside the class of commits, a conditional put is hedged.
+        let store = self.inner.log.objects.store.clone().with_class(StoreClass::Write);
         store.put_if_absent(&path, create_marker_content()).await.map(drop)
     }
 

@@ -104,8 +104,7 @@ async fn repeat_request<T, F: Future<Output = Result<T>>>(
     create_attempt: impl Fn() -> F,
 ) -> Result<T> {
     let (parameters, progress) = (class.get_parameters(), Progress::default());
-    let (retry_deadline, mut backoff) =
-        (Instant::now() + parameters.retry_timeout, INITIAL_BACKOFF);
+    let (mut retry_deadline, mut backoff) = (None, INITIAL_BACKOFF);
     let (mut attempts, mut hedge_count) = (Attempts(Vec::new()), 0);
     loop {
         attempts.start_attempt(progress.attach(create_attempt()));
@@ -146,7 +145,9 @@ async fn repeat_request<T, F: Future<Output = Result<T>>>(
                 metrics::counter!("vlake_store_throttled_requests_total").increment(1);
                 limiter.record_signal(class, shape.direction, Signal::Congested);
             }
-            if Instant::now() >= retry_deadline {
+            // From the first failure on, so that an attempt that fails slowly is repeated too.
+            let now = Instant::now();
+            if now >= *retry_deadline.get_or_insert(now + parameters.retry_timeout) {
                 return result;
             }
             if attempts.0.is_empty() {
