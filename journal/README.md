@@ -40,6 +40,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Precision that follows the data](code-precision.md)
 - [Query axes](query-axes.md)
 - [Recall against exact ground truth](ground-truth.md)
+- [An independent search for recall failures](recall-search.md)
 
 ## Building the index
 

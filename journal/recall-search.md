@@ -28,7 +28,7 @@ builds. With the fixes, both classes had 0.991 or more. So real groups of near-d
 | --- | --- | --- | --- | --- |
 | `--seeds 101 102 --values 40000000` | One-hot fields from two offset sources, cosine. A region is deleted, and its rows are the queries | 0.77 to 0.81 | Thousands of rows lay within the error of the 8-bit codes | 0.998 |
 | `--seeds 33 34 --values 10000000` | Probabilities from two offset sources, `dot`. A region is appended, and the queries are ordinary | 0.90 to 0.99 | While the rows were in overlays, 5 to 10% of the queries found none of their neighbors | 0.963 to 0.979. **Still open:** queries from the appended region had 0.914 to 0.962 in four runs, and averages of two rows 0.934 in one |
-| `--seeds 4 5 --data TEXT --values 100000000` | 97% of the rows are zero after dimension 96, `dot`. The queries are isotropic noise | 0.83 | The choice of cells | 0.894, before the change to that choice |
+| `--seeds 4 5 --data TEXT --values 100000000` | 97% of the rows are zero after dimension 96, `dot`. The queries are isotropic noise | 0.83 | Too few cells were scanned for rows outside the scan space | 0.991 |
 
 In all three, the status reported 0.97 or more for stored rows, and was right: the failing queries were of a class that no client had sent
 yet. Calibration cannot cover such a class, so the search itself must.
