@@ -143,6 +143,7 @@ struct Run<'a> {
 
 pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let metrics = PrometheusBuilder::new().install_recorder()?;
+    std::fs::create_dir_all(&arguments.directory)?;
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     let writer_runtime = embedded::create_runtime(arguments.index_threads.get())?;
     let measure = measure_lifetime(arguments, directory.path(), writer_runtime.handle(), &metrics);
