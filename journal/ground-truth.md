@@ -77,6 +77,19 @@ for the rest of the rebuild. It doubled the effort and then bisected, which is f
 error, which took the effort to 2.0 where every class but the farthest quarter passed at 1.7, and that one had 0.966. Now the step follows
 from the measured miss rate, which is two trials when the effort hardly changes, and the target is a flat 0.965.
 
+Against release 0.1.0 on that table, in three alternating runs of 30 s with rebuilds back to back (`vlake-bench live --data TEXT --rows 340000
+--commit-rows 200 --rate 1000`). The figures include all other changes since that release.
+
+| | Release 0.1.0 | With exact ground truth |
+| --- | --- | --- |
+| Searches a CPU second of the query node | 778, 814, 732 | 702, 734, 677 |
+| Recall | 0.971, 0.973, 0.976 | 0.972, 0.966, 0.966 |
+| Rebuilds published | 9, 10, 7 | 3, 5, 4 |
+| Load and calibration once live queries are sampled, s | 1 to 3 | 2 to 12 |
+
+So a small table on a busy node now waits longer for each generation. A trial has up to 1,280 queries where it had 512, and runs on
+idle cores only. That count does not grow with the table.
+
 Skipping the queries that had a recall of 1 at a lower effort would save three quarters of the later trials. It was not built, because
 it biases the reported recall upward.
 
