@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draw the plots of docs/performance.md, with one panel, or one column of them, for each input file.
+"""Draw the plots of docs/performance.md, with one panel or one column for each input file.
 
 recall    recall against queries a second, from the output of compare_static.py
 timeline  latency over time, from `vlake-bench live --report`

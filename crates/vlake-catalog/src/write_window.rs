@@ -15,8 +15,8 @@ pub(crate) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 const HISTORY_DURATION: Duration = Duration::from_secs(10);
 const INITIAL_LIMIT_BYTES: u64 = 16 << 20;
 const MIN_LIMIT_BYTES: u64 = 1 << 20;
-/// An upload has about this much in flight, whatever its size.
-const MAX_COUNTED_SIZE_BYTES: u64 = 16 << 20;
+/// An upload starts with one part in flight, whatever its size. So one upload never fills the initial limit.
+const MAX_COUNTED_SIZE_BYTES: u64 = 8 << 20;
 
 /// Random, and chosen by the writer.
 pub(crate) type PermitId = u64;
