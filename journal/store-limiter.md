@@ -102,3 +102,9 @@ The history check with `--store-proxy --seed 1 --latency-limit-seconds 3 -- --sm
 
 Markers are now hedged, and the retry timeout starts at the first failure. The check was not repeated after that. The last row is not
 explained: the machine was overloaded, and the link's use was not recorded.
+
+## Which uploads are not hedged
+
+The first rule held back the hedge of an upload whenever the class's limit had just fallen. A lost response lowers the limit too, so two of
+them delayed a put of 9 MiB for up to 25 s. The rule now asks whether the latest sample was late, which a full link causes and a lost
+response does not, and that put takes under 4 s again. The runs behind the proxy above were not repeated with this rule.

@@ -107,15 +107,15 @@ async fn two_lost_responses_delay_no_request_by_more_than_a_few_round_trips() {
             async { assert_eq!(store.list_directories("").await.unwrap(), ["many"]) }.boxed(),
         ];
         for request in requests {
-            timeout(SECOND * 8 / 10, request).await.unwrap();
+            timeout(SECOND * 6 / 10, request).await.unwrap();
         }
-        // Three pages. Then two parts and their completion, which may take as long as at 1 MB/s.
+        // Three pages, and a part, a shorter part and their completion.
         let objects = timeout(2 * SECOND, store.list_all("many")).await.unwrap().unwrap();
         assert!(
             objects.len() == 2500 && objects.is_sorted_by(|left, right| left.path < right.path)
         );
         let content = Bytes::from(vec![7; 9 * MIB]);
-        timeout(25 * SECOND, store.put("large", content.clone())).await.unwrap().unwrap();
+        timeout(4 * SECOND, store.put("large", content.clone())).await.unwrap().unwrap();
         assert!(store.get("large").await.unwrap() == content);
     }
 }

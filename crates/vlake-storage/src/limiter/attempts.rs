@@ -120,7 +120,7 @@ async fn repeat_request<T, F: Future<Output = Result<T>>>(
                 // An upload shows no progress, and its copy would add to a full link.
                 let may_be_uploading = matches!(shape.direction, Direction::Write)
                     && now < started_at + shape.get_transfer_time(SLOW_BYTES_PER_SECOND)
-                    && limiter.is_congested(class);
+                    && limiter.is_link_full(class);
                 if shape.is_hedged
                     && !may_be_uploading
                     && is_silent

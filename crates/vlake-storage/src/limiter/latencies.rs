@@ -35,17 +35,10 @@ struct Group {
     next_probe_at: Option<Instant>,
 }
 
-impl Group {
-    fn get_mean_latency(&self, shape: RequestShape) -> Duration {
-        self.mean_latency
-            .unwrap_or(INITIAL_LATENCY + shape.get_transfer_time(FAST_BYTES_PER_SECOND))
-    }
-}
-
 impl Latencies {
     /// Doubles with each of the request's earlier hedges.
     pub fn get_hedge_delay(&mut self, shape: RequestShape, hedge_count: u32) -> Duration {
-        let mean_latency = self.get_group(shape).get_mean_latency(shape);
+        let mean_latency = self.get_group(shape).mean_latency.unwrap_or(INITIAL_LATENCY);
         let min_delay = MIN_HEDGE_DELAY + shape.get_transfer_time(FAST_BYTES_PER_SECOND);
         let delay = min_delay.max(LATENCY_FACTOR * mean_latency);
         delay.saturating_mul(2u32.saturating_pow(hedge_count)).min(get_max_delay(shape))
@@ -54,7 +47,7 @@ impl Latencies {
     pub fn record_completion(&mut self, shape: RequestShape, started_at: Instant) {
         let (group, latency) =
             (self.get_group(shape), started_at.elapsed().min(get_max_delay(shape)));
-        let mean = group.get_mean_latency(shape);
+        let mean = group.mean_latency.unwrap_or(INITIAL_LATENCY);
         group.mean_latency = Some(mean - mean / SMOOTHING_DIVISOR + latency / SMOOTHING_DIVISOR);
         group.latest_start = group.latest_start.max(Some(started_at));
     }

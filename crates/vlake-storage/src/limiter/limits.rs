@@ -92,6 +92,8 @@ struct ClassState {
     slow_start_limit: u64,
     is_falling: bool,
     decreased_at: Option<Instant>,
+    /// Also before the first sample. Commits cause no samples.
+    is_sample_late: bool,
     /// Includes the tickets that wait.
     ticket_count: usize,
     released_at: Instant,
@@ -121,6 +123,7 @@ impl ClassState {
             idle_latency: INITIAL_IDLE_LATENCY,
             is_falling: false,
             decreased_at: None,
+            is_sample_late: class != StoreClass::Commit,
             ticket_count: 0,
             released_at: Instant::now(),
             interval: IntervalCounts::default(),
@@ -231,6 +234,11 @@ impl Limiter {
             || state.decreased_at.is_some_and(|time| time.elapsed() < CONGESTION_DURATION)
     }
 
+    /// Whether the latest sample has met a queue. A lost response makes a request late, but no sample.
+    pub fn is_link_full(&self, class: StoreClass) -> bool {
+        self.state.lock().classes[class as usize].is_sample_late
+    }
+
     /// `None` if the request's duration is no signal.
     pub fn get_late_request_delay(
         &self,
@@ -302,6 +310,7 @@ impl Limiter {
             let has_congestion_signals = congested_share > class.parameters.max_congested_share;
             let [was_late, is_late] =
                 sample_latencies.map(|latency| latency >= class.get_max_latency());
+            class.is_sample_late = is_late;
             // While the limit can still fall, a late sample is a queue and must not become the norm.
             if (is_late || has_congestion_signals) && class.is_at_minimum() {
                 let variation = sample_latencies[0].abs_diff(sample_latencies[1]);
