@@ -5,9 +5,11 @@ use std::ops::Range;
 use anyhow::Result;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
+use vlake_api::RowFormat;
 use vlake_catalog::Snapshot;
-use vlake_core::SnapshotId;
-use vlake_sim::{Config, Query, Simulation, StoreCondition, Write};
+use vlake_core::{RowId, SnapshotId};
+use vlake_sim::{Config, Query, Simulation, StoreCondition, TABLE, Write};
+use vlake_table::WriteOptions;
 
 use crate::support::*;
 
@@ -33,7 +35,7 @@ async fn wait_until_pending(simulation: &Simulation) -> Result<Snapshot> {
 /// The rows of `snapshot` that searches scan exactly.
 async fn count_uncovered_rows(simulation: &Simulation, snapshot: SnapshotId) -> Result<u64> {
     let node = simulation.get_machine(0).get_node().expect("machine 0 runs");
-    let table = node.get_catalog().open_table(vlake_sim::TABLE).await?;
+    let table = node.get_catalog().open_table(TABLE).await?;
     Ok(table.get_snapshot(snapshot).await?.get_uncovered_row_count())
 }
 
@@ -230,5 +232,37 @@ fn many_appending_clients_keep_the_backlog_bounded() {
         };
         futures::join!(join_all((0..64).map(append)), check_backlog).1?;
         simulation.search_every_machine().await
+    });
+}
+
+#[test]
+fn deferred_repetition_of_a_queued_append_returns_only_when_it_is_visible() {
+    run_scenario(limit_backlog, async |simulation| {
+        let node = simulation.get_machine(0).get_node().expect("machine 0 runs");
+        let vector = vec![1.0; simulation.get_config().table.dimension];
+        let rows: Vec<_> =
+            QUEUED_IDS.map(|id| format!(r#"{{"id": {id}, "vector": {vector:?}}}"#)).collect();
+        let content = format!(r#"{{"rows": [{}]}}"#, rows.join(","));
+        let append = async |is_deferred| {
+            let idempotency_key = Some("key".into());
+            let options = WriteOptions { idempotency_key, is_deferred, ..Default::default() };
+            node.append(TABLE, RowFormat::Json, content.clone().into(), options).await
+        };
+        let (trap, hold) = hold_request(simulation, match_put("/staged/", ".delta"));
+        let repeat_and_delete = async {
+            trap.wait_for_hit().await?;
+            let response = append(true).await?;
+            node.delete(TABLE, QUEUED_IDS.map(RowId::Int64).collect(), None).await?;
+            anyhow::Ok(response)
+        };
+        let release = async {
+            sleep(SECOND).await;
+            drop(hold);
+        };
+        let (first, repeated, ()) = futures::join!(append(false), repeat_and_delete, release);
+        let response = simulation.get_machine(0).search(Query::default()).await?;
+        assert_eq!(response.results.len(), LOADED_IDS.count());
+        assert_eq!(first?.snapshot, repeated?.snapshot);
+        Ok(())
     });
 }
