@@ -92,7 +92,7 @@ def main() -> None:
     options = parser.parse_args()
     count = len(options.reports)
     if options.kind == "lifetime":
-        size = (6.5 * count, 11)
+        size = (6.5 * count, 11.0)
         figure, panels = pyplot.subplots(
             5, count, figsize=size, squeeze=False, sharex=True, layout="constrained"
         )
