@@ -93,3 +93,10 @@ The simulator's builder with ten times the latency, against files of 2 rows, has
 
 Later rounds gain little: most of the final backlog arrives during `finish`, which no round can shorten. For the
 same reason catch-up rounds end when they stop shrinking.
+
+## A repetition with `defer`
+
+A review found a wrong answer. An append was waiting for its delta, and its repetition with the same key and `defer=true` returned at
+once. The write still counted as unacknowledged, so a later delete did not hide its rows. Such a repetition now waits until the rows are
+visible. Without that, `deferred_repetition_of_a_queued_append_returns_only_when_it_is_visible` finds 240 rows where 200 are expected.
+The random scenarios missed it because they never send `defer`.

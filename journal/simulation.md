@@ -164,3 +164,9 @@ these needs less than a forged checksum or a bug in a writer, but the endless se
 | 219,000 after that fix, in two processes of 7 minutes | Nothing | |
 | 2.3 million of `request_body`, with compressed Arrow streams in the corpus | A batch with no column and 2^64 rows declared a size of zero, and the node wrote empty row groups until it had no memory. This one needs no forged checksum, only a request. | A batch's row count is part of its size |
 | 5.5 million of `request_body` after that fix | Nothing | |
+
+## Changes to the damage test
+
+`damage_to_any_object_gives_a_cold_node_an_error_or_the_right_answer` changed in two ways, and kept its assertions. It repeats its upsert
+until no checkpoint follows, because a cold node otherwise never reads the change object. It damages index objects last, because their
+damage causes a commit whose checkpoint would hide the other listed objects.

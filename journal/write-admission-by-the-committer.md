@@ -38,3 +38,9 @@ Three wrong guesses, none of which the simulated link had shown:
 
 When the machine's CPU is short too, goodput still falls and writes end with 503. I did not find out whether the cause is the calls to the
 committer timing out, which lets writes pass, or MinIO itself.
+
+## The counted size of a large upload
+
+A large upload first counted as 16 MiB, which is the whole initial limit. Three uploads of 1.2 s to an idle simulated store then ran one
+after another and took 3.6 s, which failed `long_uploads_to_an_idle_store_are_not_refused`. An upload now counts as at most one part of
+8 MiB, and the unchanged test passes. The runs above were not repeated with this value.
