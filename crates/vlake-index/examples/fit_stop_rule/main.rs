@@ -17,6 +17,7 @@ use clap::Parser;
 use serde_json::Value;
 use vlake_index::StopParameters;
 
+use crate::index::vary_parameters;
 use crate::table::{Measurement, TARGET_RECALL, Table};
 
 /// Each class must reach this recall at the effort that calibration chooses.
@@ -71,12 +72,7 @@ fn main() -> Result<()> {
     let mut tables = arguments.fit.iter().map(build_table).collect::<Result<Vec<_>>>()?;
     report_tables(&mut tables, &parameters, arguments.min_effort);
     for change in &arguments.vary {
-        let mut varied = parameters.clone();
-        for (pointer, value) in change.split(',').filter_map(|pair| pair.split_once('=')) {
-            let field = varied.pointer_mut(pointer);
-            *field.ok_or_else(|| anyhow::anyhow!("no parameter is at {pointer}"))? =
-                value.parse()?;
-        }
+        let varied = vary_parameters(parameters.clone(), change)?;
         println!("{change}");
         report_tables(&mut tables, &varied, arguments.min_effort);
     }

@@ -1,14 +1,12 @@
 //! A table with its classes of queries, and the recall and cost of their searches.
 
-use std::path::Path;
-
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rayon::prelude::*;
 use vlake_core::{Metric, RowId, RowIdRef};
-use vlake_index::{Query, Search, StopParameters};
-use vlake_workload::{Dataset, GroundTruth, QueryClass, RowSource, Vectors};
+use vlake_index::{IndexOptions, Query, Search, StopParameters};
+use vlake_workload::{GroundTruth, QueryClass, RowSource, Vectors};
 
-use crate::index::Index;
+use crate::index::{Index, open_dataset, train_model};
 
 /// Calls are counted for this many nodes, which own the shards in turn.
 const OWNER_COUNT: u32 = 8;
@@ -126,19 +124,9 @@ pub struct Table {
 }
 
 impl Table {
-    /// `name` is a directory with `base.npy` and `queries.npy`, or `ROWSxDIMENSION:SEED`.
+    /// `name` is that of [`open_dataset`].
     pub fn build(name: &str, query_count: usize, live_query_count: usize) -> Result<Self> {
-        let (dataset, row_count) = if Path::new(name).is_dir() {
-            (Dataset::load(Path::new(name))?, usize::MAX)
-        } else {
-            let numbers: Option<Vec<usize>> =
-                name.split(['x', ':']).map(|n| n.parse().ok()).collect();
-            let [row_count, dimension, seed] = (numbers.and_then(|list| list.try_into().ok()))
-                .with_context(|| {
-                    format!("{name:?} is no directory, and not ROWSxDIMENSION:SEED")
-                })?;
-            (Dataset::generate(seed as u64, dimension), row_count)
-        };
+        let (dataset, row_count) = open_dataset(name)?;
         let (rows, dimension) = (dataset.take_rows(row_count), dataset.get_dimension());
         let load_queries = |class: &Class, neighbor_count| {
             let queries =
@@ -158,7 +146,8 @@ impl Table {
             read_live_queries(QueryClass::InDistribution, live_query_count * 4 / 5),
             read_live_queries(QueryClass::CrossModal, live_query_count / 5),
         ];
-        let index = Index::build(&rows, dimension, &live_queries.concat());
+        let model = train_model(&rows, dimension, &live_queries.concat(), &IndexOptions::default());
+        let index = Index::build(&rows, model);
         let query_count = queries[0].0.get_row_count();
         Ok(Self { name: name.into(), dimension, effort: 1.0, index, queries, query_count })
     }
