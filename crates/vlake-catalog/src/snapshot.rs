@@ -151,9 +151,9 @@ impl Snapshot {
         self.get_state().is_rebuild_requested
     }
 
-    /// Whether a tombstone hides the rows with `id` in file `file_id`. This is the only check that
+    /// Whether `row` of file `file_id`, which has `id`, is deleted. This is the only check that
     /// index entries and uncovered files need.
-    pub fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId) -> bool {
+    pub fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId, _row: u32) -> bool {
         self.get_state().tombstones.is_hidden(id, file_id)
     }
 

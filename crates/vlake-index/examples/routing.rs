@@ -143,7 +143,7 @@ fn measure_searches(
         let mut owner_seconds = 0.0;
         while let Some(round) = search.plan_round(&mut query) {
             let round_start = Instant::now();
-            let result = query.execute(&round, &index.list_parts(&round), &|_, _| false);
+            let result = query.execute(&round, &index.list_parts(&round), &|_, _, _| false);
             search.add_result(result.expect("all sections are resident"));
             owner_seconds += round_start.elapsed().as_secs_f64();
         }

@@ -118,7 +118,8 @@ impl Node {
                 let snapshot = snapshot.clone();
                 let find_hidden_rows = move || {
                     let batch = batch.decode()?;
-                    let rows = batch.iter().filter(|(_, id, _)| snapshot.is_hidden(*id, file_id));
+                    let rows =
+                        batch.iter().filter(|&(row, id, _)| snapshot.is_hidden(id, file_id, row));
                     Ok::<Vec<u32>, Error>(rows.map(|(row, _, _)| row).collect())
                 };
                 let compute = self.shared.environment.get_compute();

@@ -129,7 +129,7 @@ impl Node {
         let batch = rows.fetch_next().await?.expect("the range has a row");
         let compute = self.shared.environment.get_compute();
         let batch = compute.run(Priority::Foreground, move || batch.decode()).await?;
-        let live_row = batch.iter().find(|(_, id, _)| !snapshot.is_hidden(*id, file.id));
+        let live_row = batch.iter().find(|(_, id, _)| !snapshot.is_hidden(*id, file.id, row));
         let path = file.record.path.to_string();
         let row = RowPositions::from_file(&file.record)?.locate_row(row);
         Ok(live_row.map(|(_, _, vector)| SampledRow { file: path, row, vector: vector.into() }))

@@ -79,7 +79,11 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
         [("is_hidden_true_ns", 0), ("is_hidden_false_ns", arguments.tombstones)]
     {
         let look_up = async |index| {
-            black_box(head.is_hidden(RowIdRef::Int64(hash_index(first_index + index) as i64), 0));
+            black_box(head.is_hidden(
+                RowIdRef::Int64(hash_index(first_index + index) as i64),
+                0,
+                0,
+            ));
             Ok(())
         };
         results.insert(name, measure_ns(arguments.tombstones, look_up).await?);

@@ -92,7 +92,7 @@ impl<'a> Layout<'a> {
                     parts.push(Part { probe_index, rows });
                 }
             }
-            let result = query.execute(&round, &parts, &|_, _| false);
+            let result = query.execute(&round, &parts, &|_, _, _| false);
             search.add_result(result.map_err(|missing| anyhow!("{missing:?}"))?);
         }
         let ids = search.finish(&mut query).into_iter().take(K).map(|result| get_int64(result.id));

@@ -19,7 +19,7 @@ async fn upsert_gated(node: &Node, ids: &[i64]) -> Receipt {
 }
 
 fn is_hidden(head: &Snapshot, id: i64, file_id: u32) -> bool {
-    head.is_hidden(RowIdRef::Int64(id), file_id)
+    head.is_hidden(RowIdRef::Int64(id), file_id, 0)
 }
 
 #[tokio::test(start_paused = true)]

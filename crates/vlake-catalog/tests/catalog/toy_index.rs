@@ -28,7 +28,7 @@ impl Row {
     }
 
     fn is_hidden(&self, snapshot: &Snapshot) -> bool {
-        snapshot.is_hidden(RowIdRef::Int64(self.id), self.file_id)
+        snapshot.is_hidden(RowIdRef::Int64(self.id), self.file_id, self.position)
     }
 }
 

@@ -214,7 +214,7 @@ impl Table {
     ) -> (Vec<i64>, Measurement) {
         let model = &self.index.model;
         let is_hidden =
-            |id: RowIdRef<'_>, _| matches!(id, RowIdRef::Int64(id) if deleted_ids.contains(&id));
+            |id: RowIdRef<'_>, _, _| matches!(id, RowIdRef::Int64(id) if deleted_ids.contains(&id));
         let mut query = Query::new(model, vector);
         let mut search = Search::with_parameters(&query, k, self.effort, parameters);
         let (mut measurement, mut round_count) = (Measurement::default(), 0.0);

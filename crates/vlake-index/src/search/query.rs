@@ -131,7 +131,7 @@ impl<'a> Query<'a> {
         &mut self,
         round: &Round,
         parts: &[Part<'_>],
-        is_hidden: &dyn Fn(RowIdRef<'_>, FileId) -> bool,
+        is_hidden: &dyn Fn(RowIdRef<'_>, FileId, u32) -> bool,
     ) -> Result<RoundResult, MissingSections> {
         let mut selection = Selection::default();
         self.open(round, parts, &mut selection);
@@ -148,7 +148,7 @@ impl<'a> Query<'a> {
         round: &Round,
         selection: &Selection,
         parts: &[Part<'_>],
-        is_hidden: &dyn Fn(RowIdRef<'_>, FileId) -> bool,
+        is_hidden: &dyn Fn(RowIdRef<'_>, FileId, u32) -> bool,
     ) -> Result<RoundResult, MissingSections> {
         self.set_stretch(round.stretch);
         for part in parts {

@@ -33,7 +33,7 @@ pub(super) struct Refiner<'a> {
     round: &'a Round,
     parts: &'a [Part<'a>],
     sources: &'a [Source],
-    is_hidden: &'a dyn Fn(RowIdRef<'_>, FileId) -> bool,
+    is_hidden: &'a dyn Fn(RowIdRef<'_>, FileId, u32) -> bool,
     /// Best first, and at most `round.candidate_count`.
     best_keys: Vec<f32>,
     candidates: Vec<Candidate>,
@@ -53,7 +53,7 @@ impl<'a> Refiner<'a> {
         round: &'a Round,
         parts: &'a [Part<'a>],
         sources: &'a [Source],
-        is_hidden: &'a dyn Fn(RowIdRef<'_>, FileId) -> bool,
+        is_hidden: &'a dyn Fn(RowIdRef<'_>, FileId, u32) -> bool,
     ) -> Self {
         Self {
             query,
@@ -207,7 +207,7 @@ impl<'a> Refiner<'a> {
         self.refined_row_count += 1;
         let score = self.compute_score(&entry);
         let key = bound.min(score as f32);
-        if (self.is_hidden)(entry.id, entry.file_id) {
+        if (self.is_hidden)(entry.id, entry.file_id, entry.row) {
             return self.hidden_keys.push(key);
         }
         let detail_kind = entry.detail.split().0;

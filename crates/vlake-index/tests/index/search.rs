@@ -106,7 +106,7 @@ fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>
             });
         }
         match Query::for_round(&index.model, vector, round)
-            .execute(round, &parts, &|id, _| (request.is_hidden)(parse_number(id)))
+            .execute(round, &parts, &|id, _, _| (request.is_hidden)(parse_number(id)))
         {
             Ok(result) => return result,
             Err(missing) => {

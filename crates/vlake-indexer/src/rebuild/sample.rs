@@ -140,7 +140,7 @@ impl Rebuild {
             let uniform = hash as f64 / u64::MAX as f64 / f64::from(self.plan.sample_stride);
             if uniform < self.plan.sample_rate
                 && !file.deleted_rows.contains(row)
-                && !head.is_hidden(id, file.id)
+                && !head.is_hidden(id, file.id, row)
             {
                 let is_root = uniform < self.plan.root_sample_rate;
                 sections[if is_root { ROOT_SECTION } else { BRANCH_SECTION }].extend(vector);

@@ -102,7 +102,7 @@ fn encode_batch(
         if file.deleted_rows.contains(row) {
             continue;
         }
-        if tombstones.is_some_and(|snapshot| snapshot.is_hidden(id, file.id)) {
+        if tombstones.is_some_and(|snapshot| snapshot.is_hidden(id, file.id, row)) {
             hidden_rows.entry(file.id).or_default().insert(row);
             continue;
         }

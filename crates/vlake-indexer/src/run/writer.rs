@@ -182,7 +182,9 @@ fn build_segments(
     for slices in batch.chunk_by(|left, right| left.first_cluster == right.first_cluster) {
         let mut entries = Entries::with_capacity(slices.iter().map(Slice::get_size_bytes).sum());
         for entry in slices.iter().flat_map(Slice::iter) {
-            if tombstones.is_some_and(|snapshot| snapshot.is_hidden(entry.id, entry.file_id)) {
+            if tombstones
+                .is_some_and(|snapshot| snapshot.is_hidden(entry.id, entry.file_id, entry.row))
+            {
                 hidden_positions.push((entry.file_id, entry.row));
             } else {
                 entries.push(entry);

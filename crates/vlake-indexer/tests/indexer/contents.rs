@@ -36,7 +36,7 @@ pub async fn check_snapshot(
         let mut add_entry = |entry: Entry<'_>| {
             let position = (entry.file_id, entry.row);
             assert!(clusters.contains(&entry.cluster), "{position:?} is in the wrong shard");
-            if !snapshot.is_hidden(entry.id, entry.file_id) {
+            if !snapshot.is_hidden(entry.id, entry.file_id, entry.row) {
                 let previous = indexed_rows.insert(position, entry.id.into());
                 assert_eq!(previous, None, "{position:?} is indexed twice");
             }
@@ -70,7 +70,7 @@ pub async fn check_snapshot(
 
     let deletion_vectors = snapshot.get_deletion_vectors(0..covered_end).await.unwrap();
     let is_deleted = |(&(file_id, row), id): (&(FileId, u32), &RowId)| {
-        snapshot.is_hidden(id.into(), file_id)
+        snapshot.is_hidden(id.into(), file_id, row)
             || deletion_vectors.get(&file_id).is_some_and(|rows| rows.contains(row))
     };
     assert_eq!(live_rows.iter().find(|row| is_deleted(*row)), None);

@@ -66,7 +66,7 @@ pub(super) async fn scan_new_files(
                 let scan_batch = move || {
                     let batch = batch.decode()?;
                     let live_rows = batch.iter().filter(|&(row, id, _)| {
-                        !deleted_rows.contains(row) && !snapshot.is_hidden(id, file_id)
+                        !deleted_rows.contains(row) && !snapshot.is_hidden(id, file_id, row)
                     });
                     let rows = live_rows.map(|(row, id, vector)| (file_id, row, id, vector));
                     Result::<_>::Ok(scan.scan_rows(rows))

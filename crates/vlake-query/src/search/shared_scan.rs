@@ -200,7 +200,7 @@ async fn scan_file(reader: &Reader, file_id: FileId, file: QueuedFile) {
         let deleted_rows = search.deletion_vectors.get(&file_id).cloned().unwrap_or_default();
         let snapshot = search.snapshot.clone();
         let is_hidden = Arc::new(move |id: RowIdRef<'_>, row: u32| {
-            deleted_rows.contains(row) || snapshot.is_hidden(id, file_id)
+            deleted_rows.contains(row) || snapshot.is_hidden(id, file_id, row)
         });
         FileSearch { queries: search.vectors.clone(), k: search.k, is_hidden }
     };

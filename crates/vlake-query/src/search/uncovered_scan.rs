@@ -209,7 +209,7 @@ fn scan_loaded<'a>(
     let mut search = ExactSearch::new(snapshot.get_settings().metric, vector, k, max_distance);
     for file in files {
         let loaded = file.slot.get().expect("the file is loaded");
-        search.scan_file(file.id, loaded, |id, _| snapshot.is_hidden(id, file.id));
+        search.scan_file(file.id, loaded, |id, row| snapshot.is_hidden(id, file.id, row));
     }
     search.finish()
 }

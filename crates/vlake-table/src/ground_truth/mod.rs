@@ -139,7 +139,8 @@ impl TestQuery {
         for query in queries.iter_mut() {
             query.file_id_end = query.file_id_end.min(file_id_end);
             query.neighbors.retain(|row| {
-                row.file_id < file_id_end && !snapshot.is_hidden((&row.id).into(), row.file_id)
+                row.file_id < file_id_end
+                    && !snapshot.is_hidden((&row.id).into(), row.file_id, row.row)
             });
             pages.extend(query.neighbors.iter().map(|row| row.file_id / FILE_PAGE_SIZE));
         }

@@ -48,7 +48,7 @@ async fn upsert_and_delete_hide_only_earlier_rows() {
     let head = fixture.table.get_fresh_head().await.unwrap();
     assert_eq!(outcome.snapshot, head.get_id());
     let hidden = [(1, 0), (2, 0), (3, 0), (2, 1), (4, 1)]
-        .map(|(id, file_id)| head.is_hidden(RowIdRef::Int64(id), file_id));
+        .map(|(id, file_id)| head.is_hidden(RowIdRef::Int64(id), file_id, 0));
     assert_eq!(hidden, [false, true, true, false, false]);
 
     let error = fixture.write(create_upsert(&[5, 6, 5])).await.unwrap_err();

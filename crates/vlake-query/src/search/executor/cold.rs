@@ -213,7 +213,7 @@ impl Batch {
             executor.create_overlay_part(overlays, cluster, *probe_index, true)
         });
         let parts: Vec<_> = segments.chain(overlays).collect();
-        let is_hidden = |id: RowIdRef<'_>, file_id| executor.is_hidden(id, file_id);
+        let is_hidden = |id: RowIdRef<'_>, file_id, row| executor.is_hidden(id, file_id, row);
         executor.create_query(round).scan(round, selection, &parts, &is_hidden)
     }
 }

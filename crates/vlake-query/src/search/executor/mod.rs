@@ -77,7 +77,7 @@ impl Executor {
         context.is_inline((round.probes.len() * self.vector.len()) as u64 * row_count)
     }
 
-    fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId) -> bool {
-        self.index.snapshot.is_hidden(id, file_id)
+    fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId, row: u32) -> bool {
+        self.index.snapshot.is_hidden(id, file_id, row)
     }
 }

@@ -66,7 +66,7 @@ impl Executor {
             probe_index: *probe_index,
             rows: Rows::Segment { scan, refine: Refine::Cached(reader) },
         }));
-        query.execute(round, &parts, &|id, file_id| self.is_hidden(id, file_id)).ok()
+        query.execute(round, &parts, &|id, file_id, row| self.is_hidden(id, file_id, row)).ok()
     }
 
     fn resolve_shard<'a>(
