@@ -1,0 +1,128 @@
+//! The types of attributes, and their values.
+
+use std::fmt;
+use std::sync::Arc;
+
+use chrono::format::{Parsed, StrftimeItems, parse};
+use chrono::{NaiveDate, NaiveTime};
+use serde::{Deserialize, Serialize};
+use vlake_core::RowIdRef;
+
+use crate::List;
+
+pub const NANOS_PER_DAY: i128 = 86_400_000_000_000;
+
+/// Never reused within a table, so stored values keep their meaning when its attributes change.
+pub type AttributeId = u32;
+
+/// Stands for the id column.
+pub const ID_ATTRIBUTE: AttributeId = 0;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attribute {
+    pub id: AttributeId,
+    pub name: Arc<str>,
+    /// `None` while all values are null. It never changes afterwards.
+    pub value_type: Option<AttributeType>,
+}
+
+/// Each variant says what the [`Value::Number`] of a value is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum AttributeType {
+    /// 0 or 1.
+    Boolean,
+    /// Itself. It has at most 64 bits, with or without a sign.
+    Integer,
+    /// As `Float64`, but a literal also equals its nearest 32-bit value.
+    Float32,
+    /// [`encode_float`].
+    Float64,
+    /// Days since 1970.
+    Date,
+    /// Nanoseconds since 1970, in UTC if the column has a time zone.
+    Timestamp,
+    String,
+    StringList,
+}
+
+impl AttributeType {
+    pub fn is_float(self) -> bool {
+        matches!(self, Self::Float32 | Self::Float64)
+    }
+
+    pub fn is_numeric(self) -> bool {
+        self == Self::Integer || self.is_float()
+    }
+
+    pub fn is_temporal(self) -> bool {
+        matches!(self, Self::Date | Self::Timestamp)
+    }
+}
+
+impl fmt::Display for AttributeType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Boolean => "boolean",
+            Self::Integer => "integer",
+            Self::Float32 => "float32",
+            Self::Float64 => "float64",
+            Self::Date => "date",
+            Self::Timestamp => "timestamp",
+            Self::String => "string",
+            Self::StringList => "string_list",
+        })
+    }
+}
+
+/// The values of one attribute that are not null all have the same variant.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum Value<'a> {
+    #[default]
+    Null,
+    /// Its magnitude is below 2^126. See [`AttributeType`].
+    Number(i128),
+    String(&'a str),
+    List(#[serde(borrow)] List<'a>),
+}
+
+impl<'a> From<RowIdRef<'a>> for Value<'a> {
+    fn from(id: RowIdRef<'a>) -> Self {
+        match id {
+            RowIdRef::Int64(value) => Self::Number(value.into()),
+            RowIdRef::String(value) => Self::String(value),
+        }
+    }
+}
+
+/// Preserves the order, with NaN above infinity as in PostgreSQL and DuckDB. Both zeros give 0.
+pub fn encode_float(value: f64) -> i128 {
+    let magnitude = i128::from(if value.is_nan() { f64::NAN } else { value }.abs().to_bits());
+    if value < 0.0 { -magnitude } else { magnitude }
+}
+
+pub fn decode_float(number: i128) -> f64 {
+    let magnitude = f64::from_bits(number.unsigned_abs() as u64);
+    if number < 0 { -magnitude } else { magnitude }
+}
+
+/// Returns the nanoseconds since 1970 of an ISO 8601 date with an optional time and offset. A time
+/// without an offset is in UTC.
+pub fn parse_timestamp(text: &str) -> Option<i128> {
+    let (date, remainder) = NaiveDate::parse_and_remainder(text, "%Y-%m-%d").ok()?;
+    let (time, offset_text) = match remainder.strip_prefix(['T', ' ']) {
+        None if remainder.is_empty() => (NaiveTime::MIN, ""),
+        None => return None,
+        Some(remainder) => ["%H:%M:%S%.f", "%H:%M"]
+            .iter()
+            .find_map(|format| NaiveTime::parse_and_remainder(remainder, format).ok())?,
+    };
+    let mut parsed = Parsed::new();
+    if !offset_text.is_empty() {
+        parse(&mut parsed, offset_text, StrftimeItems::new("%#z")).ok()?;
+    }
+    let instant = date.and_time(time).and_utc();
+    let seconds = instant.timestamp() - i64::from(parsed.offset().unwrap_or(0));
+    Some(i128::from(seconds) * 1_000_000_000 + i128::from(instant.timestamp_subsec_nanos()))
+}

@@ -1,0 +1,22 @@
+//! Attributes, which are the columns that an index stores beside its rows, and filters on them. No I/O.
+//!
+//! - [`Attribute`] gives a column its id and type. Only this layer knows types: a [`Value`] is a
+//!   number, a string or a list of strings, and ordering numbers orders what they stand for.
+//! - [`AttributeBatch`] holds the values of consecutive rows as encoded [`Column`]s.
+//! - [`Filter`] is parsed SQL. Binding it to a table's attributes gives a [`Predicate`], which selects
+//!   rows of a batch.
+//!
+//! docs/format/table.md specifies the encoding.
+
+mod attribute;
+mod batch;
+mod predicate;
+mod sql;
+
+pub use attribute::{
+    Attribute, AttributeId, AttributeType, ID_ATTRIBUTE, NANOS_PER_DAY, Value, decode_float,
+    encode_float, parse_timestamp,
+};
+pub use batch::{AttributeBatch, BatchBuilder, Column, ColumnBuilder, List, encode_row, read_row};
+pub use predicate::{Comparison, Predicate, RangeSet, RowMask, Test};
+pub use sql::{Filter, MAX_FILTER_SIZE_BYTES};

@@ -1,0 +1,237 @@
+//! Resolves the names of an [`Expression`], checks its types, and turns its literals into ranges.
+
+use std::ops::Range;
+
+use vlake_core::{Error, Result};
+
+use super::parse::parse_instant;
+use super::{Expression, Operand, Term, create_error, format_excerpt};
+use crate::predicate::Orderings;
+use crate::{
+    Attribute, AttributeType, Comparison, NANOS_PER_DAY, Predicate, RangeSet, Test, Value,
+    encode_float,
+};
+
+/// Returns the predicate of the rows in which `expression` is not null and equals `expected`.
+pub(super) fn bind_expression(
+    expression: &Expression,
+    expected: bool,
+    attributes: &[Attribute],
+) -> Result<Predicate> {
+    let resolve = |operand| resolve_name(operand, attributes);
+    match expression {
+        Expression::Not(inner) => bind_expression(inner, !expected, attributes),
+        Expression::And(operands) | Expression::Or(operands) => {
+            let operands = operands.iter().map(|it| bind_expression(it, expected, attributes));
+            let is_conjunction = matches!(expression, Expression::And(_)) == expected;
+            Ok(Predicate::combine(is_conjunction, operands.collect::<Result<_>>()?))
+        }
+        Expression::IsNull(operand) => Ok(match resolve(operand)? {
+            Some(attribute) => {
+                create_condition(attribute, if expected { Test::IsNull } else { Test::IsNotNull })
+            }
+            None => Predicate::create_constant(matches!(operand.term, Term::Null) == expected),
+        }),
+        Expression::Contains(list, element) => {
+            bind_contains(list, resolve(list)?, element, expected)
+        }
+        Expression::Compare(left, orderings, right) => {
+            let [less, equal, greater] = orderings.0.map(|is_accepted| is_accepted == expected);
+            let orderings = Orderings([less, equal, greater]);
+            match (resolve(left)?, resolve(right)?) {
+                (Some(first), Some(second)) => compare_attributes(first, orderings, second, left),
+                (Some(attribute), None) => compare_attribute(attribute, orderings, right),
+                (None, Some(attribute)) => {
+                    compare_attribute(attribute, Orderings([greater, equal, less]), left)
+                }
+                (None, None) => compare_literals(left, orderings, right),
+            }
+        }
+    }
+}
+
+/// Returns `None` for a literal. As in SQL, case matters only between names that differ in nothing else.
+fn resolve_name<'a>(
+    operand: &Operand,
+    attributes: &'a [Attribute],
+) -> Result<Option<&'a Attribute>> {
+    let Term::Name(name) = &operand.term else { return Ok(None) };
+    let exact = attributes.iter().find(|attribute| attribute.name == *name);
+    let mut similar = attributes.iter().filter(|it| it.name.eq_ignore_ascii_case(name));
+    let unique = || similar.next().filter(|first| similar.all(|other| other.name == first.name));
+    exact.or_else(unique).map(Some).ok_or_else(|| {
+        let names: Vec<String> = attributes.iter().map(|it| format!("{:?}", it.name)).collect();
+        let message = format!(
+            "column {:?} is not an attribute of the table; filter on {}, or add the column to the \
+             table's attributes; a string needs single quotes",
+            format_excerpt(name),
+            names.join(", ")
+        );
+        create_error(operand.location, message)
+    })
+}
+
+fn create_condition(attribute: &Attribute, test: Test) -> Predicate {
+    Predicate::Condition { attribute_id: attribute.id, test }
+}
+
+fn bind_contains(
+    list: &Operand,
+    attribute: Option<&Attribute>,
+    element: &Operand,
+    expected: bool,
+) -> Result<Predicate> {
+    let Some(attribute) = attribute else {
+        let message = "the first argument of array_contains must be an attribute";
+        return Err(create_error(list.location, message));
+    };
+    match (attribute.value_type, &element.term) {
+        (None, Term::String(_)) | (_, Term::Null) => Ok(Predicate::create_constant(false)),
+        (Some(AttributeType::StringList), Term::String(text)) => {
+            let create_test = if expected { Test::Contains } else { Test::Lacks };
+            Ok(create_condition(attribute, create_test((**text).into())))
+        }
+        (None | Some(AttributeType::StringList), _) => {
+            let message = format!("attribute {:?} holds strings, such as 'x'", attribute.name);
+            Err(create_error(element.location, format!("type mismatch: {message}")))
+        }
+        (Some(value_type), _) => Err(create_mismatch_error(attribute, value_type, list)),
+    }
+}
+
+fn compare_attributes(
+    first: &Attribute,
+    orderings: Orderings,
+    second: &Attribute,
+    operand: &Operand,
+) -> Result<Predicate> {
+    let (Some(left), Some(right)) = (first.value_type, second.value_type) else {
+        return Ok(Predicate::create_constant(false));
+    };
+    let are_comparable = (left == right && left != AttributeType::StringList)
+        || (left.is_numeric() && right.is_numeric())
+        || (left.is_temporal() && right.is_temporal());
+    if !are_comparable {
+        return Err(create_mismatch_error(first, left, operand));
+    }
+    let operands = [(first.id, left), (second.id, right)];
+    Ok(Predicate::Comparison(Comparison { operands, orderings }))
+}
+
+fn compare_attribute(
+    attribute: &Attribute,
+    orderings: Orderings,
+    literal: &Operand,
+) -> Result<Predicate> {
+    let (Some(value_type), false) = (attribute.value_type, matches!(literal.term, Term::Null))
+    else {
+        return Ok(Predicate::create_constant(false));
+    };
+    let test = create_test(value_type, orderings, literal)?;
+    let test = test.ok_or_else(|| create_mismatch_error(attribute, value_type, literal))?;
+    Ok(create_condition(attribute, test))
+}
+
+/// Programs that assemble filters start with `1 = 1`.
+fn compare_literals(left: &Operand, orderings: Orderings, right: &Operand) -> Result<Predicate> {
+    let (value_type, value) = match (&left.term, &right.term) {
+        (Term::Null | Term::Name(_), _) | (_, Term::Null) => {
+            return Ok(Predicate::create_constant(false));
+        }
+        (Term::Boolean(value), _) => (AttributeType::Boolean, Value::Number((*value).into())),
+        (Term::Number(text), _) => {
+            (AttributeType::Float64, Value::Number(encode_float(parse_float(text, left)?)))
+        }
+        (Term::String(text), _) => (AttributeType::String, Value::String(text)),
+        (Term::Instant(nanos), _) => (AttributeType::Timestamp, Value::Number(*nanos)),
+    };
+    let test = create_test(value_type, orderings, right)?.ok_or_else(|| {
+        create_error(right.location, "type mismatch: the two literals have different types")
+    })?;
+    Ok(Predicate::create_constant(test.matches(value)))
+}
+
+/// Returns `None` if `literal` is not comparable with `value_type`.
+fn create_test(
+    value_type: AttributeType,
+    orderings: Orderings,
+    literal: &Operand,
+) -> Result<Option<Test>> {
+    use AttributeType::*;
+    let convert_instant = |nanos: i128| match value_type {
+        Date => -(-nanos).div_euclid(NANOS_PER_DAY)..nanos.div_euclid(NANOS_PER_DAY) + 1,
+        _ => nanos..nanos + 1,
+    };
+    // The numbers that equal the literal. None does if it lies between two of them.
+    let equal_numbers = match (value_type, &literal.term) {
+        (String, Term::String(text)) => {
+            let equal_strings = Box::from(&**text)..format!("{text}\0").into();
+            return Ok(Some(Test::Strings(create_set("".into(), equal_strings, orderings))));
+        }
+        (Boolean, &Term::Boolean(value)) => value.into()..i128::from(value) + 1,
+        (Integer, Term::Number(text)) => convert_to_integers(text, parse_float(text, literal)?),
+        (Float32 | Float64, Term::Number(text)) => {
+            let value = parse_float(text, literal)?;
+            let rounded = Some(f64::from(value as f32)).filter(|it| it.is_finite());
+            let rounded = rounded.filter(|_| value_type == Float32).unwrap_or(value);
+            encode_float(value.min(rounded))..encode_float(value.max(rounded)) + 1
+        }
+        (Date | Timestamp, &Term::Instant(nanos)) => convert_instant(nanos),
+        (Date | Timestamp, Term::String(text)) => {
+            convert_instant(parse_instant(text, literal.location)?)
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some(Test::Numbers(create_set(i128::MIN, equal_numbers, orderings))))
+}
+
+fn create_set<T: Ord + Clone>(minimum: T, equal: Range<T>, orderings: Orderings) -> RangeSet<T> {
+    let ranges = [
+        RangeSet::from_range(minimum, Some(equal.start.clone())),
+        RangeSet::from_range(equal.start, Some(equal.end.clone())),
+        RangeSet::from_range(equal.end, None),
+    ];
+    let accepted = ranges.into_iter().zip(orderings.0).filter(|&(_, is_accepted)| is_accepted);
+    RangeSet::combine(accepted.map(|(range, _)| range).collect(), 1)
+}
+
+/// From the ceiling of the number to its floor. Only an exponent makes it approximate.
+fn convert_to_integers(text: &str, approximation: f64) -> Range<i128> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let (floor, ceiling) = match whole.parse::<i128>() {
+        Ok(whole) if fraction.bytes().all(|digit| digit == b'0') => (whole, whole),
+        Ok(whole) if fraction.bytes().all(|digit| digit.is_ascii_digit()) => {
+            let floor = whole.saturating_sub(text.starts_with('-').into());
+            (floor, floor.saturating_add(1))
+        }
+        _ => (approximation.floor() as i128, approximation.ceil() as i128),
+    };
+    ceiling..floor.saturating_add(1)
+}
+
+fn parse_float(text: &str, literal: &Operand) -> Result<f64> {
+    let create_error = |_| create_error(literal.location, "syntax error: the number is malformed");
+    text.parse().map_err(create_error)
+}
+
+fn create_mismatch_error(
+    attribute: &Attribute,
+    value_type: AttributeType,
+    operand: &Operand,
+) -> Error {
+    let remedy = match value_type {
+        AttributeType::Boolean => "compare it with TRUE or FALSE",
+        AttributeType::Integer | AttributeType::Float32 | AttributeType::Float64 => {
+            "compare it with a number, without quotes"
+        }
+        AttributeType::Date => "compare it with a date, such as DATE '2024-01-31'",
+        AttributeType::Timestamp => {
+            "compare it with a time, such as TIMESTAMP '2024-01-31 12:00:00'"
+        }
+        AttributeType::String => "compare it with a string in single quotes",
+        AttributeType::StringList => "test it with array_contains(list, 'text') or IS NULL",
+    };
+    let name = &attribute.name;
+    let message = format!("type mismatch: attribute {name:?} has type {value_type}; {remedy}");
+    create_error(operand.location, message)
+}

@@ -1,0 +1,79 @@
+//! The filter language. `tokens` limits the input and the grammar, `parse` turns the syntax tree of
+//! `sqlparser` into an [`Expression`], and `bind` resolves its names and converts its literals.
+
+mod bind;
+mod parse;
+mod tokens;
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use sqlparser::tokenizer::Location;
+use vlake_core::{Error, Result};
+
+use crate::predicate::Orderings;
+use crate::{Attribute, Predicate};
+
+pub const MAX_FILTER_SIZE_BYTES: usize = 256 << 10;
+
+/// A parsed filter, which does not depend on a snapshot.
+#[derive(Clone, Debug)]
+pub struct Filter(Expression);
+
+impl Filter {
+    /// Fails with `InvalidArgument`, which names the position.
+    pub fn parse(text: &str) -> Result<Self> {
+        parse::parse_expression(tokens::tokenize(text)?).map(Self)
+    }
+
+    /// `attributes` includes the id column. Of two with one name, the first counts. Fails with
+    /// `InvalidArgument` for an unknown name or a type mismatch.
+    pub fn bind(&self, attributes: &[Attribute]) -> Result<Predicate> {
+        bind::bind_expression(&self.0, true, attributes)
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Expression {
+    And(Vec<Expression>),
+    Or(Vec<Expression>),
+    Not(Box<Expression>),
+    Compare(Operand, Orderings, Operand),
+    IsNull(Operand),
+    /// The list, and the element.
+    Contains(Operand, Operand),
+}
+
+#[derive(Clone, Debug)]
+struct Operand {
+    term: Term,
+    location: Location,
+}
+
+#[derive(Clone, Debug)]
+enum Term {
+    Name(Arc<str>),
+    Null,
+    Boolean(bool),
+    /// The text, with its sign.
+    Number(Arc<str>),
+    String(Arc<str>),
+    /// A date or a timestamp, in nanoseconds since 1970.
+    Instant(i128),
+}
+
+fn create_error(location: Location, message: impl Display) -> Error {
+    let position = match location {
+        Location { line: 0, .. } => String::new(),
+        Location { line: 1, column } => format!(", at position {column}"),
+        Location { line, column } => format!(", in line {line} at position {column}"),
+    };
+    Error::invalid_argument(format!("filter{position}: {message}"))
+}
+
+/// Shortens a user's text for an error message.
+fn format_excerpt(text: impl Display) -> String {
+    let text = text.to_string();
+    let end = text.floor_char_boundary(100);
+    format!("{}{}", &text[..end], if end < text.len() { "..." } else { "" })
+}

@@ -1,0 +1,225 @@
+//! Turns tokens into an [`Expression`].
+
+use sqlparser::ast::{
+    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
+    InTarget, UnaryOperator, Value, ValueWithSpan,
+};
+use sqlparser::dialect::GenericDialect;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
+use vlake_core::{Error, Result};
+
+use super::tokens::SYNTAX_HELP;
+use super::{Expression, Operand, Term, create_error, format_excerpt};
+use crate::predicate::Orderings;
+use crate::{NANOS_PER_DAY, parse_timestamp};
+
+/// Each parenthesis, `NOT` and right operand is a level.
+const MAX_NESTING_DEPTH: usize = 128;
+const CONTAINS_NAMES: [&str; 3] = ["array_contains", "array_has", "list_contains"];
+const EQUAL: Orderings = Orderings([false, true, false]);
+
+pub(super) fn parse_expression(tokens: Vec<TokenWithSpan>) -> Result<Expression> {
+    let end = tokens.last().expect("the last token is EOF").span.start;
+    let mut parser = Parser::new(&GenericDialect)
+        .with_recursion_limit(MAX_NESTING_DEPTH)
+        .with_tokens_with_locations(tokens);
+    let tree = parser.parse_expr().and_then(|tree| match parser.peek_token() {
+        TokenWithSpan { token: Token::EOF, .. } => Ok(tree),
+        token => parser.expected("an operator or the end", token),
+    });
+    convert_expression(&tree.map_err(|error| convert_parser_error(error, end))?)
+}
+
+fn convert_parser_error(error: ParserError, end: Location) -> Error {
+    let (ParserError::ParserError(message) | ParserError::TokenizerError(message)) = error else {
+        let message = format!("it is nested more than {MAX_NESTING_DEPTH} levels deep");
+        return create_error(Location::empty(), message);
+    };
+    // The library has the location only in its message.
+    let split_location = || {
+        let (text, location) = message.rsplit_once(" at Line: ")?;
+        let (line, column) = location.split_once(", Column: ")?;
+        Some((text, Location::new(line.parse().ok()?, column.parse().ok()?)))
+    };
+    let (text, location) = split_location().unwrap_or((&message, end));
+    let text = text.replacen("Expected:", "expected", 1).replacen("found:", "found", 1);
+    create_error(location, format!("syntax error: {}; {SYNTAX_HELP}", format_excerpt(text)))
+}
+
+fn convert_expression(tree: &Expr) -> Result<Expression> {
+    use Expression::{And, Compare, IsNull, Or};
+    let negate = |expression, is_negated: bool| match is_negated {
+        true => Expression::Not(Box::new(expression)),
+        false => expression,
+    };
+    let compare_boolean = |operand: Operand, value| {
+        let literal = Operand { term: Term::Boolean(value), ..operand };
+        Compare(operand, EQUAL, literal)
+    };
+    Ok(match tree {
+        Expr::Nested(inner) => convert_expression(inner)?,
+        Expr::UnaryOp { op: UnaryOperator::Not, expr } => negate(convert_expression(expr)?, true),
+        Expr::BinaryOp { op: BinaryOperator::And, .. } => {
+            And(convert_chain(tree, BinaryOperator::And)?)
+        }
+        Expr::BinaryOp { op: BinaryOperator::Or, .. } => {
+            Or(convert_chain(tree, BinaryOperator::Or)?)
+        }
+        Expr::BinaryOp { left, op, right } => {
+            let orderings = convert_operator(op).ok_or_else(|| create_unsupported_error(tree))?;
+            Compare(convert_operand(left)?, orderings, convert_operand(right)?)
+        }
+        Expr::Between { expr, negated, low, high } => {
+            let operand = convert_operand(expr)?;
+            let bounds = vec![
+                Compare(operand.clone(), Orderings([false, true, true]), convert_operand(low)?),
+                Compare(operand, Orderings([true, true, false]), convert_operand(high)?),
+            ];
+            negate(And(bounds), *negated)
+        }
+        Expr::In { expr, target: InTarget::List(elements), negated, .. } => {
+            let operand = convert_operand(expr)?;
+            let compare = |element| Ok(Compare(operand.clone(), EQUAL, convert_operand(element)?));
+            negate(Or(elements.iter().map(compare).collect::<Result<_>>()?), *negated)
+        }
+        Expr::IsNull(inner) | Expr::IsNotNull(inner) => {
+            negate(IsNull(convert_operand(inner)?), matches!(tree, Expr::IsNotNull(_)))
+        }
+        Expr::IsTrue(inner)
+        | Expr::IsFalse(inner)
+        | Expr::IsNotTrue(inner)
+        | Expr::IsNotFalse(inner) => {
+            let operand = convert_operand(inner)?;
+            let value = matches!(tree, Expr::IsTrue(_) | Expr::IsNotTrue(_));
+            let tests =
+                vec![negate(IsNull(operand.clone()), true), compare_boolean(operand, value)];
+            negate(And(tests), matches!(tree, Expr::IsNotTrue(_) | Expr::IsNotFalse(_)))
+        }
+        Expr::Function(function) => convert_function(function, find_location(tree))?,
+        _ => compare_boolean(convert_operand(tree)?, true),
+    })
+}
+
+/// A chain of one operator leans left, and is too deep for recursion.
+fn convert_chain(mut tree: &Expr, operator: BinaryOperator) -> Result<Vec<Expression>> {
+    let mut operands = Vec::new();
+    while let Expr::BinaryOp { left, op, right } = tree
+        && *op == operator
+    {
+        operands.push(&**right);
+        tree = left;
+    }
+    operands.push(tree);
+    operands.into_iter().rev().map(convert_expression).collect()
+}
+
+fn convert_operator(operator: &BinaryOperator) -> Option<Orderings> {
+    Some(Orderings(match operator {
+        BinaryOperator::Eq => [false, true, false],
+        BinaryOperator::NotEq => [true, false, true],
+        BinaryOperator::Lt => [true, false, false],
+        BinaryOperator::LtEq => [true, true, false],
+        BinaryOperator::Gt => [false, false, true],
+        BinaryOperator::GtEq => [false, true, true],
+        _ => return None,
+    }))
+}
+
+fn convert_function(function: &Function, location: Location) -> Result<Expression> {
+    use FunctionArg::Unnamed;
+    let name = function.name.to_string();
+    if !CONTAINS_NAMES.iter().any(|known| known.eq_ignore_ascii_case(&name)) {
+        let message = format!("function {} is not supported; {SYNTAX_HELP}", format_excerpt(name));
+        return Err(create_error(location, message));
+    }
+    if let (FunctionArguments::None, FunctionArguments::List(arguments)) =
+        (&function.parameters, &function.args)
+        && let [Unnamed(FunctionArgExpr::Expr(list)), Unnamed(FunctionArgExpr::Expr(element))] =
+            &arguments.args[..]
+    {
+        return Ok(Expression::Contains(convert_operand(list)?, convert_operand(element)?));
+    }
+    Err(create_error(location, format!("{name} takes a list and a string: {name}(tags, 'x')")))
+}
+
+fn convert_operand(tree: &Expr) -> Result<Operand> {
+    let location = find_location(tree);
+    let convert_instant = |data_type: &DataType, literal: &ValueWithSpan| {
+        let unit = match data_type {
+            DataType::Date => NANOS_PER_DAY,
+            DataType::Timestamp(..) => 1,
+            _ => return Err(create_unsupported_error(tree)),
+        };
+        let text = literal.value.clone().into_string().unwrap_or_else(|| literal.to_string());
+        let nanos = parse_instant(&text, location)?;
+        Ok(Term::Instant(nanos - nanos.rem_euclid(unit)))
+    };
+    let term = match tree {
+        Expr::Nested(inner) => return convert_operand(inner),
+        Expr::Identifier(name) => Term::Name(name.value.as_str().into()),
+        Expr::Value(literal) => match &literal.value {
+            Value::Null => Term::Null,
+            Value::Boolean(value) => Term::Boolean(*value),
+            Value::Number(text, _) => Term::Number(text.as_str().into()),
+            Value::SingleQuotedString(text) => Term::String(text.as_str().into()),
+            _ => return Err(create_unsupported_error(tree)),
+        },
+        Expr::UnaryOp { op: op @ (UnaryOperator::Minus | UnaryOperator::Plus), expr } => {
+            match convert_operand(expr)?.term {
+                Term::Number(text) if !text.starts_with(['-', '+']) => {
+                    Term::Number(format!("{op}{text}").into())
+                }
+                _ => return Err(create_unsupported_error(tree)),
+            }
+        }
+        Expr::TypedString(typed) => convert_instant(&typed.data_type, &typed.value)?,
+        Expr::Cast { expr, data_type, .. } => match &**expr {
+            Expr::Value(literal) => convert_instant(data_type, literal)?,
+            _ => return Err(create_unsupported_error(tree)),
+        },
+        _ => return Err(create_unsupported_error(tree)),
+    };
+    Ok(Operand { term, location })
+}
+
+pub(super) fn parse_instant(text: &str, location: Location) -> Result<i128> {
+    parse_timestamp(text).ok_or_else(|| {
+        let message = format!(
+            "'{}' is no date or timestamp; write '2024-01-31', '2024-01-31 12:00:00' or \
+             '2024-01-31T12:00:00.5+01:00'",
+            format_excerpt(text)
+        );
+        create_error(location, message)
+    })
+}
+
+fn create_unsupported_error(tree: &Expr) -> Error {
+    let message = format!("an operand must be an attribute or a literal; {SYNTAX_HELP}");
+    create_error(find_location(tree), message)
+}
+
+/// The location of the first name or literal. The library's method recurses over the whole tree.
+fn find_location(mut tree: &Expr) -> Location {
+    loop {
+        tree = match tree {
+            Expr::Identifier(name) => return name.span.start,
+            Expr::Value(literal) => return literal.span.start,
+            Expr::TypedString(typed) => return typed.value.span.start,
+            Expr::Function(function) => {
+                let name = function.name.0.first().and_then(|part| part.as_ident());
+                return name.map_or(Location::empty(), |name| name.span.start);
+            }
+            Expr::Nested(expr)
+            | Expr::BinaryOp { left: expr, .. }
+            | Expr::UnaryOp { expr, .. }
+            | Expr::Cast { expr, .. }
+            | Expr::Between { expr, .. }
+            | Expr::In { expr, .. }
+            | Expr::IsNull(expr)
+            | Expr::IsNotNull(expr) => expr,
+            Expr::Tuple(elements) if !elements.is_empty() => &elements[0],
+            _ => return Location::empty(),
+        };
+    }
+}

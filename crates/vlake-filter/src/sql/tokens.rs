@@ -1,0 +1,75 @@
+//! Splits a filter into tokens, and keeps the parser within the filter's part of SQL.
+
+use sqlparser::dialect::GenericDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use vlake_core::Result;
+
+use super::{MAX_FILTER_SIZE_BYTES, create_error, format_excerpt};
+
+const MAX_LIST_ELEMENT_COUNT: usize = 10_000;
+/// Also bounds the depth of a chain of operators, which the parser builds without recursion.
+const MAX_OPERATOR_COUNT: usize = 4_000;
+
+pub(super) const SYNTAX_HELP: &str = "a filter combines = != < <= > >=, IN, BETWEEN, IS NULL and \
+     array_contains(list, 'text') with AND, OR, NOT and parentheses; strings are in single quotes, \
+     with '' for a quote, and unusual names in double quotes";
+
+/// Other keywords become names, so that an attribute may be called `user` or `order`.
+const KEYWORDS: &[Keyword] = {
+    use Keyword::*;
+    &[AND, BETWEEN, FALSE, IN, IS, NOT, NULL, OR, TRUE]
+};
+
+/// These are keywords only in a typed literal or a cast.
+const TYPE_KEYWORDS: &[Keyword] = {
+    use Keyword::*;
+    &[AS, CAST, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, WITH, WITHOUT, ZONE]
+};
+
+/// The last token is `EOF`, with the position after the text.
+pub(super) fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+    if text.len() > MAX_FILTER_SIZE_BYTES {
+        let message =
+            format!("it has {} bytes, and the limit is {MAX_FILTER_SIZE_BYTES}", text.len());
+        return Err(create_error(Location::empty(), message));
+    }
+    let mut tokens =
+        (Tokenizer::new(&GenericDialect, text).tokenize_with_location()).map_err(|error| {
+            create_error(error.location, format!("{}; {SYNTAX_HELP}", error.message))
+        })?;
+    let end = tokens.last().map_or(Location::new(1, 1), |token| token.span.end);
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let (mut comma_count, mut operator_count) = (0, 0);
+    let mut follows_comma = false;
+    for TokenWithSpan { token, span } in &mut tokens {
+        use Token::*;
+        // The sign or the type of a list element does not deepen the tree.
+        let weight = usize::from(!std::mem::replace(&mut follows_comma, *token == Comma));
+        match token {
+            Number(..) | SingleQuotedString(_) => {}
+            Comma => comma_count += 1,
+            Word(word) => {
+                if !KEYWORDS.contains(&word.keyword) && !TYPE_KEYWORDS.contains(&word.keyword) {
+                    word.keyword = Keyword::NoKeyword;
+                }
+                operator_count += weight;
+            }
+            Eq | DoubleEq | Neq | Lt | LtEq | Gt | GtEq | LParen | RParen | Plus | Minus
+            | DoubleColon => operator_count += weight,
+            _ => {
+                let message = format!("{} is not supported; {SYNTAX_HELP}", format_excerpt(token));
+                return Err(create_error(span.start, message));
+            }
+        }
+        if comma_count >= MAX_LIST_ELEMENT_COUNT || operator_count > MAX_OPERATOR_COUNT {
+            let message = format!(
+                "the limits are {MAX_LIST_ELEMENT_COUNT} list elements, and {MAX_OPERATOR_COUNT} names, \
+                 operators and parentheses; IN replaces a chain of ORs"
+            );
+            return Err(create_error(span.start, message));
+        }
+    }
+    tokens.push(TokenWithSpan::at(Token::EOF, end, end));
+    Ok(tokens)
+}

@@ -1,0 +1,252 @@
+//! The encoding of batches, and the meaning and the errors of filters. The Python tests also compare
+//! the meaning with DuckDB's.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use vlake_core::ErrorKind;
+use vlake_filter::AttributeType::*;
+use vlake_filter::{
+    Attribute, AttributeBatch, BatchBuilder, Column, ColumnBuilder, Filter, List, NANOS_PER_DAY,
+    Predicate, Value, decode_float, encode_float, parse_timestamp,
+};
+
+const STRINGS: [&str; 7] = ["", "a", "a\0", "ab", "o'neil", "z", "é"];
+
+fn list_attributes() -> Vec<Attribute> {
+    let types = [Integer, Integer, Float32, String, StringList, Date, Timestamp, Boolean];
+    let names = ["id", "year", "score", "user", "cast", "date", "time", "Order", "absent"];
+    let create_attribute = |(id, name): (u32, &str)| Attribute {
+        id,
+        name: name.into(),
+        value_type: types.get(id as usize).copied(),
+    };
+    (0..).zip(names).map(create_attribute).collect()
+}
+
+fn bind(text: &str) -> vlake_core::Result<Predicate> {
+    Filter::parse(text)?.bind(&list_attributes())
+}
+
+fn create_list<'a>(elements: impl Iterator<Item = Option<&'a str>>) -> Value<'static> {
+    let mut bytes = Vec::new();
+    elements.for_each(|element| List::encode_element(element, &mut bytes));
+    Value::List(List::from_encoded(bytes.leak()))
+}
+
+/// The second row is null but for its id.
+fn create_example_batch() -> AttributeBatch {
+    let mut builder = BatchBuilder::default();
+    let create_row = |id, year, score: f32, user, list: &[_], day: i128, is_set: bool| {
+        let numbers = [(0, id), (1, year), (2, encode_float(score.into())), (5, day)];
+        let others = [
+            (3, Value::String(user)),
+            (4, create_list(list.iter().copied())),
+            (6, Value::Number(day * NANOS_PER_DAY + id * 3_600_000_000_000)),
+            (7, Value::Number(is_set.into())),
+        ];
+        numbers.map(|(id, number)| (id, Value::Number(number))).into_iter().chain(others)
+    };
+    builder.push_values(create_row(0, 2019, 0.1, "o'neil", &[Some("x"), None], 18_262, true));
+    builder.push_values([(0, Value::Number(1))]);
+    builder.push_values(create_row(2, -3, f32::NAN, "", &[], 18_263, false));
+    builder.finish()
+}
+
+#[test]
+fn filters_select_the_rows_that_sql_selects() {
+    let cases: &[(&str, &[usize])] = &[
+        ("user = 'o''neil' AND year >= 2019", &[0]),
+        ("NOT year = 2019", &[2]),
+        ("NOT (year = 2019 AND id = 0)", &[1, 2]),
+        ("year NOT IN (2019, NULL)", &[]),
+        ("year IN (-3, NULL) OR id == 1", &[1, 2]),
+        ("year NOT BETWEEN 0 AND NULL", &[2]),
+        ("year > -3.5 AND year < -2.5 AND year != -3.1", &[2]),
+        ("year = 2019.0 OR year < -1e40", &[0]),
+        ("2000 < YEAR", &[0]),
+        ("score = 0.1 AND NOT score > 0.1", &[0]),
+        ("score > 1e300", &[2]),
+        ("user < 'a'", &[2]),
+        ("user IS NULL AND absent IS NULL", &[1]),
+        ("absent = 1 OR NOT absent = 'x'", &[]),
+        ("array_contains(cast, 'x')", &[0]),
+        ("NOT ARRAY_CONTAINS(cast, 'y')", &[0, 2]),
+        ("date = DATE '2020-01-01'", &[0]),
+        ("date NOT IN ('2020-01-01')", &[2]),
+        ("date > TIMESTAMP '2020-01-01 00:00:01'", &[2]),
+        ("time = '2020-01-02T03:00+01:00'", &[2]),
+        ("time <= TIMESTAMP WITH TIME ZONE '2020-01-01 00:00:00Z'", &[0]),
+        ("time > CAST('2020-01-02' AS DATE) AND time < '2020-01-03'::TIMESTAMP", &[2]),
+        ("time > date", &[2]),
+        ("year > score OR id > year", &[0, 2]),
+        ("\"Order\"", &[0]),
+        ("NOT order", &[2]),
+        ("order IS NOT TRUE", &[1, 2]),
+        ("1 = 1 AND TRUE -- all", &[0, 1, 2]),
+        ("NOT NULL", &[]),
+    ];
+    let batch = create_example_batch();
+    for (text, expected) in cases {
+        let predicate = bind(text).unwrap_or_else(|error| panic!("{text}: {error}"));
+        let rows: Vec<_> = predicate.evaluate_batch(&batch).iterate_rows().collect();
+        assert_eq!(rows, *expected, "{text}");
+    }
+}
+
+#[test]
+fn errors_name_the_position_and_the_cause() {
+    let cases = [
+        ("", "position 1: syntax error"),
+        ("year >", "position 7: syntax error"),
+        ("year = 1\n  user", "line 2 at position 3: syntax error"),
+        ("user = 'a", "position 8: Unterminated"),
+        ("user LIKE 'a%'", "position 6: syntax error"),
+        ("year = 1; DROP", "position 9: ; is not supported"),
+        ("id = 1 AND year + 1 = 2", "position 12: an operand must be"),
+        ("lower(user)", "function lower is not supported"),
+        ("id IN (SELECT 1)", "syntax error"),
+        ("id = 1 OR tenant = 1", "position 11: column \"tenant\" is not an attribute"),
+        ("year = '2020'", "attribute \"year\" has type integer"),
+        ("user IN ('a', 1)", "position 15: type mismatch: attribute \"user\""),
+        ("cast = 'x'", "array_contains"),
+        ("array_contains(user, 'x')", "attribute \"user\" has type string"),
+        ("year", "attribute \"year\" has type integer"),
+        ("date = '2020-02-30'", "'2020-02-30' is no date"),
+    ];
+    for (text, expected) in cases {
+        let error = bind(text).expect_err(text);
+        assert_eq!(error.kind(), ErrorKind::InvalidArgument);
+        assert!(error.to_string().contains(expected), "{text}: {error}");
+    }
+}
+
+#[test]
+fn filters_within_the_limits_bind_and_others_are_refused() {
+    let nest = |depth| format!("{}id = 1{}", "(".repeat(depth), ")".repeat(depth));
+    let list = |count| format!("id IN ({})", vec!["-1"; count].join(", "));
+    let chain = |count| vec!["id = 1"; count].join(" OR ");
+    for text in [nest(100), list(10_000), chain(1_000)] {
+        assert!(matches!(bind(&text).unwrap(), Predicate::Condition { attribute_id: 0, .. }));
+    }
+    let long_string = format!("user = '{}'", "a".repeat(1 << 20));
+    let (sum, negations) = ("1+".repeat(3_999) + "1", "NOT ".repeat(1_000) + "TRUE");
+    for text in
+        [nest(1_000), nest(100_000), list(10_001), chain(2_000), long_string, sum, negations]
+    {
+        let message = bind(&text).unwrap_err().to_string();
+        assert!(message.len() < 500, "{message}");
+    }
+}
+
+fn generate_batch(rng: &mut StdRng) -> (Vec<[(u32, Value<'static>); 3]>, AttributeBatch) {
+    let step = *[0, 1, 3, 1 << 70].choose(rng).unwrap();
+    let range = *[4, 300, 70_000, 1 << 40].choose(rng).unwrap();
+    let (null_share, outlier) = (*[0.0, 0.3, 1.0].choose(rng).unwrap(), rng.random_range(0..2));
+    let generate_row = |row| {
+        let number = step * rng.random_range(-range..range) + if row == 0 { outlier } else { 0 };
+        let list =
+            (0..rng.random_range(0..4)).map(|_| STRINGS.get(rng.random_range(0..8)).copied());
+        let list = (4, create_list(list));
+        let mut values =
+            [(1, Value::Number(number)), (3, Value::String(STRINGS.choose(rng).unwrap())), list];
+        values.iter_mut().filter(|_| rng.random_bool(null_share)).for_each(|it| it.1 = Value::Null);
+        values
+    };
+    let rows: Vec<_> = (0..64 + range as usize % 70).map(generate_row).collect();
+    let mut builder = BatchBuilder::default();
+    rows.iter().for_each(|row| builder.push_values(*row));
+    (rows, builder.finish())
+}
+
+#[test]
+fn batches_keep_their_values_in_every_encoding() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..200 {
+        let (rows, batch) = generate_batch(&mut rng);
+        let (mut encoded, mut encoded_rows) = (Vec::new(), Vec::new());
+        batch.encode(&mut encoded);
+        assert_eq!(AttributeBatch::decode(encoded.into()).unwrap(), batch);
+        for (row, values) in rows.iter().enumerate() {
+            values.iter().for_each(|(id, value)| assert_eq!(batch.get_value(*id, row), *value));
+            batch.encode_row(row, &mut encoded_rows);
+        }
+        let (mut builder, mut remainder) = (BatchBuilder::default(), &encoded_rows[..]);
+        while !remainder.is_empty() {
+            builder.push_encoded_row(&mut remainder).unwrap();
+        }
+        assert_eq!(builder.finish(), batch);
+        let numbers = rows.iter().map(|row| row[0].1).filter(|it| *it != Value::Null);
+        let bounds = batch.get_column(1).and_then(Column::get_bounds);
+        assert_eq!(bounds, numbers.clone().min().zip(numbers.max()));
+    }
+}
+
+#[test]
+fn evaluation_on_codes_equals_evaluation_on_values() {
+    let mut rng = StdRng::seed_from_u64(2);
+    let mut match_count = 0;
+    for _ in 0..2_000 {
+        let (rows, batch) = generate_batch(&mut rng);
+        let is_number = rng.random_bool(0.5);
+        let (count, operator) = (rng.random_range(1..40), rng.random_range(0..6));
+        let mut generate_literal = || match (is_number, &rows.choose(&mut rng).unwrap()[0].1) {
+            (true, Value::Number(number)) => (number + rng.random_range(-1..2)).to_string(),
+            (true, _) => "0".into(),
+            _ => {
+                let suffix = "b".repeat(rng.random_range(0..20usize).saturating_sub(10));
+                format!("'{}{suffix}'", STRINGS.choose(&mut rng).unwrap().replace('\'', "''"))
+            }
+        };
+        let name = if is_number { "year" } else { "user" };
+        let list = (0..count).map(|_| generate_literal()).collect::<Vec<_>>().join(",");
+        let text = match operator {
+            0 => format!("{name} IN ({list})"),
+            1 => format!("{name} NOT IN ({list}) OR {name} IS NULL"),
+            2 if !is_number => format!("array_contains(cast, {})", generate_literal()),
+            3 if !is_number => format!("NOT array_contains(cast, {})", generate_literal()),
+            2 | 4 => format!("{name} <= {}", generate_literal()),
+            _ => format!("{name} > {} AND cast IS NOT NULL", generate_literal()),
+        };
+        let predicate = bind(&text).unwrap();
+        let expected: Vec<_> = (0..rows.len())
+            .filter(|&row| predicate.matches_row(&|id| batch.get_value(id, row)))
+            .collect();
+        let mask = predicate.evaluate_batch(&batch);
+        assert_eq!(mask.iterate_rows().collect::<Vec<_>>(), expected, "{text}");
+        match_count += mask.count_rows();
+    }
+    assert!(match_count > 20_000, "{match_count}");
+}
+
+#[test]
+fn damaged_batches_never_panic() {
+    let mut rng = StdRng::seed_from_u64(3);
+    let predicate = bind("year > 0 OR user < 'b' OR array_contains(cast, 'z')").unwrap();
+    for _ in 0..2_000 {
+        let mut encoded = Vec::new();
+        generate_batch(&mut rng).1.encode(&mut encoded);
+        let index = rng.random_range(0..encoded.len());
+        encoded[index] = rng.random();
+        if let Ok(batch) = AttributeBatch::decode(encoded.into()) {
+            assert!(predicate.evaluate_batch(&batch).count_rows() <= batch.get_row_count());
+            assert_eq!(batch.take(0..batch.get_row_count()).get_row_count(), batch.get_row_count());
+        }
+    }
+}
+
+#[test]
+fn timestamps_of_whole_seconds_take_two_bytes_within_an_hour() {
+    let start = parse_timestamp("2024-01-31 12:00").unwrap();
+    let mut builder = ColumnBuilder::default();
+    (0..3_600).for_each(|second| builder.push(Value::Number(start + second * 1_000_000_000)));
+    assert!(builder.finish().as_bytes().len() < 2 * 3_600 + 32);
+}
+
+#[test]
+fn encoded_floats_keep_their_order_and_value() {
+    let values = [f64::NEG_INFINITY, -1.5, -5e-324, 0.0, 5e-324, 2.0, f64::INFINITY];
+    assert_eq!(values.map(encode_float).map(decode_float), values);
+    assert!(values.map(encode_float).is_sorted());
+    assert!(encode_float(-f64::NAN) > encode_float(f64::INFINITY));
+}
