@@ -50,7 +50,8 @@ pub struct PendingWrite {
     pub file_ids: Range<FileId>,
     pub row_count: u64,
     pub is_deferred: bool,
-    pub(crate) is_acknowledged: bool,
+    /// See [`BacklogLimits::is_acknowledged`].
+    pub is_acknowledged: bool,
     /// The ids of an upsert.
     pub(crate) replaced_ids: Option<Arc<[RowId]>>,
 }

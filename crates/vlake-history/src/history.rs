@@ -48,12 +48,20 @@ pub struct Write {
     pub has_idempotency_key: bool,
     /// One of a burst that exceeds a node's capacity, so it may get 429.
     pub is_burst: bool,
+    /// Sent with `defer`, so its rows may be invisible until a flush.
+    pub is_deferred: bool,
     pub files: Vec<DataFile>,
     /// The ids of a delete or an upsert.
     pub hidden_ids: Vec<u64>,
 }
 
 impl Write {
+    /// Returns a write without rows, ids or options.
+    pub fn new(table: usize, kind: WriteKind) -> Self {
+        let (has_idempotency_key, is_burst, is_deferred, files, hidden_ids) = Default::default();
+        Self { table, kind, has_idempotency_key, is_burst, is_deferred, files, hidden_ids }
+    }
+
     pub fn iterate_rows(&self) -> impl Iterator<Item = &Row> {
         self.files.iter().flat_map(|file| &file.rows)
     }
@@ -112,6 +120,7 @@ pub enum Request {
     },
     ListSnapshots,
     Sample,
+    Flush,
     Rebuild,
     Gc,
     Verify,
@@ -163,6 +172,7 @@ pub enum Response {
     Listing(Listing),
     SnapshotListing(SnapshotListing),
     Sample(Sample),
+    Flush(Commit),
     Gc(GcRound),
     Verification {
         problems: Vec<String>,
@@ -195,7 +205,7 @@ impl Response {
 
     pub fn get_snapshot(&self) -> Option<u64> {
         match self {
-            Self::Commit(commit) => Some(commit.snapshot),
+            Self::Commit(commit) | Self::Flush(commit) => Some(commit.snapshot),
             Self::Answer(answer) => Some(answer.snapshot),
             Self::Status(status) => Some(status.snapshot),
             Self::Listing(listing) => Some(listing.snapshot),

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::{BacklogLimits, Operation, PendingWrite, Receipt, Snapshot, Table, WriteRoute};
 use vlake_cluster::Cluster;
-use vlake_core::{Error, ErrorKind, MemoryBudget, Resource, Result, SnapshotId};
+use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Resource, Result, SnapshotId};
 use vlake_table::{CommitPermit, WriteGate};
 
 use crate::IndexerOptions;
@@ -78,15 +78,32 @@ impl IndexGate {
         }
     }
 
-    /// Returns `receipt` with the first snapshot in which its rows are visible.
-    pub async fn wait_until_visible(&self, table: &Table, receipt: Receipt) -> Result<Receipt> {
+    /// Returns `receipt` with the first snapshot in which its rows are visible. A call that `is_deferred`
+    /// returns at once, unless it repeats one that was not: that write takes effect only when it
+    /// becomes visible, so later deletes would miss it.
+    pub async fn wait_for_acknowledgement(
+        &self,
+        table: &Table,
+        receipt: Receipt,
+        is_deferred: bool,
+    ) -> Result<Receipt> {
+        if receipt.row_count == 0 {
+            return Ok(receipt);
+        }
+        if table.get_cached_head().is_ok_and(|head| head.get_id() < receipt.snapshot) {
+            // The committer's reply has not brought the entry, which tells whether the write is pending.
+            Deadline::start_call().run_operation("write", table.refresh_head()).await?;
+        }
         let head = table.get_cached_head().ok();
         let Some(seen) = head.filter(|head| head.get_created_snapshot() <= receipt.snapshot) else {
             // The table was dropped after the commit.
             return Ok(receipt);
         };
         let write = seen.get_pending_writes().find_write(receipt.first_file_id);
-        if let Some(write) = write.filter(|_| receipt.row_count > 0) {
+        if is_deferred && write.is_none_or(|write| write.is_acknowledged) {
+            return Ok(receipt);
+        }
+        if let Some(write) = write {
             let is_visible = |head: &Snapshot| {
                 head.get_pending_writes().find_write(write.file_ids.start).is_none()
             };

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use vlake_api::{DeleteResponse, FlushResponse, RowFormat, WriteResponse};
-use vlake_catalog::Snapshot;
 use vlake_core::{Result, RowId};
 use vlake_indexer::DeferringGate;
 use vlake_table::{Write, WriteGate, WriteOptions};
@@ -74,21 +73,10 @@ impl Node {
             return Err(vlake_core::Error::invalid_argument(message));
         }
         let Shared { catalog, writer, index_gate, .. } = &*self.shared;
-        if matches!(write, Write::Delete { .. } | Write::Upsert { .. }) {
-            catalog.measure_tombstones().check_capacity()?;
-        }
         let table = run_call("opening the table", catalog.open_table(table)).await?;
         let gate: &dyn WriteGate = if is_deferred { &DeferringGate } else { index_gate };
-        let mut receipt = writer.write_through_gate(&table, write, options, gate).await?;
-        // The first call with this idempotency key may not have been deferred. Such a write takes effect
-        // only when it becomes visible, so it must not be acknowledged before.
-        let is_queued = |head: Snapshot| {
-            let write = head.get_pending_writes().find_write(receipt.first_file_id);
-            write.is_some_and(|write| !write.is_deferred)
-        };
-        if !is_deferred || table.get_cached_head().is_ok_and(is_queued) {
-            receipt = index_gate.wait_until_visible(&table, receipt).await?;
-        }
+        let receipt = writer.write_through_gate(&table, write, options, gate).await?;
+        let receipt = index_gate.wait_for_acknowledgement(&table, receipt, is_deferred).await?;
         Ok(WriteResponse { snapshot: receipt.snapshot, row_count: receipt.row_count })
     }
 

@@ -12,6 +12,7 @@ use vlake_api::{
 use vlake_core::{Error, ErrorKind, Resource, Result, SnapshotId};
 use vlake_node::Node;
 use vlake_storage::Store;
+use vlake_table::WriteOptions;
 
 use crate::history::{Refusal, SearchRecord, WriteRecord};
 use crate::write::{encode_id, encode_json, encode_parquet};
@@ -134,6 +135,21 @@ impl Machine {
         self.call("verify", None, None, verify).await
     }
 
+    /// The writes that were acknowledged before this call must be visible in the snapshot that it returns.
+    pub async fn flush_writes(&self) -> Result<SnapshotId> {
+        let history = &self.simulation.world.history;
+        let is_acknowledged: Vec<bool> =
+            history.lock().writes.iter().map(|record| record.snapshot.is_some()).collect();
+        let flush = async |node: Node| Ok(node.flush_writes(TABLE).await?.snapshot);
+        let snapshot = self.call("flush", None, None, flush).await?;
+        let mut history = history.lock();
+        history.observe_snapshot(snapshot);
+        for (record, _) in history.writes.iter_mut().zip(is_acknowledged).filter(|(_, it)| *it) {
+            record.visible_snapshot.get_or_insert(snapshot);
+        }
+        Ok(snapshot)
+    }
+
     /// One attempt without an idempotency key. After an error the write's ids must not be used again.
     pub async fn write_once(&self, write: Write) -> Result<SnapshotId> {
         let index = self.simulation.begin_write(write).await;
@@ -151,32 +167,38 @@ impl Machine {
         let value_count = (write.get_added_rows().len() * world.config.table.dimension) as u64;
         let is_bulk = value_count > world.config.options.indexer.max_uncovered_value_count;
         let time_limit = (!is_bulk).then_some(MAX_RESPONSE_TIME);
+        // The attempts of one write need not agree.
+        let is_deferred = world.history.lock().may_defer
+            && matches!(*write, Write::Append(_) | Write::Register(_))
+            && self.simulation.create_rng().random_bool(0.3);
+        let options = WriteOptions { is_deferred, ..key.into() };
         let send = async move |node: Node| match &*write {
-            Write::Append(rows) if index.is_multiple_of(2) => {
-                let content = encode_parquet(rows, id_type);
-                Ok(node.append(TABLE, RowFormat::Parquet, content, key).await?.snapshot)
+            Write::Append(rows) => {
+                let (format, content) = match index % 2 {
+                    0 => (RowFormat::Parquet, encode_parquet(rows, id_type)),
+                    _ => (RowFormat::Json, encode_json(rows, id_type)),
+                };
+                Ok(node.append(TABLE, format, content, options).await?.snapshot)
             }
-            Write::Append(rows) => Ok(node
-                .append(TABLE, RowFormat::Json, encode_json(rows, id_type), key)
-                .await?
-                .snapshot),
             Write::Upsert(rows) => Ok(node
-                .upsert(TABLE, RowFormat::Json, encode_json(rows, id_type), key)
+                .upsert(TABLE, RowFormat::Json, encode_json(rows, id_type), options)
                 .await?
                 .snapshot),
             Write::Register(_) => {
-                Ok(node.add_files(TABLE, vec![get_registered_path(index)], key).await?.snapshot)
+                Ok(node.add_files(TABLE, vec![get_registered_path(index)], options).await?.snapshot)
             }
             Write::Delete(ids) => {
                 let ids = ids.iter().map(|id| encode_id(*id, id_type)).collect();
-                Ok(node.delete(TABLE, ids, key).await?.snapshot)
+                Ok(node.delete(TABLE, ids, options.idempotency_key).await?.snapshot)
             }
         };
         let result = self.call(&format!("write {index}"), None, time_limit, send).await;
         let mut history = world.history.lock();
         match result {
             Ok(snapshot) => {
-                tracing::debug!(index, snapshot, "write acknowledged");
+                tracing::debug!(index, snapshot, is_deferred, "write acknowledged");
+                metrics::counter!("deferred_writes").increment(is_deferred.into());
+                history.writes[index].visible_snapshot = (!is_deferred).then_some(snapshot);
                 history.writes[index].snapshot = Some(snapshot);
                 history.observe_snapshot(snapshot);
             }
@@ -288,6 +310,11 @@ impl Simulation {
         (snapshot, !self.world.history.lock().writes[index].has_failed_attempt)
     }
 
+    /// Repeats a flush on random machines until one succeeds.
+    pub async fn flush_writes(&self) -> SnapshotId {
+        self.retry(|| self.choose_machine(), async |machine, _| machine.flush_writes().await).await
+    }
+
     /// Returns the snapshot that recorded the request.
     pub async fn request_rebuild(&self) -> SnapshotId {
         self.retry(
@@ -358,6 +385,7 @@ impl Simulation {
                 write: write.clone(),
                 seen_snapshot,
                 snapshot: None,
+                visible_snapshot: None,
                 has_failed_attempt: false,
                 is_refused: false,
             });

@@ -88,6 +88,17 @@ impl Config {
         }
     }
 
+    /// With a scan budget of a few rows, most writes are pending before they are visible.
+    pub fn with_small_scan_budget(mut self) -> Self {
+        let indexer = &mut self.options.indexer;
+        indexer.max_uncovered_value_count =
+            [0, 4][self.seed as usize % 2] * self.table.dimension as u64;
+        indexer.min_bulk_size_bytes = 0;
+        indexer.fold_ratio = 0.08;
+        indexer.bulk_stall_timeout = Duration::from_secs(1);
+        self
+    }
+
     /// Whether a run's few rows can fill the index, which then refuses writes.
     pub(crate) fn has_small_scan_budget(&self) -> bool {
         self.options.indexer.max_uncovered_value_count

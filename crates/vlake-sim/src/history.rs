@@ -26,6 +26,8 @@ pub struct History {
     pub drops: Vec<(SnapshotId, Range<Duration>)>,
     /// Whether the run may drop the table.
     pub may_drop_table: bool,
+    /// Whether appends and registrations may be sent with `defer`.
+    pub may_defer: bool,
     /// Whether the clients may exceed the capacity of the cluster.
     pub may_refuse: bool,
     /// When an object was damaged, or damage may still have been reported.
@@ -41,6 +43,8 @@ pub struct WriteRecord {
     pub seen_snapshot: SnapshotId,
     /// `None` unless the write was acknowledged.
     pub snapshot: Option<SnapshotId>,
+    /// The first snapshot that certainly shows the write. A deferred one has none until a flush.
+    pub visible_snapshot: Option<SnapshotId>,
     /// Such an attempt may commit at any time, and its key has no effect on a later table.
     pub has_failed_attempt: bool,
     /// Its only attempt got `Overloaded`, so it is in no snapshot.
@@ -74,7 +78,8 @@ impl History {
         match record.snapshot {
             None if record.is_refused => Some(false),
             Some(committed) if count_drops(committed) == count_drops(snapshot) => {
-                Some(committed <= snapshot)
+                let is_visible = record.visible_snapshot.is_some_and(|first| first <= snapshot);
+                (is_visible || snapshot < committed).then_some(is_visible)
             }
             None if snapshot > record.seen_snapshot => None,
             _ if snapshot > record.seen_snapshot && record.has_failed_attempt => None,

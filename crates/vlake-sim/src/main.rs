@@ -31,6 +31,9 @@ struct Arguments {
     /// Lets work and transfers take time, so that other tasks run while a job is in the pool.
     #[arg(long)]
     charge_costs: bool,
+    /// Makes most writes pending before they are visible.
+    #[arg(long)]
+    small_scan_budget: bool,
 }
 
 #[derive(Default)]
@@ -54,11 +57,12 @@ impl Totals {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, crash_at_every_write, check_determinism, charge_costs } =
-        Arguments::parse();
-    let create_config = |seed| match charge_costs {
-        true => Config::generate(seed).with_costs(),
-        false => Config::generate(seed),
+    let arguments = Arguments::parse();
+    let Arguments { seed, count, crash_at_every_write, check_determinism, .. } = arguments;
+    let create_config = |seed| {
+        let config = Config::generate(seed);
+        let config = if arguments.charge_costs { config.with_costs() } else { config };
+        if arguments.small_scan_budget { config.with_small_scan_budget() } else { config }
     };
     let totals = Mutex::new(Totals::default());
     (seed..seed + count).par_bridge().for_each(|seed| {

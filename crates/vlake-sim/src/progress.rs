@@ -21,6 +21,7 @@ pub fn is_settled(head: &Snapshot) -> bool {
     let is_indexed = head.get_generation().is_some_and(|generation| {
         generation.fold_round.is_none()
             && head.get_covered_end() == head.get_next_file_id()
+            && head.get_pending_writes().get_row_count() == 0
             && head.get_tombstone_count() == 0
     });
     is_indexed && head.get_build().is_none() && !head.is_rebuild_requested()
@@ -37,6 +38,7 @@ impl Simulation {
             self.request_rebuild().await;
         }
         self.wait_until_settled().await?;
+        self.flush_writes().await;
         self.search_every_machine().await?;
         self.wait_until_garbage_is_deleted().await?;
         self.check_registered_files().await?;

@@ -18,6 +18,7 @@ const READER_COUNT: usize = 2;
 pub fn run_random_scenario(config: Config) -> Report {
     simulate(config, async |simulation| {
         simulation.world.history.lock().may_drop_table = simulation.create_rng().random_bool(0.15);
+        simulation.world.history.lock().may_defer = simulation.create_rng().random_bool(0.3);
         let stop = CancellationToken::new();
         futures::join!(simulation.run_clients(LOAD_DURATION, &stop), simulation.run_faults(&stop));
         simulation.require_progress().await
@@ -73,6 +74,7 @@ impl Simulation {
             sleep(duration).await;
             stop.cancel();
         };
-        futures::join!(join_all(writers), join_all(readers), self.run_operator(stop), timer);
+        let (operator, flusher) = (self.run_operator(stop), self.run_flusher(stop));
+        futures::join!(join_all(writers), join_all(readers), operator, flusher, timer);
     }
 }

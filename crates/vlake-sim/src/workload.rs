@@ -121,6 +121,14 @@ impl Simulation {
         }
     }
 
+    /// Flushes at random intervals until `stop`, if the run defers writes.
+    pub(crate) async fn run_flusher(&self, stop: &CancellationToken) {
+        while !stop.is_cancelled() && self.world.history.lock().may_defer {
+            sleep(Duration::from_millis(self.create_rng().random_range(0..6000))).await;
+            self.choose_machine().flush_writes().await.ok();
+        }
+    }
+
     /// Requests rebuilds, verifications and GC rounds until `stop`, and drops the table if the run allows it.
     pub(crate) async fn run_operator(&self, stop: &CancellationToken) {
         while !stop.is_cancelled() {

@@ -54,6 +54,7 @@ async fn run_check(arguments: &[&str], serve_arguments: &[&str]) -> Report {
         "writes, Drop",
         "writes, Register",
         "writes, acknowledged repeatedly",
+        "writes, deferred",
         "writes, unacknowledged",
     ] {
         assert!(report.get_count(situation) > 0, "the run had no {situation:?}:\n{report}");

@@ -83,9 +83,15 @@ pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &
     }
 }
 
-/// The latency limit does not apply to a request that reads the whole table.
+/// The latency limit does not apply to a request that reads the whole table, or waits for a rebuild.
 fn has_bounded_work(request: Request) -> bool {
-    !matches!(request, Request::Gc | Request::Verify | Request::Search(Search { exact: true, .. }))
+    !matches!(
+        request,
+        Request::Gc
+            | Request::Verify
+            | Request::Flush
+            | Request::Search(Search { exact: true, .. })
+    )
 }
 
 /// Each available node must have completed a write and a search while the faults held.

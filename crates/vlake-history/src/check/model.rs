@@ -18,6 +18,8 @@ pub struct ModelWrite {
     last_absent: u64,
     /// The oldest snapshot that certainly has the write; `u64::MAX` if there is none.
     first_present: u64,
+    /// For a deferred write, the same two bounds on its commit, which orders it among the others.
+    deferred_commit: Option<(u64, u64)>,
     sent_at: Duration,
     acknowledged_at: Option<Duration>,
     /// Indexes into [`Model::rows`].
@@ -36,8 +38,14 @@ impl ModelWrite {
                     table.find_snapshot_after(write).unwrap_or(u64::MAX),
                 ),
             };
-        let acknowledged_at = acknowledgement.map(|call| call.returned_at);
-        Self { last_absent, first_present, sent_at: write.first_sent_at, acknowledged_at, rows }
+        let deferred_commit = write.write.is_deferred.then_some((last_absent, first_present));
+        let first_present = match deferred_commit {
+            Some(_) => table.find_snapshot_after(write).unwrap_or(u64::MAX),
+            None => first_present,
+        };
+        let (sent_at, acknowledged_at) =
+            (write.first_sent_at, acknowledgement.map(|call| call.returned_at));
+        Self { last_absent, first_present, deferred_commit, sent_at, acknowledged_at, rows }
     }
 
     /// Returns `None` if the history does not tell.
@@ -54,7 +62,9 @@ impl ModelWrite {
 
     /// Concurrent writes that share a snapshot have no known order.
     fn precedes(&self, other: &Self) -> bool {
-        self.first_present <= other.last_absent
+        let [(_, first_present), (last_absent, _)] = [self, other]
+            .map(|write| write.deferred_commit.unwrap_or((write.last_absent, write.first_present)));
+        first_present <= last_absent
             || self.acknowledged_at.is_some_and(|time| time < other.sent_at)
     }
 }

@@ -64,6 +64,8 @@ pub fn check_commits(table: &TableHistory, report: &mut Report) {
             .collect();
         let is_acknowledged = write.get_acknowledgement().is_some();
         report.add_count(&format!("writes, {:?}", write.write.kind), usize::from(is_acknowledged));
+        report
+            .add_count("writes, deferred", usize::from(is_acknowledged && write.write.is_deferred));
         report.add_count("writes, unacknowledged", usize::from(!is_acknowledged));
         report.add_count("writes, acknowledged repeatedly", usize::from(commits.len() > 1));
         let is_refused = write.calls.iter().all(|call| call.response.has_error_code("overloaded"));

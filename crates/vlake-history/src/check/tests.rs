@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use super::{Guarantee, check_history};
 use crate::history::{
-    CacheState, Damage, Direction, Episode, Fault, FileRead, GcRound, ListedFile, ListedSnapshot,
-    Listing, Neighbor, ProcessReport, Request, Response, Sample, SampledRow, Search,
-    SnapshotListing, WriteKind,
+    CacheState, Commit, Damage, Direction, Episode, Fault, FileRead, GcRound, ListedFile,
+    ListedSnapshot, Listing, Neighbor, ProcessReport, Request, Response, Sample, SampledRow,
+    Search, SnapshotListing, WriteKind,
 };
 use crate::vectors::Query;
 use script::{Script, create_error};
@@ -60,6 +60,40 @@ fn missed_row_is_excused_only_by_an_approximate_search_of_the_same_snapshot() {
     assert_detects(Guarantee::NoLostRow, &script, |script| {
         script.snapshot += 1;
         script.get_last_answer().snapshot += 1;
+    });
+}
+
+/// Returns a script whose last write is a deferred append of the row with id and serial 100.
+fn create_script_with_deferred_row() -> Script {
+    let mut script = Script::new();
+    script.add_write(WriteKind::Append, &[100]);
+    script.history.writes[1].is_deferred = true;
+    script
+}
+
+#[test]
+fn deferred_row_that_is_invisible_after_a_flush_is_detected() {
+    let mut script = create_script_with_deferred_row();
+    script.forget_row(100);
+    (script.file_count, script.row_count) = (1, 100);
+    script.add_search(create_exact_search(Query::Row(100)));
+    assert_detects(Guarantee::NoLostRow, &script, |script| {
+        let commit = Commit { snapshot: script.snapshot, row_count: None };
+        script.add_call(Request::Flush, Response::Flush(commit));
+    });
+}
+
+#[test]
+fn deferred_row_that_escapes_a_later_delete_is_detected() {
+    let mut script = create_script_with_deferred_row();
+    let mut faulty_server = script.clone();
+    faulty_server.add_search(Search::new(Query::Row(100)));
+    script.add_write(WriteKind::Delete, &[100]);
+    script.add_search(create_exact_search(Query::Row(100)));
+    script.snapshot += 1;
+    script.add_search(Search::new(Query::Row(100)));
+    assert_detects(Guarantee::SnapshotIsolation, &script, |script| {
+        script.get_last_answer().results = faulty_server.get_last_answer().results.clone();
     });
 }
 

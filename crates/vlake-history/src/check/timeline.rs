@@ -89,9 +89,8 @@ impl<'a> TableHistory<'a> {
             Request::Search(Search { snapshot, .. }) | Request::ListFiles { snapshot, .. } => {
                 snapshot.is_none()
             }
-            request => {
-                matches!(request, Request::Status | Request::ListSnapshots | Request::Sample)
-            }
+            Request::Status | Request::ListSnapshots | Request::Sample | Request::Flush => true,
+            _ => false,
         };
         let fresh_calls = self.calls.iter().filter(is_fresh);
         fresh_calls.filter_map(|&call| Some((call, call.response.get_snapshot()?)))
@@ -108,10 +107,12 @@ impl<'a> TableHistory<'a> {
             .any(|drop| self.find_snapshot_after(drop).is_none_or(|dropped| snapshot < dropped))
     }
 
-    /// Returns the first snapshot that was read after `write` was acknowledged.
+    /// Returns the first snapshot that was read after `write` was acknowledged, and so must show it.
+    /// For a deferred write, only a flush is such a read.
     pub fn find_snapshot_after(&self, write: &WriteHistory) -> Option<u64> {
         let acknowledged_at = write.get_acknowledgement()?.returned_at;
-        let mut reads = self.iterate_fresh_reads();
+        let mut reads = (self.iterate_fresh_reads())
+            .filter(|(call, _)| !write.write.is_deferred || call.request == Request::Flush);
         reads.find(|(call, _)| call.sent_at > acknowledged_at).map(|(_, snapshot)| snapshot)
     }
 }

@@ -33,14 +33,8 @@ impl Workload {
         let mut bytes = Vec::from(body.bytes);
         bytes.resize(BODY_SIZE_BYTES, b' ');
         body.bytes = bytes.into();
-        let write = Write {
-            table: TABLE,
-            kind: WriteKind::Append,
-            has_idempotency_key: false,
-            is_burst: true,
-            files: vec![DataFile { registered_path: None, rows }],
-            hidden_ids: Vec::new(),
-        };
+        let files = vec![DataFile { registered_path: None, rows }];
+        let write = Write { is_burst: true, files, ..Write::new(TABLE, WriteKind::Append) };
         Ok(self.recorder.prepare_write(write, Some(body)))
     }
 }

@@ -4,6 +4,7 @@
 mod audit;
 mod burst;
 mod corruption;
+mod deferred;
 mod encoding;
 mod faults;
 mod files;
@@ -204,6 +205,8 @@ fn start_further_clients(
     clients.spawn(async move { workload.run_pinned_lister(session).await });
     let ((workload, session), append_count) = (create_context(), options.burst_append_count);
     clients.spawn(async move { workload.run_burst_writer(session, append_count).await });
+    let (workload, session) = create_context();
+    clients.spawn(async move { workload.run_deferred_writer(session).await });
 }
 
 /// Records one episode in which the nodes from `first_faulty_node` on may fail in any way.
@@ -226,7 +229,7 @@ async fn wait_for_external_faults(
 
 async fn audit_table(workload: &Workload, table: usize) {
     let mut session = workload.create_session();
-    let response = session.request_with_retries(table, Request::Status).await;
+    let response = session.request_with_retries(table, Request::Flush).await;
     let last_snapshot = response.and_then(|response| response.get_snapshot()).unwrap_or(0);
     workload.wait_for_requested_rebuilds(table).await;
     workload.wait_for_status(table, |status| status.uncovered_file_count == 0).await;

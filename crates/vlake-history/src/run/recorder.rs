@@ -80,12 +80,13 @@ impl Recorder {
             WriteKind::Drop => (Method::DELETE, ""),
         };
         let name = &self.tables[write.table].name;
+        let query = if write.is_deferred { "?defer=true" } else { "" };
         let message = Message {
             table: write.table,
             request: Request::Write(index),
             is_success_recorded: true,
             method,
-            path: format!("/v1/tables/{name}{suffix}"),
+            path: format!("/v1/tables/{name}{suffix}{query}"),
             body,
             idempotency_key: write.has_idempotency_key.then(|| format_key(index)),
         };
@@ -114,6 +115,7 @@ impl Recorder {
             }
             Request::ListSnapshots => (Method::GET, table_path + "/snapshots", None),
             Request::Sample => (Method::GET, table_path + "/sample?limit=5", None),
+            Request::Flush => (Method::POST, table_path + "/flush", None),
             Request::Rebuild => (Method::POST, table_path + "/rebuild", None),
             Request::Gc => (Method::POST, table_path + "/gc", None),
             Request::Verify => (Method::POST, table_path + "/verify", None),
@@ -252,6 +254,7 @@ fn decode_success(table: &Table, message: &Message, body: &[u8]) -> Result<Respo
         Request::ListSnapshots => Response::SnapshotListing(serde_json::from_slice(body)?),
         Request::Sample => Response::Sample(serde_json::from_slice(body)?),
         Request::Status => Response::Status(serde_json::from_slice(body)?),
+        Request::Flush => Response::Flush(serde_json::from_slice(body)?),
         Request::Gc => Response::Gc(serde_json::from_slice(body)?),
         Request::Verify => {
             let Verification { problems } = serde_json::from_slice(body)?;

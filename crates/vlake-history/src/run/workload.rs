@@ -35,7 +35,7 @@ pub struct Workload {
 pub struct PreparedWrite {
     pub message: Message,
     /// Some of the rows that it adds or hides.
-    affected_rows: Vec<Row>,
+    pub affected_rows: Vec<Row>,
 }
 
 impl Workload {
@@ -89,6 +89,18 @@ impl Workload {
         has_idempotency_key: bool,
         rng: &mut impl Rng,
     ) -> Result<PreparedWrite> {
+        let write = Write { has_idempotency_key, ..Write::new(table_index, kind) };
+        self.fill_write(write, row_count, rng).await
+    }
+
+    /// Gives `write` its rows and ids.
+    pub async fn fill_write(
+        &self,
+        write: Write,
+        row_count: usize,
+        rng: &mut impl Rng,
+    ) -> Result<PreparedWrite> {
+        let Write { table: table_index, kind, .. } = write;
         let table = &self.recorder.tables[table_index];
         let (reused_row_count, file_count) = match kind {
             // An append does not check ids: an id that it repeats has two rows.
@@ -127,8 +139,7 @@ impl Workload {
             WriteKind::Delete => Some(encode_delete(table, &hidden_ids)),
             WriteKind::Drop => None,
         };
-        let (table, is_burst) = (table_index, false);
-        let write = Write { table, kind, has_idempotency_key, is_burst, files, hidden_ids };
+        let write = Write { files, hidden_ids, ..write };
         Ok(PreparedWrite { message: self.recorder.prepare_write(write, body), affected_rows })
     }
 
@@ -140,9 +151,8 @@ impl Workload {
     pub fn prepare_delete(&self, table: usize, hidden_ids: Vec<u64>) -> Message {
         self.row_pools[table].lock().record_reuse(hidden_ids.iter().copied());
         let body = encode_delete(&self.recorder.tables[table], &hidden_ids);
-        let (kind, files) = (WriteKind::Delete, Vec::new());
         let write =
-            Write { table, kind, has_idempotency_key: true, is_burst: false, files, hidden_ids };
+            Write { has_idempotency_key: true, hidden_ids, ..Write::new(table, WriteKind::Delete) };
         self.recorder.prepare_write(write, Some(body))
     }
 

@@ -236,33 +236,35 @@ fn many_appending_clients_keep_the_backlog_bounded() {
 }
 
 #[test]
-fn deferred_repetition_of_a_queued_append_returns_only_when_it_is_visible() {
-    run_scenario(limit_backlog, async |simulation| {
-        let node = simulation.get_machine(0).get_node().expect("machine 0 runs");
-        let vector = vec![1.0; simulation.get_config().table.dimension];
-        let rows: Vec<_> =
-            QUEUED_IDS.map(|id| format!(r#"{{"id": {id}, "vector": {vector:?}}}"#)).collect();
-        let content = format!(r#"{{"rows": [{}]}}"#, rows.join(","));
-        let append = async |is_deferred| {
-            let idempotency_key = Some("key".into());
-            let options = WriteOptions { idempotency_key, is_deferred, ..Default::default() };
-            node.append(TABLE, RowFormat::Json, content.clone().into(), options).await
-        };
-        let (trap, hold) = hold_request(simulation, match_put("/staged/", ".delta"));
-        let repeat_and_delete = async {
-            trap.wait_for_hit().await?;
-            let response = append(true).await?;
-            node.delete(TABLE, QUEUED_IDS.map(RowId::Int64).collect(), None).await?;
-            anyhow::Ok(response)
-        };
-        let release = async {
-            sleep(SECOND).await;
-            drop(hold);
-        };
-        let (first, repeated, ()) = futures::join!(append(false), repeat_and_delete, release);
-        let response = simulation.get_machine(0).search(Query::default()).await?;
-        assert_eq!(response.results.len(), LOADED_IDS.count());
-        assert_eq!(first?.snapshot, repeated?.snapshot);
-        Ok(())
-    });
+fn deferred_repetition_of_a_pending_append_returns_only_when_it_is_visible() {
+    for (ids, extension) in [(QUEUED_IDS, ".delta"), (DEFERRED_IDS, ".base")] {
+        run_scenario(limit_backlog, async |simulation| {
+            let node = simulation.get_machine(0).get_node().expect("machine 0 runs");
+            let vector = vec![1.0; simulation.get_config().table.dimension];
+            let rows: Vec<_> =
+                ids.clone().map(|id| format!(r#"{{"id": {id}, "vector": {vector:?}}}"#)).collect();
+            let content = format!(r#"{{"rows": [{}]}}"#, rows.join(","));
+            let append = async |is_deferred| {
+                let idempotency_key = Some("key".into());
+                let options = WriteOptions { idempotency_key, is_deferred, ..Default::default() };
+                node.append(TABLE, RowFormat::Json, content.clone().into(), options).await
+            };
+            let (trap, hold) = hold_request(simulation, match_put("/objects/", extension));
+            let repeat_and_delete = async {
+                trap.wait_for_hit().await?;
+                let response = append(true).await?;
+                node.delete(TABLE, ids.clone().map(RowId::Int64).collect(), None).await?;
+                anyhow::Ok(response)
+            };
+            let release = async {
+                sleep(SECOND).await;
+                drop(hold);
+            };
+            let (first, repeated, ()) = futures::join!(append(false), repeat_and_delete, release);
+            let response = simulation.get_machine(0).search(Query::default()).await?;
+            assert_eq!(response.results.len(), LOADED_IDS.count());
+            assert_eq!(first?.snapshot, repeated?.snapshot);
+            Ok(())
+        });
+    }
 }

@@ -10,9 +10,11 @@ use futures::join;
 use rand::RngExt;
 use tokio::time::sleep;
 use vlake_cluster::Role;
-use vlake_core::Result;
+use vlake_core::{Result, RowId};
 use vlake_node::NodeOptions;
-use vlake_sim::{Bandwidth, Config, CpuCosts, LoadReport, Query, Simulation, Write, simulate};
+use vlake_sim::{
+    Bandwidth, Config, CpuCosts, LoadReport, Query, Simulation, TABLE, Write, simulate,
+};
 
 use crate::support::*;
 
@@ -303,8 +305,12 @@ fn deletes_are_refused_only_while_no_index_node_applies_the_tombstones() {
             }
             Ok(refusal_count)
         };
+        let node = writer.get_node().expect("the writer runs");
+        let delete = async || node.delete(TABLE, vec![RowId::Int64(-5)], Some("key".into())).await;
+        let first_snapshot = delete().await?.snapshot;
         indexer.crash();
         ensure!(count_refusals(10_000).await? > 20, "the limit was not reached");
+        ensure!(delete().await?.snapshot == first_snapshot, "a repetition has another receipt");
         writer.write_once(Write::Append(simulation.generate_rows(200..210))).await?;
         indexer.start();
         sleep(5 * SECOND).await;

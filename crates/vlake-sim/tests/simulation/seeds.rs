@@ -1,7 +1,6 @@
 //! A fixed set of random runs. `cargo run --release -p vlake-sim -- --help` runs any other.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use rayon::prelude::*;
 use vlake_sim::{Config, CrashMode, CrashPoint, run_crash_scenario, run_random_scenario};
@@ -9,7 +8,8 @@ use vlake_sim::{Config, CrashMode, CrashPoint, run_crash_scenario, run_random_sc
 use crate::support::assert_recall;
 
 /// Each must be above zero, or the runs have stopped reaching what they are meant to test.
-const REQUIRED_COUNTERS: [&str; 21] = [
+const REQUIRED_COUNTERS: [&str; 22] = [
+    "deferred_writes",
     "failed_calls/Corrupt",
     "failed_calls/SnapshotExpired",
     "failed_calls/TableNotFound",
@@ -51,18 +51,10 @@ fn promises_hold_under_random_faults() {
     assert_recall(&totals);
 }
 
-/// With a scan budget of a few rows, most writes are pending before they are visible.
 #[test]
 fn promises_hold_for_pending_writes_under_random_faults() {
     let run_seed = |seed: u64| {
-        let mut config = Config::generate(seed);
-        let indexer = &mut config.options.indexer;
-        indexer.max_uncovered_value_count =
-            [0, 4][seed as usize % 2] * config.table.dimension as u64;
-        indexer.min_bulk_size_bytes = 0;
-        indexer.fold_ratio = 0.08;
-        indexer.bulk_stall_timeout = Duration::from_secs(1);
-        let report = run_random_scenario(config);
+        let report = run_random_scenario(Config::generate(seed).with_small_scan_budget());
         assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
         report.counters
     };

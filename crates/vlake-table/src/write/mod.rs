@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future;
+use futures::{FutureExt, future};
 use vlake_catalog::{
     Catalog, DataFile, IdempotencyKey, ObjectKind, ObjectRef, Operation, Receipt, Snapshot, Table,
 };
@@ -156,7 +156,7 @@ impl Writer {
                 self.environment.get_compute().run(Priority::Foreground, add_hash).await
             }
         };
-        // Either step may end the write with its outcome: a repeated key does not wait in the queue.
+        // A repeated key ends the write with its receipt, without a wait in the queue or a refusal.
         let read_head = async {
             let head = table.get_fresh_head().await.map_err(Err)?;
             let Some(key) = &key else { return Ok(head) };
@@ -170,14 +170,21 @@ impl Writer {
                 return Ok(None);
             };
             // The cluster's queue comes first, so that a write does not wait out both.
-            let upload_permit = table.admit_write(content.len() as u64, timer.get_deadline()).await;
-            let upload_permit = upload_permit.map_err(Err)?;
-            Ok(Some((upload_permit, self.store.admit_call(content.len()).await.map_err(Err)?)))
+            let upload_permit =
+                table.admit_write(content.len() as u64, timer.get_deadline()).await?;
+            Ok(Some((upload_permit, self.store.admit_call(content.len()).await?)))
         };
+        let admit = admit.map(|permits| match permits {
+            Err(refusal) if key.is_none() => Err(Err(refusal)),
+            permits => Ok(permits),
+        });
         let (head, staging_permits) = match future::try_join(read_head, admit).await {
-            Ok(outputs) => outputs,
+            Ok((head, permits)) => (head, permits?),
             Err(outcome) => return outcome,
         };
+        if matches!(write, Write::Delete { .. } | Write::Upsert { .. }) {
+            self.catalog.measure_tombstones().check_capacity()?;
+        }
         let (head, key) = (&head, key.as_ref());
         let prepared = Box::pin(self.prepare_write(timer, head, write, skips_null_vectors)).await?;
         let permit = match prepared.count_rows() {

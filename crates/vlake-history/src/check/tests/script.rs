@@ -75,14 +75,7 @@ impl Script {
 
     pub fn add_write(&mut self, kind: WriteKind, ids: &[u64]) {
         let index = self.history.writes.len();
-        let mut write = Write {
-            table: 0,
-            kind,
-            has_idempotency_key: false,
-            is_burst: false,
-            files: Vec::new(),
-            hidden_ids: Vec::new(),
-        };
+        let mut write = Write::new(0, kind);
         if matches!(kind, WriteKind::Upsert | WriteKind::Delete) {
             write.hidden_ids = ids.to_vec();
             self.live_rows.retain(|row| !ids.contains(&row.id));
