@@ -1,9 +1,7 @@
 //! `vlake-bench bulk-load`: searches at a fixed rate while a table is loaded or multiplied.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::num::NonZeroUsize;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
@@ -11,7 +9,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use rayon::prelude::*;
 use serde_json::json;
 use tokio::process::Command;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -22,10 +19,13 @@ use vlake_client::{
 use vlake_workload::live::{K, Latencies};
 use vlake_workload::{Dataset, QueryClass, Vectors};
 
-use crate::data::{DataArguments, FloatType, write_parquet};
+use crate::data::{DataArguments, FloatType};
+use crate::import::{IMPORT_DIRECTORY, ImportFiles};
 use crate::live::cluster::{ClusterArguments, LocalCluster};
 
 const TABLE: &str = "bench";
+const INITIAL_DIRECTORY: &str = "initial";
+const INITIAL_FILE_ROW_COUNT: NonZeroUsize = NonZeroUsize::new(100_000).unwrap();
 const QUERY_COUNT: usize = 2000;
 const APPEND_CLIENT_COUNT: usize = 64;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,6 +45,17 @@ pub struct Arguments {
     /// The rows of one added file or append.
     #[arg(long, default_value = "10000")]
     file_rows: NonZeroUsize,
+    /// The store already has the files of a first load, from `vlake-bench write-files`.
+    #[arg(long, conflicts_with_all = ["method", "file_rows"])]
+    written: bool,
+    /// Must be long enough for the exact searches that measure the recall afterwards.
+    #[arg(long, default_value_t = 3600)]
+    retention_seconds: u64,
+    /// HOST:PORT of a node of a running cluster. Repeatable.
+    #[arg(long = "address", value_delimiter = ',')]
+    addresses: Vec<String>,
+    #[arg(long, env = "VLAKE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
     /// Searches a second, open-loop, a fifth of them cross-modal.
     #[arg(long, default_value_t = 500)]
     rate: u32,
@@ -75,22 +86,31 @@ enum Outcome {
 #[tokio::main(worker_threads = 2)]
 pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let store = arguments.cluster.store.as_ref().context("--store is missing")?;
-    let dataset = arguments.data.open_dataset()?;
+    let dataset = Arc::new(arguments.data.open_dataset()?);
     let added_rows = arguments.rows..arguments.rows + arguments.added_rows;
-    write_files(&dataset, store, "initial", 0..arguments.rows, 100_000)?;
-    let paths =
-        write_files(&dataset, store, "added", added_rows.clone(), arguments.file_rows.get())?;
+    let files = ImportFiles::new(store, dataset.clone(), FloatType::Float32)?;
+    files.write(INITIAL_DIRECTORY, 0..arguments.rows, INITIAL_FILE_ROW_COUNT).await?;
+    let paths = match arguments.written {
+        true => Vec::new(),
+        false => files.write(IMPORT_DIRECTORY, added_rows.clone(), arguments.file_rows).await?,
+    };
     let queries = Arc::new(create_queries(&dataset));
 
     let mut cluster = LocalCluster::start(&arguments.cluster).await?;
-    let options = ClientOptions { retry_timeout: Duration::from_secs(3600), ..Default::default() };
-    let urls: Vec<_> =
-        cluster.get_query_addresses().iter().map(|it| format!("http://{it}")).collect();
-    let writer = Client::with_options(urls.first().context("--query-node is missing")?, options)?;
-    let searchers = urls.iter().map(|url| Client::new(url)).collect::<Result<Vec<_>, _>>()?;
-    writer.create_table(&CreateTableRequest::new(TABLE, queries.ncols())).await?;
+    let options = ClientOptions { token: arguments.token.clone(), ..Default::default() };
+    let addresses = arguments.addresses.iter().cloned().chain(cluster.get_query_addresses());
+    let urls: Vec<_> = addresses.map(|it| format!("http://{it}")).collect();
+    let writer = Client::with_options(
+        urls.first().context("neither --address nor --query-node is given")?,
+        ClientOptions { retry_timeout: Duration::from_secs(3600), ..options.clone() },
+    )?;
+    let searchers = urls.iter().map(|url| Client::with_options(url, options.clone()));
+    let searchers = searchers.collect::<Result<Vec<_>, _>>()?;
+    let request = CreateTableRequest::new(TABLE, queries.ncols());
+    let request = CreateTableRequest { retention_seconds: arguments.retention_seconds, ..request };
+    writer.create_table(&request).await?;
     if arguments.rows > 0 {
-        run_command(arguments, &writer, "add-files", ["initial".into()]).await?;
+        run_command(arguments, &writer, "add-files", [INITIAL_DIRECTORY.into()]).await?;
         wait_until_indexed(&writer, arguments.rows).await?;
     }
     cluster.apply_store_latency().await?;
@@ -126,24 +146,6 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Returns the files' paths, relative to `store`.
-fn write_files(
-    dataset: &Dataset,
-    store: &Path,
-    directory: &str,
-    rows: Range<usize>,
-    file_row_count: usize,
-) -> Result<Vec<String>> {
-    fs::create_dir_all(store.join(directory))?;
-    let write_file = |start: usize| {
-        let path = format!("{directory}/{start:012}.parquet");
-        let rows = start..rows.end.min(start + file_row_count);
-        write_parquet(dataset, rows, FloatType::Float32, File::create(store.join(&path))?)?;
-        Ok(path)
-    };
-    rows.clone().into_par_iter().step_by(file_row_count).map(write_file).collect()
-}
-
 /// Every fifth is cross-modal, if the data set has such queries.
 fn create_queries(dataset: &Dataset) -> Vectors {
     let mut queries = dataset.read_queries(QueryClass::InDistribution, QUERY_COUNT);
@@ -161,6 +163,7 @@ async fn run_command(
 ) -> Result<()> {
     let mut command = Command::new(arguments.cluster.find_binary()?);
     command.args([name, TABLE]).args(inputs).env("VLAKE_URL", client.get_url());
+    command.envs(arguments.token.iter().map(|token| ("VLAKE_TOKEN", token)));
     let status = command.stdout(Stdio::null()).kill_on_drop(true).status().await?;
     ensure!(status.success(), "vlake {name} ended with {status}");
     Ok(())
@@ -174,7 +177,9 @@ async fn load_files(
 ) -> Result<()> {
     let local_paths: Vec<_> = paths.iter().map(|path| store.join(path)).collect();
     match arguments.method {
-        Method::AddFiles => run_command(arguments, client, "add-files", ["added".into()]).await,
+        Method::AddFiles => {
+            run_command(arguments, client, "add-files", [IMPORT_DIRECTORY.into()]).await
+        }
         Method::Ingest => run_command(arguments, client, "ingest", local_paths).await,
         Method::Register => Ok(client.add_files(TABLE, paths, None).await.map(drop)?),
         Method::Append => {

@@ -43,6 +43,28 @@ impl DataArguments {
     }
 }
 
+/// The rows that one of several loading processes writes.
+#[derive(clap::Args)]
+pub struct PartArguments {
+    /// The number of rows of all parts together.
+    #[arg(long)]
+    rows: usize,
+    #[arg(long, default_value = "1000")]
+    pub file_rows: NonZeroUsize,
+    /// The part that this process writes, counted from 0.
+    #[arg(long, default_value_t = 0)]
+    part: usize,
+    #[arg(long, default_value = "1")]
+    part_count: NonZeroUsize,
+}
+
+impl PartArguments {
+    pub fn get_rows(&self) -> Range<usize> {
+        let get_first_row = |part: usize| self.rows * part / self.part_count;
+        get_first_row(self.part)..get_first_row(self.part + 1)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum FloatType {
     Float16,

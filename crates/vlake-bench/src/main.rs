@@ -9,6 +9,7 @@ mod cold_reads;
 mod data;
 mod embedded;
 mod generate;
+mod import;
 mod lifetime;
 mod live;
 mod paths;
@@ -37,7 +38,9 @@ enum Command {
     MemoryLimit(paths::memory_limit::Arguments),
     /// Appends one part of a table's rows to a running cluster.
     Load(live::load::Arguments),
-    /// Searches a local cluster while a bulk load fills or multiplies its table.
+    /// Writes one part of a table's rows into a store, as Parquet files to register.
+    WriteFiles(import::Arguments),
+    /// Searches a cluster while a bulk load fills or multiplies its table.
     BulkLoad(bulk_load::Arguments),
     /// Measures the time, CPU and peak memory of index builds on a local cluster.
     Build(build::Arguments),
@@ -62,6 +65,7 @@ fn main() -> Result<()> {
         Command::Paths(arguments) => paths::run_benchmark(&arguments),
         Command::MemoryLimit(arguments) => paths::memory_limit::run_benchmark(&arguments),
         Command::Load(arguments) => live::load::load_part(&arguments),
+        Command::WriteFiles(arguments) => import::write_part(&arguments),
         Command::BulkLoad(arguments) => bulk_load::run_benchmark(&arguments),
         Command::Build(arguments) => build::run_benchmark(&arguments),
         Command::Amplification(arguments) => build::amplification::run_benchmark(&arguments),

@@ -24,7 +24,7 @@ use vlake_client::CreateTableRequest;
 use vlake_cluster::Role;
 use vlake_core::Environment;
 use vlake_node::Node;
-use vlake_storage::{S3Options, Store, open_store};
+use vlake_storage::Store;
 use vlake_workload::live::QueryMix;
 use vlake_workload::{Dataset, RowSource, Vectors};
 
@@ -33,6 +33,7 @@ use self::searches::{LiveSearches, SearchCost, measure_cost, search_during};
 use self::table::{Commit, TableModel};
 use crate::build::table::is_idle;
 use crate::embedded::{self, Appender, TABLE};
+use crate::import::open_store;
 
 const PRODUCTION_ROW_COUNT: f64 = 4e9;
 /// Production adds 30 million rows a day. They come in a thousandth of its 30,000 commits.
@@ -89,6 +90,9 @@ pub struct Arguments {
     /// dimensions.
     #[arg(long, value_name = "DIRECTORY", default_value = ".")]
     directory: PathBuf,
+    /// An empty store to use instead, such as s3://BUCKET/PREFIX. The run leaves its objects there.
+    #[arg(long)]
+    store: Option<PathBuf>,
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }
@@ -160,9 +164,7 @@ async fn measure_lifetime(
     writer_runtime: &Handle,
     metrics: &PrometheusHandle,
 ) -> Result<Report> {
-    let store_directory = directory.join("store");
-    std::fs::create_dir(&store_directory)?;
-    let store = open_store(&store_directory.to_string_lossy(), &S3Options::default())?;
+    let store = open_store(&arguments.store.clone().unwrap_or_else(|| directory.join("store")))?;
     let dataset = Arc::new(Dataset::generate(arguments.seed, arguments.dimension.get()));
     load_table(arguments, store.clone(), &dataset).await?;
 

@@ -1,6 +1,5 @@
 //! `vlake-bench load`: fills a table from several machines, for `live --loaded`.
 
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -9,20 +8,12 @@ use serde_json::json;
 use vlake_workload::live::LiveTable;
 
 use super::TargetArguments;
-use crate::data::DataArguments;
+use crate::data::{DataArguments, PartArguments};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The number of rows of all parts together.
-    #[arg(long)]
-    rows: usize,
-    #[arg(long, default_value = "1000")]
-    file_rows: NonZeroUsize,
-    /// The part that this process appends, counted from 0.
-    #[arg(long, default_value_t = 0)]
-    part: usize,
-    #[arg(long, default_value = "1")]
-    part_count: NonZeroUsize,
+    #[command(flatten)]
+    part: PartArguments,
     #[command(flatten)]
     target: TargetArguments,
     #[command(flatten)]
@@ -33,10 +24,8 @@ pub struct Arguments {
 pub async fn load_part(arguments: &Arguments) -> Result<()> {
     let dataset = Arc::new(arguments.data.open_dataset()?);
     let mut table = LiveTable::create(arguments.target.create_target(), dataset).await?;
-    let get_first_row = |part: usize| arguments.rows * part / arguments.part_count;
-    let (rows, start) =
-        (get_first_row(arguments.part)..get_first_row(arguments.part + 1), Instant::now());
-    table.load_rows(rows.clone(), arguments.file_rows.get()).await?;
+    let (rows, start) = (arguments.part.get_rows(), Instant::now());
+    table.load_rows(rows.clone(), arguments.part.file_rows.get()).await?;
     let output = json!({
         "row_count": rows.len(),
         "load_seconds": start.elapsed().as_secs_f64(),

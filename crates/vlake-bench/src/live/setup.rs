@@ -1,12 +1,11 @@
 //! Fills the table before a run.
 
-use std::fs::{self, File};
+use std::fs;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, Stream, StreamExt, stream};
-use rayon::prelude::*;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 use vlake_client::{Client, ClientError, ClientOptions, SearchRequest};
@@ -14,10 +13,8 @@ use vlake_workload::live::{History, LiveTable, Target};
 use vlake_workload::{Dataset, RowSource};
 
 use super::Arguments;
-use crate::data::{FloatType, write_parquet};
+use crate::import::{IMPORT_DIRECTORY, ImportFiles};
 
-/// Adopted files are in this directory of the store.
-const IMPORT_DIRECTORY: &str = "import";
 const DEFAULT_ROW_COUNT: usize = 1_000_000;
 const SETUP_QUERY_COUNT: usize = 1000;
 const SETUP_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,10 +51,12 @@ pub async fn prepare_table(
         }
         return Ok((table, SetupReport::default()));
     }
-    let paths = arguments
-        .adopt
-        .map(|float_type| write_files(arguments, &dataset, initial_count, float_type));
-    let paths = paths.transpose()?;
+    let mut paths = None;
+    if let Some(float_type) = arguments.adopt {
+        let store = arguments.cluster.store.as_ref().context("--adopt needs --store")?;
+        let files = ImportFiles::new(store, dataset.clone(), float_type)?;
+        paths = Some(files.write(IMPORT_DIRECTORY, 0..initial_count, arguments.file_rows).await?);
+    }
     let start = Instant::now();
     let searches = create_searches(&target, &dataset, arguments.setup_rate)?;
     let mut table = LiveTable::create(target, dataset).await?;
@@ -133,23 +132,4 @@ pub fn save_history(arguments: &Arguments, table: &LiveTable) -> Result<()> {
         fs::write(path, serde_json::to_vec(table.get_history())?)?;
     }
     Ok(())
-}
-
-/// Returns the files' paths, relative to the store.
-fn write_files(
-    arguments: &Arguments,
-    dataset: &Dataset,
-    row_count: usize,
-    float_type: FloatType,
-) -> Result<Vec<String>> {
-    let store = arguments.cluster.store.as_ref().context("--adopt needs --store")?;
-    fs::create_dir_all(store.join(IMPORT_DIRECTORY))?;
-    let file_row_count = arguments.file_rows.get();
-    let write_file = |start: usize| {
-        let path = format!("{IMPORT_DIRECTORY}/{start:012}.parquet");
-        let rows = start..row_count.min(start + file_row_count);
-        write_parquet(dataset, rows, float_type, File::create(store.join(&path))?)?;
-        Ok(path)
-    };
-    (0..row_count).into_par_iter().step_by(file_row_count).map(write_file).collect()
 }
