@@ -124,7 +124,9 @@ class Host:
     def read_url(self, url: str) -> str | None:
         headers = {"Authorization": f"Bearer {self.arguments.secret}"} if "metrics" in url else {}
         try:
-            with urllib.request.urlopen(urllib.request.Request(url, None, headers), None, 2) as body:
+            with urllib.request.urlopen(
+                urllib.request.Request(url, None, headers), None, 2
+            ) as body:
                 return str(body.read().decode())
         except OSError:
             return None
@@ -150,13 +152,18 @@ def start_servers(host: Host) -> None:
     """Starts MinIO unless it runs, and starts or restarts the node."""
     arguments = host.arguments
     if host.name in arguments.store_hosts and not (host.output / "minio.pid").exists():
-        for drive in arguments.drive:
-            (drive / BUCKET).mkdir(parents=True, exist_ok=True)
         drives = arguments.drive
         if len(arguments.store_hosts) > 1:
-            drives = [f"http://{it}:{STORE_PORT}{d}" for it in arguments.store_hosts for d in drives]
+            drives = [
+                f"http://{it}:{STORE_PORT}{d}" for it in arguments.store_hosts for d in drives
+            ]
         host.start_server("minio", "server", "--quiet", "--address", f":{STORE_PORT}", *drives)
     host.wait_for_url(f"{host.store_url}/minio/health/cluster")
+    # Creates the bucket. All hosts but the first get 409.
+    flags = ["--silent", "--aws-sigv4", "aws:amz:us-east-1:s3", "--output", os.devnull]
+    flags += ["--user", f"bench:{arguments.secret}", "--request", "PUT", "--retry", "8"]
+    flags += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+    subprocess.run(["curl", *flags, f"{host.store_url}/{BUCKET}"], check=True)
     if host.name not in host.node_hosts:
         return
     flags = ["--store", host.store, "--listen", f"0.0.0.0:{NODE_PORT}"]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::{Builder, Runtime};
 use vlake_client::{CreateTableRequest, RowFormat, RowId, SearchRequest, SearchStats};
@@ -78,7 +79,9 @@ impl Appender<'_> {
                     .map(|()| content)
             };
             let content = environment.get_compute().run(Priority::Foreground, encode_file).await?;
-            node.append(TABLE, RowFormat::Parquet, content.into(), None).await?;
+            let content = Bytes::from(content);
+            retry_refusals(|| node.append(TABLE, RowFormat::Parquet, content.clone(), None))
+                .await?;
             anyhow::Ok(())
         };
         let starts = (rows.start..row_end).step_by(file_row_count);
