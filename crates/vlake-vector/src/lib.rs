@@ -15,6 +15,7 @@ mod principal;
 mod quantize;
 mod rotation;
 mod scan_code;
+mod scanner;
 mod select;
 
 pub use distance::DistanceFunction;
@@ -23,7 +24,7 @@ pub use float::{
     compute_dot_f64, compute_scaled_squared_distance_f64, compute_squared_distance,
     compute_squared_distance_f64, get_sort_key,
 };
-pub use kernels::{InstructionSet, prefetch, prefetch_line, vectorize};
+pub use kernels::{InstructionSet, prefetch, prefetch_ends, prefetch_line, vectorize};
 pub use kmeans::{Clustering, assign_points, refine_kmeans, train_kmeans};
 pub use matrix::{CodeMatrix, compute_mean};
 pub use panel::{Match, Panels, ProductBound};
@@ -31,7 +32,10 @@ pub use principal::{compute_principal_axes, measure_axis_variances, orthonormali
 pub use quantize::{QuantizedQuery, find_max_magnitude, quantize_i8, quantize_two_levels};
 pub use rotation::Rotation;
 pub use scan_code::{BLOCK_ROW_COUNT, Bf16, Hits, LookupTables, ScanCodec, ScanJob};
-pub use select::{count_greater_pairs, select_greater, select_largest, visit_bits};
+pub use scanner::Scanner;
+pub use select::{
+    count_greater_pairs, find_selection_threshold, select_greater, select_largest, visit_bits,
+};
 
 /// The length of every code is a multiple of this, so that no kernel has a remainder loop.
 pub const DIMENSION_ALIGNMENT: usize = 64;

@@ -17,7 +17,8 @@ use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DIMENSION_ALIGNMENT, InstructionSet, compute_dot, select_largest, vectorize, visit_bits,
+    DIMENSION_ALIGNMENT, InstructionSet, Scanner, compute_dot, select_largest, vectorize,
+    visit_bits,
 };
 
 pub const BLOCK_ROW_COUNT: usize = 16;
@@ -108,6 +109,7 @@ impl ScanCodec {
         self.dimension
     }
 
+    #[inline]
     pub fn get_block_size_bytes(&self) -> usize {
         (self.dimension * self.bit_count / 8 + 4) * BLOCK_ROW_COUNT
     }
@@ -147,13 +149,17 @@ impl ScanCodec {
         (factor, offset)
     }
 
-    /// The norm of the vector that row `row` of `blocks` encodes, derived from its factor.
+    /// The factor of row `row` of `blocks`.
     #[inline]
-    pub fn estimate_norm(&self, blocks: &[u8], row: usize) -> f32 {
+    pub fn get_factor(&self, blocks: &[u8], row: usize) -> Bf16 {
         let block_end = (row / BLOCK_ROW_COUNT + 1) * self.get_block_size_bytes();
         let start = block_end - 4 * (BLOCK_ROW_COUNT - row % BLOCK_ROW_COUNT);
-        let squared_overlap = self.dimension as f32 * (1.0 - self.get_relative_error().powi(2));
-        Bf16([blocks[start], blocks[start + 1]]).widen().abs() * squared_overlap.sqrt()
+        Bf16(blocks[start..].as_chunks().0[0])
+    }
+
+    /// The norm of the vector that a row encodes is about this times the magnitude of its factor.
+    pub fn compute_norm_ratio(&self) -> f32 {
+        (self.dimension as f32 * (1.0 - self.get_relative_error().powi(2))).sqrt()
     }
 
     pub fn create_tables(&self, query: &[f32]) -> LookupTables {
@@ -239,7 +245,16 @@ impl LookupTables {
 
     /// Appends the rows of `jobs` whose bound is at least `threshold`, which must be finite.
     pub fn scan(&self, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {
-        InstructionSet::get_active().scan_blocks(self, jobs, threshold, hits);
+        let mut scanner = Scanner::new(self, threshold, hits);
+        jobs.iter().for_each(|job| scanner.push_job(*job));
+        scanner.finish();
+    }
+
+    /// Writes the bounds of each block of `job`, which the caller has prefetched. Those of the padding
+    /// are minus infinity.
+    #[inline]
+    pub fn score_rows(&self, job: &ScanJob<'_>, bounds: &mut [[f32; BLOCK_ROW_COUNT]]) {
+        InstructionSet::get_active().score_blocks(self, job, bounds);
     }
 }
 

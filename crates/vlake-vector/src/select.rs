@@ -44,7 +44,7 @@ const TOLERANCE_DIVISOR: usize = 16;
 /// values. Ties go to the lower index. No value may be NaN.
 pub fn select_largest(values: &[f32], count: usize) -> impl Iterator<Item = u64> {
     let (threshold, mut tie_count) = match count < values.len() {
-        true => find_threshold(values, count),
+        true => find_threshold(values, count - count / TOLERANCE_DIVISOR, count),
         false => (f32::NEG_INFINITY, values.len()),
     };
     let instruction_set = InstructionSet::get_active();
@@ -58,6 +58,21 @@ pub fn select_largest(values: &[f32], count: usize) -> impl Iterator<Item = u64>
         }
         mask
     })
+}
+
+/// Returns a threshold of at least `min_threshold` that only the `count` largest values exceed, and those
+/// that equal the last of them. No value may be NaN.
+#[inline]
+pub fn find_selection_threshold(values: &[f32], min_threshold: f32, count: usize) -> f32 {
+    if values.len() <= count
+        || InstructionSet::get_active().count_greater(values, min_threshold) <= count
+    {
+        return min_threshold;
+    }
+    match find_threshold(values, count, count) {
+        (threshold, 0) => threshold,
+        (threshold, _) => threshold.next_down(),
+    }
 }
 
 /// Returns a bit mask for each 64 values, of those that exceed `threshold`.
@@ -79,24 +94,30 @@ pub fn visit_bits(masks: impl Iterator<Item = u64>, mut visit: impl FnMut(usize)
 }
 
 /// Returns a threshold, and how many values that equal it are selected besides the greater ones.
-fn find_threshold(values: &[f32], count: usize) -> (f32, usize) {
+/// The selection has between `min_count` and `count` values.
+fn find_threshold(values: &[f32], min_count: usize, count: usize) -> (f32, usize) {
+    let present_count = InstructionSet::get_active().count_greater(values, f32::NEG_INFINITY);
+    if present_count <= count {
+        return (f32::NEG_INFINITY, count - present_count);
+    }
     // The sort key is its own inverse.
     let get_value = |key: i64| f32::from_bits(get_sort_key(f32::from_bits(key as u32)) as u32);
     let (min_key, max_key) = vectorize(
         #[inline(always)]
         || {
             let keys = values.iter().map(|&value| get_sort_key(value));
-            keys.fold((i32::MAX, i32::MIN), |(min, max), key| (min.min(key), max.max(key)))
+            // Minus infinity marks an absent value, and would stop the interpolation.
+            let raise = |key| if key == get_sort_key(f32::NEG_INFINITY) { i32::MAX } else { key };
+            keys.fold((i32::MAX, i32::MIN), |(min, max), key| (min.min(raise(key)), max.max(key)))
         },
     );
     // Nearly linear in the threshold for a bell-shaped distribution.
     let get_logit = |count: usize| {
-        approximate_log(((values.len() - count) as f32 + 0.5) / (count as f32 + 0.5))
+        approximate_log(((present_count - count) as f32 + 0.5) / (count as f32 + 0.5))
     };
-    let min_count = count - count / TOLERANCE_DIVISOR;
     let target_logit = get_logit(count.midpoint(min_count));
     // `low_count > count` values exceed `low`, and `high_count <= count` values exceed `high`.
-    let (mut low, mut low_count) = (i64::from(min_key) - 1, values.len());
+    let (mut low, mut low_count) = (i64::from(min_key) - 1, present_count);
     let (mut high, mut high_count) = (i64::from(max_key), 0);
     let mut step = 0;
     while high_count < min_count {
@@ -160,6 +181,18 @@ mod tests {
             expected.truncate(actual.len());
             expected.sort_unstable();
             assert_eq!(actual, expected, "{count} of {values:?}");
+
+            let mut sorted = values.clone();
+            sorted.sort_by(|left, right| right.total_cmp(left));
+            let last = sorted.get(count).map_or(f32::NEG_INFINITY, |_| sorted[count.max(1) - 1]);
+            let threshold = find_selection_threshold(&values, -1.0, count.max(1));
+            for value in values {
+                assert_eq!(
+                    value > threshold,
+                    value > -1.0 && value >= last,
+                    "{count} of {sorted:?}"
+                );
+            }
         }
     }
 }

@@ -27,6 +27,7 @@ pub use self::overlay::{EntryReader, Overlay};
 pub use self::reader::{SectionKind, SegmentReader};
 pub(crate) use self::refine_section::RefineLayout;
 pub use self::refine_section::RefineSection;
+pub(crate) use self::scan_section::CellExtent;
 pub use self::scan_section::ScanSection;
 pub use self::segment::Segment;
 

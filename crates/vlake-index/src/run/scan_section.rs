@@ -23,6 +23,32 @@ const FORMAT: Format = Format { name: "scan section", magic: *b"VLSC", version: 
 /// A cell's first row in the refine section and its first block, as two `u16`.
 type CellStart = [u8; 4];
 
+/// Where the rows and the blocks of a cell are in its segment.
+#[derive(Clone, Copy)]
+pub(crate) struct CellExtent([CellStart; 2]);
+
+impl CellExtent {
+    /// `end` is the start of the next cell.
+    #[inline]
+    pub fn new(start: CellStart, end: CellStart) -> Self {
+        Self([start, end])
+    }
+
+    /// In the refine section.
+    #[inline]
+    pub fn get_rows(self) -> Range<u32> {
+        let [start, end] = self.0.map(|[low, high, ..]| u16::from_le_bytes([low, high]).into());
+        start..end
+    }
+
+    /// In [`ScanSection::get_row_blocks`].
+    #[inline]
+    pub fn get_block_bytes(self, block_size_bytes: usize) -> Range<usize> {
+        let locate = |[.., low, high]: CellStart| usize::from(u16::from_le_bytes([low, high]));
+        locate(self.0[0]) * block_size_bytes..locate(self.0[1]) * block_size_bytes
+    }
+}
+
 /// What a segment's builder knows about a cell besides its codes.
 pub(super) struct Cell {
     /// The root mean square distance of the rows from their mean.
@@ -79,7 +105,7 @@ impl ScanSection {
 
     /// A copy without the blocks of the cells, which a scan then gets from a [`crate::SegmentReader`].
     pub fn copy_head(&self) -> Self {
-        let bytes = Bytes::copy_from_slice(&self.bytes[..self.blocks_start as usize]);
+        let bytes = Bytes::copy_from_slice(self.get_head());
         Self { bytes, ..*self }
     }
 
@@ -96,6 +122,11 @@ impl ScanSection {
         self.bytes.len() == self.blocks_start as usize
     }
 
+    #[inline]
+    pub(crate) fn get_head(&self) -> &[u8] {
+        &self.bytes[..self.blocks_start as usize]
+    }
+
     /// One scan code for each cell.
     #[inline]
     pub(crate) fn get_centroid_blocks(&self) -> &[u8] {
@@ -108,6 +139,14 @@ impl ScanSection {
         bytemuck::cast_slice(&radii[..self.cell_count as usize * size_of::<Bf16>()])
     }
 
+    /// The radii for each block of centroids. Those of the padding are arbitrary.
+    #[inline]
+    pub(crate) fn get_padded_radii(&self) -> &[[Bf16; BLOCK_ROW_COUNT]] {
+        let block_count = (self.cell_count as usize).div_ceil(BLOCK_ROW_COUNT);
+        let radii = &self.bytes[self.radii_start as usize..];
+        bytemuck::cast_slice(&radii[..block_count * size_of::<[Bf16; BLOCK_ROW_COUNT]>()])
+    }
+
     /// One for each cell, then the end of the last.
     #[inline]
     pub(crate) fn get_starts(&self) -> &[CellStart] {
@@ -115,11 +154,10 @@ impl ScanSection {
         &self.bytes[start..].as_chunks().0[..=self.cell_count as usize]
     }
 
-    /// The cell's rows in the refine section, and its blocks, which are empty in a head.
+    /// Starts with the blocks of all cells. It is empty in a head.
     #[inline]
-    pub(crate) fn get_cell(&self, index: usize, block_size_bytes: usize) -> (Range<u32>, &[u8]) {
-        let rows = self.get_start(index).0 as u32..self.get_start(index + 1).0 as u32;
-        (rows, self.bytes.get(self.locate_blocks(index, block_size_bytes)).unwrap_or_default())
+    pub(crate) fn get_row_blocks(&self) -> &[u8] {
+        &self.bytes[self.blocks_start as usize..]
     }
 
     /// The byte range of the blocks of the cell that starts at `first_row`.
@@ -128,11 +166,6 @@ impl ScanSection {
         let index = starts.partition_point(|&[low, high, ..]| {
             u32::from(u16::from_le_bytes([low, high])) <= first_row
         });
-        self.locate_blocks(index, block_size_bytes)
-    }
-
-    #[inline]
-    fn locate_blocks(&self, index: usize, block_size_bytes: usize) -> Range<usize> {
         let locate =
             |index| self.blocks_start as usize + self.get_start(index).1 * block_size_bytes;
         locate(index)..locate(index + 1)

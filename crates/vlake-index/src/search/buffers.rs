@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use vlake_vector::{Bf16, Hits};
+use vlake_vector::{BLOCK_ROW_COUNT, Hits};
 
 /// A round with more hits frees its buffers, so that a thread keeps little memory.
 const MAX_KEPT_HIT_COUNT: usize = 1 << 16;
@@ -10,8 +10,37 @@ const MAX_KEPT_HIT_COUNT: usize = 1 << 16;
 #[derive(Default)]
 pub(super) struct Buffers {
     pub hits: Hits,
-    pub radii: Vec<Bf16>,
-    pub priorities: Vec<f32>,
+    /// Of the cells that are being selected. The lists never shrink, and extend beyond `cell_count`.
+    scores: Vec<CellBlock>,
+    priorities: Vec<CellBlock>,
+    cell_count: usize,
+}
+
+type CellBlock = [f32; BLOCK_ROW_COUNT];
+
+impl Buffers {
+    pub fn clear_cells(&mut self) {
+        self.cell_count = 0;
+    }
+
+    /// Returns the scores and priorities of `block_count` further blocks of cells.
+    #[inline]
+    pub fn append_cells(&mut self, block_count: usize) -> [&mut [CellBlock]; 2] {
+        let start = self.cell_count / BLOCK_ROW_COUNT;
+        self.cell_count += block_count * BLOCK_ROW_COUNT;
+        [&mut self.scores, &mut self.priorities].map(|blocks| {
+            if blocks.len() < start + block_count {
+                blocks.resize(start + block_count, CellBlock::default());
+            }
+            &mut blocks[start..start + block_count]
+        })
+    }
+
+    /// The scores and priorities.
+    #[inline]
+    pub fn get_cells(&self) -> [&[f32]; 2] {
+        [&self.scores, &self.priorities].map(|blocks| &blocks.as_flattened()[..self.cell_count])
+    }
 }
 
 /// The buffers hold arbitrary values. `work` must not call this function again.

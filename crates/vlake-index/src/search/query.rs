@@ -1,24 +1,13 @@
-//! Executes a round: scans the selected cells and the overlays, and refines the best rows.
+//! A prepared query, and the parts of the index on which it executes a round.
 
-use std::cmp::Reverse;
-
-use vlake_core::{FileId, Metric, RowIdRef, record_cpu_work};
-use vlake_vector::{
-    BLOCK_ROW_COUNT, LookupTables, ScanJob, compute_dot, get_sort_key, prefetch_line,
-};
+use vlake_core::{FileId, Metric, RowIdRef};
+use vlake_vector::{LookupTables, compute_dot};
 
 use super::bound::{QueryNorms, ScanErrors};
-use super::buffers::{Buffers, borrow_buffers};
-use super::cached_cells::scan_cached_cells;
-use super::refine::{Refiner, Source};
 use super::round::{Round, RoundResult};
 use super::selection::Selection;
 use crate::model::DistanceScale;
-use crate::run::{MAX_CELL_ROW_COUNT, get_centroid_share};
 use crate::{EntryReader, Model, Overlay, RefineSection, ScanSection, SegmentReader};
-
-/// A round without a threshold refines its hits after this many of its nearest cells.
-const BATCH_ENDS: [usize; 3] = [4, 40, 1000];
 
 /// A segment or overlay of the cluster `round.probes[probe_index]`.
 pub struct Part<'a> {
@@ -67,16 +56,8 @@ pub struct Query<'a> {
     pub(super) stretch: f32,
     pub(super) vector: Vec<f32>,
     pub(super) cell_tables: LookupTables,
-    row_tables: LookupTables,
-    errors: ScanErrors,
-}
-
-/// The cells and overlays that a round scans. Entry `i` of both lists describes the same rows.
-struct ScanPlan<'a> {
-    jobs: Vec<ScanJob<'a>>,
-    sources: Vec<Source>,
-    /// Whether some jobs lack their blocks, because only the head of their section is in RAM.
-    has_cached_cells: bool,
+    pub(super) row_tables: LookupTables,
+    pub(super) errors: ScanErrors,
 }
 
 impl<'a> Query<'a> {
@@ -141,58 +122,6 @@ impl<'a> Query<'a> {
         Ok(result)
     }
 
-    /// The second half of [`Self::execute`], for a caller that cannot hold all parts at once. `parts`
-    /// may be any subset, if the results of all subsets and that of `selection` are merged.
-    pub fn scan(
-        &mut self,
-        round: &Round,
-        selection: &Selection,
-        parts: &[Part<'_>],
-        is_hidden: &dyn Fn(RowIdRef<'_>, FileId, u32) -> bool,
-    ) -> Result<RoundResult, MissingSections> {
-        self.set_stretch(round.stretch);
-        for part in parts {
-            if let Rows::Overlay { overlay, .. } = part.rows {
-                prefetch_line(overlay);
-            }
-        }
-        let ScanPlan { mut jobs, sources, has_cached_cells } =
-            self.plan_scan(round, selection, parts);
-        let mut result = RoundResult::default();
-        result.work.scanned_row_count = sources.iter().map(|source| source.rows.len() as u64).sum();
-        record_cpu_work(result.work.scanned_row_count * self.model.get_dimension() as u64);
-
-        let mut refiner = Refiner::new(self, round, parts, &sources, is_hidden);
-        // Until there is a threshold, every row is a hit, so the nearest cells go first, alone.
-        let mut batch_ends = vec![jobs.len()];
-        if !refiner.has_threshold() {
-            for end in BATCH_ENDS.into_iter().rev() {
-                let jobs = &mut jobs[..batch_ends[batch_ends.len() - 1]];
-                if end < jobs.len() {
-                    jobs.select_nth_unstable_by_key(end, |job| {
-                        Reverse(get_sort_key(job.base_score))
-                    });
-                    batch_ends.push(end);
-                }
-            }
-        }
-        borrow_buffers(|Buffers { hits, .. }| {
-            let mut start = 0;
-            for end in batch_ends.into_iter().rev() {
-                hits.clear();
-                let (jobs, threshold) = (&jobs[start..end], refiner.get_threshold());
-                let mut scan = |jobs: &[ScanJob<'_>]| self.row_tables.scan(jobs, threshold, hits);
-                scan(jobs);
-                if has_cached_cells {
-                    scan_cached_cells(self.model, parts, &sources, jobs, &mut scan)?;
-                }
-                refiner.refine_hits(hits);
-                start = end;
-            }
-            refiner.finish(result)
-        })
-    }
-
     pub(super) fn is_dot(&self) -> bool {
         self.half_squared_norm.is_none()
     }
@@ -207,66 +136,5 @@ impl<'a> Query<'a> {
     #[inline]
     pub(super) fn compute_code_deviation(&self, code_step: f32, score: f32) -> f32 {
         code_step * (self.get_squared_error_scale(score) / 12.0).sqrt()
-    }
-
-    fn plan_scan<'p>(
-        &self,
-        round: &Round,
-        selection: &Selection,
-        parts: &[Part<'p>],
-    ) -> ScanPlan<'p> {
-        let codec = self.model.transform.get_scan_codec();
-        let block_size = codec.get_block_size_bytes();
-        let centroid_share = get_centroid_share(codec);
-        let capacity = selection.len() + round.probes.len();
-        let (mut jobs, mut sources) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
-        let mut has_cached_cells = false;
-        for (part_index, part) in (0..).zip(parts) {
-            let probe = &round.probes[part.probe_index];
-            let cluster = probe.centroid;
-            let squared_distance = self.get_squared_error_scale(cluster.score);
-            let margins = self.errors.compute_margins(round.deviation_count, squared_distance);
-            let mut add_job =
-                |blocks: &'p [u8], base_score: f32, correlation: f32, source: Source| {
-                    let [margin, outlier_margin] = margins
-                        .compute_for_cell(self.get_squared_error_scale(base_score), correlation);
-                    let first_index = (jobs.len() * MAX_CELL_ROW_COUNT) as u32;
-                    jobs.push(ScanJob { blocks, first_index, base_score, margin, outlier_margin });
-                    sources.push(source);
-                };
-            match part.rows {
-                Rows::Segment { scan, .. } => {
-                    for cell in selection.get_cells(part.probe_index, scan.ordinal) {
-                        has_cached_cells |= scan.is_head_only();
-                        let (rows, blocks) = scan.get_cell(cell.index as usize, block_size);
-                        let base_score =
-                            cluster.score + centroid_share * (cell.node.score - cluster.score);
-                        let source = Source { part_index, rows, cell: Some(cell.node) };
-                        let mean_norm =
-                            codec.estimate_norm(scan.get_centroid_blocks(), cell.index as usize);
-                        let radius = scan.get_radii()[cell.index as usize].widen();
-                        add_job(
-                            blocks,
-                            base_score,
-                            self.errors.compute_correlation(mean_norm, radius),
-                            source,
-                        );
-                    }
-                }
-                Rows::Overlay { overlay, covered_end, .. } if probe.is_new => {
-                    let covered_count = overlay.count_rows(covered_end);
-                    for first_row in (0..covered_count).step_by(MAX_CELL_ROW_COUNT) {
-                        let row_count = MAX_CELL_ROW_COUNT.min(covered_count - first_row);
-                        let blocks = &overlay.blocks[first_row / BLOCK_ROW_COUNT * block_size..];
-                        let blocks = &blocks[..row_count.div_ceil(BLOCK_ROW_COUNT) * block_size];
-                        let rows = first_row as u32..(first_row + row_count) as u32;
-                        let source = Source { part_index, rows, cell: None };
-                        add_job(blocks, cluster.score, 0.0, source);
-                    }
-                }
-                Rows::Overlay { .. } => {}
-            }
-        }
-        ScanPlan { jobs, sources, has_cached_cells }
     }
 }

@@ -7,7 +7,7 @@
 //! priority almost reaches the k-th score, so its gap to that score counts several times.
 
 use serde::{Deserialize, Serialize};
-use vlake_vector::count_greater_pairs;
+use vlake_vector::{Bf16, count_greater_pairs};
 
 /// Under dot, a wide node has no penalty that a missing bonus would offset.
 const DEFAULT_DOT_BONUS: f32 = 0.3;
@@ -38,6 +38,12 @@ pub(super) fn get_variance_weight(is_dot: bool) -> f32 {
 }
 
 impl Node {
+    #[inline(always)]
+    pub fn with_min_radius(score: f32, radius: Bf16, min_radius: f32) -> Self {
+        // The order of positive floats is that of their bits.
+        Self { score, radius: f32::from_bits(radius.widen().to_bits().max(min_radius.to_bits())) }
+    }
+
     /// How far a row's `score` lies above the mean score of the node's rows.
     pub fn compute_excess(self, score: f32, is_dot: bool) -> f32 {
         score - self.score + get_variance_weight(is_dot) * self.radius * self.radius

@@ -6,7 +6,7 @@ use std::ops::Range;
 use vlake_core::{FileId, ReadMode, RowIdRef};
 use vlake_vector::{
     DistanceFunction, Hits, compute_decoded_dot, compute_decoded_squared_distance, compute_dot,
-    prefetch, prefetch_line,
+    prefetch, prefetch_ends, prefetch_line,
 };
 
 use super::ambiguity::CODE_DEVIATION_COUNT;
@@ -18,6 +18,7 @@ use crate::run::{Detail, DetailKind, MAX_CELL_ROW_COUNT, RefineLayout};
 
 /// How many bytes of codes are being fetched from RAM while as many are scored.
 const PREFETCH_SIZE_BYTES: usize = 1024;
+const BURST_HIT_COUNT: usize = 32;
 /// The first batch has this many hits beyond the number of candidates.
 const EXTRA_HIT_COUNT: usize = 8;
 
@@ -72,10 +73,6 @@ impl<'a> Refiner<'a> {
         }
     }
 
-    pub fn has_threshold(&self) -> bool {
-        self.best_keys.len() == self.round.candidate_count
-    }
-
     /// A row with a lower bound cannot be a candidate.
     pub fn get_threshold(&self) -> f32 {
         self.best_keys.get(self.round.candidate_count - 1).copied().unwrap_or(f32::MIN)
@@ -90,6 +87,7 @@ impl<'a> Refiner<'a> {
         while hits.iter().len() > 0 {
             hits.take_largest(batch_size, &mut batch);
             batch.iter().for_each(|&(_, index)| self.prefetch_section(index));
+            self.prefetch_pages(&batch);
             let mut groups = batch.chunks(group_size).peekable();
             self.prefetch_entries(groups.peek().copied());
             while let Some(group) = groups.next() {
@@ -151,6 +149,22 @@ impl<'a> Refiner<'a> {
             Rows::Segment { refine: Refine::Resident(section), .. } => prefetch_line(section),
             Rows::Overlay { overlay, .. } => overlay.prefetch_entry_number(row),
             Rows::Segment { .. } => {}
+        }
+    }
+
+    /// See [`vlake_vector::Scanner`] for why these prefetches are in a loop of their own.
+    fn prefetch_pages(&self, hits: &[(f32, u32)]) {
+        for hits in hits.chunks(BURST_HIT_COUNT) {
+            let mut records = [&[][..]; BURST_HIT_COUNT];
+            for (record, &(_, index)) in records.iter_mut().zip(hits) {
+                if let Some((source, row)) = self.locate_hit(index)
+                    && let Rows::Segment { refine: Refine::Resident(section), .. } =
+                        self.parts[source.part_index as usize].rows
+                {
+                    *record = section.get_record_bytes(row).unwrap_or_default();
+                }
+            }
+            records[..hits.len()].iter().for_each(|record| prefetch_ends(record));
         }
     }
 

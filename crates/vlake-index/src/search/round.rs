@@ -89,10 +89,15 @@ impl Round {
         shards.filter(move |&shard| previous.replace(shard) != Some(shard))
     }
 
-    pub(super) fn find_scanned_bits(&self, key: (ClusterId, u32, u32)) -> u64 {
-        let start = self.scanned_masks.partition_point(|mask| mask.get_key() < key);
-        let masks = self.scanned_masks[start..].iter().take_while(|mask| mask.get_key() == key);
-        masks.fold(0, |bits, mask| bits | mask.bits)
+    /// The cells of a segment that earlier rounds have scanned.
+    pub(super) fn find_scanned_masks(
+        &self,
+        cluster: ClusterId,
+        ordinal: u32,
+    ) -> impl Iterator<Item = &CellMask> {
+        let start = self.scanned_masks.partition_point(|it| it.get_key() < (cluster, ordinal, 0));
+        let masks = self.scanned_masks[start..].iter();
+        masks.take_while(move |mask| (mask.cluster, mask.segment_ordinal) == (cluster, ordinal))
     }
 }
 

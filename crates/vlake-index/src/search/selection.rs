@@ -1,20 +1,11 @@
-//! Opens a round's clusters: scores their cells, and selects those that the round scans.
+//! The cells that a round scans, each with all that the scan needs of its segment's head.
 
-use vlake_vector::{
-    Bf16, ScanJob, prefetch, prefetch_line, select_greater, select_largest, vectorize, visit_bits,
-};
+use vlake_vector::{Bf16, get_sort_key, visit_bits};
 
-use super::buffers::{Buffers, borrow_buffers};
-use super::query::{Part, Query, Rows};
 use super::ranking::Node;
-use super::round::{CellMask, Round, RoundResult};
-use crate::{Model, ScanSection};
-
-/// The cell scores of this many segments stay in the L1 cache.
-const SCORED_SEGMENT_COUNT: usize = 32;
-
-/// A little above the number of cells that a round usually selects in a segment.
-const EXPECTED_CELLS_PER_SEGMENT: usize = 16;
+use super::round::{CellMask, Probe, Round, RoundResult};
+use crate::Model;
+use crate::run::CellExtent;
 
 /// The error of a cell's score grows with its cluster's radius. So a cell of duplicates counts with
 /// this share of that, and is not mistaken for one that cannot hold a result.
@@ -22,220 +13,145 @@ const CELL_RADIUS_FLOOR: f32 = 0.1;
 
 #[derive(Clone, Copy)]
 pub(super) struct SelectedCell {
-    probe_index: u32,
-    segment_ordinal: u32,
-    /// In the segment.
-    pub index: u32,
-    pub node: Node,
-    priority: f32,
+    pub score: f32,
+    pub radius: Bf16,
+    /// Of the cell's code.
+    pub factor: Bf16,
+    pub extent: CellExtent,
+}
+
+/// The selected ones among 64 consecutive cells of a segment.
+pub(super) struct SelectedWord {
+    pub probe_index: u32,
+    pub mask: CellMask,
+    /// The index of the first in [`Selection::cells`]. The others follow it.
+    pub first_position: u32,
+}
+
+/// The cells that a round scans. Pass every segment of the round's clusters to [`super::Query::open`],
+/// in any order and in any number of calls, and then call [`Self::finish`].
+#[derive(Default)]
+pub struct Selection {
+    pub(super) cells: Vec<SelectedCell>,
+    /// None is empty.
+    pub(super) words: Vec<SelectedWord>,
+    /// The first of `words` for each probe, then their number.
+    probe_starts: Vec<u32>,
+    pub(super) result: RoundResult,
+}
+
+impl Probe {
+    /// The least radius with which a cell of the cluster is ranked.
+    #[inline]
+    pub(super) fn compute_min_cell_radius(&self) -> f32 {
+        Bf16::round(CELL_RADIUS_FLOOR * self.centroid.radius).widen()
+    }
 }
 
 impl SelectedCell {
-    fn get_position(&self) -> (u32, u32, u32) {
-        (self.probe_index, self.segment_ordinal, self.index)
-    }
-
-    fn create_mask(&self, round: &Round) -> CellMask {
-        CellMask {
-            cluster: round.probes[self.probe_index as usize].cluster,
-            segment_ordinal: self.segment_ordinal,
-            word_index: self.index / u64::BITS,
-            bits: 1 << (self.index % u64::BITS),
-        }
+    #[inline(always)]
+    pub fn get_node(&self, probe: &Probe) -> Node {
+        Node::with_min_radius(self.score, self.radius, probe.compute_min_cell_radius())
     }
 }
 
-/// The cells that a round scans. Pass every segment of the round's clusters to [`Query::open`], in any
-/// order and in any number of calls, and then call [`Self::finish`].
-#[derive(Default)]
-pub struct Selection {
-    cells: Vec<SelectedCell>,
-    /// The first of `cells` for each probe, then their number.
-    probe_starts: Vec<u32>,
-    result: RoundResult,
+impl SelectedWord {
+    #[inline]
+    fn get_positions(&self) -> std::ops::Range<usize> {
+        let start = self.first_position as usize;
+        start..start + self.mask.bits.count_ones() as usize
+    }
 }
 
 impl Selection {
     pub fn merge(&mut self, mut other: Self) {
+        other.words.iter_mut().for_each(|word| word.first_position += self.cells.len() as u32);
         self.cells.append(&mut other.cells);
+        self.words.append(&mut other.words);
         self.result.merge(other.result);
     }
 
     /// Keeps the best cells of each shard, up to the round's limit. Returns the part of the round's
     /// result that describes the cells.
     pub fn finish(&mut self, model: &Model, round: &Round) -> RoundResult {
-        self.cells.sort_unstable_by_key(SelectedCell::get_position);
+        self.words.sort_unstable_by_key(|word| word.mask.get_key());
         if self.cells.len() > round.max_shard_cell_count {
             self.limit_shards(model, round);
         }
-        let mut result = std::mem::take(&mut self.result);
-        result.work.scanned_cell_count = self.cells.len() as u64;
-        result.scanned_masks.reserve(round.probes.len());
-        result.sampled_cells.reserve(self.cells.len() / round.cell_sample_stride as usize + 16);
-        self.probe_starts.reserve(round.probes.len() + 1);
-        for (position, cell) in (0..).zip(&self.cells) {
-            self.probe_starts.resize(cell.probe_index as usize + 1, position);
-            let mask = cell.create_mask(round);
-            match result.scanned_masks.last_mut() {
-                Some(last) if last.get_key() == mask.get_key() => last.bits |= mask.bits,
-                _ => result.scanned_masks.push(mask),
-            }
-            if (mask.cluster ^ cell.index) & (round.cell_sample_stride - 1) == 0 {
-                result.sampled_cells.push(cell.node);
-            }
+        let (mut result, stride) = (std::mem::take(&mut self.result), round.cell_sample_stride);
+        result.scanned_masks.extend(self.words.iter().map(|word| word.mask));
+        result.sampled_cells.reserve(self.cells.len() / stride as usize + 32);
+        self.probe_starts.resize(round.probes.len() + 1, 0);
+        // Every multiple of the stride.
+        let stride_bits = (u128::from(u64::MAX) / ((1 << stride.min(u64::BITS)) - 1)) as u64;
+        for word in &self.words {
+            let (probe, cells) = (&round.probes[word.probe_index as usize], word.get_positions());
+            self.probe_starts[word.probe_index as usize + 1] += 1;
+            result.work.scanned_cell_count += cells.len() as u64;
+            // A cell is sampled if its index equals its cluster modulo the stride.
+            let CellMask { cluster, word_index, bits, .. } = word.mask;
+            let shift = (cluster ^ (word_index * u64::BITS)) & (stride - 1);
+            visit_bits([bits & stride_bits.unbounded_shl(shift)].into_iter(), |bit| {
+                let position = cells.start + (bits & ((1 << bit) - 1)).count_ones() as usize;
+                result.sampled_cells.push(self.cells[position].get_node(probe));
+            });
         }
-        self.probe_starts.resize(round.probes.len() + 1, self.cells.len() as u32);
+        let mut sum = 0;
+        self.probe_starts.iter_mut().for_each(|start| (*start, sum) = (sum + *start, sum + *start));
         result
     }
 
     /// Whether the round scans a cell of the segment at position `ordinal` in its cluster.
     pub fn has_cells(&self, probe_index: usize, ordinal: u32) -> bool {
-        !self.get_cells(probe_index, ordinal).is_empty()
+        self.list_cells(probe_index, ordinal).next().is_some()
     }
 
-    pub(super) fn len(&self) -> usize {
-        self.cells.len()
-    }
-
+    /// The cells of a segment, in slices that are not empty.
     #[inline]
-    pub(super) fn get_cells(&self, probe_index: usize, ordinal: u32) -> &[SelectedCell] {
+    pub(super) fn list_cells(
+        &self,
+        probe_index: usize,
+        ordinal: u32,
+    ) -> impl Iterator<Item = &[SelectedCell]> {
         let [start, end] = [probe_index, probe_index + 1].map(|index| self.probe_starts[index]);
-        let cells = &self.cells[start as usize..end as usize];
-        if cells.last().is_none_or(|last| ordinal == 0 && last.segment_ordinal == 0) {
-            return cells;
+        let mut words = &self.words[start as usize..end as usize];
+        if ordinal > 0 {
+            words = &words[words.partition_point(|word| word.mask.segment_ordinal < ordinal)..];
         }
-        let cells = &cells[cells.partition_point(|cell| cell.segment_ordinal < ordinal)..];
-        &cells[..cells.partition_point(|cell| cell.segment_ordinal == ordinal)]
+        let words = words.iter().take_while(move |word| word.mask.segment_ordinal == ordinal);
+        words.map(|word| &self.cells[word.get_positions()])
     }
 
+    /// Of cells with equal priorities, the first ones stay.
     fn limit_shards(&mut self, model: &Model, round: &Round) {
-        let get_shard =
-            |probe_index: u32| model.get_shard(round.probes[probe_index as usize].cluster);
-        let (mut remaining, mut kept) =
-            (&self.cells[..], Vec::with_capacity(round.max_shard_cell_count));
+        let (limit, mut remaining) = (round.max_shard_cell_count, &mut self.words[..]);
         while let Some(first) = remaining.first() {
-            let (shard, cells);
-            shard = get_shard(first.probe_index);
-            (cells, remaining) = remaining
-                .split_at(remaining.partition_point(|cell| get_shard(cell.probe_index) == shard));
-            if cells.len() <= round.max_shard_cell_count {
-                kept.extend_from_slice(cells);
+            let end = model.get_shard_clusters(model.get_shard(first.mask.cluster)).end;
+            let (words, word_count);
+            word_count = remaining.iter().take_while(|word| word.mask.cluster < end).count();
+            (words, remaining) = remaining.split_at_mut(word_count);
+            if words.iter().map(|word| word.get_positions().len()).sum::<usize>() <= limit {
                 continue;
             }
-            let priorities: Vec<f32> = cells.iter().map(|cell| cell.priority).collect();
-            let best_cells = select_largest(&priorities, round.max_shard_cell_count);
-            visit_bits(best_cells, |index| kept.push(cells[index]));
-        }
-        self.cells = kept;
-    }
-}
-
-/// A segment whose cells are being scored.
-struct OpenedSegment<'a> {
-    probe_index: usize,
-    scan: &'a ScanSection,
-}
-
-impl Query<'_> {
-    /// Adds the cells of the segments among `parts` that exceed the round's minimum priority, and that
-    /// no earlier round has scanned.
-    pub fn open(&mut self, round: &Round, parts: &[Part<'_>], selection: &mut Selection) {
-        self.set_stretch(round.stretch);
-        let mut segments = Vec::with_capacity(parts.len());
-        for &Part { probe_index, ref rows } in parts {
-            if let Rows::Segment { scan, .. } = rows {
-                prefetch_line(*scan);
-                segments.push(OpenedSegment { probe_index, scan });
-            }
-        }
-        let count_cells = |segment: &OpenedSegment<'_>| segment.scan.get_radii().len();
-        selection.cells.reserve(match round.min_priority == f32::NEG_INFINITY {
-            true => segments.iter().map(count_cells).sum(),
-            false => EXPECTED_CELLS_PER_SEGMENT * segments.len(),
-        });
-        borrow_buffers(|buffers| self.select_cells(round, &segments, selection, buffers));
-    }
-
-    fn select_cells(
-        &self,
-        round: &Round,
-        segments: &[OpenedSegment<'_>],
-        selection: &mut Selection,
-        buffers: &mut Buffers,
-    ) {
-        let Buffers { hits, radii, priorities } = buffers;
-        let mut jobs = Vec::with_capacity(SCORED_SEGMENT_COUNT);
-        for batch in segments.chunks(SCORED_SEGMENT_COUNT) {
-            jobs.clear();
-            for &OpenedSegment { probe_index, scan } in batch {
-                let (blocks, base_score) =
-                    (scan.get_centroid_blocks(), round.probes[probe_index].centroid.score);
-                jobs.push(ScanJob { blocks, base_score, ..ScanJob::default() });
-                prefetch(bytemuck::cast_slice(scan.get_radii()));
-            }
-            hits.clear();
-            self.cell_tables.scan(&jobs, f32::MIN, hits);
-
-            radii.clear();
-            for &OpenedSegment { probe_index, scan } in batch {
-                let floor = CELL_RADIUS_FLOOR * round.probes[probe_index].centroid.radius;
-                let floor = u16::from_le_bytes(Bf16::round(floor).0);
-                // The order of positive floats is that of their bits.
-                let raise =
-                    |radius: &Bf16| Bf16(u16::from_le_bytes(radius.0).max(floor).to_le_bytes());
-                radii.extend(scan.get_radii().iter().map(raise));
-            }
-            // The scan drops a score that is not finite, which no builder writes.
-            let scores = hits.get_bounds();
-            let get_node = |cell: usize| Node {
-                score: scores.get(cell).copied().unwrap_or(f32::MIN / 2.0),
-                radius: radii[cell].widen(),
-            };
-            priorities.clear();
-            priorities.resize(radii.len(), f32::MIN);
-            let (cells, ranking) = (priorities.iter_mut().zip(scores).zip(&*radii), round.ranking);
-            vectorize(
-                #[inline(always)]
-                move || {
-                    for ((priority, &score), radius) in cells {
-                        *priority =
-                            ranking.compute_priority(Node { score, radius: radius.widen() });
-                    }
-                },
-            );
-
-            let mut start = 0;
-            for &OpenedSegment { probe_index, scan } in batch {
-                let (probe, end) = (&round.probes[probe_index], start + scan.get_radii().len());
-                if probe.is_new {
-                    selection.result.work.opened_cell_count += (end - start) as u64;
-                    if round.measures_cells {
-                        let cells = (start..end).step_by(2).map(get_node);
-                        selection.result.moments.add_cells(self, probe.centroid, cells);
-                    }
+            let mut keys = Vec::new();
+            for word in &*words {
+                for cell in &self.cells[word.get_positions()] {
+                    let node = cell.get_node(&round.probes[word.probe_index as usize]);
+                    keys.push((!get_sort_key(round.ranking.compute_priority(node)), keys.len()));
                 }
-                let masks = select_greater(&priorities[start..end], round.min_priority).zip(0..);
-                let masks = masks.map(|(mask, word_index)| match probe.is_new || mask == 0 {
-                    true => mask,
-                    false => {
-                        mask & !round.find_scanned_bits((probe.cluster, scan.ordinal, word_index))
-                    }
+            }
+            let first_dropped_key = *keys.clone().select_nth_unstable(limit).1;
+            let mut keys = keys.into_iter();
+            for word in words {
+                let (mut positions, mut end) = (word.get_positions(), word.first_position as usize);
+                visit_bits([word.mask.bits].into_iter(), |bit| {
+                    self.cells[end] = self.cells[positions.next().expect("each bit has a cell")];
+                    let is_kept = keys.next().is_some_and(|key| key < first_dropped_key);
+                    end += usize::from(is_kept);
+                    word.mask.bits ^= u64::from(!is_kept) << bit;
                 });
-                let previous_count = selection.cells.len();
-                visit_bits(masks, |index| {
-                    selection.cells.push(SelectedCell {
-                        probe_index: probe_index as u32,
-                        segment_ordinal: scan.ordinal,
-                        index: index as u32,
-                        node: get_node(start + index),
-                        priority: priorities[start + index],
-                    });
-                });
-                if selection.cells.len() > previous_count {
-                    prefetch(scan.get_starts().as_flattened());
-                }
-                start = end;
             }
         }
+        self.words.retain(|word| word.mask.bits != 0);
     }
 }

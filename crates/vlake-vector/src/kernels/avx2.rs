@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{for_each_block, push_hits, scalar};
+use super::{Batch, Block, push_hits, scalar, split_blocks};
 use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{Hits, LookupTables, ScanJob};
 
@@ -65,55 +65,75 @@ pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
     })
 }
 
-/// Sums are kept in 16 bits. A lane gains at most 2 * 254 a word, and a code has at most 128 words.
 #[target_feature(enable = "avx2")]
-pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {
+pub fn scan_blocks<const N: usize>(
+    tables: &LookupTables,
+    batch: Batch<'_>,
+    threshold: f32,
+    hits: &mut Hits,
+) {
+    for (job, block) in batch.iterate_blocks::<N>(tables) {
+        let bounds = compute_bounds(tables, job, block);
+        let compare =
+            |half| _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(half, _mm256_set1_ps(threshold)));
+        let mask = (compare(bounds[0]) | compare(bounds[1]) << 8) as u32;
+        push_hits(mask, cast(bounds), job.first_index, hits);
+    }
+}
+
+#[target_feature(enable = "avx2")]
+pub fn score_blocks<const N: usize>(
+    tables: &LookupTables,
+    job: &ScanJob<'_>,
+    bounds: &mut [[f32; 16]],
+) {
+    for (bounds, block) in bounds.iter_mut().zip(split_blocks::<N>(tables, job.blocks)) {
+        *bounds = cast(compute_bounds(tables, job, block));
+    }
+}
+
+/// Sums are kept in 16 bits. A lane gains at most 2 * 254 a word, and a code has at most 128 words.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn compute_bounds(tables: &LookupTables, job: &ScanJob<'_>, block: Block<'_>) -> [__m256; 2] {
     let nibble_mask = _mm256_set1_epi8(15);
     let scale = _mm256_set1_ps(tables.scale);
     let split_halves = cast::<[u8; 64], [__m256i; 2]>;
-    for_each_block(tables, jobs, |job, block| {
-        // A lane of `pair_sums` wraps: it holds an even row's sum plus 256 times the next row's.
-        let (mut pair_sums, mut odd_sums) = (_mm256_setzero_si256(), _mm256_setzero_si256());
-        for (word, [low_tables, high_tables]) in block.words.iter().zip(block.tables) {
-            for (half, codes) in split_halves(*word).into_iter().enumerate() {
-                let low = _mm256_and_si256(codes, nibble_mask);
-                let high = _mm256_and_si256(_mm256_srli_epi16::<4>(codes), nibble_mask);
-                let values = _mm256_add_epi8(
-                    _mm256_shuffle_epi8(split_halves(*low_tables)[half], low),
-                    _mm256_shuffle_epi8(split_halves(*high_tables)[half], high),
-                );
-                pair_sums = _mm256_add_epi16(pair_sums, values);
-                odd_sums = _mm256_add_epi16(odd_sums, _mm256_srli_epi16::<8>(values));
-            }
-        }
-        let even_sums = _mm256_sub_epi16(pair_sums, _mm256_slli_epi16::<8>(odd_sums));
-        let interleaved = [
-            _mm256_unpacklo_epi16(even_sums, odd_sums),
-            _mm256_unpackhi_epi16(even_sums, odd_sums),
-        ];
-        let mut mask = 0;
-        let bounds: [__m256; 2] = std::array::from_fn(|half| {
-            let [low, high]: [__m128i; 2] = cast(interleaved[half]);
-            let sums = _mm256_add_epi32(_mm256_cvtepu16_epi32(low), _mm256_cvtepu16_epi32(high));
-            let packed = split_halves(*block.factors)[half];
-            let factors = cast(_mm256_slli_epi32::<16>(packed));
-            let offsets = cast(_mm256_and_si256(packed, _mm256_set1_epi32(!0xffff)));
-            let products = _mm256_mul_ps(_mm256_cvtepi32_ps(sums), scale);
-            let biases = _mm256_blendv_ps(
-                _mm256_set1_ps(tables.bias + job.margin),
-                _mm256_set1_ps(tables.bias + job.outlier_margin),
-                factors,
+    // A lane of `pair_sums` wraps: it holds an even row's sum plus 256 times the next row's.
+    let (mut pair_sums, mut odd_sums) = (_mm256_setzero_si256(), _mm256_setzero_si256());
+    for (word, [low_tables, high_tables]) in block.words.iter().zip(block.tables) {
+        for (half, codes) in split_halves(*word).into_iter().enumerate() {
+            let low = _mm256_and_si256(codes, nibble_mask);
+            let high = _mm256_and_si256(_mm256_srli_epi16::<4>(codes), nibble_mask);
+            let values = _mm256_add_epi8(
+                _mm256_shuffle_epi8(split_halves(*low_tables)[half], low),
+                _mm256_shuffle_epi8(split_halves(*high_tables)[half], high),
             );
-            let products = _mm256_add_ps(products, biases);
-            let factors = _mm256_andnot_ps(_mm256_set1_ps(-0.0), factors);
-            let bounds = _mm256_add_ps(_mm256_mul_ps(products, factors), offsets);
-            let bounds = _mm256_add_ps(bounds, _mm256_set1_ps(job.base_score));
-            let is_hit = _mm256_cmp_ps::<_CMP_GE_OQ>(bounds, _mm256_set1_ps(threshold));
-            mask |= (_mm256_movemask_ps(is_hit) as u32) << (8 * half);
-            bounds
-        });
-        push_hits(mask, cast(bounds), block.first_index, hits);
-    });
+            pair_sums = _mm256_add_epi16(pair_sums, values);
+            odd_sums = _mm256_add_epi16(odd_sums, _mm256_srli_epi16::<8>(values));
+        }
+    }
+    let even_sums = _mm256_sub_epi16(pair_sums, _mm256_slli_epi16::<8>(odd_sums));
+    let interleaved =
+        [_mm256_unpacklo_epi16(even_sums, odd_sums), _mm256_unpackhi_epi16(even_sums, odd_sums)];
+    let compute_half = |half: usize| {
+        let [low, high]: [__m128i; 2] = cast(interleaved[half]);
+        let sums = _mm256_add_epi32(_mm256_cvtepu16_epi32(low), _mm256_cvtepu16_epi32(high));
+        let packed = split_halves(*block.factors)[half];
+        let factors = cast(_mm256_slli_epi32::<16>(packed));
+        let offsets = cast(_mm256_and_si256(packed, _mm256_set1_epi32(!0xffff)));
+        let products = _mm256_mul_ps(_mm256_cvtepi32_ps(sums), scale);
+        let biases = _mm256_blendv_ps(
+            _mm256_set1_ps(tables.bias + job.margin),
+            _mm256_set1_ps(tables.bias + job.outlier_margin),
+            factors,
+        );
+        let products = _mm256_add_ps(products, biases);
+        let factors = _mm256_andnot_ps(_mm256_set1_ps(-0.0), factors);
+        let bounds = _mm256_add_ps(_mm256_mul_ps(products, factors), offsets);
+        _mm256_add_ps(bounds, _mm256_set1_ps(job.base_score))
+    };
+    [compute_half(0), compute_half(1)]
 }
 
 /// Four rows at a time share each load of the panel.

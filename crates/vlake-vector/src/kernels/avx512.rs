@@ -5,7 +5,7 @@ use std::array;
 
 use bytemuck::cast;
 
-use super::for_each_block;
+use super::{Batch, Block, split_blocks};
 use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{Hits, LookupTables, ScanJob};
 
@@ -70,69 +70,94 @@ fn reduce_rows(sums: [__m512i; 8]) -> __m256i {
 
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl,popcnt")]
 pub fn count_greater(values: &[f32], threshold: f32) -> usize {
-    let count_chunk = |chunk| compare_chunk(chunk, threshold).count_ones() as usize;
-    let (chunks, remainder) = values.as_chunks::<16>();
+    let (chunks, remainder) = values.as_chunks::<64>();
+    let count_chunk = |chunk: &[f32]| mask_greater(chunk, threshold).count_ones() as usize;
     chunks.iter().fold(count_chunk(remainder), |count, chunk| count + count_chunk(chunk))
 }
 
-#[target_feature(enable = "avx512bw,avx512dq,avx512vl")]
-pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
-    let compare = |chunk| u64::from(compare_chunk(chunk, threshold));
-    let (chunks, remainder) = values.as_chunks::<16>();
-    chunks.iter().rfold(compare(remainder), |mask, chunk| mask << 16 | compare(chunk))
-}
-
-/// Compares at most 16 values with `threshold`.
 #[inline]
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl")]
-fn compare_chunk(values: &[f32], threshold: f32) -> u16 {
-    let mask = ((1u32 << values.len().min(16)) - 1) as u16;
-    // SAFETY: a masked load reads only the lanes of `mask`, which are elements of `values`.
-    let values = unsafe { _mm512_maskz_loadu_ps(mask, values.as_ptr()) };
-    _mm512_mask_cmp_ps_mask::<_CMP_GT_OQ>(mask, values, _mm512_set1_ps(threshold))
+pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
+    let lanes = u64::MAX.unbounded_shr(64 - values.len() as u32);
+    let compare = |start: usize| {
+        let mask = (lanes >> start) as u16;
+        // SAFETY: a masked load reads only the lanes of `mask`, which are elements of `values`.
+        let values = unsafe { _mm512_maskz_loadu_ps(mask, values.as_ptr().wrapping_add(start)) };
+        let mask = _mm512_mask_cmp_ps_mask::<_CMP_GT_OQ>(mask, values, _mm512_set1_ps(threshold));
+        u64::from(mask) << start
+    };
+    compare(0) | compare(16) | compare(32) | compare(48)
 }
 
-/// A word has one 128-bit lane for each code byte. After the lookups, a byte permutation gathers
-/// the four values of each row into one 32-bit lane, where a dot product with ones adds them.
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,popcnt")]
-pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {
-    let transpose: __m512i = cast(array::from_fn::<u8, 64, _>(|i| (i % 4 * 16 + i / 4) as u8));
+pub fn scan_blocks<const N: usize>(
+    tables: &LookupTables,
+    batch: Batch<'_>,
+    threshold: f32,
+    hits: &mut Hits,
+) {
     let rows: __m512i = cast(array::from_fn::<u32, 16, _>(|row| row as u32));
-    let (nibble_mask, ones) = (_mm512_set1_epi8(15), _mm512_set1_epi8(1));
-    let scale = _mm512_set1_ps(tables.scale);
-    for_each_block(tables, jobs, |job, block| {
-        let mut sums = _mm512_setzero_si512();
-        for (word, [low_tables, high_tables]) in block.words.iter().zip(block.tables) {
-            let low = _mm512_and_si512(cast(*word), nibble_mask);
-            let high = _mm512_and_si512(_mm512_srli_epi16::<4>(cast(*word)), nibble_mask);
-            let values = _mm512_add_epi8(
-                _mm512_shuffle_epi8(cast(*low_tables), low),
-                _mm512_shuffle_epi8(cast(*high_tables), high),
-            );
-            sums = _mm512_dpbusd_epi32(sums, _mm512_permutexvar_epi8(transpose, values), ones);
-        }
-        let packed: __m512i = cast(*block.factors);
-        let factors = _mm512_slli_epi32::<16>(packed);
-        let offsets = cast(_mm512_and_si512(packed, _mm512_set1_epi32(!0xffff)));
-        let products = _mm512_mul_ps(_mm512_cvtepi32_ps(sums), scale);
-        let biases = _mm512_mask_blend_ps(
-            _mm512_movepi32_mask(factors),
-            _mm512_set1_ps(tables.bias + job.margin),
-            _mm512_set1_ps(tables.bias + job.outlier_margin),
-        );
-        let products = _mm512_add_ps(products, biases);
-        let bounds = _mm512_add_ps(_mm512_mul_ps(products, _mm512_abs_ps(cast(factors))), offsets);
-        let bounds = _mm512_add_ps(bounds, _mm512_set1_ps(job.base_score));
+    for (job, block) in batch.iterate_blocks::<N>(tables) {
+        let bounds = compute_bounds(tables, job, block);
         let mask = _mm512_cmp_ps_mask::<_CMP_GE_OQ>(bounds, _mm512_set1_ps(threshold));
         if mask != 0 {
-            let indexes = _mm512_add_epi32(rows, _mm512_set1_epi32(block.first_index as i32));
+            let indexes = _mm512_add_epi32(rows, _mm512_set1_epi32(job.first_index as i32));
             let (bounds, indexes) = (
                 _mm512_maskz_compress_ps(mask, bounds),
                 _mm512_maskz_compress_epi32(mask, indexes),
             );
             hits.push_prefix::<16>(cast(bounds), cast(indexes), mask.count_ones() as usize);
         }
-    });
+    }
+}
+
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,popcnt")]
+pub fn score_blocks<const N: usize>(
+    tables: &LookupTables,
+    job: &ScanJob<'_>,
+    bounds: &mut [[f32; 16]],
+) {
+    for (bounds, block) in bounds.iter_mut().zip(split_blocks::<N>(tables, job.blocks)) {
+        *bounds = cast(compute_bounds(tables, job, block));
+    }
+}
+
+/// A word has one 128-bit lane for each code byte. After the lookups, a byte permutation gathers
+/// the four values of each row into one 32-bit lane, where a dot product with ones adds them.
+#[inline]
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,popcnt")]
+fn compute_bounds(tables: &LookupTables, job: &ScanJob<'_>, block: Block<'_>) -> __m512 {
+    const TRANSPOSE: [u8; 64] = {
+        let (mut indexes, mut byte) = ([0; 64], 0);
+        while byte < 64 {
+            indexes[byte] = (byte % 4 * 16 + byte / 4) as u8;
+            byte += 1;
+        }
+        indexes
+    };
+    let (nibble_mask, ones) = (_mm512_set1_epi8(15), _mm512_set1_epi8(1));
+    let mut sums = _mm512_setzero_si512();
+    for (word, [low_tables, high_tables]) in block.words.iter().zip(block.tables) {
+        let low = _mm512_and_si512(cast(*word), nibble_mask);
+        let high = _mm512_and_si512(_mm512_srli_epi16::<4>(cast(*word)), nibble_mask);
+        let values = _mm512_add_epi8(
+            _mm512_shuffle_epi8(cast(*low_tables), low),
+            _mm512_shuffle_epi8(cast(*high_tables), high),
+        );
+        sums = _mm512_dpbusd_epi32(sums, _mm512_permutexvar_epi8(cast(TRANSPOSE), values), ones);
+    }
+    let packed: __m512i = cast(*block.factors);
+    let factors = _mm512_slli_epi32::<16>(packed);
+    let offsets = cast(_mm512_and_si512(packed, _mm512_set1_epi32(!0xffff)));
+    let products = _mm512_mul_ps(_mm512_cvtepi32_ps(sums), _mm512_set1_ps(tables.scale));
+    let biases = _mm512_mask_blend_ps(
+        _mm512_movepi32_mask(factors),
+        _mm512_set1_ps(tables.bias + job.margin),
+        _mm512_set1_ps(tables.bias + job.outlier_margin),
+    );
+    let products = _mm512_add_ps(products, biases);
+    let bounds = _mm512_add_ps(_mm512_mul_ps(products, _mm512_abs_ps(cast(factors))), offsets);
+    _mm512_add_ps(bounds, _mm512_set1_ps(job.base_score))
 }
 
 /// Eight rows at a time share each load of the panel, and hide the latency of the sums.

@@ -20,9 +20,6 @@ use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
 
 const CACHE_LINE_SIZE_BYTES: usize = 64;
 
-/// How far the scan prefetches ahead, across cells: about the memory latency times the bandwidth.
-const PREFETCH_DISTANCE_BYTES: usize = 8192;
-
 /// An instruction set that this processor supports. Only detection constructs one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct InstructionSet(Level);
@@ -40,19 +37,19 @@ enum Level {
 
 /// Calls the named function of the instruction set's module.
 macro_rules! dispatch {
-    ($instruction_set:expr, $function:ident($($argument:expr),*)) => {
+    ($instruction_set:expr, $function:ident$(::<$constant:literal>)?($($argument:expr),*)) => {
         match $instruction_set.0 {
-            Level::Portable => scalar::$function($($argument),*),
+            Level::Portable => scalar::$function$(::<$constant>)?($($argument),*),
             // SAFETY: an `InstructionSet` exists only after its features were detected.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx2 => unsafe { avx2::$function($($argument),*) },
+            Level::Avx2 => unsafe { avx2::$function$(::<$constant>)?($($argument),*) },
             // SAFETY: as above.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx512 => unsafe { avx512::$function($($argument),*) },
+            Level::Avx512 => unsafe { avx512::$function$(::<$constant>)?($($argument),*) },
             // SAFETY: NEON is part of AArch64.
             #[cfg(target_arch = "aarch64")]
             #[allow(unused_unsafe)]
-            Level::Neon => unsafe { neon::$function($($argument),*) },
+            Level::Neon => unsafe { neon::$function$(::<$constant>)?($($argument),*) },
         }
     };
 }
@@ -142,15 +139,34 @@ impl InstructionSet {
         dispatch!(self, mask_greater(values, threshold))
     }
 
-    /// Appends the rows of `jobs` whose bound is at least `threshold`.
+    /// Appends the rows of `batch` whose bound is at least `threshold`.
+    #[inline]
     pub(crate) fn scan_blocks(
         self,
         tables: &LookupTables,
-        jobs: &[ScanJob<'_>],
+        batch: Batch<'_>,
         threshold: f32,
         hits: &mut Hits,
     ) {
-        dispatch!(self, scan_blocks(tables, jobs, threshold, hits))
+        // The shortest code gets its own copy of the loop, unrolled, with the tables in registers.
+        match tables.words.len() {
+            4 => dispatch!(self, scan_blocks::<4>(tables, batch, threshold, hits)),
+            _ => dispatch!(self, scan_blocks::<0>(tables, batch, threshold, hits)),
+        }
+    }
+
+    /// Writes the bounds of each block of `job`.
+    #[inline]
+    pub(crate) fn score_blocks(
+        self,
+        tables: &LookupTables,
+        job: &ScanJob<'_>,
+        bounds: &mut [[f32; BLOCK_ROW_COUNT]],
+    ) {
+        match tables.words.len() {
+            4 => dispatch!(self, score_blocks::<4>(tables, job, bounds)),
+            _ => dispatch!(self, score_blocks::<0>(tables, job, bounds)),
+        }
     }
 }
 
@@ -172,6 +188,15 @@ pub fn prefetch(bytes: &[u8]) {
     }
 }
 
+/// Starts to load the first and the last line of `bytes`, and so the translation of its pages.
+#[inline(always)]
+pub fn prefetch_ends(bytes: &[u8]) {
+    if let Some((first, last)) = bytes.first().zip(bytes.last()) {
+        prefetch_line(first);
+        prefetch_line(last);
+    }
+}
+
 /// Starts to load the cache line in which `_value` begins.
 #[inline(always)]
 pub fn prefetch_line<T>(_value: &T) {
@@ -189,60 +214,44 @@ struct Block<'a> {
     words: &'a [[u8; 64]],
     tables: &'a [[[u8; 64]; 2]],
     factors: &'a [u8; 64],
-    first_index: u32,
 }
 
-/// The scan loop of every instruction set.
+/// The blocks in `bytes`. `N` is the number of words of a code, or 0 if that is not a constant.
 #[inline(always)]
-fn for_each_block(
-    tables: &LookupTables,
-    jobs: &[ScanJob<'_>],
-    scan_block: impl FnMut(&ScanJob<'_>, Block<'_>),
-) {
-    // The shortest code gets its own copy of the loop, unrolled, with the tables in registers.
-    match tables.words.as_array::<4>() {
-        Some(tables) => visit_blocks(tables, jobs, scan_block),
-        None => visit_blocks(&tables.words, jobs, scan_block),
-    }
+fn split_blocks<'a, const N: usize>(
+    tables: &'a LookupTables,
+    bytes: &'a [u8],
+) -> impl Iterator<Item = Block<'a>> {
+    let tables = if N == 0 { &tables.words[..] } else { &tables.words[..N] };
+    let mut lines = bytes.as_chunks::<64>().0;
+    std::iter::from_fn(move || {
+        let (factors, words) = lines.split_off(..tables.len() + 1)?.split_last()?;
+        Some(Block { words, tables, factors })
+    })
 }
 
-#[inline(always)]
-fn visit_blocks(
-    tables: &[[[u8; 64]; 2]],
-    jobs: &[ScanJob<'_>],
-    mut scan_block: impl FnMut(&ScanJob<'_>, Block<'_>),
-) {
-    let line_count = tables.len() + 1;
-    let mut upcoming = PrefetchCursor { lines: &[], jobs: jobs.iter() };
-    for _ in 0..PREFETCH_DISTANCE_BYTES.div_ceil(line_count * CACHE_LINE_SIZE_BYTES) {
-        upcoming.prefetch_block(line_count);
-    }
-    for job in jobs {
-        let (mut lines, mut first_index) = (job.blocks.as_chunks::<64>().0, job.first_index);
-        while let Some(block) = lines.split_off(..line_count) {
-            upcoming.prefetch_block(line_count);
-            let (words, factors) = (&block[..tables.len()], &block[tables.len()]);
-            scan_block(job, Block { words, tables, factors, first_index });
-            first_index += BLOCK_ROW_COUNT as u32;
-        }
-    }
+/// Jobs of one block each.
+#[derive(Clone, Copy)]
+pub(crate) struct Batch<'a> {
+    pub jobs: &'a [ScanJob<'a>],
+    /// One of these is prefetched for each of `jobs`.
+    pub upcoming_jobs: &'a [ScanJob<'a>],
 }
 
-/// Runs ahead of a scan, across its jobs.
-struct PrefetchCursor<'a> {
-    lines: &'a [[u8; 64]],
-    jobs: std::slice::Iter<'a, ScanJob<'a>>,
-}
-
-impl PrefetchCursor<'_> {
+impl<'a> Batch<'a> {
     #[inline(always)]
-    fn prefetch_block(&mut self, line_count: usize) {
-        if self.lines.is_empty() {
-            self.lines = self.jobs.next().map_or(&[], |job| job.blocks.as_chunks().0);
-        }
-        if let Some(block) = self.lines.split_off(..line_count) {
-            block.iter().for_each(|line| prefetch_line(&line[0]));
-        }
+    fn iterate_blocks<const N: usize>(
+        self,
+        tables: &'a LookupTables,
+    ) -> impl Iterator<Item = (&'a ScanJob<'a>, Block<'a>)> {
+        let get_block = |job: &ScanJob<'a>| split_blocks::<N>(tables, job.blocks).next();
+        self.jobs.iter().enumerate().map_while(move |(index, job)| {
+            if let Some(block) = self.upcoming_jobs.get(index).and_then(get_block) {
+                block.words.iter().for_each(prefetch_line);
+                prefetch_line(block.factors);
+            }
+            Some((job, get_block(job)?))
+        })
     }
 }
 

@@ -7,31 +7,53 @@ use bytemuck::cast;
 pub use super::scalar::{
     apply_hadamard, count_greater, mask_greater, multiply_rows, run_job, update_nearest,
 };
-use super::{for_each_block, scalar};
+use super::{Batch, Block, scalar, split_blocks};
 use crate::panel::Line;
 use crate::scan_code::{Hits, LookupTables, ScanJob};
 
-/// Sums are kept in 16 bits, each over half of the code bytes: at most 256 times 254.
 #[target_feature(enable = "neon")]
-pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {
+pub fn scan_blocks<const N: usize>(
+    tables: &LookupTables,
+    batch: Batch<'_>,
+    threshold: f32,
+    hits: &mut Hits,
+) {
+    for (job, block) in batch.iterate_blocks::<N>(tables) {
+        scalar::push_bounds(compute_bounds(tables, job, block), job.first_index, threshold, hits);
+    }
+}
+
+#[target_feature(enable = "neon")]
+pub fn score_blocks<const N: usize>(
+    tables: &LookupTables,
+    job: &ScanJob<'_>,
+    bounds: &mut [[f32; 16]],
+) {
+    for (bounds, block) in bounds.iter_mut().zip(split_blocks::<N>(tables, job.blocks)) {
+        *bounds = compute_bounds(tables, job, block);
+    }
+}
+
+/// Sums are kept in 16 bits, each over half of the code bytes: at most 256 times 254.
+#[inline]
+#[target_feature(enable = "neon")]
+fn compute_bounds(tables: &LookupTables, job: &ScanJob<'_>, block: Block<'_>) -> [f32; 16] {
     let split_lanes = cast::<[u8; 64], [uint8x16_t; 4]>;
-    for_each_block(tables, jobs, |job, block| {
-        let mut sums = [[vdupq_n_u16(0); 2]; 2];
-        for (word, [low_tables, high_tables]) in block.words.iter().zip(block.tables) {
-            for (lane, codes) in split_lanes(*word).into_iter().enumerate() {
-                let values = vaddq_u8(
-                    vqtbl1q_u8(split_lanes(*low_tables)[lane], vandq_u8(codes, vdupq_n_u8(15))),
-                    vqtbl1q_u8(split_lanes(*high_tables)[lane], vshrq_n_u8::<4>(codes)),
-                );
-                let [first_rows, last_rows] = sums[lane % 2];
-                sums[lane % 2] =
-                    [vaddw_u8(first_rows, vget_low_u8(values)), vaddw_high_u8(last_rows, values)];
-            }
+    let mut sums = [[vdupq_n_u16(0); 2]; 2];
+    for (word, [low_tables, high_tables]) in block.words.iter().zip(block.tables) {
+        for (lane, codes) in split_lanes(*word).into_iter().enumerate() {
+            let values = vaddq_u8(
+                vqtbl1q_u8(split_lanes(*low_tables)[lane], vandq_u8(codes, vdupq_n_u8(15))),
+                vqtbl1q_u8(split_lanes(*high_tables)[lane], vshrq_n_u8::<4>(codes)),
+            );
+            let [first_rows, last_rows] = sums[lane % 2];
+            sums[lane % 2] =
+                [vaddw_u8(first_rows, vget_low_u8(values)), vaddw_high_u8(last_rows, values)];
         }
-        let [even, odd]: [[u16; 16]; 2] = cast(sums);
-        let sums = std::array::from_fn(|row| u32::from(even[row]) + u32::from(odd[row]));
-        scalar::push_bounds(tables, job, block, sums, threshold, hits);
-    });
+    }
+    let [even, odd]: [[u16; 16]; 2] = cast(sums);
+    let sums = std::array::from_fn(|row| u32::from(even[row]) + u32::from(odd[row]));
+    scalar::convert_sums(tables, job, block, sums)
 }
 
 /// Each sum holds two lanes of the panel, each as two partial sums.

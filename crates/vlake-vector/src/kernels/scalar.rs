@@ -1,6 +1,6 @@
 //! The portable reference kernels.
 
-use super::{Block, for_each_block, push_hits};
+use super::{Batch, Block, push_hits, split_blocks};
 use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
 
@@ -72,44 +72,61 @@ pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
     values.iter().enumerate().map(|(index, &value)| u64::from(value > threshold) << index).sum()
 }
 
-pub fn scan_blocks(tables: &LookupTables, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {
-    for_each_block(
-        tables,
-        jobs,
-        #[inline(always)]
-        |job, block| {
-            let mut sums = [0u32; BLOCK_ROW_COUNT];
-            for (word, [low_tables, high_tables]) in block.words.iter().zip(block.tables) {
-                for (position, &byte) in word.iter().enumerate() {
-                    let table_start = position / 16 * 16;
-                    let low = low_tables[table_start + usize::from(byte & 15)];
-                    let high = high_tables[table_start + usize::from(byte >> 4)];
-                    sums[position % 16] += u32::from(low) + u32::from(high);
-                }
-            }
-            push_bounds(tables, job, block, sums, threshold, hits);
-        },
-    );
+pub fn scan_blocks<const N: usize>(
+    tables: &LookupTables,
+    batch: Batch<'_>,
+    threshold: f32,
+    hits: &mut Hits,
+) {
+    for (job, block) in batch.iterate_blocks::<N>(tables) {
+        push_bounds(compute_bounds(tables, job, block), job.first_index, threshold, hits);
+    }
 }
 
-/// Turns a block's sums of table entries into bounds, and appends the rows that pass.
+pub fn score_blocks<const N: usize>(
+    tables: &LookupTables,
+    job: &ScanJob<'_>,
+    bounds: &mut [[f32; 16]],
+) {
+    for (bounds, block) in bounds.iter_mut().zip(split_blocks::<N>(tables, job.blocks)) {
+        *bounds = compute_bounds(tables, job, block);
+    }
+}
+
 #[inline(always)]
-pub fn push_bounds(
+fn compute_bounds(tables: &LookupTables, job: &ScanJob<'_>, block: Block<'_>) -> [f32; 16] {
+    let mut sums = [0u32; BLOCK_ROW_COUNT];
+    for (word, [low_tables, high_tables]) in block.words.iter().zip(block.tables) {
+        for (position, &byte) in word.iter().enumerate() {
+            let table_start = position / 16 * 16;
+            let low = low_tables[table_start + usize::from(byte & 15)];
+            let high = high_tables[table_start + usize::from(byte >> 4)];
+            sums[position % 16] += u32::from(low) + u32::from(high);
+        }
+    }
+    convert_sums(tables, job, block, sums)
+}
+
+/// Turns a block's sums of table entries into bounds.
+#[inline(always)]
+pub fn convert_sums(
     tables: &LookupTables,
     job: &ScanJob<'_>,
     block: Block<'_>,
     sums: [u32; BLOCK_ROW_COUNT],
-    threshold: f32,
-    hits: &mut Hits,
-) {
-    let (mut bounds, mut mask) = ([0.0; BLOCK_ROW_COUNT], 0);
-    for (row, packed) in block.factors.as_chunks::<4>().0.iter().enumerate() {
-        let packed = u32::from_le_bytes(*packed);
+) -> [f32; BLOCK_ROW_COUNT] {
+    std::array::from_fn(|row| {
+        let packed = u32::from_le_bytes(block.factors.as_chunks().0[row]);
         let (factor, offset) = (f32::from_bits(packed << 16), f32::from_bits(packed & !0xffff));
         let margin = if factor.is_sign_negative() { job.outlier_margin } else { job.margin };
         let product = sums[row] as f32 * tables.scale + (tables.bias + margin);
-        bounds[row] = product * factor.abs() + offset + job.base_score;
-        mask |= u32::from(bounds[row] >= threshold) << row;
-    }
-    push_hits(mask, bounds, block.first_index, hits);
+        product * factor.abs() + offset + job.base_score
+    })
+}
+
+/// Appends the rows of a block whose bound is at least `threshold`.
+#[inline(always)]
+pub fn push_bounds(bounds: [f32; 16], first_index: u32, threshold: f32, hits: &mut Hits) {
+    let mask = (0..).zip(bounds).map(|(row, bound)| u32::from(bound >= threshold) << row).sum();
+    push_hits(mask, bounds, first_index, hits);
 }

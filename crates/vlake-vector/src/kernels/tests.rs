@@ -5,6 +5,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::ScanCodec;
+use crate::Scanner;
 
 const REFERENCE: InstructionSet = InstructionSet(Level::Portable);
 
@@ -70,12 +71,19 @@ fn scans_match_the_reference() {
         let tables = codec.create_tables(&query);
         let scan = |set: InstructionSet, threshold: f32| {
             let mut hits = Hits::default();
-            set.scan_blocks(&tables, &jobs, threshold, &mut hits);
+            let mut scanner = Scanner::with_instruction_set(set, &tables, threshold, &mut hits);
+            jobs.iter().for_each(|job| scanner.push_job(*job));
+            scanner.finish();
             hits.iter().collect::<Vec<_>>()
         };
         assert_eq!(scan(REFERENCE, f32::MIN).len(), 75, "padding rows are never hits");
         assert!((1..75).contains(&scan(REFERENCE, 1.0).len()));
         for set in InstructionSet::detect_supported() {
+            let mut bounds = [[0.0; 16]; 3];
+            set.score_blocks(&tables, &jobs[1], &mut bounds);
+            let expected = scan(REFERENCE, f32::MIN).into_iter().skip(32).map(|hit| hit.0);
+            let expected: Vec<f32> = expected.chain([f32::NEG_INFINITY; 5]).collect();
+            assert_eq!(bounds.as_flattened(), expected, "{set:?}, {dimension}");
             for threshold in [f32::MIN, 1.0] {
                 assert_eq!(
                     scan(set, threshold),
