@@ -228,6 +228,9 @@ pub struct FileInfo {
     pub row_count: u64,
     /// The positions of the rows that the snapshot hides or that were skipped, ascending.
     pub deleted_rows: Vec<u32>,
+    /// Why the file could not be read. `deleted_rows` then lacks the rows that tombstones hide.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub problem: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]

@@ -29,8 +29,12 @@ pub struct WriteParameters {
 pub struct AddFilesRequest {
     /// Parquet files that are already in the store, relative to it, or the whole URLs or absolute
     /// paths of files in a source.
-    #[serde(deserialize_with = "deserialize_truncated::<MAX_PATH_COUNT, _, _>")]
+    #[serde(default, deserialize_with = "deserialize_truncated::<MAX_PATH_COUNT, _, _>")]
     pub paths: Vec<String>,
+    /// Files that leave the table in the same commit. Their deleted rows stay deleted in `paths`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_truncated::<MAX_PATH_COUNT, _, _>")]
+    pub remove: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -10,8 +10,10 @@ use crate::command::{Change, Command};
 use crate::keys::{Key, KeyRecord};
 use crate::operation::count_rows;
 use crate::paths::{Scope, find_file_object_kind};
+use crate::replacement::check_no_source;
 use crate::state::{State, Watermarks};
 use crate::tombstones::TombstoneBatch;
+use crate::{BacklogLimits, Purge, RemovedFile, Replacement, is_managed_path};
 use crate::{BaseRun, Build, BuildOutput, DataFile, DeltaRun, FoldRound, Generation};
 use crate::{BuildFailure, FileSet, ObjectKind, Operation, PendingWrite, Receipt, WriteRoute};
 
@@ -24,6 +26,7 @@ macro_rules! require {
         }
     };
 }
+pub(crate) use require;
 
 /// Applies `command` as part of the log entry `state.id`.
 pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)> {
@@ -40,6 +43,13 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
             raise_watermarks(&mut next, watermarks)?;
         }
         Change::Checkpoint(checkpoint) => checkpoint.install(&mut next)?,
+        Change::RecordSweep { oldest_snapshot } => {
+            next.removals.forget_garbage(*oldest_snapshot);
+            if let Some(purge) = &mut next.purge {
+                purge.is_collected |=
+                    purge.indexed_snapshot.is_some_and(|id| id <= *oldest_snapshot);
+            }
+        }
     }
     next.recovery_objects.extend(command.side_object.clone().map(|path| (state.id, path)));
     // The files after a build's base may be uncovered again when it publishes.
@@ -97,30 +107,31 @@ fn check_path(state: &State, path: &str, file_object_kind: Option<ObjectKind>) -
 
 fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
     match operation {
-        Operation::Append { files } => write_files(state, files, None)?,
-        Operation::Upsert { ids, files } => write_files(state, files, Some(ids))?,
-        Operation::RegisterFiles { files } => {
-            register_paths(state, files)?;
-            write_files(state, files, None)?;
+        Operation::Append { files } => apply_write(state, Write { files, ..Write::default() })?,
+        Operation::Upsert { ids, files } => {
+            apply_write(state, Write { files, replaced_ids: Some(ids), ..Write::default() })?;
         }
-        Operation::Delete { ids } => write_files(state, &[], Some(ids))?,
+        Operation::RegisterFiles { files } => {
+            apply_write(state, Write { files, is_registration: true, ..Write::default() })?;
+        }
+        Operation::Delete { ids } => {
+            apply_write(state, Write { replaced_ids: Some(ids), ..Write::default() })?;
+        }
         Operation::GatedWrite { files, replaced_ids, is_registration, limits } => {
-            register_paths(state, if *is_registration { files } else { &[] })?;
-            let row_count = count_rows(files);
-            let route = state.route_write(limits, row_count);
-            if route == WriteRoute::Direct {
-                return write_files(state, files, replaced_ids.as_ref());
-            }
-            let (file_ids, replaced_ids) = (append_files(state, files)?, replaced_ids.clone());
-            let is_deferred = route == WriteRoute::Deferred;
-            let is_acknowledged = limits.is_acknowledged;
-            state.pending.push(PendingWrite {
-                file_ids,
-                row_count,
-                is_deferred,
-                is_acknowledged,
-                replaced_ids,
-            });
+            let (replaced_ids, is_registration) = (replaced_ids.as_ref(), *is_registration);
+            let limits = Some(*limits);
+            apply_write(
+                state,
+                Write { files, replaced_ids, is_registration, limits, replacement: None },
+            )?;
+        }
+        Operation::ReplaceFiles { files, is_registration, replacement, limits } => {
+            let (replacement, is_registration) = (Some(replacement), *is_registration);
+            let limits = limits.map(|limits| BacklogLimits { is_acknowledged: true, ..limits });
+            apply_write(
+                state,
+                Write { files, replaced_ids: None, is_registration, limits, replacement },
+            )?;
         }
         Operation::ReleaseWrite { first_file_id, files } => {
             release_write(state, *first_file_id, files)?;
@@ -181,6 +192,12 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             calibration.ground_truth = ground_truth.clone().or(calibration.ground_truth.take());
         }
         Operation::RequestRebuild => state.is_rebuild_requested = true,
+        Operation::RequestPurge => {
+            let has_index = state.generation.is_some() || state.build.is_some();
+            let indexed_snapshot = (!has_index).then_some(state.id);
+            state.is_rebuild_requested |= has_index;
+            state.purge = Some(Purge { snapshot: state.id, indexed_snapshot, is_collected: false });
+        }
         Operation::SetRetention { retention_seconds } => {
             Arc::make_mut(&mut state.identity).settings.retention_seconds = *retention_seconds;
         }
@@ -191,11 +208,18 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
                 *replaced_generation == current,
                 "replaced_generation {replaced_generation:?} is not the current one, {current:?}"
             );
+            let replacements = || state.pending.iterate_replacements();
+            let leaving_files = replacements().flat_map(|it| &it.removed_files);
+            let leaving_row_count: u64 = replacements().map(Replacement::count_removed_rows).sum();
+            let purge = state.purge.filter(|purge| purge.indexed_snapshot.is_none());
             state.build = Some(Build {
                 id: state.id,
                 generation: current.unwrap_or(0) + 1,
                 file_id_end: state.next_file_id,
-                row_count: state.row_count + state.pending.get_row_count(),
+                row_count: state.row_count + state.pending.get_row_count() - leaving_row_count,
+                skipped_files: state.removals.files.join_files(leaving_files),
+                skipped_row_count: state.removals.row_count + leaving_row_count,
+                purge_snapshot: purge.map(|purge| purge.snapshot),
                 parameters: parameters.clone(),
                 is_requested: std::mem::take(&mut state.is_rebuild_requested),
             });
@@ -214,17 +238,48 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
     Ok(())
 }
 
-/// Hides the visible rows with one of `replaced_ids`, and then adds `files` as visible files.
-fn write_files(
-    state: &mut State,
-    files: &[DataFile],
-    replaced_ids: Option<&Arc<[RowId]>>,
-) -> Result<()> {
-    if replaced_ids.is_some() {
+/// What the operations that change rows have in common.
+#[derive(Default)]
+struct Write<'a> {
+    files: &'a [DataFile],
+    is_registration: bool,
+    /// The earlier rows with these ids become hidden.
+    replaced_ids: Option<&'a Arc<[RowId]>>,
+    replacement: Option<&'a Arc<Replacement>>,
+    limits: Option<BacklogLimits>,
+}
+
+fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
+    let Write { files, is_registration, replaced_ids, replacement, limits } = write;
+    match replacement {
+        Some(replacement) => replacement.check(state, files.len())?,
+        None => check_no_source(state)?,
+    }
+    let removed_files = replacement.map_or(&[][..], |it| &it.removed_files);
+    register_paths(state, if is_registration { files } else { &[] }, removed_files)?;
+    let row_count = count_rows(files);
+    let route = limits.map_or(WriteRoute::Direct, |limits| state.route_write(&limits, row_count));
+    if route == WriteRoute::Direct && replaced_ids.is_some() {
         add_tombstones(state, replaced_ids, state.pending.list_later_files());
     }
-    append_files(state, files)?;
-    state.row_count += count_rows(files);
+    let file_ids = append_files(state, files)?;
+    if let Some(replacement) = replacement {
+        replacement.delete_added_rows(state, file_ids.start);
+        replacement.carry_deletes(state, file_ids.start);
+    }
+    if route == WriteRoute::Direct {
+        state.row_count += row_count;
+        replacement.inspect(|replacement| replacement.take_effect(state));
+        return Ok(());
+    }
+    state.pending.push(PendingWrite {
+        file_ids,
+        row_count,
+        is_deferred: route == WriteRoute::Deferred,
+        is_acknowledged: limits.is_some_and(|limits| limits.is_acknowledged),
+        replaced_ids: replaced_ids.cloned(),
+        replacement: replacement.cloned(),
+    });
     Ok(())
 }
 
@@ -233,6 +288,7 @@ fn reveal_writes(state: &mut State, predicate: impl Fn(&PendingWrite) -> bool) {
     for (write, invisible_files) in state.pending.remove_writes(predicate) {
         add_tombstones(state, write.replaced_ids.as_ref(), invisible_files);
         state.row_count += write.row_count;
+        write.replacement.inspect(|replacement| replacement.take_effect(state));
         let first_file_id = write.file_ids.start;
         let receipt = Receipt { snapshot: state.id, row_count: write.row_count, first_file_id };
         let record = KeyRecord::Commit { content_hash: 0, receipt };
@@ -258,6 +314,10 @@ fn release_write(state: &mut State, first_file_id: FileId, files: &[DataFile]) -
     // GC deletes a file index once its first id is covered.
     let files: Vec<_> = files.iter().map(|file| DataFile { index: None, ..file.clone() }).collect();
     let new_file_ids = append_files(state, &files)?;
+    for (file_id, file) in new_file_ids.clone().zip(&files) {
+        record_path(state, &file.path, file_id);
+    }
+    write.replacement.inspect(|it| it.delete_added_rows(state, new_file_ids.start));
     state.tombstones.extend_to_files(write.file_ids.start, new_file_ids);
     state.build.as_ref().map(|build| build.id).map_or(Ok(()), |id| abandon_build(state, id))
 }
@@ -280,14 +340,33 @@ fn append_files(state: &mut State, files: &[DataFile]) -> Result<Range<FileId>> 
 }
 
 /// Checks only the paths since the checkpoint. The submitter has checked the key index.
-fn register_paths(state: &mut State, files: &[DataFile]) -> Result<()> {
-    for file in files {
-        let record = KeyRecord::Path { snapshot: state.id };
-        if state.recent_keys.insert(Key::for_path(&file.path), record).is_some() {
+fn register_paths(
+    state: &mut State,
+    files: &[DataFile],
+    removed_files: &[RemovedFile],
+) -> Result<()> {
+    for file in removed_files {
+        record_path(state, &file.path, file.id);
+    }
+    for (file, file_id) in files.iter().zip(state.next_file_id..=FileId::MAX) {
+        let is_removed = |record: &KeyRecord| {
+            matches!(record, KeyRecord::File { file_id, .. }
+                if removed_files.binary_search_by_key(file_id, |it| it.id).is_ok())
+        };
+        let previous = record_path(state, &file.path, file_id);
+        if previous.is_some_and(|record| record.is_registered(state) && !is_removed(&record)) {
             return Err(create_duplicate_path_error(&file.path));
         }
     }
     Ok(())
+}
+
+/// Returns the record that it replaces. Only registered paths have records.
+fn record_path(state: &mut State, path: &str, file_id: FileId) -> Option<KeyRecord> {
+    if is_managed_path(path) {
+        return None;
+    }
+    state.recent_keys.insert(Key::for_path(path), KeyRecord::File { snapshot: state.id, file_id })
 }
 
 pub(crate) fn create_duplicate_path_error(path: &str) -> Error {
@@ -302,15 +381,18 @@ fn add_tombstones(state: &mut State, ids: Option<&Arc<[RowId]>>, invisible_files
     }
 }
 
-/// Retires the tombstones that every base has applied to all files that they concern. None retires
-/// while a build is registered: its bases have not applied them yet.
+/// Retires the tombstones and removals that every base has applied to all files that they concern.
+/// None retires while a build is registered: its bases have not applied them yet.
 fn retire_tombstones(state: &mut State) {
     let (Some(generation), None) = (&state.generation, &state.build) else { return };
     let snapshot = generation.bases.iter().map(|base| base.applied_snapshot).min();
     let file_id_ends = generation.bases.iter().map(|base| base.file_id_end);
     let file_id_end = file_id_ends.chain(state.pending.get_first_deferred_file()).min();
-    if let Some(end) = state.tombstones.retire(snapshot.unwrap_or(0), file_id_end.unwrap_or(0)) {
-        state.retired_file_id_end = end;
+    let (snapshot, end) = (snapshot.unwrap_or(0), file_id_end.unwrap_or(0));
+    let retired = [state.tombstones.retire(snapshot, end), state.removals.retire(snapshot, end)];
+    for (snapshot, end) in retired.into_iter().flatten() {
+        state.last_retired_snapshot = state.last_retired_snapshot.max(snapshot);
+        state.retired_file_id_end = state.retired_file_id_end.max(end);
     }
 }
 
@@ -412,6 +494,10 @@ fn publish_generation(state: &mut State, build_id: SnapshotId, output: &BuildOut
         write.file_ids.end <= if write.is_deferred { base_end } else { covered_end }
     });
     state.build_failure = None;
+    if let Some(purge) = state.purge.as_mut().filter(|it| Some(it.snapshot) == build.purge_snapshot)
+    {
+        purge.indexed_snapshot = Some(state.id);
+    }
     state.generation = Some(Arc::new(build.create_generation(output)));
     state.deletion_vectors.extend(output.deletion_vectors.iter().cloned());
     Ok(())

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use vlake_core::SnapshotId;
 
 use crate::checkpoint::Checkpoint;
 use crate::keys::CommitKey;
 use crate::state::{ObjectUse, Watermarks};
-use crate::{DataFile, Operation};
+use crate::{DataFile, Operation, RemovedFile};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
@@ -20,6 +21,10 @@ pub(crate) enum Change {
     },
     /// Requires its parent to be the latest checkpoint.
     Checkpoint(Checkpoint),
+    /// GC has deleted the removed files and the objects that only the snapshots before this had.
+    RecordSweep {
+        oldest_snapshot: SnapshotId,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -59,7 +64,7 @@ impl Command {
         let mut objects: Vec<ObjectUse> = self.side_object.iter().map(Into::into).collect();
         match &*self.change {
             Change::Checkpoint(checkpoint) => objects.extend(checkpoint.list_objects()),
-            Change::RaiseWatermarks { .. } => {}
+            Change::RaiseWatermarks { .. } | Change::RecordSweep { .. } => {}
             Change::Operation(operation) => match operation {
                 Operation::PublishDeltas { deltas, .. } => {
                     objects.extend(deltas.iter().map(|delta| (&delta.object).into()));
@@ -85,6 +90,8 @@ impl Command {
                 | Operation::RegisterFiles { .. }
                 | Operation::Delete { .. }
                 | Operation::GatedWrite { .. }
+                | Operation::ReplaceFiles { .. }
+                | Operation::RequestPurge
                 | Operation::ReleaseWrite { .. }
                 | Operation::RecordBuildFailure { .. }
                 | Operation::RecordColumns { .. }
@@ -105,6 +112,7 @@ impl Change {
             Self::Operation(operation) => operation.get_name(),
             Self::RaiseWatermarks { .. } => "expire",
             Self::Checkpoint(_) => "checkpoint",
+            Self::RecordSweep { .. } => "record_sweep",
         }
     }
 
@@ -120,9 +128,28 @@ impl Change {
         match self {
             Self::Operation(
                 Operation::RegisterFiles { files }
-                | Operation::GatedWrite { files, is_registration: true, .. },
+                | Operation::GatedWrite { files, is_registration: true, .. }
+                | Operation::ReplaceFiles { files, is_registration: true, .. },
             ) => files,
             _ => &[],
         }
+    }
+
+    pub fn get_removed_files(&self) -> &[RemovedFile] {
+        match self {
+            Self::Operation(Operation::ReplaceFiles { replacement, .. }) => {
+                &replacement.removed_files
+            }
+            _ => &[],
+        }
+    }
+
+    /// Log entries are never deleted, so such a change goes into a side object.
+    pub fn has_column_values(&self) -> bool {
+        let files = match self {
+            Self::Operation(Operation::ReleaseWrite { files, .. }) => files,
+            _ => self.get_files(),
+        };
+        files.iter().any(|file| file.partition_values.as_ref().is_some_and(|it| !it.is_empty()))
     }
 }

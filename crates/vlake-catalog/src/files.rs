@@ -1,6 +1,6 @@
 //! The file list and the deletion vectors: chunks that a checkpoint wrote, and the state's tail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
+use crate::keys::{self, Key, KeyRecord};
 use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::path_table::PathTable;
 use crate::paths::Scope;
@@ -51,6 +52,11 @@ pub(crate) struct FileChunk {
 impl FileChunk {
     pub fn list_objects(&self) -> impl Iterator<Item = ObjectUse> {
         [&self.files, &self.paths].into_iter().chain(&self.deletion_vectors).map(Into::into)
+    }
+
+    /// Whether it may have an object that was staged under one of `snapshots`. `None` stands for any.
+    pub fn may_have_staged(&self, snapshots: Option<&BTreeSet<SnapshotId>>) -> bool {
+        snapshots.is_none_or(|it| it.range(self.staged_snapshots.clone()).next().is_some())
     }
 
     /// Stages the chunk of `file_ids`, which are in the tail of `state`.
@@ -206,14 +212,51 @@ pub(crate) async fn get_deletion_vectors(
     file_ids: Range<FileId>,
 ) -> Result<DeletionVectors> {
     // The tombstones of later files are all live, so `is_hidden` reports their deleted rows.
-    let file_ids = file_ids.start..file_ids.end.min(state.retired_file_id_end);
-    if file_ids.is_empty() {
+    let retired_ids = file_ids.start..file_ids.end.min(state.retired_file_id_end);
+    if retired_ids.is_empty() {
         return Ok(DeletionVectors::new());
     }
-    let chunks = select_chunks(state, &file_ids).iter();
+    let chunks = select_chunks(state, &retired_ids).iter();
     let mut paths: Vec<_> = chunks.filter_map(|chunk| chunk.deletion_vectors.clone()).collect();
     paths.extend(state.deletion_vectors.iter().map(|object| object.path.clone()));
-    load_union(objects, paths, file_ids).await
+    load_union(objects, paths, retired_ids).await
+}
+
+/// The latest file at each of `paths` that the table has or had, unless it is void.
+pub(crate) async fn find_file_ids(
+    objects: &Objects,
+    state: &State,
+    paths: &[String],
+) -> Result<Vec<Option<FileId>>> {
+    let keys: Vec<Key> = paths.iter().map(|path| Key::for_path(path)).collect();
+    let records = keys::find_records(objects, state, &keys, 0).await?;
+    let mut file_ids: BTreeMap<&str, FileId> = BTreeMap::new();
+    // The key index has no file id for the files that vlake wrote, or that version 1 registered.
+    let (mut missing, mut staged_snapshots) = (BTreeSet::new(), Some(BTreeSet::new()));
+    for (path, key) in paths.iter().zip(&keys) {
+        match (records.get(key), state.get_namespace().parse_scope(path)) {
+            (Some(KeyRecord::File { file_id, .. }), _) => drop(file_ids.insert(path, *file_id)),
+            (Some(_), _) => (_, staged_snapshots) = (missing.insert(&**path), None),
+            (None, Some(Scope::Staged(seen))) => {
+                missing.insert(path);
+                staged_snapshots.as_mut().map(|snapshots| snapshots.insert(seen));
+            }
+            (None, _) => {}
+        }
+    }
+    let tail = state.tail_files.iter().zip(state.get_tail_start()..state.next_file_id);
+    file_ids.extend(tail.filter_map(|(file, id)| Some((*missing.get(&*file.path)?, id))));
+    missing.retain(|path| !file_ids.contains_key(path));
+    for chunk in state.file_chunks.iter().rev() {
+        if !missing.is_empty() && chunk.may_have_staged(staged_snapshots.as_ref()) {
+            let table = load_paths(objects, chunk).await?;
+            for (index, file_id) in chunk.file_ids.clone().enumerate().rev() {
+                let path = table.get_path(index).and_then(|path| missing.take(&*path));
+                file_ids.extend(path.map(|path| (path, file_id)));
+            }
+        }
+    }
+    Ok(paths.iter().map(|path| file_ids.get(&**path).copied()).collect())
 }
 
 async fn load_union(
@@ -247,6 +290,9 @@ impl DeletionMerge {
     pub async fn write(objects: &Objects, state: &State, chunks: &[FileChunk]) -> Result<Self> {
         let paths = state.deletion_vectors.iter().map(|object| object.path.clone()).collect();
         let mut added = load_union(objects, paths, 0..FileId::MAX).await?;
+        let is_kept =
+            |file_id: &FileId, _: &mut RoaringBitmap| !state.removals.files.contains(*file_id);
+        added.retain(is_kept);
         let tail_vectors = added.split_off(&chunks.last().map_or(0, |chunk| chunk.file_ids.end));
         let mut parts = Vec::new();
         for (index, chunk) in chunks.iter().enumerate().rev() {
@@ -260,6 +306,7 @@ impl DeletionMerge {
                 for (file_id, rows) in objects.read::<DeletionVectors>(path).await? {
                     *part.entry(file_id).or_default() |= rows;
                 }
+                part.retain(is_kept);
             }
             Ok::<_, Error>((index, objects.stage(state, Arc::new(part)).await?))
         };

@@ -33,7 +33,7 @@ pub(crate) struct DataFile {
 
 impl From<DataFile> for crate::DataFile {
     fn from(DataFile { path, size_bytes, row_count, layout, index }: DataFile) -> Self {
-        Self { path, size_bytes, row_count, skipped_row_count: 0, layout, index, new_columns: None }
+        Self { path, size_bytes, row_count, layout, index, ..Self::default() }
     }
 }
 
@@ -50,6 +50,7 @@ impl From<DeltaRun> for crate::DeltaRun {
         Self {
             object,
             file_ids,
+            omitted_files: Default::default(),
             row_count,
             squared_error_sum,
             outlying_clusters: Default::default(),
@@ -80,6 +81,7 @@ impl From<Generation> for crate::Generation {
             bases: generation.bases,
             deltas: upgrade_all(generation.deltas),
             fold_round: generation.fold_round,
+            skipped_row_count: 0,
             trained_row_count: generation.trained_row_count,
             added_row_count: generation.added_row_count,
             added_squared_error_sum: generation.added_squared_error_sum,
@@ -101,7 +103,7 @@ struct Build {
 impl From<Build> for crate::Build {
     fn from(build: Build) -> Self {
         let Build { id, generation, file_id_end, row_count, parameters, is_requested } = build;
-        Self { id, generation, file_id_end, row_count, parameters, is_requested }
+        Self { id, generation, file_id_end, row_count, parameters, is_requested, ..Self::default() }
     }
 }
 
@@ -315,11 +317,15 @@ impl From<State> for state::State {
             columns: crate::ColumnSet::with_unrecorded_files(state.next_file_id),
             files_with_skipped_rows: Arc::default(),
             pending: Default::default(),
+            removals: Default::default(),
+            source: None,
+            purge: None,
             tombstones: upgrade_all::<_, tombstones::TombstoneBatch, Vec<_>>(state.tombstones)
                 .into(),
             tombstone_chunks: Arc::default(),
             last_delete_snapshot: state.last_delete_snapshot,
             retired_file_id_end: state.retired_file_id_end,
+            last_retired_snapshot: state.id,
             deletion_vectors: state.deletion_vectors,
             generation: state.generation.map(|generation| Arc::new(generation.into())),
             build: state.build.map(Into::into),

@@ -20,6 +20,7 @@ use crate::{ObjectKind, Snapshot, Table};
 
 /// A round that overlaps with another node's can find its checkpoint deleted.
 const MAX_ATTEMPT_COUNT: usize = 3;
+const DELETION_PAGE_SIZE: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct GcReport {
@@ -89,8 +90,11 @@ impl Table {
         if let Some(head) = &head.snapshot {
             let swept_fence = *collector.swept_fence.get_or_insert(head.get_fence());
             let head = self.raise_watermarks(head, &ages).await?;
+            // The uploads of failed writes may hold purged rows, in any bucket.
+            let swept_fence = if is_purge_expired(&head) { 0 } else { swept_fence };
             deleted_count += self.sweep_with_retries(head.clone(), swept_fence).await?;
             collector.swept_fence = Some(head.get_fence());
+            deleted_count += self.delete_removed_files(&head).await?;
             let markers = self.list_expired_markers(&ages, head.get_oldest_snapshot()).await?;
             self.delete_objects(markers).await?;
             // Later snapshots have the rows and the index of the oldest, so their expiry frees nothing.
@@ -118,7 +122,10 @@ impl Table {
             self.find_snapshot_older_than(ages, options.key_retention, old.oldest_key_snapshot),
         )
         .await?;
-        let fence = fence.min(ages.leases.max_fence).max(old.fence);
+        let mut fence = fence.min(ages.leases.max_fence).max(old.fence);
+        // What was staged up to a purge's publication must go with its snapshots, however young it is.
+        let indexed_snapshot = head.get_purge().and_then(|purge| purge.indexed_snapshot);
+        fence = fence.max(indexed_snapshot.filter(|id| *id <= oldest_snapshot).unwrap_or(0));
         // This commit is a snapshot that the fence will pass too. If that alone caused another, an
         // idle table would get a commit in every round.
         if oldest_snapshot == old.oldest_snapshot && fence < old.fence + options.checkpoint_interval
@@ -131,6 +138,26 @@ impl Table {
             Err(error) if error.kind() != ErrorKind::Conflict => Err(error),
             _ => self.get_cached_head(),
         }
+    }
+
+    /// Deletes the files that vlake wrote and that no retained snapshot has, and records the sweep, so
+    /// that no later round or other node repeats it.
+    async fn delete_removed_files(&self, head: &Snapshot) -> Result<u64> {
+        let oldest_snapshot = head.get_oldest_snapshot();
+        let garbage = head.get_state().removals.list_garbage(oldest_snapshot);
+        let mut deleted_count = 0;
+        let mut file_ids = garbage.iterate_ranges().flatten().peekable();
+        while file_ids.peek().is_some() {
+            let paths = file_ids.by_ref().take(DELETION_PAGE_SIZE).map(|id| head.get_file_path(id));
+            let mut paths = future::try_join_all(paths).await?;
+            paths.retain(|path| head.get_state().get_namespace().parse_scope(path).is_some());
+            deleted_count += self.delete_objects(paths).await?;
+        }
+        if !garbage.is_empty() || is_purge_expired(head) {
+            self.submit(head, Change::RecordSweep { oldest_snapshot }, None, Deadline::NONE)
+                .await?;
+        }
+        Ok(deleted_count)
     }
 
     pub(crate) async fn sweep_with_retries(
@@ -267,4 +294,10 @@ impl Table {
         let results: Vec<Result<()>> = deletions.boxed().collect().await;
         results.into_iter().map(|result| result.map(|()| 1)).sum()
     }
+}
+
+/// Whether a purge waits only for a sweep.
+fn is_purge_expired(head: &Snapshot) -> bool {
+    let purge = head.get_purge().filter(|purge| !purge.is_collected);
+    purge.and_then(|it| it.indexed_snapshot).is_some_and(|id| id <= head.get_oldest_snapshot())
 }

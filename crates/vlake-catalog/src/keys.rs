@@ -92,20 +92,36 @@ impl From<&IdempotencyKey> for CommitKey {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum KeyRecord {
-    Commit { content_hash: u64, receipt: Receipt },
-    Path { snapshot: SnapshotId },
+    Commit {
+        content_hash: u64,
+        receipt: Receipt,
+    },
+    /// A path that format version 1 has registered. Its removal writes a `File` record.
+    Path {
+        snapshot: SnapshotId,
+    },
+    /// The latest file at a registered path.
+    File {
+        snapshot: SnapshotId,
+        file_id: FileId,
+    },
 }
 
 impl KeyRecord {
     pub fn get_snapshot(&self) -> SnapshotId {
         match self {
             Self::Commit { receipt, .. } => receipt.snapshot,
-            Self::Path { snapshot } => *snapshot,
+            Self::Path { snapshot } | Self::File { snapshot, .. } => *snapshot,
         }
     }
 
+    /// For the record of a path.
+    pub fn is_registered(&self, state: &State) -> bool {
+        !matches!(self, Self::File { file_id, .. } if state.removals.files.contains(*file_id))
+    }
+
     fn is_live(&self, state: &State) -> bool {
-        matches!(self, Self::Path { .. })
+        !matches!(self, Self::Commit { .. })
             || self.get_snapshot() >= state.watermarks.oldest_key_snapshot
     }
 }

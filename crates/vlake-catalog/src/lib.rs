@@ -6,7 +6,7 @@
 //!
 //! | Concern | Modules |
 //! | --- | --- |
-//! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones`, `pending`, `columns` |
+//! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones`, `replacement`, `removals`, `pending`, `columns` |
 //! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `tombstone_chunks`, `objects`, `format_v1` |
 //! | Reading | `head`, `probe`, `polling`, `snapshot` |
 //! | Writing | `submit`, `forward`, `committer`, `lifecycle`, `peers`, `write_permit`, `write_window` |
@@ -43,6 +43,8 @@ mod pending;
 mod polling;
 mod probe;
 mod reachability;
+mod removals;
+mod replacement;
 mod restore;
 mod snapshot;
 mod state;
@@ -68,11 +70,12 @@ pub use operation::{IdempotencyKey, Operation, Receipt};
 pub use options::CatalogOptions;
 pub use paths::{ObjectKind, is_managed_path};
 pub use pending::{BacklogLimits, FileSet, PendingWrite, PendingWrites, WriteRoute};
+pub use replacement::{CarriedDeletes, RemovedFile, Replacement, SourceChange, SourceVersion};
 pub use snapshot::Snapshot;
 pub use table::{SnapshotSummary, Table};
 pub use types::{
     BaseExtension, BaseRun, Build, BuildFailure, BuildOutput, DataFile, DeltaRun, FoldRound,
-    Generation, ObjectRef, RunObject, TableSettings,
+    Generation, ObjectRef, PartitionValue, Purge, RunObject, TableSettings,
 };
 pub use verify::{VerifyReport, VerifyScope};
 pub use write_permit::WritePermit;

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId, SnapshotId};
 
 use crate::{
-    BacklogLimits, BuildOutput, Column, DataFile, DeltaRun, MeasuredRecall, ObjectRef, RunObject,
+    BacklogLimits, BuildOutput, Column, DataFile, DeltaRun, MeasuredRecall, ObjectRef, Replacement,
+    RunObject,
 };
 
 /// A change to a table.
@@ -103,6 +104,21 @@ pub enum Operation {
     /// Swaps generation, runs and `covered_end`, and makes the pending writes in those runs visible.
     /// It conflicts only with the build's abandonment.
     PublishGeneration { build_id: SnapshotId, output: BuildOutput },
+
+    /// Adds staged or registered `files`, and applies `replacement` in the snapshot that makes them
+    /// visible. With `limits` they may stay pending, and later tombstones then hide their rows. The
+    /// files that it changes are visible, and no pending write changes them. No delete after its
+    /// `checked_snapshot` is retired. While a table follows a source, every other change of its rows
+    /// fails with `InvalidArgument`.
+    ReplaceFiles {
+        files: Vec<DataFile>,
+        is_registration: bool,
+        replacement: Arc<Replacement>,
+        limits: Option<BacklogLimits>,
+    },
+
+    /// Begins a [`crate::Purge`], and requests a rebuild if the table has an index.
+    RequestPurge,
 }
 
 impl Operation {
@@ -128,15 +144,25 @@ impl Operation {
             Self::AbandonBuild { .. } => "abandon_build",
             Self::RecordBuildFailure { .. } => "record_build_failure",
             Self::PublishGeneration { .. } => "publish_generation",
+            Self::ReplaceFiles { .. } => "replace_files",
+            Self::RequestPurge => "request_purge",
         }
     }
 
-    /// Turns a write that adds files into a [`Self::GatedWrite`]. Other operations stay as they are.
+    /// Lets a write that adds files stay pending. Other operations stay as they are.
     pub fn with_limits(self, limits: BacklogLimits) -> Self {
         let (files, replaced_ids, is_registration) = match self {
             Self::Append { files } => (files, None, false),
             Self::Upsert { ids, files } => (files, Some(ids), false),
             Self::RegisterFiles { files } => (files, None, true),
+            Self::ReplaceFiles { files, is_registration, replacement, .. } => {
+                return Self::ReplaceFiles {
+                    files,
+                    is_registration,
+                    replacement,
+                    limits: Some(limits),
+                };
+            }
             operation => return operation,
         };
         Self::GatedWrite { files, replaced_ids, is_registration, limits }
@@ -148,7 +174,8 @@ impl Operation {
             Self::Append { files }
             | Self::Upsert { files, .. }
             | Self::RegisterFiles { files }
-            | Self::GatedWrite { files, .. } => files,
+            | Self::GatedWrite { files, .. }
+            | Self::ReplaceFiles { files, .. } => files,
             _ => &[],
         }
     }

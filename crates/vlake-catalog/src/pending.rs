@@ -17,6 +17,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId};
 
+use crate::{RemovedFile, Replacement};
+
 /// What the searches of a table can carry besides its base runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BacklogLimits {
@@ -54,6 +56,7 @@ pub struct PendingWrite {
     pub is_acknowledged: bool,
     /// The ids of an upsert.
     pub(crate) replaced_ids: Option<Arc<[RowId]>>,
+    pub(crate) replacement: Option<Arc<Replacement>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -71,6 +74,10 @@ pub struct PendingWrites {
 impl PendingWrites {
     pub fn iter(&self) -> impl Iterator<Item = &PendingWrite> {
         self.writes.iter()
+    }
+
+    pub(crate) fn iterate_replacements(&self) -> impl Iterator<Item = &Replacement> {
+        self.iter().filter_map(|write| write.replacement.as_deref())
     }
 
     /// The write that has the file `file_id`.
@@ -186,7 +193,26 @@ impl FileSet {
         gaps.map(move |(start, end)| start..end.min(file_ids.end)).filter(|gap| !gap.is_empty())
     }
 
-    pub(crate) fn join(&self, added: impl IntoIterator<Item = Range<FileId>>) -> Self {
+    pub fn iterate_ranges(&self) -> impl Iterator<Item = Range<FileId>> {
+        self.0.iter().cloned()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The part of the set that is in `file_ids`.
+    pub fn intersect(&self, file_ids: &Range<FileId>) -> Self {
+        let ranges = &self.0[self.0.partition_point(|range| range.end <= file_ids.start)..];
+        let ranges = ranges.iter().map(|it| it.start.max(file_ids.start)..it.end.min(file_ids.end));
+        Self(ranges.take_while(|range| !range.is_empty()).collect())
+    }
+
+    pub(crate) fn join_files<'a>(&self, files: impl IntoIterator<Item = &'a RemovedFile>) -> Self {
+        self.join(files.into_iter().map(|file| file.id..file.id + 1))
+    }
+
+    pub fn join(&self, added: impl IntoIterator<Item = Range<FileId>>) -> Self {
         let mut ranges: Vec<_> =
             self.0.iter().cloned().chain(added).filter(|it| !it.is_empty()).collect();
         ranges.sort_by_key(|range| range.start);
@@ -198,6 +224,12 @@ impl FileSet {
             is_joined
         });
         Self(ranges.into())
+    }
+}
+
+impl FromIterator<Range<FileId>> for FileSet {
+    fn from_iter<T: IntoIterator<Item = Range<FileId>>>(ranges: T) -> Self {
+        Self::default().join(ranges)
     }
 }
 

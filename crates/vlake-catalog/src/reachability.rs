@@ -13,7 +13,7 @@ use crate::log::Log;
 use crate::paths::Scope;
 use crate::state::{ObjectUse, State};
 use crate::tombstones::Tombstones;
-use crate::{DataFile, Snapshot};
+use crate::{DataFile, FileSet, Snapshot, is_managed_path};
 
 /// File chunks are large, so few are read at a time.
 const CHUNK_CONCURRENCY: usize = 8;
@@ -39,6 +39,8 @@ pub(crate) struct Reachability {
     expired_objects: BTreeSet<Arc<str>>,
     /// The file index watermark of `oldest_snapshot`.
     file_index_start: FileId,
+    /// The files that no retained snapshot has.
+    removed_files: FileSet,
 }
 
 /// An object of a data file, and whether a retained snapshot references it.
@@ -60,7 +62,8 @@ impl Reachability {
             needed.extend(loaded.commands.iter().flat_map(|it| &it.side_object).map(Into::into));
         }
         needed.extend(state.list_objects());
-        let file_index_start = state.file_index_start;
+        let (file_index_start, removed_files) =
+            (state.file_index_start, state.removals.files.clone());
 
         let mut entries = log.stream_entries(oldest + 1..=head.get_id());
         while (extent == Extent::Head || state.watermarks.fence < oldest)
@@ -76,6 +79,7 @@ impl Reachability {
             objects: needed.into_iter().map(|object| (object.path, object.size_bytes)).collect(),
             expired_objects: expired.into_iter().map(|object| object.path).collect(),
             file_index_start,
+            removed_files,
         })
     }
 
@@ -99,10 +103,7 @@ impl Reachability {
         staged_snapshots: Option<&BTreeSet<SnapshotId>>,
     ) -> BoxStream<'_, Result<Vec<FileObject>>> {
         let state = self.head.get_state();
-        let is_selected = |chunk: &&FileChunk| {
-            let range = chunk.staged_snapshots.clone();
-            staged_snapshots.is_none_or(|snapshots| snapshots.range(range).next().is_some())
-        };
+        let is_selected = |chunk: &&FileChunk| chunk.may_have_staged(staged_snapshots);
         let chunks: Vec<FileChunk> =
             state.file_chunks.iter().filter(is_selected).cloned().collect();
         let read_chunk = move |chunk: FileChunk| async move {
@@ -121,9 +122,16 @@ impl Reachability {
     ) -> Vec<FileObject> {
         let mut objects = Vec::new();
         for (file, file_id) in files.zip(first_file_id..) {
-            objects.push((file.into(), true));
-            objects
-                .extend(file.index.iter().map(|it| (it.into(), file_id >= self.file_index_start)));
+            let is_expired = self.removed_files.contains(file_id);
+            // The owner of a registered file may delete it as soon as it is removed.
+            let is_released =
+                self.head.get_removed_files().contains(file_id) && !is_managed_path(&file.path);
+            // A void file has a second id.
+            if !self.head.get_pending_writes().get_void_files().contains(file_id) {
+                objects.push((file.into(), !is_expired && !is_released));
+            }
+            let has_index = file_id >= self.file_index_start && !is_expired;
+            objects.extend(file.index.iter().map(|index| (index.into(), has_index)));
         }
         objects
     }

@@ -4,12 +4,13 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use vlake_core::{FileId, Result, RowIdRef, SnapshotId};
+use vlake_core::{FileId, Result, RowId, RowIdRef, SnapshotId};
 
 use crate::objects::Objects;
 use crate::state::State;
 use crate::{BacklogLimits, BuildFailure, PendingWrites, TableSettings, WriteRoute, files};
 use crate::{Build, ColumnSet, DataFile, DeletionVectors, Generation, ObjectKind, ObjectRef};
+use crate::{FileSet, Purge, SourceVersion};
 
 /// The immutable state of a table after one log entry. Cheap to clone.
 ///
@@ -111,13 +112,54 @@ impl Snapshot {
 
     /// The parts of `file_ids` that belong to this snapshot. Only the indexer reads other files.
     pub fn list_visible_ranges(&self, file_ids: Range<FileId>) -> Vec<Range<FileId>> {
-        self.get_pending_writes().get_invisible_files().list_gaps(file_ids).collect()
+        let gaps = self.get_pending_writes().get_invisible_files().list_gaps(file_ids);
+        gaps.flat_map(|file_ids| self.get_removed_files().list_gaps(file_ids)).collect()
+    }
+
+    pub fn is_file_visible(&self, file_id: FileId) -> bool {
+        self.get_state().is_file_visible(file_id)
+    }
+
+    /// The files that have left the table. They may be gone from the store.
+    pub fn get_removed_files(&self) -> &FileSet {
+        &self.get_state().removals.files
+    }
+
+    /// The sum of the row counts of [`Self::get_removed_files`].
+    pub fn get_removed_row_count(&self) -> u64 {
+        self.get_state().removals.row_count
+    }
+
+    /// The rows of removed files, and those deleted by position, that runs may still hold.
+    pub fn get_hidden_row_count(&self) -> u64 {
+        self.get_state().removals.count_hidden_rows()
+    }
+
+    /// The version of the lake table whose rows are visible.
+    pub fn get_source(&self) -> Option<&SourceVersion> {
+        self.get_state().source.as_deref()
+    }
+
+    /// As [`Self::get_source`], after all pending writes.
+    pub fn get_latest_source(&self) -> Option<&SourceVersion> {
+        self.get_state().get_latest_source()
+    }
+
+    pub fn get_purge(&self) -> Option<Purge> {
+        self.get_state().purge
+    }
+
+    /// The id of the visible or pending file at each of `paths`, which are canonical.
+    pub async fn find_file_ids(&self, paths: &[String]) -> Result<Vec<Option<FileId>>> {
+        let file_ids = files::find_file_ids(self.get_objects(), self.get_state(), paths).await?;
+        let is_present = |file_id: &FileId| !self.get_removed_files().contains(*file_id);
+        Ok(file_ids.into_iter().map(|file_id| file_id.filter(is_present)).collect())
     }
 
     /// The number of visible files from `start` on.
     pub fn count_visible_files(&self, start: FileId) -> u64 {
-        let invisible_files = self.get_pending_writes().get_invisible_files();
-        invisible_files.list_gaps(start..self.get_next_file_id()).map(|ids| ids.len() as u64).sum()
+        let ranges = self.list_visible_ranges(start..self.get_next_file_id());
+        ranges.iter().map(|file_ids| file_ids.len() as u64).sum()
     }
 
     /// The first `limit` visible files of `file_ids`.
@@ -130,6 +172,9 @@ impl Snapshot {
         for Range { start, end } in self.list_visible_ranges(file_ids) {
             let count = (limit - files.len()).min((end - start) as usize) as FileId;
             files.extend((start..).zip(self.get_files(start..start + count).await?));
+            if files.len() == limit {
+                break;
+            }
         }
         Ok(files)
     }
@@ -153,8 +198,24 @@ impl Snapshot {
 
     /// Whether `row` of file `file_id`, which has `id`, is deleted. This is the only check that
     /// index entries and uncovered files need.
-    pub fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId, _row: u32) -> bool {
-        self.get_state().tombstones.is_hidden(id, file_id)
+    pub fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId, row: u32) -> bool {
+        let state = self.get_state();
+        state.removals.is_hidden(file_id, row) || state.tombstones.is_hidden(id, file_id)
+    }
+
+    /// Whether a tombstone hides the rows with `id` in any file.
+    pub fn has_tombstone(&self, id: RowIdRef<'_>) -> bool {
+        self.get_state().tombstones.contains(id)
+    }
+
+    /// The deletes of all later snapshots still have their tombstones.
+    pub fn get_last_retired_snapshot(&self) -> SnapshotId {
+        self.get_state().last_retired_snapshot
+    }
+
+    /// The ids that the tombstones which were added after `snapshot` hide in file `file_id`.
+    pub fn list_deleted_ids(&self, snapshot: SnapshotId, file_id: FileId) -> Vec<RowId> {
+        self.get_state().tombstones.iterate_ids_after(snapshot, file_id).cloned().collect()
     }
 
     pub fn get_tombstone_count(&self) -> usize {
@@ -166,9 +227,11 @@ impl Snapshot {
         self.get_state().tombstones.get_size_bytes()
     }
 
-    /// The snapshot that added the oldest tombstone that is not retired.
+    /// The snapshot that added the oldest tombstone or removal that is not retired.
     pub fn get_oldest_tombstone_snapshot(&self) -> Option<SnapshotId> {
-        self.get_state().tombstones.iterate_batches().next().map(|batch| batch.snapshot)
+        let state = self.get_state();
+        let tombstone = state.tombstones.iterate_batches().next().map(|batch| batch.snapshot);
+        tombstone.into_iter().chain(state.removals.get_oldest_snapshot()).min()
     }
 
     /// Two snapshots of a table for which this is equal have the same deleted rows, and no
@@ -196,10 +259,14 @@ impl Snapshot {
         files::prefetch_paths(self.get_objects(), self.get_state()).await
     }
 
-    /// The rows of `file_ids` that are deleted although [`Self::is_hidden`] may no longer say so.
-    /// Every reader of covered data files applies both. Reads nothing for uncovered files.
+    /// The deleted rows of `file_ids` whose numbers are known. [`Self::is_hidden`] may no longer report
+    /// them, so every reader of covered data files applies both. Reads nothing for uncovered files.
     pub async fn get_deletion_vectors(&self, file_ids: Range<FileId>) -> Result<DeletionVectors> {
-        files::get_deletion_vectors(self.get_objects(), self.get_state(), file_ids).await
+        let state = self.get_state();
+        let mut vectors =
+            files::get_deletion_vectors(self.get_objects(), state, file_ids.clone()).await?;
+        state.removals.add_rows_to(&mut vectors, file_ids);
+        Ok(vectors)
     }
 
     /// A new path for an object that an operation will add. It carries this snapshot's id, and the

@@ -12,11 +12,12 @@ use vlake_core::{FileId, SnapshotId};
 use crate::files::FileChunk;
 use crate::keys::{Key, KeyRecord, KeyRun};
 use crate::paths::Namespace;
+use crate::removals::Removals;
 use crate::tombstone_chunks::TombstoneChunk;
 use crate::tombstones::Tombstones;
 use crate::{
     BacklogLimits, Build, BuildFailure, ColumnSet, DataFile, Generation, ObjectRef, PendingWrites,
-    TableSettings, WriteRoute,
+    Purge, RemovedFile, SourceVersion, TableSettings, WriteRoute,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +73,9 @@ pub(crate) struct State {
     pub columns: ColumnSet,
     pub files_with_skipped_rows: Arc<RoaringBitmap>,
     pub pending: PendingWrites,
+    pub removals: Removals,
+    pub source: Option<Arc<SourceVersion>>,
+    pub purge: Option<Purge>,
 
     /// A stored root has only those that are not in `tombstone_chunks`.
     pub tombstones: Tombstones,
@@ -79,6 +83,8 @@ pub(crate) struct State {
     pub last_delete_snapshot: SnapshotId,
     /// No retired tombstone hides a row of a file at or above this id.
     pub retired_file_id_end: FileId,
+    /// No delete of a later snapshot is retired.
+    pub last_retired_snapshot: SnapshotId,
     /// The deletion vector objects that no checkpoint has merged into `file_chunks`.
     pub deletion_vectors: imbl::Vector<ObjectRef>,
 
@@ -113,10 +119,14 @@ impl State {
             columns: ColumnSet::default(),
             files_with_skipped_rows: Arc::default(),
             pending: PendingWrites::default(),
+            removals: Removals::default(),
+            source: None,
+            purge: None,
             tombstones: Tombstones::default(),
             tombstone_chunks: Arc::default(),
             last_delete_snapshot: id,
             retired_file_id_end: 0,
+            last_retired_snapshot: 0,
             deletion_vectors: imbl::Vector::new(),
             generation: None,
             build: None,
@@ -155,9 +165,35 @@ impl State {
         self.generation.as_ref().map_or(0, |generation| generation.get_covered_end())
     }
 
+    /// Includes the rows of removed files that no delta has passed yet.
     pub fn get_uncovered_row_count(&self) -> u64 {
-        let covered = self.generation.as_ref().map(|it| it.trained_row_count + it.added_row_count);
-        self.row_count.saturating_sub(covered.unwrap_or(0))
+        let Some(generation) = &self.generation else { return self.row_count };
+        let covered = generation.skipped_row_count
+            + generation.trained_row_count
+            + generation.added_row_count;
+        (self.row_count + self.removals.row_count).saturating_sub(covered)
+    }
+
+    pub fn is_file_visible(&self, file_id: FileId) -> bool {
+        file_id < self.next_file_id
+            && !self.pending.get_invisible_files().contains(file_id)
+            && !self.removals.files.contains(file_id)
+    }
+
+    /// The source after all pending writes.
+    pub fn get_latest_source(&self) -> Option<&SourceVersion> {
+        let pending = self.pending.iterate_replacements().find_map(|it| it.source.as_ref());
+        pending.map_or(self.source.as_deref(), |change| change.new.as_ref())
+    }
+
+    pub fn hide_rows<'a>(
+        &mut self,
+        files: &[RemovedFile],
+        rows: impl Iterator<Item = (FileId, &'a RoaringBitmap)>,
+    ) {
+        if self.removals.add(self.id, files, rows) {
+            self.last_delete_snapshot = self.id;
+        }
     }
 
     pub fn route_write(&self, limits: &BacklogLimits, row_count: u64) -> WriteRoute {

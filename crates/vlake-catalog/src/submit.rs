@@ -1,5 +1,6 @@
 //! The submitter's side of a commit: search the key index, then hand the command to a committer.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -89,14 +90,19 @@ impl Table {
         deadline: Deadline,
     ) -> Result<Receipt> {
         let objects = &self.inner.log.objects;
-        let is_inline =
-            measure_encoded_size(&command.change) <= objects.options.max_inline_size_bytes;
+        let is_inline = !command.change.has_column_values()
+            && measure_encoded_size(&command.change) <= objects.options.max_inline_size_bytes;
+        let change = command.change.clone();
+        let removed_paths: BTreeSet<_> =
+            change.get_removed_files().iter().map(|it| &it.path).collect();
+        let mut new_files = Vec::from_iter(change.get_registered_files());
+        new_files.retain(|file| !removed_paths.contains(&file.path));
         let mut side_object_snapshot = 0;
         // A committer that does not answer costs one timeout, not one in each attempt.
         let mut schedule = None;
         loop {
-            let files = command.change.get_registered_files();
-            let (head, receipt) = self.search_head(seen, &command.key, files, keys_after).await?;
+            let (head, receipt) =
+                self.search_head(seen, &command.key, &new_files, keys_after).await?;
             if let Some(receipt) = receipt {
                 return Ok(receipt);
             }
@@ -180,7 +186,7 @@ impl Table {
         &self,
         seen: &Snapshot,
         key: &CommitKey,
-        files: &[DataFile],
+        files: &[&DataFile],
         after: SnapshotId,
     ) -> Result<(Snapshot, Option<Receipt>)> {
         loop {
@@ -229,7 +235,7 @@ async fn search_key_index(
     objects: &Objects,
     state: &State,
     key: &CommitKey,
-    files: &[DataFile],
+    files: &[&DataFile],
     after: SnapshotId,
 ) -> Result<Option<Receipt>> {
     let records = keys::find_records(objects, state, &[key.key], after).await?;
@@ -238,7 +244,8 @@ async fn search_key_index(
     }
     let path_keys: Vec<Key> = files.iter().map(|file| Key::for_path(&file.path)).collect();
     let records = keys::find_records(objects, state, &path_keys, 0).await?;
-    match files.iter().zip(&path_keys).find(|(_, key)| records.contains_key(key)) {
+    let is_registered = |key| records.get(key).is_some_and(|it| it.is_registered(state));
+    match files.iter().zip(&path_keys).find(|(_, key)| is_registered(*key)) {
         Some((file, _)) => Err(create_duplicate_path_error(&file.path)),
         None => Ok(None),
     }

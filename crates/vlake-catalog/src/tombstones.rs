@@ -20,6 +20,7 @@ const LAYER_SIZE_RATIO: usize = 16;
 const FULL_LAYER_ID_COUNT: usize = 1 << 21;
 
 /// The ids of one delete or upsert. They hide rows in the files below `file_id_end` that were visible.
+/// Those that a replacement carries over hide rows only in its files.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TombstoneBatch {
     pub snapshot: SnapshotId,
@@ -31,6 +32,12 @@ pub(crate) struct TombstoneBatch {
 impl TombstoneBatch {
     fn hides_file(&self, file_id: FileId) -> bool {
         file_id < self.file_id_end && !self.invisible_files.contains(file_id)
+    }
+
+    /// Whether it hides every file that an earlier batch hides. A file never becomes invisible
+    /// again, so only the batch of a replacement does not, and that one leaves out the first file.
+    fn supersedes_earlier_batches(&self) -> bool {
+        self.hides_file(0)
     }
 }
 
@@ -46,8 +53,8 @@ struct Layer {
     batches: Vec<TombstoneBatch>,
     id_count: usize,
     batch_size_bytes: usize,
-    /// For each distinct id, the index of its last batch and its index in that batch. A decoded
-    /// layer has none at first, because GC decodes checkpoints and looks up no id.
+    /// For each id, the index of each batch that no later one supersedes, and its index in that batch.
+    /// A decoded layer has none at first, because GC decodes checkpoints and looks up no id.
     positions: OnceLock<HashTable<(u32, u32)>>,
 }
 
@@ -69,11 +76,14 @@ impl Layer {
             let mut positions = HashTable::with_capacity(self.id_count);
             let get_id = |position: &(u32, u32)| get_id_at(&self.batches, position);
             for (batch, batch_index) in self.batches.iter().zip(0..) {
+                let supersedes = batch.supersedes_earlier_batches();
                 for (id, id_index) in batch.ids.iter().map(RowIdRef::from).zip(0..) {
                     positions
                         .entry(
                             hash_id(id),
-                            |other| get_id(other) == id,
+                            |other: &(u32, u32)| {
+                                (supersedes || other.0 == batch_index) && get_id(other) == id
+                            },
                             |other| hash_id(get_id(other)),
                         )
                         .insert((batch_index, id_index));
@@ -87,11 +97,17 @@ impl Layer {
         self.positions.get().map_or(0, HashTable::allocation_size)
     }
 
-    /// A file never becomes invisible again, so the last batch hides all that earlier ones do.
-    fn find_last_batch(&self, hash: u64, id: RowIdRef<'_>) -> Option<&TombstoneBatch> {
-        let position =
-            self.get_positions().find(hash, |other| get_id_at(&self.batches, other) == id)?;
-        Some(&self.batches[position.0 as usize])
+    fn has_batch(
+        &self,
+        hash: u64,
+        id: RowIdRef<'_>,
+        predicate: impl Fn(&TombstoneBatch) -> bool,
+    ) -> bool {
+        let is_match = |position: &(u32, u32)| {
+            get_id_at(&self.batches, position) == id
+                && predicate(&self.batches[position.0 as usize])
+        };
+        self.get_positions().find(hash, is_match).is_some()
     }
 }
 
@@ -116,8 +132,24 @@ fn hash_id(id: RowIdRef<'_>) -> u64 {
 impl Tombstones {
     pub fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId) -> bool {
         let hash = hash_id(id);
-        let mut batches = self.layers.iter().filter_map(|layer| layer.find_last_batch(hash, id));
-        batches.any(|batch| batch.hides_file(file_id))
+        self.layers.iter().any(|layer| layer.has_batch(hash, id, |batch| batch.hides_file(file_id)))
+    }
+
+    /// Whether any batch has `id`.
+    pub fn contains(&self, id: RowIdRef<'_>) -> bool {
+        let hash = hash_id(id);
+        self.layers.iter().any(|layer| layer.has_batch(hash, id, |_| true))
+    }
+
+    /// The ids that the batches after `snapshot` hide in file `file_id`.
+    pub fn iterate_ids_after(
+        &self,
+        snapshot: SnapshotId,
+        file_id: FileId,
+    ) -> impl Iterator<Item = &RowId> {
+        let batches = self.layers.iter().rev().flat_map(|layer| layer.batches.iter().rev());
+        let batches = batches.take_while(move |batch| batch.snapshot > snapshot);
+        batches.filter(move |batch| batch.hides_file(file_id)).flat_map(|batch| &*batch.ids)
     }
 
     pub fn count_ids(&self) -> usize {
@@ -167,33 +199,45 @@ impl Tombstones {
 
     /// Makes the batches that apply to `file_id` also apply to `new_file_ids`, the table's last files.
     pub fn extend_to_files(&mut self, file_id: FileId, new_file_ids: Range<FileId>) {
-        let extend_batch = |batch: &TombstoneBatch| match batch.hides_file(file_id) {
-            false => batch.clone(),
-            true => TombstoneBatch {
-                file_id_end: new_file_ids.end,
-                invisible_files: batch
-                    .invisible_files
-                    .join(Some(batch.file_id_end..new_file_ids.start)),
-                ..batch.clone()
-            },
-        };
+        // Each batch after an extended one gets the same end, which keeps the ends in order.
+        let mut is_extending = false;
         for layer in &mut self.layers {
-            if layer.batches.iter().any(|batch| batch.hides_file(file_id)) {
-                *layer = Arc::new(Layer::new(layer.batches.iter().map(extend_batch).collect()));
+            if !is_extending && !layer.batches.iter().any(|batch| batch.hides_file(file_id)) {
+                continue;
             }
+            let extend_batch = |batch: &TombstoneBatch| {
+                let hides_file = batch.hides_file(file_id);
+                is_extending |= hides_file;
+                let gap_end = if hides_file { new_file_ids.start } else { new_file_ids.end };
+                match is_extending {
+                    false => batch.clone(),
+                    true => TombstoneBatch {
+                        file_id_end: new_file_ids.end,
+                        invisible_files: batch
+                            .invisible_files
+                            .join(Some(batch.file_id_end..gap_end)),
+                        ..batch.clone()
+                    },
+                }
+            };
+            *layer = Arc::new(Layer::new(layer.batches.iter().map(extend_batch).collect()));
         }
     }
 
     /// Removes the batches up to `snapshot` that end at or before `file_id_end`. Returns the
-    /// largest `file_id_end` among them.
-    pub fn retire(&mut self, snapshot: SnapshotId, file_id_end: FileId) -> Option<FileId> {
+    /// `snapshot` and the `file_id_end` of the last of them.
+    pub fn retire(
+        &mut self,
+        snapshot: SnapshotId,
+        file_id_end: FileId,
+    ) -> Option<(SnapshotId, FileId)> {
         let is_applied =
             |batch: &TombstoneBatch| batch.snapshot <= snapshot && batch.file_id_end <= file_id_end;
         let mut retired_end = None;
         while let Some(layer) = self.layers.first().cloned() {
             let (retired, kept) = layer.batches.split_at(layer.batches.partition_point(is_applied));
             let Some(last) = retired.last() else { break };
-            retired_end = Some(last.file_id_end);
+            retired_end = Some((last.snapshot, last.file_id_end));
             if kept.is_empty() {
                 self.layers.remove(0);
             } else {

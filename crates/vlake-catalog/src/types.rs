@@ -9,9 +9,7 @@ use vlake_core::{
     Error, FileId, IdType, MAX_DIMENSION, Metric, OutlyingClusters, Result, SnapshotId,
 };
 
-use crate::Calibration;
-
-use crate::Column;
+use crate::{Calibration, Column, FileSet};
 
 /// Fixed when the table is created, apart from `retention_seconds`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +58,7 @@ pub struct ObjectRef {
     pub size_bytes: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DataFile {
     pub path: Arc<str>,
     pub size_bytes: u64,
@@ -74,6 +72,22 @@ pub struct DataFile {
     pub index: Option<ObjectRef>,
     /// Its columns that the writer's snapshot lacked. `None` for a file of format version 1.
     pub new_columns: Option<Vec<Column>>,
+    /// The values of columns that the file lacks. Without them, its path gives Hive partitions.
+    pub partition_values: Option<Arc<[(String, PartitionValue)]>>,
+}
+
+/// The value of a column in all rows of a file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PartitionValue {
+    Null,
+    Bool(bool),
+    Int(i64),
+    Float(f64),
+    String(String),
+    /// Days since 1970.
+    Date(i32),
+    /// Microseconds since 1970, and whether they are in UTC.
+    Timestamp(i64, bool),
 }
 
 /// An object of index entries that ends with a directory.
@@ -101,7 +115,9 @@ pub struct BaseRun {
 pub struct DeltaRun {
     pub object: RunObject,
     pub file_ids: Range<FileId>,
-    /// The sum of the files' row counts.
+    /// Those of `file_ids` that were removed before the delta was built. It has no entry of them.
+    pub omitted_files: FileSet,
+    /// The sum of the files' row counts, with those of `omitted_files`.
     pub row_count: u64,
     /// The sum of the rows' squared distances to their centroids.
     pub squared_error_sum: f64,
@@ -138,6 +154,8 @@ pub struct Generation {
     /// In file order. They start at the smallest `file_id_end` of the bases.
     pub deltas: Vec<DeltaRun>,
     pub fold_round: Option<FoldRound>,
+    /// That of its [`Build`].
+    pub skipped_row_count: u64,
     /// The rows of the files that the build sampled.
     pub trained_row_count: u64,
     /// Sums over the later files that the generation covers, in base runs or in deltas.
@@ -185,19 +203,26 @@ impl Generation {
 ///
 /// It trains on the files below `file_id_end`. Its tasks take deletes from any snapshot in which the
 /// build is registered. No tombstone retires meanwhile, so the tasks may use different snapshots.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Build {
     /// The snapshot that registered the build, which is its base snapshot.
     pub id: SnapshotId,
     /// The number that the generation gets if it is published.
     pub generation: u64,
     pub file_id_end: FileId,
-    /// The sum of the row counts of the files below `file_id_end`, visible or pending.
+    /// The sum of the row counts of the other files below `file_id_end`, visible or pending.
     pub row_count: u64,
+    /// The files that were removed when it began, and those that the writes which were pending then
+    /// remove. These writes are visible at the latest when it is published.
+    pub skipped_files: FileSet,
+    /// The sum of the row counts of `skipped_files`.
+    pub skipped_row_count: u64,
     /// What other index nodes need to join the build. The catalog does not interpret it.
     pub parameters: Bytes,
     /// Whether the build serves a rebuild request.
     pub is_requested: bool,
+    /// The [`Purge::snapshot`] that the build serves.
+    pub purge_snapshot: Option<SnapshotId>,
 }
 
 impl Build {
@@ -218,6 +243,7 @@ impl Build {
             bases: output.bases.iter().map(create_base).collect(),
             deltas: deltas.clone(),
             fold_round: None,
+            skipped_row_count: self.skipped_row_count,
             trained_row_count: self.row_count,
             added_row_count: extension.row_count
                 + deltas.iter().map(|delta| delta.row_count).sum::<u64>(),
@@ -228,6 +254,17 @@ impl Build {
                 .collect(),
         }
     }
+}
+
+/// The latest request to erase the deleted rows from the index and from unreachable objects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    /// The snapshot that recorded the request.
+    pub snapshot: SnapshotId,
+    /// The first snapshot whose index holds nothing of the rows that were deleted then.
+    pub indexed_snapshot: Option<SnapshotId>,
+    /// Whether GC has deleted the objects of all snapshots before `indexed_snapshot`.
+    pub is_collected: bool,
 }
 
 /// Why the latest attempt at a new generation failed. The index nodes keep trying.

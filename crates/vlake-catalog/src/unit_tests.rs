@@ -49,7 +49,7 @@ proptest! {
             if retirement == 0 {
                 let (applied, end) = (snapshot * 2 / 3, file_id_end * 2 / 3);
                 let retired = expected.extract_if(.., |it| it.snapshot <= applied && it.file_id_end <= end);
-                let retired_end = retired.last().map(|batch| batch.file_id_end);
+                let retired_end = retired.last().map(|batch| (batch.snapshot, batch.file_id_end));
                 prop_assert_eq!(tombstones.retire(applied, end), retired_end);
             }
         }

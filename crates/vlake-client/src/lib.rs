@@ -134,7 +134,18 @@ impl Client {
         paths: Vec<String>,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResponse> {
-        let request = self.create_write(table, "files").json(&AddFilesRequest { paths });
+        self.replace_files(table, paths, Vec::new(), idempotency_key).await
+    }
+
+    /// Registers `paths`, and removes the files `remove` from the table in the same commit.
+    pub async fn replace_files(
+        &self,
+        table: &str,
+        paths: Vec<String>,
+        remove: Vec<String>,
+        idempotency_key: Option<&str>,
+    ) -> Result<WriteResponse> {
+        let request = self.create_write(table, "files").json(&AddFilesRequest { paths, remove });
         self.connection.write(request, idempotency_key).await
     }
 

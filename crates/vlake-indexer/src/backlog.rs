@@ -27,9 +27,13 @@ pub struct FilePrefix {
 }
 
 impl FilePrefix {
-    /// Visible or pending.
+    /// Visible or pending. A registered build also counts the files that were removed after it began,
+    /// so that its counts never fall.
     pub fn from_all_files(head: &Snapshot) -> Self {
-        let row_count = head.get_row_count() + head.get_pending_writes().get_row_count();
+        let mut row_count = head.get_row_count() + head.get_pending_writes().get_row_count();
+        if let Some(build) = head.get_build() {
+            row_count = row_count + head.get_removed_row_count() - build.skipped_row_count;
+        }
         Self { file_id_end: head.get_next_file_id(), row_count }
     }
 }

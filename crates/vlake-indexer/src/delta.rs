@@ -26,9 +26,10 @@ impl<F: Fn(&Snapshot) -> Arc<str> + Copy + Send + Sync + 'static> CreatePath for
 pub async fn run_deltas(context: Arc<Context>) {
     let mut backoff = Backoff::new(&context, "delta");
     let has_work = |head: Snapshot| {
-        let has_queue = head.get_pending_writes().get_queued_row_count() > 0;
+        let row_count =
+            head.get_pending_writes().get_queued_row_count() + head.get_uncovered_row_count();
         head.get_generation().is_some()
-            && (has_queue || head.count_visible_files(head.get_covered_end()) > 0)
+            && (row_count > 0 || head.count_visible_files(head.get_covered_end()) > 0)
             && !has_bulk_backlog(&context.node.options, &head)
     };
     loop {
@@ -123,6 +124,8 @@ pub async fn build_delta(
 ) -> Result<DeltaRun> {
     let (file_ids, row_count) = (range.file_ids.clone(), range.row_count);
     let head = context.get_head()?;
+    let omitted_files = head.get_removed_files().intersect(&file_ids);
+    let range = range.skip_files(&omitted_files);
     let create_run_path = || create_path(&head);
     let encoded =
         encode_rows(context, resources, model, range, Deletes::Ignore, None, create_run_path);
@@ -155,6 +158,7 @@ pub async fn build_delta(
     Ok(DeltaRun {
         object: runs.remove(0),
         file_ids,
+        omitted_files,
         row_count,
         squared_error_sum,
         outlying_clusters,

@@ -118,8 +118,11 @@ fn is_fold_due(
         || head.get_tombstone_size_bytes() >= options.memory_bytes / TOMBSTONE_MEMORY_DIVISOR
         || head.get_tombstone_count() > 0
             && catalog.measure_tombstones().should_retire(head.get_tombstone_size_bytes());
+    let has_many_hidden_rows =
+        head.get_hidden_row_count() >= compute_fold_row_count(options, base_row_count);
     let has_old_tombstone = tombstone_age >= compute_max_tombstone_age(options, base_row_count);
-    delta_row_count >= threshold || (can_retire && (has_many_tombstones || has_old_tombstone))
+    delta_row_count >= threshold
+        || (can_retire && (has_many_tombstones || has_many_hidden_rows || has_old_tombstone))
 }
 
 /// The number of delta rows that begins a fold round.
@@ -189,8 +192,9 @@ async fn fold_shard(
     let written = write_base.await;
     drop(resources);
     let input_paths: Vec<_> = deltas.iter().chain([base]).map(|run| run.path.clone()).collect();
-    let written = context.check_damage(written, &input_paths).await?;
+    let mut written = context.check_damage(written, &input_paths).await?;
 
+    written.hidden_rows.retain(|file_id, _| !head.get_removed_files().contains(*file_id));
     let mut deletion_vectors = None;
     if !written.hidden_rows.is_empty() {
         let path = head.create_staged_path(ObjectKind::DeletionVectors);

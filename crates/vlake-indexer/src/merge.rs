@@ -168,6 +168,10 @@ async fn merge_deltas(
     let output = DeltaRun {
         object: context.check_damage(object, &paths).await?,
         file_ids: join_file_ids(inputs),
+        omitted_files: inputs
+            .iter()
+            .flat_map(|delta| delta.omitted_files.iterate_ranges())
+            .collect(),
         row_count: inputs.iter().map(|delta| delta.row_count).sum(),
         squared_error_sum: inputs.iter().map(|delta| delta.squared_error_sum).sum(),
         outlying_clusters: inputs.iter().flat_map(|delta| delta.outlying_clusters.iter()).collect(),

@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
+use futures::future;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use roaring::RoaringBitmap;
 use vlake_catalog::{DataFile, DeletionVectors, FileSet};
-use vlake_core::{FileId, Reservation, Result, RowIdRef};
+use vlake_core::{Error, FileId, Reservation, Result, RowIdRef};
 use vlake_table::{EncodedBatch, Reader, RowStream, VectorBatch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -43,6 +44,12 @@ pub struct RowRange {
     pub row_count: u64,
 }
 
+impl RowRange {
+    pub fn skip_files(self, files: &FileSet) -> Self {
+        Self { skipped_files: files.join(self.skipped_files.iterate_ranges()), ..self }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Boundary {
     /// For deltas, whose ranges tile the file ids. A file with more rows than the limit is a range
@@ -62,11 +69,16 @@ pub async fn split_rows(
 ) -> Result<Vec<RowRange>> {
     let mut ranges: Vec<RowRange> = Vec::new();
     let mut cost = u64::MAX;
-    // Only the end of a build changes these among existing files.
+    // Only the end of a build changes these among existing files. Those that are removed later still
+    // belong to their ranges, and are left out when they are read.
     let head = context.get_head()?;
     let skipped_files = match boundary {
         Boundary::File => head.get_pending_writes().list_files_without_deltas(),
-        Boundary::Row => head.get_pending_writes().get_void_files().clone(),
+        Boundary::Row => {
+            let removed =
+                head.get_build().into_iter().flat_map(|it| it.skipped_files.iterate_ranges());
+            head.get_pending_writes().get_void_files().join(removed)
+        }
     };
     let mut files = pin!(stream_files(context.clone(), &file_ids, &skipped_files, Deletes::Ignore));
     while let Some(File { id, record, .. }) = files.try_next().await? {
@@ -113,6 +125,7 @@ pub enum Deletes {
 pub struct File {
     pub id: FileId,
     record: DataFile,
+    is_removed: bool,
     /// The file's deletion vector. Tombstones may hide further rows.
     pub deleted_rows: RoaringBitmap,
 }
@@ -151,6 +164,7 @@ async fn read_files(context: &Context, ids: Range<FileId>, deletes: Deletes) -> 
             let create_file = |(id, record)| File {
                 id,
                 record,
+                is_removed: head.get_removed_files().contains(id),
                 deleted_rows: vectors.remove(&id).unwrap_or_default(),
             };
             Ok(ids.clone().zip(records).map(create_file).collect())
@@ -243,6 +257,8 @@ pub fn map_batches<T: Send + 'static>(
         (job_row_count as u32 * subsample.stride).min(subsample.stretch_row_count);
 
     let files = stream_files(context.clone(), &range.file_ids, &range.skipped_files, deletes);
+    let files =
+        files.try_filter(move |file| future::ready(deletes == Deletes::Ignore || !file.is_removed));
     let pieces = files.map(move |file: Result<File>| -> Result<_> {
         let (file, reader) = (Arc::new(file?), reader.clone());
         let start = if file.id == range.file_ids.start { range.start_row } else { 0 };
@@ -266,14 +282,14 @@ pub fn map_batches<T: Send + 'static>(
         }))
     });
 
-    let (process, owner) = (Arc::new(process), resources.clone());
+    let (process, owner, context) = (Arc::new(process), resources.clone(), context.clone());
     let groups = group_pieces(pieces.try_flatten().boxed(), job_row_count, max_input_size_bytes);
     let jobs = groups.map_ok(move |pieces| {
         let input_size_bytes: usize = pieces.iter().map(|piece| piece.size_bytes).sum();
-        let (process, resources) = (process.clone(), owner.clone());
+        let (process, resources, context) = (process.clone(), owner.clone(), context.clone());
         let future = async move {
-            let fetches = stream::iter(pieces).map(fetch_piece).buffered(PIECE_CONCURRENCY);
-            let batches = fetches.boxed().try_concat().await?;
+            let fetches = stream::iter(pieces).map(|piece| fetch_piece(&context, piece, deletes));
+            let batches = fetches.buffered(PIECE_CONCURRENCY).boxed().try_concat().await?;
             resources.compute(move || process_batches(batches, batch_row_count, &*process)).await
         };
         Job { size_bytes: input_size_bytes + scratch_size_bytes, future }
@@ -303,12 +319,31 @@ fn group_pieces(
     })
 }
 
-async fn fetch_piece(mut piece: Piece) -> Result<Vec<(Arc<File>, EncodedBatch)>> {
+async fn fetch_piece(
+    context: &Context,
+    mut piece: Piece,
+    deletes: Deletes,
+) -> Result<Vec<(Arc<File>, EncodedBatch)>> {
     let mut batches = Vec::new();
-    while let Some(batch) = piece.stream.fetch_next().await? {
-        batches.push((piece.file.clone(), batch));
+    loop {
+        match piece.stream.fetch_next().await {
+            Ok(Some(batch)) => batches.push((piece.file.clone(), batch)),
+            Ok(None) => return Ok(batches),
+            Err(error) if error.is_damage() => {
+                // A file may be deleted as soon as it has left the table.
+                let head = context.table.get_fresh_head().await?;
+                return match (head.get_removed_files().contains(piece.file.id), deletes) {
+                    (false, _) => Err(error),
+                    (true, Deletes::Apply) => Ok(Vec::new()),
+                    // A delta has all rows of a file, or none.
+                    (true, Deletes::Ignore) => {
+                        Err(Error::conflict("a file was removed").with_source(error))
+                    }
+                };
+            }
+            Err(error) => return Err(error),
+        }
     }
-    Ok(batches)
 }
 
 fn process_batches<T>(

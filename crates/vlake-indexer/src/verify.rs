@@ -1,5 +1,6 @@
 //! Reads every byte of a generation's objects.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt};
@@ -38,9 +39,14 @@ pub async fn verify_runs(
 ) -> Result<(Vec<(Arc<str>, Error)>, Option<RunCursor>)> {
     let Some(generation) = snapshot.get_generation() else { return Ok((Vec::new(), None)) };
     let bases = (0..).zip(generation.bases.iter());
-    let bases = bases.map(|(shard, base)| (RunCursor::Base(shard), &base.object, base.row_count));
+    let bases = bases.map(|(shard, base)| {
+        (RunCursor::Base(shard), &base.object, base.row_count..=base.row_count)
+    });
     let deltas = generation.deltas.iter();
-    let deltas = deltas.map(|it| (RunCursor::Delta(it.file_ids.end - 1), &it.object, it.row_count));
+    let deltas = deltas.map(|delta| {
+        let min_count = if delta.omitted_files.is_empty() { delta.row_count } else { 0 };
+        (RunCursor::Delta(delta.file_ids.end - 1), &delta.object, min_count..=delta.row_count)
+    });
     let mut runs = bases.chain(deltas).skip_while(|(cursor, ..)| *cursor < start);
     // The model is read again for each part, so it must not dominate.
     let mut free_bytes = max_size_bytes.max(generation.model.size_bytes);
@@ -96,7 +102,7 @@ async fn verify_run(
     model: &Arc<Model>,
     kind: RunCursor,
     object: &vlake_catalog::RunObject,
-    expected_count: u64,
+    expected_counts: RangeInclusive<u64>,
 ) -> Result<()> {
     let resources = pool.reserve(object.size_bytes).await;
     let clusters = get_all_clusters(model);
@@ -106,8 +112,8 @@ async fn verify_run(
     };
     let entry_count =
         Merger::open(&resources, model, base, deltas, clusters).await?.count_entries().await?;
-    if entry_count != expected_count {
-        let path = &object.path;
+    if !expected_counts.contains(&entry_count) {
+        let (path, expected_count) = (&object.path, expected_counts.end());
         return Err(Error::corrupt(format!(
             "{path} has {entry_count} entries, not {expected_count}"
         )));

@@ -6,7 +6,7 @@ use vlake_api::{
     FileInfo, FileList, ListFilesRequest, ListStoreFilesRequest, MAX_PAGE_SIZE, MAX_PATH_COUNT,
     StoreFile, StoreFileList,
 };
-use vlake_catalog::{DataFile, Snapshot, is_managed_path};
+use vlake_catalog::{DataFile, Snapshot, Table, is_managed_path};
 use vlake_core::{Error, FileId, Priority, Result};
 use vlake_table::{
     RowPositions, is_dataset_file, is_directory, reject_metadata_file, reject_table_files,
@@ -23,7 +23,7 @@ impl Node {
     pub async fn list_files(&self, table: &str, request: ListFilesRequest) -> Result<FileList> {
         let (table, snapshot) = self.open_snapshot(table, request.snapshot).await?;
         let pinned = request.snapshot;
-        match self.list_snapshot_files(&snapshot, request).await {
+        match self.list_snapshot_files(&table, &snapshot, request).await {
             Err(error) => {
                 Err(explain_expiry(table.explain_read_error(&snapshot, error).await, pinned))
             }
@@ -69,6 +69,7 @@ impl Node {
 
     async fn list_snapshot_files(
         &self,
+        table: &Table,
         snapshot: &Snapshot,
         request: ListFilesRequest,
     ) -> Result<FileList> {
@@ -77,16 +78,22 @@ impl Node {
         let start = request.offset.unwrap_or(0).min(file_count.into()) as FileId;
         let files = snapshot.get_visible_files(start..file_count, limit).await?;
         let descriptions = stream::iter(files).map(|(file_id, file)| async move {
-            let deleted_rows = match request.omit_deleted_rows {
-                true => Vec::new(),
-                false => {
-                    let deleted_rows = self.find_deleted_rows(snapshot, file_id, &file).await?;
-                    RowPositions::from_file(&file)?.list_hidden_positions(&deleted_rows)
+            let (mut deleted_rows, mut problem) = (Vec::new(), None);
+            if !request.omit_deleted_rows {
+                let mut rows = read_deletion_vector(snapshot, file_id).await?;
+                match self.find_hidden_rows(snapshot, file_id, &file).await {
+                    Ok(hidden_rows) => rows |= hidden_rows,
+                    Err(error) => match table.explain_read_error(snapshot, error).await {
+                        error if error.is_damage() => problem = Some(error.to_string()),
+                        error => return Err(error),
+                    },
                 }
-            };
+                deleted_rows = RowPositions::from_file(&file)?.list_hidden_positions(&rows);
+            }
             let (path, row_count) =
                 (file.path.to_string(), (file.row_count + file.skipped_row_count).into());
-            let info = FileInfo { path, size_bytes: file.size_bytes, row_count, deleted_rows };
+            let info =
+                FileInfo { path, size_bytes: file.size_bytes, row_count, deleted_rows, problem };
             Ok::<_, Error>((file_id, info))
         });
         let mut descriptions = descriptions.buffered(READ_CONCURRENCY);
@@ -102,15 +109,24 @@ impl Node {
         Ok(FileList { snapshot: snapshot.get_id(), files, next_offset })
     }
 
-    /// A tombstone names an id, so only the file tells which positions it hides.
     pub(crate) async fn find_deleted_rows(
         &self,
         snapshot: &Snapshot,
         file_id: FileId,
         file: &DataFile,
     ) -> Result<RoaringBitmap> {
-        let mut deletion_vectors = snapshot.get_deletion_vectors(file_id..file_id + 1).await?;
-        let mut deleted_rows = deletion_vectors.remove(&file_id).unwrap_or_default();
+        let deleted_rows = read_deletion_vector(snapshot, file_id).await?;
+        Ok(deleted_rows | self.find_hidden_rows(snapshot, file_id, file).await?)
+    }
+
+    /// A tombstone names an id, so only the file tells which positions it hides.
+    async fn find_hidden_rows(
+        &self,
+        snapshot: &Snapshot,
+        file_id: FileId,
+        file: &DataFile,
+    ) -> Result<RoaringBitmap> {
+        let mut deleted_rows = RoaringBitmap::new();
         if snapshot.get_tombstone_count() > 0 {
             let reader = self.create_reader(snapshot);
             let mut rows = reader.stream_rows(file, 0..file.row_count, READ_BATCH_SIZE_BYTES)?;
@@ -128,4 +144,9 @@ impl Node {
         }
         Ok(deleted_rows)
     }
+}
+
+async fn read_deletion_vector(snapshot: &Snapshot, file_id: FileId) -> Result<RoaringBitmap> {
+    let mut deletion_vectors = snapshot.get_deletion_vectors(file_id..file_id + 1).await?;
+    Ok(deletion_vectors.remove(&file_id).unwrap_or_default())
 }

@@ -53,8 +53,7 @@ impl Node {
         let first_offset = self.shared.environment.create_rng().random_range(0..stride);
         for offset in (first_offset..stride).chain(0..first_offset) {
             let file_ids = (offset..file_count).step_by(stride as usize);
-            let invisible_files = snapshot.get_pending_writes().get_invisible_files();
-            let file_ids: Vec<_> = file_ids.filter(|id| !invisible_files.contains(*id)).collect();
+            let file_ids: Vec<_> = file_ids.filter(|id| snapshot.is_file_visible(*id)).collect();
             let files = stream::iter(file_ids).map(|id| async move {
                 let record = snapshot.get_file(id).await?;
                 let mut candidate_rows = RoaringBitmap::new();

@@ -117,7 +117,7 @@ impl Node {
             file_count: head.count_visible_files(0),
             row_count: head.get_row_count(),
             uncovered_file_count: head.count_visible_files(head.get_covered_end()),
-            uncovered_row_count: head.get_uncovered_row_count(),
+            uncovered_row_count: head.get_uncovered_row_count().min(head.get_row_count()),
             pending_row_count: head.get_pending_writes().get_row_count(),
             tombstone_count: head.get_tombstone_count() as u64,
             generation: generation.map(|generation| generation.number),

@@ -134,7 +134,8 @@ impl Verification<'_> {
 
     async fn check_files(&mut self, head: &Snapshot, start: FileId) -> Result<Option<Cursor>> {
         let void_files = head.get_pending_writes().get_void_files();
-        let file_ids = void_files.list_gaps(start..head.get_next_file_id()).flatten();
+        let file_ids = void_files.list_gaps(start..head.get_next_file_id());
+        let file_ids = file_ids.flat_map(|ids| head.get_removed_files().list_gaps(ids)).flatten();
         let file_ids: Vec<FileId> = file_ids.take(PART_FILE_COUNT).collect();
         let checks = stream::iter(file_ids).map(|id| self.check_file(head.get_uuid(), id));
         let mut checks = checks.buffered(FILE_CONCURRENCY);
@@ -175,6 +176,9 @@ impl Verification<'_> {
                 Ok(size_bytes) => return Ok((file_id, Ok(size_bytes))),
                 Err(error) => self.table.explain_read_error(&head, error).await,
             };
+            if self.table.get_cached_head()?.get_removed_files().contains(file_id) {
+                return Ok((file_id, Ok(0)));
+            }
             if error.is_damage() {
                 return Ok((file_id, Err(error.to_string())));
             }

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use vlake_api::{DeleteResponse, FlushResponse, RowFormat, WriteResponse};
-use vlake_core::{Result, RowId};
+use vlake_core::{ErrorKind, Result, RowId};
 use vlake_indexer::DeferringGate;
-use vlake_table::{Write, WriteGate, WriteOptions};
+use vlake_table::{FileChange, Write, WriteGate, WriteOptions};
 
 use crate::{Node, Shared, run_call};
 
@@ -37,7 +37,23 @@ impl Node {
         paths: Vec<String>,
         options: impl Into<WriteOptions>,
     ) -> Result<WriteResponse> {
-        self.write(table, Write::AddFiles { paths }, options).await
+        self.write(table, Write::add_files(paths), options).await
+    }
+
+    /// Fails with `Conflict` if the table is not at the expected version of its source.
+    pub async fn change_files(
+        &self,
+        table: &str,
+        change: FileChange,
+        options: impl Into<WriteOptions>,
+    ) -> Result<WriteResponse> {
+        let options = options.into();
+        match self.write(table, Write::ChangeFiles(change.clone()), options.clone()).await {
+            // Another write has changed one of the files. Once it is visible, the outcome is final.
+            Err(error) if error.kind() == ErrorKind::Conflict => self.flush_writes(table).await?,
+            result => return result,
+        };
+        self.write(table, Write::ChangeFiles(change), options).await
     }
 
     pub async fn delete(

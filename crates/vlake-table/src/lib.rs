@@ -42,8 +42,9 @@ pub use read::{
 pub use scan::{
     DistanceFunction, ExactResult, ExactSearch, LoadedFile, Residency, merge_neighbors,
 };
+pub use vlake_catalog::{PartitionValue, SourceChange};
 pub use vlake_core::RowFormat;
 pub use write::{
-    CommitPermit, ConstantColumn, ParquetSplitter, RowCounts, Write, WriteGate, WriteObserver,
-    WriteOptions, Writer, convert_rows, validate_rows,
+    AddedFile, CommitPermit, ConstantColumn, FileChange, ParquetSplitter, RowCounts, Write,
+    WriteGate, WriteObserver, WriteOptions, Writer, convert_rows, validate_rows,
 };

@@ -42,6 +42,15 @@ impl RowPositions {
         positions.start
     }
 
+    /// The numbers of the rows at `positions`, apart from the skipped ones.
+    pub(crate) fn find_rows(&self, positions: &RoaringBitmap) -> RoaringBitmap {
+        let Some(skipped) = &self.skipped else { return positions.clone() };
+        (positions - skipped)
+            .iter()
+            .map(|position| position - skipped.rank(position) as u32)
+            .collect()
+    }
+
     /// The positions of the skipped rows and of `deleted_rows`, ascending.
     pub fn list_hidden_positions(&self, deleted_rows: &RoaringBitmap) -> Vec<u32> {
         let mut positions = self.skipped.clone().unwrap_or_default();

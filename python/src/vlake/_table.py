@@ -22,6 +22,8 @@ _MAX_BATCH_RESULT_COUNT = 100_000
 _MAX_BATCH_RESULT_COUNT_WITH_COLUMNS = 4000
 _MAX_POLL_INTERVAL_SECONDS = 1.0
 
+_Paths = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
+
 
 @dataclass(frozen=True)
 class WriteResult:
@@ -189,8 +191,9 @@ class Table:
 
     def add_files(
         self,
-        paths: str | os.PathLike[str] | Iterable[str | os.PathLike[str]],
+        paths: _Paths = (),
         *,
+        remove: _Paths = (),
         defer: bool = False,
         skip_null_vectors: bool = False,
         idempotency_key: str | None = None,
@@ -199,14 +202,15 @@ class Table:
 
         A list of files is one commit. A directory is searched for `*.parquet`, and the files that
         the table lacks are registered in several commits, so the same call resumes. See `append`.
+
+        The files of `remove` leave the table, and all changes are then one commit. Rows that are
+        deleted in them stay deleted in `paths`.
         """
-        paths = [paths] if isinstance(paths, str | os.PathLike) else _convert_list("paths", paths)
+        added, removed = _convert_paths("paths", paths), _convert_paths("remove", remove)
         writer = TableWriter(
             self._transport, self._path, defer=defer, skip_null_vectors=skip_null_vectors
         )
-        return _parse_record(
-            WriteResult, writer.add_files([os.fspath(path) for path in paths], idempotency_key)
-        )
+        return _parse_record(WriteResult, writer.add_files(added, removed, idempotency_key))
 
     def flush(self) -> WriteResult:
         """Wait until the rows of all deferred writes are visible."""
@@ -362,6 +366,11 @@ def _convert_queries(vectors: npt.ArrayLike) -> npt.NDArray[np.float32]:
 
 def _encode_vector(vector: npt.NDArray[np.float32]) -> str:
     return base64.b64encode(vector.data).decode()
+
+
+def _convert_paths(name: str, paths: _Paths) -> list[str]:
+    paths = [paths] if isinstance(paths, str | os.PathLike) else _convert_list(name, paths)
+    return [os.fspath(path) for path in paths]
 
 
 def _convert_list(name: str, values: Iterable[Any]) -> list[Any]:

@@ -57,10 +57,14 @@ class TableWriter:
                 ) from error
         return _combine_responses(responses)
 
-    def add_files(self, paths: list[str], key: str | None) -> Response:
-        """Register files in one commit or, if `paths` has a directory, the new ones in several."""
+    def add_files(self, paths: list[str], remove: list[str], key: str | None) -> Response:
+        """Register files in one commit or, if `paths` has a directory, the new ones in several.
+
+        With `remove`, there is always one commit.
+        """
+        removal = {"remove": remove} if remove else {}
         try:
-            return self._send_json("files", {"paths": paths}, key)
+            return self._send_json("files", {"paths": paths} | removal, key)
         except InvalidArgumentError as error:
             if "is a directory" not in str(error):
                 raise
@@ -70,7 +74,10 @@ class TableWriter:
         # Pending files are not listed until they are visible.
         responses = [self.flush()]
         for path in self._list_registered_paths():
-            sizes.pop(path, None)
+            if path not in remove or path not in paths:
+                sizes.pop(path, None)
+        if remove:
+            return self._send_json("files", {"paths": sorted(sizes)} | removal, key)
         for batch in _group_files(sizes):
             responses.append(self._send_json("files", {"paths": batch}, None))
         return _combine_responses(responses)

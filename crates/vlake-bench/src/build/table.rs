@@ -124,7 +124,7 @@ impl DirectTable {
         let starts = rows.clone().into_par_iter().step_by(group_row_count);
         let paths = starts.map(write_group).collect::<Result<Vec<_>>>()?.concat();
         for paths in paths.chunks(REGISTRATION_FILE_COUNT) {
-            self.writer.write(&self.table, Write::AddFiles { paths: paths.to_vec() }, None).await?;
+            self.writer.write(&self.table, Write::add_files(paths.to_vec()), None).await?;
         }
         Ok(())
     }

@@ -122,6 +122,7 @@ impl ToyIndex {
         let rows = self.read_files(seen, ids.clone()).await?;
         let (object, row_count) = (self.write_run(path, &rows).await?, rows.len() as u64);
         Ok(DeltaRun {
+            omitted_files: Default::default(),
             object,
             file_ids: ids,
             row_count,

@@ -55,8 +55,9 @@ impl Rebuild {
         if files.row_count.saturating_sub(covered.row_count) <= max_row_count {
             return files;
         }
-        let row_count =
-            files.row_count - head.get_uncovered_row_count() - pending.get_queued_row_count();
+        let row_count = files
+            .row_count
+            .saturating_sub(head.get_uncovered_row_count() + pending.get_queued_row_count());
         covered.max(FilePrefix { file_id_end: head.get_covered_end(), row_count })
     }
 

@@ -86,7 +86,7 @@ fn plan_is_usable_or_rejected() {
                 file_id_end: 1,
                 row_count,
                 parameters,
-                is_requested: false,
+                ..Build::default()
             };
             let plan = Plan::new(&build, &TableSettings::new(768))?;
             assert!(

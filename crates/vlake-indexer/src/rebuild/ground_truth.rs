@@ -87,7 +87,10 @@ impl Rebuild {
     }
 
     pub(super) async fn list_live_queries(&self) -> Vec<Arc<[f32]>> {
-        let Some(observer) = &self.context.node.observer else { return Vec::new() };
+        // A client may have searched with the vector of a purged row.
+        let observer =
+            self.context.node.observer.as_ref().filter(|_| self.build.purge_snapshot.is_none());
+        let Some(observer) = observer else { return Vec::new() };
         let count = self.plan.parameters.options.sample_query_count;
         observer.list_live_queries(&self.snapshot, count).await
     }

@@ -73,10 +73,26 @@ impl Rebuild {
         let task_count = ranges.len();
         let step =
             Step { name: "sample".into(), phase: Phase::Sample, fractions: 0.0..0.1, task_count };
-        self.run_step(step, |index, resources| {
-            self.clone().sample_range(resources, ranges[index].clone())
-        })
-        .await
+        let sample =
+            |index: usize, resources| self.clone().sample_range(resources, ranges[index].clone());
+        let samples = self.run_step(step, sample).await?;
+        if samples.iter().any(|sample| sample.get_value_count(ROOT_SECTION) > 0) {
+            return Ok(samples);
+        }
+        // Training needs a row even if all are deleted, and must not see a deleted one.
+        let step = Step {
+            name: "placeholder".into(),
+            phase: Phase::Sample,
+            fractions: 0.1..0.1,
+            task_count: 1,
+        };
+        let write_placeholder = |_, resources: Arc<Resources>| {
+            let vector = vec![1.0; self.snapshot.get_settings().dimension];
+            let upload = resources
+                .create_upload(&resources.spill_store, &self.create_scratch_path("sample"));
+            Sample::write(upload, vec![vector, Vec::new()])
+        };
+        Ok([samples, self.run_step(step, write_placeholder).await?].concat())
     }
 
     /// Frees samples that are in memory. In the store, a late attempt of a task may still read them.
@@ -117,22 +133,16 @@ impl Rebuild {
             sample,
         )?;
         let mut sections = vec![Vec::new(), Vec::new()];
-        let mut first_vector = None;
         while let Some((batches, _reservation)) = jobs.try_next().await? {
             for batch in batches {
-                sections.iter_mut().zip(batch.sections).for_each(|(all, new)| all.extend(new));
-                first_vector.get_or_insert(batch.first_vector);
+                sections.iter_mut().zip(batch).for_each(|(all, new)| all.extend(new));
             }
-        }
-        // Training needs a row even if all are deleted.
-        if sections[ROOT_SECTION].is_empty() {
-            sections[ROOT_SECTION] = first_vector.unwrap_or_default();
         }
         let path = self.create_scratch_path("sample");
         Sample::write(resources.create_upload(&resources.spill_store, &path), sections).await
     }
 
-    fn sample_batch(&self, head: &Snapshot, batch: &[FileRows]) -> SampledBatch {
+    fn sample_batch(&self, head: &Snapshot, batch: &[FileRows]) -> [Vec<f32>; 2] {
         let mut sections = [Vec::new(), Vec::new()];
         for (file, (row, id, vector)) in iterate_rows(batch) {
             let hash = hash_position(file.id, row, self.plan.parameters.seed);
@@ -146,12 +156,6 @@ impl Rebuild {
                 sections[if is_root { ROOT_SECTION } else { BRANCH_SECTION }].extend(vector);
             }
         }
-        let first_vector = iterate_rows(batch).next().map(|(_, (_, _, vector))| vector.to_vec());
-        SampledBatch { sections, first_vector: first_vector.unwrap_or_default() }
+        sections
     }
-}
-
-struct SampledBatch {
-    sections: [Vec<f32>; 2],
-    first_vector: Vec<f32>,
 }

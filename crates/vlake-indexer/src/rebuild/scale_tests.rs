@@ -31,7 +31,7 @@ fn create_plan(row_count: u64, buffer_size_bytes: usize, max_fan_in: usize) -> P
     });
     let file_id_end = (row_count / 1000) as u32;
     let build =
-        Build { id: 1, generation: 1, file_id_end, row_count, parameters, is_requested: false };
+        Build { id: 1, generation: 1, file_id_end, row_count, parameters, ..Build::default() };
     Plan::new(&build, &TableSettings::new(DIMENSION)).unwrap()
 }
 

@@ -56,7 +56,7 @@ impl Trigger {
     /// Returns whether it began a build. `head` has none.
     pub async fn begin_build_if_due(&mut self, context: &Context, head: &Snapshot) -> Result<bool> {
         let row_count = FilePrefix::from_all_files(head).row_count;
-        if !context.is_leader() || row_count == 0 {
+        if !context.is_leader() || row_count + head.get_removed_row_count() == 0 {
             return Ok(false);
         }
         let Some(reason) = self.find_reason(context, head).await? else { return Ok(false) };

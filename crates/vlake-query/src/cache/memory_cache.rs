@@ -33,7 +33,7 @@ pub(crate) enum Item {
     /// The entry at this position among a delta's entries of the cluster.
     Entry(ClusterId, usize),
     /// The vector of this row of a data file.
-    Vector(u32),
+    Vector(vlake_core::FileId, u32),
 }
 
 pub(crate) type Key = (ObjectKey, Item);

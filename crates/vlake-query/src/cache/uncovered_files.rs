@@ -84,7 +84,9 @@ pub(crate) struct UncoveredFile {
 }
 
 pub(crate) fn get_file_slot(cache: &Cache, table_uuid: u128, file: &DataFile) -> Arc<FileSlot> {
-    cache.files.get_or_default(ObjectKey { table_uuid, path: file.path.clone() })
+    // A path may be registered again with other content, which has other checksums.
+    let path = format!("{}#{:x}", file.path, xxh3_64(&file.layout)).into();
+    cache.files.get_or_default(ObjectKey { table_uuid, path })
 }
 
 /// By path, because a writer sends a file to its owners before it has an id.

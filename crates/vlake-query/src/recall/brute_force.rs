@@ -18,7 +18,7 @@ const FILE_PAGE_SIZE: FileId = 1024;
 /// About the number of reads of a scan of all files.
 pub(super) fn estimate_read_count(snapshot: &Snapshot) -> u64 {
     let row_size_bytes = (snapshot.get_settings().dimension * size_of::<f32>()) as u64;
-    let file_count = u64::from(snapshot.get_next_file_id());
+    let file_count = snapshot.count_visible_files(0);
     file_count.max(snapshot.get_row_count() * row_size_bytes / READ_SIZE_BYTES)
 }
 
@@ -31,17 +31,18 @@ pub(super) async fn scan_new_files(
     queries: &mut [TestQuery],
     max_read_count: u64,
 ) -> Result<bool> {
-    let Some(mut file_id) = queries.first().map(TestQuery::get_file_id_end) else {
+    let Some(mut scanned_end) = queries.first().map(TestQuery::get_file_id_end) else {
         return Ok(false);
     };
     // The scan ends before a pending write, whose rows the queries would otherwise never see.
     let covered_end = snapshot.get_covered_end();
-    let void_files = snapshot.get_pending_writes().get_void_files();
-    file_id = void_files.list_gaps(file_id..FileId::MAX).next().map_or(file_id, |ids| ids.start);
-    let ranges = snapshot.list_visible_ranges(file_id..covered_end.max(file_id));
-    let Some(end) = ranges.first().filter(|ids| ids.contains(&file_id)).map(|ids| ids.end) else {
+    let mut writes = snapshot.get_pending_writes().iter();
+    let first_pending =
+        writes.find(|write| write.file_ids.end > scanned_end).map(|it| it.file_ids.start);
+    let end = first_pending.unwrap_or(covered_end).min(covered_end);
+    if end <= scanned_end {
         return Ok(false);
-    };
+    }
     // Deleted rows would displace live ones.
     TestQuery::retain_live_rows(queries, snapshot, covered_end).await?;
     let (metric, scanned_queries) = (snapshot.get_settings().metric, queries.to_vec());
@@ -49,11 +50,13 @@ pub(super) async fn scan_new_files(
     let reader =
         Reader::new(context.resources.environment.clone(), store.clone(), snapshot.get_settings());
     let (scan, mut found, mut read_count) = (Arc::new(scan), Vec::new(), 0);
-    while file_id < end && read_count <= max_read_count {
-        let file_ids = file_id..end.min(file_id.saturating_add(FILE_PAGE_SIZE));
+    while scanned_end < end && read_count <= max_read_count {
+        let file_ids = scanned_end..end.min(scanned_end.saturating_add(FILE_PAGE_SIZE));
         let mut deletion_vectors = snapshot.get_deletion_vectors(file_ids.clone()).await?;
-        for file in snapshot.get_files(file_ids).await? {
+        scanned_end = file_ids.end;
+        for (file_id, file) in snapshot.get_visible_files(file_ids, usize::MAX).await? {
             if read_count > max_read_count {
+                scanned_end = file_id;
                 break;
             }
             let _buffers =
@@ -75,10 +78,10 @@ pub(super) async fn scan_new_files(
             }
             let file_read_count = file.size_bytes.div_ceil(READ_SIZE_BYTES);
             context.count_reads(file_read_count);
-            (file_id, read_count) = (file_id + 1, read_count + file_read_count);
+            read_count += file_read_count;
         }
         scan.retain_nearest(&mut found);
     }
-    TestQuery::complete_scan(queries, found, file_id);
+    TestQuery::complete_scan(queries, found, scanned_end);
     Ok(true)
 }

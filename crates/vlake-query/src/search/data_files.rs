@@ -41,17 +41,16 @@ pub(crate) async fn rescore_neighbors(
 ) -> Result<()> {
     let (snapshot, cache) = (&view.snapshot, &view.loader.sections);
     let function = DistanceFunction::new(snapshot.get_settings().metric, vector);
-    let paths = neighbors.iter().map(|neighbor| snapshot.get_file_path(neighbor.file_id));
-    let paths = future::try_join_all(paths).await?;
     let mut missing = Vec::new();
-    for (neighbor, path) in neighbors.iter_mut().zip(paths) {
-        match cache.get::<Vec<f32>>(&create_vector_key(view, path.into(), neighbor.row)) {
+    for neighbor in neighbors.iter_mut() {
+        match cache.get::<Vec<f32>>(&create_vector_key(view, neighbor.file_id, neighbor.row)) {
             Some(row_vector) => neighbor.distance = function.compute_distance(&row_vector),
             None => missing.push(neighbor),
         }
     }
     let positions = missing.iter().map(|neighbor| (neighbor.file_id, neighbor.row)).collect();
-    let read = |file, rows| compute_distances(context, view, &function, file, rows);
+    let read =
+        |file_id, file, rows| compute_distances(context, view, &function, (file_id, file), rows);
     for (neighbor, distance) in missing.into_iter().zip(read_rows(view, positions, read).await?) {
         neighbor.distance = distance;
     }
@@ -59,8 +58,12 @@ pub(crate) async fn rescore_neighbors(
     Ok(())
 }
 
-fn create_vector_key(view: &View, path: Arc<str>, row: u32) -> (ObjectKey, Item) {
-    (ObjectKey { table_uuid: view.snapshot.get_uuid(), path }, Item::Vector(row))
+/// By file id, because a path may be registered again with other content.
+fn create_vector_key(view: &View, file_id: FileId, row: u32) -> (ObjectKey, Item) {
+    (
+        ObjectKey { table_uuid: view.snapshot.get_uuid(), path: Arc::default() },
+        Item::Vector(file_id, row),
+    )
 }
 
 /// Reads those of `rows` that no other search is reading, and waits for the rest.
@@ -68,11 +71,11 @@ async fn compute_distances<'a>(
     context: &Context<'a>,
     view: &View,
     function: &DistanceFunction<'_>,
-    file: DataFile,
+    (file_id, file): (FileId, DataFile),
     rows: Vec<u32>,
 ) -> Result<Vec<f64>> {
     let (cache, file) = (&view.loader.sections, &file);
-    let create_key = |row| create_vector_key(view, file.path.clone(), row);
+    let create_key = |row| create_vector_key(view, file_id, row);
     let size_bytes = (view.snapshot.get_settings().dimension * size_of::<f32>()) as u64;
     let mut distances = vec![0.0; rows.len()];
     // Others wait for a claimed row, so it is claimed only when its read can start.
@@ -133,7 +136,7 @@ pub(crate) async fn read_columns(
     };
     loop {
         let attempt = &column_read;
-        let read = |file, rows: Vec<u32>| async move {
+        let read = |_, file, rows: Vec<u32>| async move {
             view.reader.read_columns(&file, &rows, attempt, reserve_buffers).await
         };
         match read_rows(view, positions.to_vec(), read).await {
@@ -155,7 +158,7 @@ pub(crate) async fn locate_neighbors(view: &View, neighbors: &mut [Neighbor]) ->
         neighbors.iter_mut().filter(|neighbor| view.snapshot.has_skipped_rows(neighbor.file_id));
     let neighbors: Vec<&mut Neighbor> = neighbors.collect();
     let rows = neighbors.iter().map(|neighbor| (neighbor.file_id, neighbor.row)).collect();
-    let locate_rows = |file, rows: Vec<u32>| async move {
+    let locate_rows = |_, file, rows: Vec<u32>| async move {
         let positions = RowPositions::from_file(&file)?;
         Ok(rows.into_iter().map(|row| positions.locate_row(row)).collect())
     };
@@ -170,7 +173,7 @@ pub(crate) async fn locate_neighbors(view: &View, neighbors: &mut [Neighbor]) ->
 async fn read_rows<T, Read: Future<Output = Result<Vec<T>>>>(
     view: &View,
     positions: Vec<(FileId, u32)>,
-    read: impl Fn(DataFile, Vec<u32>) -> Read,
+    read: impl Fn(FileId, DataFile, Vec<u32>) -> Read,
 ) -> Result<Vec<T>> {
     let mut indexes_by_file: BTreeMap<FileId, Vec<usize>> = BTreeMap::new();
     for (index, &(file_id, _)) in positions.iter().enumerate() {
@@ -180,7 +183,8 @@ async fn read_rows<T, Read: Future<Output = Result<Vec<T>>>>(
     let mut reads = stream::iter(indexes_by_file)
         .map(|(file_id, indexes)| async move {
             let file = view.snapshot.get_file(file_id).await?;
-            let values = read(file, indexes.iter().map(|&index| positions[index].1).collect());
+            let values =
+                read(file_id, file, indexes.iter().map(|&index| positions[index].1).collect());
             let values = values.await?;
             Result::<_>::Ok(indexes.into_iter().zip(values))
         })

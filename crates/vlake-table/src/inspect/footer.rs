@@ -7,13 +7,13 @@ use parquet::file::metadata::{
     ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader,
     ParquetStatisticsPolicy,
 };
-use vlake_catalog::{Column, TableSettings};
+use vlake_catalog::{Column, DataFile, TableSettings};
 use vlake_core::{Error, IdType, Result};
 
 use super::InputRules;
 use super::column::ColumnInspector;
 use super::rows::RowChecker;
-use crate::dataset::parse_partitions;
+use crate::dataset::list_partition_columns;
 use crate::errors::{create_decoder_error, create_limit_error, format_column_names};
 use crate::layout::{Extent, ExtentContent};
 use crate::page::{ByteReader, Codec, ColumnType, MaxLevels, ValueType, visit_integers};
@@ -136,12 +136,11 @@ pub(crate) fn get_chunk_range(column: &ColumnChunkMetaData) -> Range<u64> {
     start..start.saturating_add(column.compressed_size() as u64)
 }
 
-/// The columns that a search can read from the file at `path`.
-pub(crate) fn list_columns(schema: &FileSchema, path: &str) -> Vec<Column> {
+/// The columns that a search can read from `file`.
+pub(crate) fn list_columns(schema: &FileSchema, file: &DataFile) -> Vec<Column> {
     let names = schema.list_names();
-    let partitions = parse_partitions(path).into_iter().filter(|it| !names.contains(&&*it.name));
     let partitions =
-        partitions.map(|it| Column { is_text_partition: it.is_text(), name: it.name.into() });
+        list_partition_columns(file).into_iter().filter(|it| !names.contains(&&*it.name));
     let stored = names.iter().map(|&name| Column { name: name.into(), is_text_partition: false });
     stored.chain(partitions).collect()
 }

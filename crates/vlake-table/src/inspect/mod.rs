@@ -9,7 +9,6 @@ mod rows;
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use vlake_catalog::{DataFile, TableSettings};
@@ -249,10 +248,11 @@ impl Inspector {
         self.buffer.advance(size_bytes as usize);
     }
 
-    /// Describes the file, all of which was passed to [`Self::inspect`]. All its columns count as new.
-    pub fn finish(self, path: Arc<str>, size_bytes: u64) -> DataFile {
+    /// Completes the record of `file`, all of which was passed to [`Self::inspect`]. All its columns
+    /// count as new.
+    pub fn finish(self, file: DataFile) -> DataFile {
         assert!(self.chunks.is_empty());
-        assert_eq!(self.blocks.get_offset(), size_bytes);
+        assert_eq!(self.blocks.get_offset(), file.size_bytes);
         let positions = self.vectors.checker.into_positions();
         let skipped_row_count = positions.get_skipped_count();
         let mut vectors = self.vectors.layout;
@@ -265,17 +265,9 @@ impl Inspector {
             page_maps: self.page_maps,
             positions,
         });
-        let new_columns = Some(list_columns(&self.schema, &path));
+        let new_columns = Some(list_columns(&self.schema, &file));
         let row_count = self.position_count - skipped_row_count;
-        DataFile {
-            path,
-            size_bytes,
-            row_count,
-            skipped_row_count,
-            layout,
-            index: None,
-            new_columns,
-        }
+        DataFile { row_count, skipped_row_count, layout, new_columns, ..file }
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use vlake_catalog::DataFile;
+use vlake_catalog::{DataFile, PartitionValue};
 use vlake_core::{Error, Result};
 use vlake_storage::Store;
 
@@ -22,6 +22,7 @@ pub(crate) enum Source {
 
 pub(crate) struct OpenFile {
     pub path: Arc<str>,
+    pub partition_values: Option<Arc<[(String, PartitionValue)]>>,
     pub size_bytes: u64,
     pub row_count: u32,
     pub layout: FileLayout,
@@ -62,7 +63,8 @@ impl OpenFile {
         }
         let layout = FileLayout::decode(file).map_err(add_path)?;
         let DataFile { size_bytes, row_count, .. } = *file;
-        Ok(Arc::new(Self { path: file.path.clone(), size_bytes, row_count, layout, source }))
+        let (path, partition_values) = (file.path.clone(), file.partition_values.clone());
+        Ok(Arc::new(Self { path, partition_values, size_bytes, row_count, layout, source }))
     }
 
     pub fn check_rows(&self, rows: &Range<u32>) -> Result<()> {

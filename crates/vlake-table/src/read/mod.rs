@@ -224,10 +224,10 @@ impl Reader {
     pub async fn list_columns(&self, file: &DataFile) -> Result<Vec<Column>> {
         let open_file = self.open_file(file)?;
         let footer = open_file.fetch_range(open_file.layout.footer.clone()).await?;
-        let path = file.path.clone();
+        let file = file.clone();
         let list = move || {
             let metadata = decode_footer(&footer.verify()?)?;
-            Ok(list_columns(&FileSchema::for_committed_file(metadata.file_metadata()), &path))
+            Ok(list_columns(&FileSchema::for_committed_file(metadata.file_metadata()), &file))
         };
         let job = self.environment.get_compute().run(self.priority, || catch_decoder_panic(list));
         job.await.map_err(|error| open_file.add_context(error))

@@ -6,6 +6,7 @@ use half::f16;
 use parquet::basic::{ConvertedType, LogicalType, TimeUnit as ParquetUnit, Type as PhysicalType};
 use parquet::schema::types::ColumnDescriptor;
 use serde::Serialize;
+use vlake_catalog::PartitionValue;
 use vlake_core::{Error, Result};
 
 use super::temporal::{self, NANOS_PER_DAY, TimeUnit, get_utc_zone};
@@ -240,6 +241,22 @@ impl LeafType {
         };
         write_serialized(&text, output)
     }
+}
+
+/// The JSON text that a stored column of the same type would give.
+pub(crate) fn encode_partition_value(value: PartitionValue) -> String {
+    encode_json_string(&match value {
+        PartitionValue::Null => return "null".to_owned(),
+        PartitionValue::Bool(value) => return value.to_string(),
+        PartitionValue::Int(value) => return value.to_string(),
+        PartitionValue::Float(value) => return serde_json::Value::from(value).to_string(),
+        PartitionValue::String(text) => text,
+        PartitionValue::Date(day) => temporal::format_date(day.into()),
+        PartitionValue::Timestamp(microseconds, is_utc) => {
+            let nanos = i128::from(microseconds) * TimeUnit::MICROSECOND.0;
+            temporal::format_timestamp(nanos, is_utc.then(get_utc_zone))
+        }
+    })
 }
 
 pub(crate) fn encode_json_string(text: &str) -> String {

@@ -19,7 +19,7 @@ use vlake_core::Result;
 use crate::page::{MaxLevels, PhysicalFormat};
 use hints::Hints;
 pub(crate) use hints::{PANDAS_KEY, RangeIndex, visit_arrow_schema};
-pub(crate) use leaf::{LeafType, encode_json_string};
+pub(crate) use leaf::{LeafType, encode_json_string, encode_partition_value};
 pub(crate) use temporal::{TimeUnit, get_utc_zone};
 pub(crate) use variant::{Shredded, TypedValue};
 

@@ -2,6 +2,7 @@
 //! before they run.
 
 use bytes::Bytes;
+use vlake_catalog::DataFile;
 use vlake_core::{Result, RowFormat};
 
 use super::json::JsonRows;
@@ -25,7 +26,7 @@ pub fn validate_rows(rules: &InputRules, format: RowFormat, content: Bytes) -> R
         let footer_content = content.slice(footer.start as usize..footer.end as usize);
         let mut inspector = Inspector::new(rules, footer, &footer_content)?;
         inspector.inspect(content, usize::MAX)?;
-        let file = inspector.finish("".into(), size_bytes);
+        let file = inspector.finish(DataFile { size_bytes, ..DataFile::default() });
         Ok(RowCounts { accepted: file.row_count.into(), skipped: file.skipped_row_count.into() })
     };
     catch_decoder_panic(validate).map_err(convert_input_error)

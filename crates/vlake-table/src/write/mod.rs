@@ -7,12 +7,14 @@
 mod arrow;
 mod cpu_queue;
 mod delta_pages;
+mod file_change;
 mod gate;
 mod input;
 mod json;
 mod leaf_buffer;
 mod parquet;
 mod prepare;
+mod replacement;
 mod split;
 mod validate;
 mod vector_chunk;
@@ -35,6 +37,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::TableOptions;
 use cpu_queue::CpuQueue;
+pub use file_change::{AddedFile, FileChange};
 use gate::OpenGate;
 pub use gate::{CommitPermit, WriteGate};
 pub use input::{RowCounts, convert_rows, validate_rows};
@@ -52,7 +55,7 @@ const MIN_BYTES_PER_SECOND: f64 = 1e6;
 pub enum Write {
     Append { format: RowFormat, content: Bytes },
     Upsert { format: RowFormat, content: Bytes },
-    AddFiles { paths: Vec<String> },
+    ChangeFiles(FileChange),
     Delete { ids: Vec<RowId> },
 }
 
@@ -210,29 +213,39 @@ impl Writer {
         &self,
         table: &Table,
         mut head: Snapshot,
-        (operation, prepared): (Operation, PreparedWrite),
+        (operation, mut prepared): (Operation, PreparedWrite),
         key: Option<&IdempotencyKey>,
         permit: CommitPermit,
         deadline: Deadline,
     ) -> Result<Receipt> {
         let (uuid, mut staged_operation) = (head.get_uuid(), Some(operation));
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        let mut fenced_count = 0;
+        while fenced_count < MAX_ATTEMPT_COUNT {
             let operation = match staged_operation.take() {
                 Some(operation) => operation,
                 None => self.stage_operation(table, &head, &prepared, true).await?,
             };
             let operation = permit.limits.into_iter().fold(operation, Operation::with_limits);
-            match table.commit_with_deadline(&head, operation, key, deadline).await {
-                Err(error) if error.kind() == ErrorKind::Fenced => {
-                    metrics::counter!("vlake_fenced_writes_total").increment(1);
-                    tracing::info!(table = table.get_name(), %error, "staging a write again");
+            let error = match table.commit_with_deadline(&head, operation, key, deadline).await {
+                Err(error) if matches!(error.kind(), ErrorKind::Fenced | ErrorKind::Conflict) => {
+                    error
                 }
                 result => return result,
-            }
+            };
             head = table.get_fresh_head().await?;
             if head.get_uuid() != uuid {
                 let message = format!("table {:?} was dropped during the write", table.get_name());
                 return Err(Error::new(ErrorKind::TableNotFound, message));
+            }
+            if let PreparedWrite::Replacement(plan) = &mut prepared {
+                if !Box::pin(self.follow_deletes(&head, plan)).await? {
+                    return Err(error);
+                }
+                metrics::counter!("vlake_replanned_replacements_total").increment(1);
+            } else {
+                fenced_count += 1;
+                metrics::counter!("vlake_fenced_writes_total").increment(1);
+                tracing::info!(table = table.get_name(), %error, "staging a write again");
             }
         }
         Err(Error::unavailable(format!(
@@ -249,6 +262,7 @@ impl Writer {
     ) -> Result<Operation> {
         let rows = match prepared {
             PreparedWrite::Operation(operation) => return Ok(operation.clone()),
+            PreparedWrite::Replacement(plan) => return Ok(plan.create_operation()),
             PreparedWrite::Rows(rows) => rows,
         };
         let files = vec![self.stage_rows(table, head, rows, sends_hint).await?];
@@ -291,6 +305,10 @@ impl Writer {
 }
 
 impl Write {
+    pub fn add_files(paths: Vec<String>) -> Self {
+        Self::ChangeFiles(FileChange::from_paths(paths, Vec::new()))
+    }
+
     /// About as many bytes as the write stores, unless that is unknown.
     fn get_size_bytes(&self) -> Option<usize> {
         let measure_id = |id: &RowId| match id {
@@ -300,7 +318,7 @@ impl Write {
         match self {
             Self::Append { content, .. } | Self::Upsert { content, .. } => Some(content.len()),
             Self::Delete { ids } => Some(ids.iter().map(measure_id).sum()),
-            Self::AddFiles { .. } => None,
+            Self::ChangeFiles(_) => None,
         }
     }
 
@@ -315,8 +333,11 @@ impl Write {
         match self {
             Self::Append { content, .. } => add_field(b'a', content),
             Self::Upsert { content, .. } => add_field(b'u', content),
-            Self::AddFiles { paths } => {
-                paths.iter().for_each(|path| add_field(b'f', path.as_bytes()))
+            Self::ChangeFiles(change) if change.only_adds_rows() => {
+                change.add.iter().for_each(|file| add_field(b'f', file.path.as_bytes()))
+            }
+            Self::ChangeFiles(change) => {
+                add_field(b'c', &serde_json::to_vec(change).expect("the change has no map"))
             }
             Self::Delete { ids } => ids.iter().for_each(|id| match id {
                 RowId::Int64(id) => add_field(b'i', &id.to_le_bytes()),

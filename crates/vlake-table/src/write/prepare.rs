@@ -3,22 +3,21 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use vlake_api::{MAX_DELETE_ID_COUNT, MAX_PATH_COUNT};
+use futures::TryStreamExt;
+use vlake_api::MAX_DELETE_ID_COUNT;
 use vlake_catalog::{ColumnSet, DataFile, Operation, Snapshot};
 use vlake_core::{
     CallTimer, Deadline, Error, ErrorKind, IdType, Priority, Result, RowFormat, RowId, RowIdRef,
 };
 
 use super::input::{MeasuredRows, estimate_memory_bytes};
+use super::replacement::ReplacementPlan;
 use super::validate::{MemoryShare, Validation};
 use super::{Write, Writer};
-use crate::errors::{add_file_context, catch_decoder_panic, convert_input_error};
+use crate::errors::{catch_decoder_panic, convert_input_error};
 use crate::read::{OpenFile, Source};
-use crate::{InputRules, Reader, Residency, VectorBatch, is_directory, reject_table_files};
+use crate::{InputRules, Reader, Residency, VectorBatch};
 
-/// More than the threads, because a validation also waits for the store.
-const MIN_CONCURRENT_FILE_COUNT: usize = 32;
 const ID_BATCH_SIZE_BYTES: usize = 1 << 20;
 /// The batches that are decoded at once, to build a file index or to collect ids.
 const BATCH_MEMORY_BYTES: usize = 32 << 20;
@@ -27,6 +26,7 @@ pub(super) enum PreparedWrite {
     /// Needs no staged object.
     Operation(Operation),
     Rows(PreparedRows),
+    Replacement(ReplacementPlan),
 }
 
 impl PreparedWrite {
@@ -34,6 +34,7 @@ impl PreparedWrite {
         match self {
             Self::Operation(operation) => operation.count_rows(),
             Self::Rows(rows) => rows.file.row_count.into(),
+            Self::Replacement(plan) => plan.files.iter().map(|it| u64::from(it.row_count)).sum(),
         }
     }
 }
@@ -82,11 +83,10 @@ impl Writer {
                 let file = remove_known_columns(rows.file, &mut columns);
                 PreparedWrite::Rows(PreparedRows { file, ..rows })
             }
-            Write::AddFiles { paths } => {
+            Write::ChangeFiles(change) => {
                 // A registered file is never held in memory, so it may have any size.
                 rules.options.max_decoded_size_bytes = u64::MAX;
-                let files = self.validate_files(&rules, &paths, columns).await?;
-                PreparedWrite::Operation(Operation::RegisterFiles { files })
+                self.prepare_file_change(&rules, head, change).await?
             }
             Write::Delete { ids } => {
                 check_deleted_ids(rules.settings.id_type, &ids)?;
@@ -111,8 +111,7 @@ impl Writer {
             priority: Priority::Foreground,
             rules,
             source: Source::Memory(content.clone()),
-            path: "".into(),
-            size_bytes: content.len() as u64,
+            file: DataFile { size_bytes: content.len() as u64, ..DataFile::default() },
         };
         let file = validation.run(&mut memory).await?;
 
@@ -167,52 +166,10 @@ impl Writer {
         let rules = rules.clone();
         compute.run(Priority::Foreground, move || catch_decoder_panic(|| rows.encode(&rules))).await
     }
-
-    async fn validate_files(
-        &self,
-        rules: &InputRules,
-        paths: &[String],
-        mut columns: ColumnSet,
-    ) -> Result<Vec<DataFile>> {
-        if paths.is_empty() {
-            return Err(Error::invalid_argument("paths is empty"));
-        }
-        check_length("paths", paths.len(), MAX_PATH_COUNT)?;
-        let paths = self.catalog.resolve_registered_paths(paths).await?;
-        reject_table_files(&*self.store, &paths).await?;
-        let validations = stream::iter(paths).map(|path: String| async move {
-            let file = self.validate_file(rules, &path).await;
-            file.map_err(|error| add_file_context(convert_input_error(error), &path))
-        });
-        let thread_count = self.environment.get_compute().get_thread_count();
-        let files = validations.buffered(MIN_CONCURRENT_FILE_COUNT.max(2 * thread_count));
-        files.map_ok(|file| remove_known_columns(file, &mut columns)).try_collect().await
-    }
-
-    async fn validate_file(&self, rules: &InputRules, path: &str) -> Result<DataFile> {
-        let metadata = self.store.head(path).await?;
-        if is_directory(&*self.store, path, metadata.as_ref()).await? {
-            return Err(Error::invalid_argument("is a directory, and this call takes only files"));
-        }
-        let metadata =
-            metadata.ok_or_else(|| Error::invalid_argument("does not exist in the store"))?;
-        let validation = Validation {
-            compute: self.environment.get_compute(),
-            priority: Priority::Background,
-            rules,
-            source: Source::Store(self.store.clone()),
-            path: path.into(),
-            size_bytes: metadata.size_bytes,
-        };
-        let file = validation.run(&mut MemoryShare::new(&self.memory_budget)).await?;
-        // The program that wrote the file may not have synced it.
-        self.store.sync(path).await?;
-        Ok(file)
-    }
 }
 
 /// Also adds the file's columns to `known_columns`.
-fn remove_known_columns(mut file: DataFile, known_columns: &mut ColumnSet) -> DataFile {
+pub(super) fn remove_known_columns(mut file: DataFile, known_columns: &mut ColumnSet) -> DataFile {
     if let Some(columns) = &mut file.new_columns {
         columns.retain(|column| known_columns.insert(column));
         columns.shrink_to_fit();
@@ -220,7 +177,7 @@ fn remove_known_columns(mut file: DataFile, known_columns: &mut ColumnSet) -> Da
     file
 }
 
-fn check_length(name: &str, length: usize, max_length: usize) -> Result<()> {
+pub(super) fn check_length(name: &str, length: usize, max_length: usize) -> Result<()> {
     if length > max_length {
         let message = format!("{name} has more than {max_length} values");
         return Err(Error::new(ErrorKind::TooLarge, message));

@@ -1,7 +1,6 @@
 //! Runs the validation of one Parquet file: its reads, its CPU jobs and its memory.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use vlake_catalog::DataFile;
@@ -55,8 +54,8 @@ pub(super) struct Validation<'a> {
     pub priority: Priority,
     pub rules: &'a InputRules,
     pub source: Source,
-    pub path: Arc<str>,
-    pub size_bytes: u64,
+    /// Its path, size and partition values.
+    pub file: DataFile,
 }
 
 impl Validation<'_> {
@@ -66,14 +65,15 @@ impl Validation<'_> {
         let mut base_bytes = memory.get_size_bytes();
         if matches!(self.source, Source::Store(_)) {
             // One read is inspected while the next is in flight.
-            base_bytes += self.size_bytes.min(2 * read_size_bytes) as usize;
+            base_bytes += self.file.size_bytes.min(2 * read_size_bytes) as usize;
         }
-        memory.grow_to(base_bytes + self.size_bytes.min(read_size_bytes) as usize).await?;
-        if self.size_bytes <= read_size_bytes {
-            self.source = Source::Memory(self.read_range(0..self.size_bytes).await?);
+        memory.grow_to(base_bytes + self.file.size_bytes.min(read_size_bytes) as usize).await?;
+        if self.file.size_bytes <= read_size_bytes {
+            self.source = Source::Memory(self.read_range(0..self.file.size_bytes).await?);
         }
-        let tail = self.read_range(self.size_bytes.saturating_sub(8)..self.size_bytes).await?;
-        let footer = locate_footer(&tail, self.size_bytes)?;
+        let tail =
+            self.read_range(self.file.size_bytes.saturating_sub(8)..self.file.size_bytes).await?;
+        let footer = locate_footer(&tail, self.file.size_bytes)?;
         base_bytes += FOOTER_EXPANSION_FACTOR * (footer.end - footer.start) as usize;
         memory.grow_to(base_bytes).await?;
         let footer_content = self.read_range(footer.clone()).await?;
@@ -84,7 +84,7 @@ impl Validation<'_> {
         };
         let inspector = self.compute.run(self.priority, create_inspector).await?;
         let inspector = self.inspect_content(inspector, memory, base_bytes).await?;
-        let file = inspector.finish(self.path, self.size_bytes);
+        let file = inspector.finish(self.file);
         if matches!(self.source, Source::Store(_)) {
             let checked_footer = OpenFile::new(&file, self.source)?.fetch_range(footer).await?;
             if checked_footer.verify().ok() != Some(footer_content) {
@@ -103,9 +103,9 @@ impl Validation<'_> {
         let plan_read = |start: u64, min_size_bytes: usize| {
             let size_bytes = match self.source {
                 Source::Store(_) => min_size_bytes.max(self.rules.options.read_size_bytes) as u64,
-                Source::Memory(_) => self.size_bytes,
+                Source::Memory(_) => self.file.size_bytes,
             };
-            start..self.size_bytes.min(start + size_bytes)
+            start..self.file.size_bytes.min(start + size_bytes)
         };
         let mut range = plan_read(0, 0);
         let mut input = self.read_range(range.clone()).await?;
@@ -137,6 +137,6 @@ impl Validation<'_> {
     }
 
     async fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
-        self.source.read_range(&self.path, range).await
+        self.source.read_range(&self.file.path, range).await
     }
 }

@@ -256,7 +256,7 @@ async fn partition_columns_have_the_values_of_their_paths() {
     ] {
         let path = format!("export/{directory}/shard=1.parquet");
         fixture.store.put(&path, content.clone()).await.unwrap();
-        fixture.write(Write::AddFiles { paths: vec![path] }).await.unwrap();
+        fixture.write(Write::add_files(vec![path])).await.unwrap();
         files.push(fixture.get_last_file().await);
     }
     let expected = [

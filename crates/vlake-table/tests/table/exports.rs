@@ -39,7 +39,7 @@ async fn rows_with_null_vectors_are_skipped_on_request() {
     fixture.store.put("export.parquet", plain).await.unwrap();
     let (skipped, kept): (Vec<u32>, Vec<u32>) = (0..600).partition(is_null);
     for write in [
-        Write::AddFiles { paths: vec!["export.parquet".into()] },
+        Write::add_files(vec!["export.parquet".into()]),
         Write::Append { format: RowFormat::Parquet, content: snappy },
         Write::Upsert { format: RowFormat::ArrowStream, content: encode_arrow(&batch, None) },
         Write::Append {
@@ -179,7 +179,7 @@ async fn file_of_a_lake_table_is_refused_at_any_depth() {
         let fixture = Fixture::new(TableSettings::new(1)).await;
         fixture.store.put(metadata_path, "{}".into()).await.unwrap();
         fixture.store.put(path, content.clone()).await.unwrap();
-        let error = fixture.write(Write::AddFiles { paths: vec![path.into()] }).await.err();
+        let error = fixture.write(Write::add_files(vec![path.into()])).await.err();
         assert_eq!(
             error.as_ref().map(|error| error.kind()),
             expected_text.and(Some(ErrorKind::InvalidArgument)),

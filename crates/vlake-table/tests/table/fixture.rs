@@ -74,7 +74,7 @@ impl Fixture {
     pub async fn register(&self, content: Bytes) -> Result<DataFile> {
         let path = format!("import/{}.parquet", self.count_files().await);
         self.store.put(&path, content).await?;
-        self.write(Write::AddFiles { paths: vec![path] }).await?;
+        self.write(Write::add_files(vec![path])).await?;
         Ok(self.get_last_file().await)
     }
 

@@ -150,17 +150,14 @@ async fn files_are_registered_together_or_not_at_all() {
     ];
     for bad_path in bad_paths {
         let paths = [&paths[..], &[bad_path.to_owned()]].concat();
-        let error = fixture.write(Write::AddFiles { paths }).await.unwrap_err();
+        let error = fixture.write(Write::add_files(paths)).await.unwrap_err();
         assert_eq!(error.kind(), ErrorKind::InvalidArgument, "{error}");
         assert!(error.to_string().contains(bad_path.rsplit('/').next().unwrap()), "{error}");
     }
     assert_eq!(fixture.count_files().await, 0);
-    assert_eq!(
-        fixture.write(Write::AddFiles { paths: paths.clone() }).await.unwrap().row_count,
-        300
-    );
+    assert_eq!(fixture.write(Write::add_files(paths.clone())).await.unwrap().row_count, 300);
     assert_eq!(fixture.get_last_file().await.path, Arc::from("import/99.parquet"));
-    assert!(fixture.write(Write::AddFiles { paths: paths[..1].to_vec() }).await.is_err());
+    assert!(fixture.write(Write::add_files(paths[..1].to_vec())).await.is_err());
     assert_eq!(fixture.store.get(&paths[0]).await.unwrap(), content);
 }
 

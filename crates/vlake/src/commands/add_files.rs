@@ -22,8 +22,12 @@ pub struct AddFiles {
     /// Files, or directories to search for *.parquet, relative to the store (. is all of it), or whole URLs
     /// or absolute paths below a --source of the nodes. Files
     /// that the table has already are skipped, so running the command again resumes it
-    #[arg(required = true, value_name = "PREFIX")]
+    #[arg(required_unless_present = "remove", value_name = "PREFIX")]
     prefixes: Vec<String>,
+    /// A file that leaves the table, as `vlake files` lists it. Repeatable. All files are then removed
+    /// and added in one commit, and deleted rows stay deleted
+    #[arg(long, value_name = "PATH")]
+    remove: Vec<String>,
     #[command(flatten)]
     bulk: BulkArguments,
 }
@@ -40,18 +44,24 @@ impl Command for AddFiles {
         }
         let found_count = file_sizes.len();
         let registered = list_registered_paths(client, &self.table).await?;
-        file_sizes.retain(|path, _| !registered.contains(path));
+        let is_replaced =
+            |path: &String| self.remove.contains(path) && self.prefixes.contains(path);
+        file_sizes.retain(|path, _| !registered.contains(path) || is_replaced(path));
         let (file_count, skipped_count) = (file_sizes.len(), found_count - file_sizes.len());
 
         let row_count =
             file_sizes.values().sum::<u64>() / (table.dimension * size_of::<f32>()) as u64;
         let writer = client.start_load(&table, row_count).await?;
         let bar = create_progress_bar("files", file_count as u64);
-        let batches = group_files(file_sizes, self.bulk.get_batch_size_bytes() as u64);
+        let batches = match self.remove.is_empty() {
+            true => group_files(file_sizes, self.bulk.get_batch_size_bytes() as u64),
+            false => vec![file_sizes.into_keys().collect()],
+        };
         let commits = stream::iter(batches).map(async |paths: Vec<String>| {
             let path_count = paths.len() as u64;
-            let response =
-                retry_refusals(|| writer.add_files(&self.table, paths.clone(), None)).await?;
+            let commit =
+                || writer.replace_files(&self.table, paths.clone(), self.remove.clone(), None);
+            let response = retry_refusals(commit).await?;
             bar.inc(path_count);
             Ok(response)
         });
@@ -65,10 +75,15 @@ impl Command for AddFiles {
             "row_count": row_count,
             "file_count": file_count,
             "skipped_file_count": skipped_count,
+            "removed_file_count": self.remove.len(),
         });
         output.print(&value, |_| {
+            let removal = match self.remove.len() {
+                0 => String::new(),
+                count => format!("removed {count} files and "),
+            };
             format!(
-                "registered {file_count} files with {row_count} rows in snapshot {snapshot}; \
+                "{removal}registered {file_count} files with {row_count} rows in snapshot {snapshot}; \
                  {skipped_count} were registered before"
             )
         })

@@ -131,7 +131,9 @@ impl Command for Files {
                     .collect()
             });
             let table = format_table(["PATH", "BYTES", "ROWS", "DELETED"], rows);
-            format!("snapshot {}\n{table}", list.snapshot)
+            let problems = list.files.iter().filter_map(|file| file.problem.as_deref());
+            let problems: String = problems.map(|problem| format!("\n{problem}")).collect();
+            format!("snapshot {}\n{table}{problems}", list.snapshot)
         })
     }
 }

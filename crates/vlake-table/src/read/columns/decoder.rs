@@ -13,11 +13,11 @@ use super::entries::{LeafEntries, SpanDecoder};
 use super::memory::{Charge, ChargedVec};
 use super::spans::{PageSpan, add_spans};
 use super::{ColumnRead, MAX_GAP_BYTES};
-use crate::dataset::parse_partitions;
+use crate::dataset::find_partition_value;
 use crate::inspect::{FOOTER_EXPANSION_FACTOR, decode_footer};
 use crate::read::OpenFile;
 use crate::read::file::FetchedRange;
-use crate::schema::{FileSchema, Node, RangeIndex, encode_json_string};
+use crate::schema::{FileSchema, Node, RangeIndex, encode_partition_value};
 
 /// Where a requested column gets its values in this file.
 enum Origin {
@@ -62,7 +62,6 @@ impl FileDecoder {
         let mut charge = read.account.create_charge(FOOTER_EXPANSION_FACTOR * footer.len())?;
         let metadata = decode_footer(footer)?;
         let schema = FileSchema::for_committed_file(metadata.file_metadata());
-        let partitions = parse_partitions(&file.path);
         let (mut leaves, mut spans) = (BTreeMap::new(), ChargedVec::new(&read.account));
         let mut origins = Vec::new();
         for column in read.columns.iter() {
@@ -75,13 +74,10 @@ impl FileDecoder {
             } else if let Some(index) = schema.find_range_index(&column.name) {
                 Origin::Index(index.clone())
             } else {
-                let partition = partitions.iter().find(|partition| partition.name == column.name);
-                let integer = partition.and_then(|partition| partition.parse_integer());
-                Origin::Constant(match partition.and_then(|partition| partition.value.as_deref()) {
-                    None => "null".to_owned(),
-                    Some(text) if integer.is_some() && !column.is_text_partition => text.to_owned(),
-                    Some(text) => encode_json_string(text),
-                })
+                let (name, values) = (&column.name, file.partition_values.as_deref());
+                let value =
+                    find_partition_value(&file.path, values, name, column.is_text_partition);
+                Origin::Constant(encode_partition_value(value))
             });
         }
         let leaf_size_bytes = size_of::<LeafEntries>() + size_of::<Node>();

@@ -222,7 +222,7 @@ async fn upsert(
     Ok(Json(services.node.upsert(&table, format, content, options).await?))
 }
 
-/// Registers Parquet files of the store in place.
+/// Registers Parquet files of the store in place, and removes files in the same commit.
 #[utoipa::path(
     post, path = "/v1/tables/{table}/files", params(TablePath, KeyHeader, WriteParameters),
     request_body = AddFilesRequest,
@@ -234,7 +234,8 @@ async fn add_files(
     RowWrite(options): RowWrite,
     JsonBody(request): JsonBody<AddFilesRequest>,
 ) -> ApiResult<Json<WriteResponse>> {
-    Ok(Json(services.node.add_files(&table, request.paths, options).await?))
+    let change = vlake_table::FileChange::from_paths(request.paths, request.remove);
+    Ok(Json(services.node.change_files(&table, change, options).await?))
 }
 
 /// Waits until the rows that are pending now are visible.

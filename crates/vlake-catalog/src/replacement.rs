@@ -1,0 +1,156 @@
+//! The operation by which files leave a table, and its rules.
+//!
+//! An added file has a new id, so no earlier delete hides its rows. The writer therefore lists the
+//! added rows that are deleted in the snapshot it has checked, and `apply` adds the tombstones of all
+//! later snapshots. See journal/file-removal.md.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vlake_core::{Error, FileId, Result, RowId, SnapshotId};
+
+use crate::apply::require;
+use crate::state::State;
+use crate::tombstones::TombstoneBatch;
+use crate::{DeletionVectors, FileSet};
+
+/// What [`crate::Operation::ReplaceFiles`] does besides adding files.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Replacement {
+    /// In ascending order of id.
+    pub removed_files: Vec<RemovedFile>,
+    /// Rows to delete in files that stay.
+    pub deleted_rows: DeletionVectors,
+    /// Rows to delete in the added files, by the file's index in the operation.
+    pub deleted_added_rows: DeletionVectors,
+    /// Without it, no delete of a row in `removed_files` reaches the added files.
+    pub carried_deletes: Option<CarriedDeletes>,
+    pub source: Option<SourceChange>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RemovedFile {
+    pub id: FileId,
+    pub path: Arc<str>,
+    pub row_count: u32,
+}
+
+/// The deletes of the removed files' rows up to `checked_snapshot` are in `ids` or in
+/// [`Replacement::deleted_added_rows`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CarriedDeletes {
+    pub checked_snapshot: SnapshotId,
+    pub ids: Vec<RowId>,
+}
+
+/// A version of the lake table that a table follows. The catalog only compares it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceVersion {
+    pub location: String,
+    pub version: String,
+    /// Tells versions of the same name apart.
+    pub fingerprint: String,
+}
+
+/// A compare-and-set. `None` is a table that follows no source.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceChange {
+    pub expected: Option<SourceVersion>,
+    pub new: Option<SourceVersion>,
+}
+
+impl Replacement {
+    fn iterate_changed_files(&self) -> impl Iterator<Item = FileId> {
+        self.removed_files.iter().map(|file| file.id).chain(self.deleted_rows.keys().copied())
+    }
+
+    fn changes_file(&self, file_id: FileId) -> bool {
+        self.removed_files.binary_search_by_key(&file_id, |file| file.id).is_ok()
+            || self.deleted_rows.contains_key(&file_id)
+    }
+
+    /// Once this has passed, nothing can prevent [`Self::take_effect`].
+    pub(crate) fn check(&self, state: &State, added_file_count: usize) -> Result<()> {
+        if !self.removed_files.is_sorted_by(|left, right| left.id < right.id)
+            || self.deleted_added_rows.keys().any(|index| *index as usize >= added_file_count)
+        {
+            return Err(Error::internal("removed_files or deleted_added_rows is malformed"));
+        }
+        match &self.source {
+            None => check_no_source(state)?,
+            Some(SourceChange { expected, .. }) => {
+                let is_pending = state.pending.iterate_replacements().any(|it| it.source.is_some());
+                require!(!is_pending, "another version of the source is pending");
+                require!(
+                    state.source.as_deref() == expected.as_ref(),
+                    "the table is no longer at the expected version of its source"
+                );
+            }
+        }
+        let pending: Vec<_> = state.pending.iterate_replacements().collect();
+        for file_id in self.iterate_changed_files() {
+            require!(state.is_file_visible(file_id), "file_id {file_id} is not in the table");
+            let is_claimed = pending.iter().any(|other| other.changes_file(file_id));
+            require!(!is_claimed, "a pending write changes file_id {file_id}");
+        }
+        if let Some(CarriedDeletes { checked_snapshot, .. }) = self.carried_deletes {
+            let has_later_deletes =
+                |file: &RemovedFile| state.removals.has_rows_after(file.id, checked_snapshot);
+            require!(
+                state.last_retired_snapshot <= checked_snapshot
+                    && !self.removed_files.iter().any(has_later_deletes),
+                "rows were deleted after checked_snapshot {checked_snapshot}, and have no tombstone"
+            );
+        }
+        Ok(())
+    }
+
+    /// Deletes rows of the added files, which are the table's last ones.
+    pub(crate) fn delete_added_rows(&self, state: &mut State, first_file_id: FileId) {
+        let rows = self.deleted_added_rows.iter();
+        state.hide_rows(&[], rows.map(|(index, rows)| (first_file_id + index, rows)));
+    }
+
+    /// Adds a tombstone for the added files, which are the table's last ones.
+    pub(crate) fn carry_deletes(&self, state: &mut State, first_file_id: FileId) {
+        let (Some(carried), Some(file)) = (&self.carried_deletes, self.removed_files.first())
+        else {
+            return;
+        };
+        let later_ids = state.tombstones.iterate_ids_after(carried.checked_snapshot, file.id);
+        let ids: Arc<[RowId]> = carried.ids.iter().chain(later_ids).cloned().collect();
+        if !ids.is_empty() && first_file_id < state.next_file_id {
+            state.tombstones.push(TombstoneBatch {
+                snapshot: state.id,
+                file_id_end: state.next_file_id,
+                invisible_files: FileSet::default().join(Some(0..first_file_id)),
+                ids,
+            });
+        }
+    }
+
+    /// Runs in the snapshot in which the added files become visible.
+    pub(crate) fn take_effect(&self, state: &mut State) {
+        let rows = self.deleted_rows.iter().map(|(file_id, rows)| (*file_id, rows));
+        state.hide_rows(&self.removed_files, rows);
+        state.row_count -= self.count_removed_rows();
+        if let Some(source) = &self.source {
+            state.source = source.new.clone().map(Arc::new);
+        }
+    }
+
+    pub fn count_removed_rows(&self) -> u64 {
+        self.removed_files.iter().map(|file| u64::from(file.row_count)).sum()
+    }
+}
+
+/// The rows of a table that follows a source change only with the source's version.
+pub(crate) fn check_no_source(state: &State) -> Result<()> {
+    match state.get_latest_source().or(state.source.as_deref()) {
+        None => Ok(()),
+        Some(SourceVersion { location, .. }) => Err(Error::invalid_argument(format!(
+            "table {:?} follows {location}: change the rows there, and sync",
+            state.identity.name
+        ))),
+    }
+}

@@ -1,0 +1,201 @@
+//! Registers and removes files, and deletes rows by position, in one commit.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use roaring::RoaringBitmap;
+use serde::Serialize;
+use vlake_api::MAX_PATH_COUNT;
+use vlake_catalog::{
+    DataFile, Operation, PartitionValue, Replacement, Snapshot, SourceChange, is_managed_path,
+};
+use vlake_core::{Error, FileId, Result};
+
+use super::Writer;
+use super::prepare::{PreparedWrite, check_length, remove_known_columns};
+use super::replacement::ReplacementPlan;
+use super::validate::{MemoryShare, Validation};
+use crate::errors::{add_file_context, convert_input_error};
+use crate::read::Source;
+use crate::{InputRules, RowPositions, is_directory, reject_table_files};
+
+/// More than the threads, because a validation also waits for the store.
+pub(super) const MIN_CONCURRENT_FILE_COUNT: usize = 32;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct FileChange {
+    pub add: Vec<AddedFile>,
+    /// A path may be in `add` too. Without `source`, the rows that are deleted in these files stay
+    /// deleted in those of `add`.
+    pub remove: Vec<String>,
+    /// Further rows to delete in files that stay.
+    pub delete_positions: Vec<(String, RoaringBitmap)>,
+    /// With it, the files of `remove` are not read, and those of `add` may belong to a lake table.
+    pub source: Option<SourceChange>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct AddedFile {
+    pub path: String,
+    /// They replace the Hive partitions of `path`. A column that the file has keeps its own values.
+    pub partition_values: Option<Vec<(String, PartitionValue)>>,
+    pub deleted_positions: RoaringBitmap,
+}
+
+impl FileChange {
+    pub fn from_paths(add: Vec<String>, remove: Vec<String>) -> Self {
+        let add = add.into_iter().map(|path| AddedFile { path, ..AddedFile::default() }).collect();
+        Self { add, remove, ..Self::default() }
+    }
+
+    /// Whether it is a plain registration.
+    pub(super) fn only_adds_rows(&self) -> bool {
+        self.remove.is_empty()
+            && self.delete_positions.is_empty()
+            && self.source.is_none()
+            && self.add.iter().all(|file| file.deleted_positions.is_empty())
+    }
+}
+
+impl Writer {
+    pub(super) async fn prepare_file_change(
+        &self,
+        rules: &InputRules,
+        head: &Snapshot,
+        change: FileChange,
+    ) -> Result<PreparedWrite> {
+        check_length("paths", change.add.len(), MAX_PATH_COUNT)?;
+        check_length("remove", change.remove.len(), MAX_PATH_COUNT)?;
+        if change.only_adds_rows() {
+            if change.add.is_empty() {
+                return Err(Error::invalid_argument("paths is empty"));
+            }
+            let files = self.validate_files(rules, head, &change).await?;
+            return Ok(PreparedWrite::Operation(Operation::RegisterFiles { files }));
+        }
+        let removed: BTreeMap<_, _> =
+            self.find_files(head, &change.remove).await?.into_iter().collect();
+        let mut replacement =
+            Replacement { source: change.source.clone(), ..Replacement::default() };
+        let paths: Vec<_> = change.delete_positions.iter().map(|(path, _)| path.clone()).collect();
+        let changed_files = self.find_files(head, &paths).await?;
+        for ((file_id, file), (_, positions)) in changed_files.iter().zip(&change.delete_positions)
+        {
+            *replacement.deleted_rows.entry(*file_id).or_default() |= find_rows(file, positions)?;
+        }
+        replacement.deleted_rows.retain(|file_id, _| !removed.contains_key(file_id));
+
+        let files = self.validate_files(rules, head, &change).await?;
+        for ((index, file), added) in (0..).zip(&files).zip(&change.add) {
+            if !added.deleted_positions.is_empty() {
+                replacement
+                    .deleted_added_rows
+                    .insert(index, find_rows(file, &added.deleted_positions)?);
+            }
+        }
+        let mut plan = ReplacementPlan::new(files, true, removed, replacement);
+        if change.source.is_none() {
+            Box::pin(self.carry_deletes(head, &mut plan)).await?;
+        }
+        Ok(PreparedWrite::Replacement(plan))
+    }
+
+    /// Fails with `Conflict` if one of the files is pending.
+    async fn find_files(
+        &self,
+        head: &Snapshot,
+        paths: &[String],
+    ) -> Result<Vec<(FileId, DataFile)>> {
+        let mut canonical_paths = Vec::with_capacity(paths.len());
+        for path in paths {
+            match is_managed_path(path) {
+                true => canonical_paths.push(path.clone()),
+                false => canonical_paths.extend(
+                    self.catalog.resolve_registered_paths(std::slice::from_ref(path)).await?,
+                ),
+            }
+        }
+        let file_ids = head.find_file_ids(&canonical_paths).await?;
+        let reads = stream::iter(canonical_paths.into_iter().zip(file_ids)).map(
+            |(path, file_id)| async move {
+                match file_id {
+                    Some(file_id) if head.is_file_visible(file_id) => {
+                        Ok((file_id, head.get_file(file_id).await?))
+                    }
+                    Some(_) => {
+                        Err(Error::conflict(format!("the rows of path {path:?} are pending")))
+                    }
+                    None => Err(Error::invalid_argument(format!(
+                        "path {path:?} is not a file of table {:?}",
+                        head.get_table_name()
+                    ))),
+                }
+            },
+        );
+        reads.buffered(MIN_CONCURRENT_FILE_COUNT).try_collect().await
+    }
+
+    async fn validate_files(
+        &self,
+        rules: &InputRules,
+        head: &Snapshot,
+        change: &FileChange,
+    ) -> Result<Vec<DataFile>> {
+        let paths: Vec<_> = change.add.iter().map(|file| file.path.clone()).collect();
+        let paths = self.catalog.resolve_registered_paths(&paths).await?;
+        if change.source.is_none() {
+            reject_table_files(&*self.store, &paths).await?;
+        }
+        let validations =
+            stream::iter(paths.into_iter().enumerate()).map(|(index, path)| async move {
+                let values = change.add[index].partition_values.as_deref().map(Arc::from);
+                let file = self.validate_file(rules, &path, values).await;
+                file.map_err(|error| add_file_context(convert_input_error(error), &path))
+            });
+        let thread_count = self.environment.get_compute().get_thread_count();
+        let files = validations.buffered(MIN_CONCURRENT_FILE_COUNT.max(2 * thread_count));
+        let mut columns = head.get_columns().clone();
+        files.map_ok(|file| remove_known_columns(file, &mut columns)).try_collect().await
+    }
+
+    async fn validate_file(
+        &self,
+        rules: &InputRules,
+        path: &str,
+        partition_values: Option<Arc<[(String, PartitionValue)]>>,
+    ) -> Result<DataFile> {
+        let metadata = self.store.head(path).await?;
+        if is_directory(&*self.store, path, metadata.as_ref()).await? {
+            return Err(Error::invalid_argument("is a directory, and this call takes only files"));
+        }
+        let metadata =
+            metadata.ok_or_else(|| Error::invalid_argument("does not exist in the store"))?;
+        let validation = Validation {
+            compute: self.environment.get_compute(),
+            priority: vlake_core::Priority::Background,
+            rules,
+            source: Source::Store(self.store.clone()),
+            file: DataFile {
+                path: path.into(),
+                size_bytes: metadata.size_bytes,
+                partition_values,
+                ..DataFile::default()
+            },
+        };
+        let file = validation.run(&mut MemoryShare::new(&self.memory_budget)).await?;
+        // The program that wrote the file may not have synced it.
+        self.store.sync(path).await?;
+        Ok(file)
+    }
+}
+
+/// The numbers of the rows at `positions`.
+fn find_rows(file: &DataFile, positions: &RoaringBitmap) -> Result<RoaringBitmap> {
+    let position_count = file.row_count + file.skipped_row_count;
+    if let Some(position) = positions.max().filter(|position| *position >= position_count) {
+        let message = format!("deleted position {position} is outside its {position_count} rows");
+        return Err(add_file_context(Error::invalid_argument(message), &file.path));
+    }
+    Ok(RowPositions::from_file(file)?.find_rows(positions))
+}
