@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::fmt;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub const MAX_DIMENSION: usize = 4096;
@@ -83,6 +84,8 @@ pub struct Neighbor {
     pub row: u32,
     /// In the table's [`Metric`]. An `f64`, because squares of `f32` values overflow `f32`.
     pub distance: f64,
+    /// The row's encoded attribute values, if the search has asked for them and the index has found the row.
+    pub attributes: Option<Bytes>,
 }
 
 impl Neighbor {

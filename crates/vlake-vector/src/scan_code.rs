@@ -293,11 +293,17 @@ impl Hits {
     }
 
     pub fn retain_at_least(&mut self, threshold: f32) {
+        self.retain(|bound, _| bound >= threshold);
+    }
+
+    /// `is_kept` gets each hit's bound and index.
+    #[inline]
+    pub fn retain(&mut self, is_kept: impl Fn(f32, u32) -> bool) {
         let (bounds, indexes) = (&mut self.bounds[..self.len], &mut self.indexes[..self.len]);
         let mut kept_count = 0;
         for position in 0..bounds.len() {
             (bounds[kept_count], indexes[kept_count]) = (bounds[position], indexes[position]);
-            kept_count += usize::from(bounds[position] >= threshold);
+            kept_count += usize::from(is_kept(bounds[position], indexes[position]));
         }
         self.len = kept_count;
     }

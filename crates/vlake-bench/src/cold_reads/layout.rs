@@ -45,6 +45,7 @@ impl<'a> Layout<'a> {
             let vectors = dataset.read_rows(rows.clone());
             let values = vectors.as_slice().expect("rows are row-major");
             let create_row = |(row, vector): (usize, _)| SourceRow {
+                attributes: &[],
                 id: RowIdRef::Int64(row as i64),
                 file_id: 0,
                 row: row as u32,

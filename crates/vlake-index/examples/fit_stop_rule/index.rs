@@ -99,6 +99,7 @@ pub fn vary_parameters(mut parameters: Value, change: &str) -> Result<Value> {
 /// The row-major `values` are the rows from `first_row` on. Also returns the sum of their squared errors.
 pub fn encode_rows(model: &Model, values: &[f32], first_row: usize) -> (Entries, f64) {
     let create_row = |(row, vector)| SourceRow {
+        attributes: &[],
         id: RowIdRef::Int64(i64::from(row)),
         file_id: FileId::from(row % OVERLAY_ROW_STRIDE == 0),
         row,

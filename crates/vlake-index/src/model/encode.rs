@@ -24,6 +24,8 @@ pub struct SourceRow<'a> {
     pub file_id: FileId,
     pub row: u32,
     pub vector: &'a [f32],
+    /// The row's encoded attribute values.
+    pub attributes: &'a [u8],
 }
 
 impl Model {
@@ -47,7 +49,7 @@ impl Model {
         let mut codes = vec![0; 2 * dimension];
         let (code, fine_code) = codes.split_at_mut(dimension);
         let (mut squared_error_sum, mut padded_vector) = (0.0, vec![0.0; dimension]);
-        for ((&SourceRow { id, file_id, row, vector }, cluster), residual) in
+        for ((&SourceRow { id, file_id, row, vector, attributes }, cluster), residual) in
             rows.iter().zip(clusters).zip(points.chunks_exact_mut(dimension))
         {
             self.get_centroid(cluster).negate().add_to(residual);
@@ -61,7 +63,17 @@ impl Model {
                 embed_hash(vector, fine_code);
                 Detail::Fine(cast_slice(fine_code))
             };
-            entries.push(Entry { cluster, file_id, row, id, residual, detail, is_outlier: false });
+            let is_outlier = false;
+            entries.push(Entry {
+                cluster,
+                file_id,
+                row,
+                id,
+                attributes,
+                residual,
+                detail,
+                is_outlier,
+            });
         }
         squared_error_sum
     }

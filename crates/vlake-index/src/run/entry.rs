@@ -1,7 +1,8 @@
 //! Index entries, and a buffer of them.
 //!
 //! ```text
-//! buffered entry = | cluster: u32 | header | code | detail, if any | string id, if any |
+//! buffered entry = | cluster: u32 | header | code | detail, if any | string id, if any | attributes, if any |
+//! attributes     = | size: u32 | the row's encoded values |
 //! ```
 
 use std::mem::size_of;
@@ -14,6 +15,8 @@ use super::{Detail, DetailKind};
 use crate::ClusterId;
 
 const STRING_ID_FLAG: u16 = 1 << 15;
+/// Only in a buffer or block.
+const ATTRIBUTES_FLAG: u16 = 1 << 14;
 /// The processor itself prefetches the rest of a longer entry.
 const MAX_PREFETCH_SIZE_BYTES: usize = 256;
 const PREFIX_SIZE_BYTES: usize = size_of::<ClusterId>() + size_of::<Header>();
@@ -25,6 +28,8 @@ pub struct Entry<'a> {
     pub file_id: FileId,
     pub row: u32,
     pub id: RowIdRef<'a>,
+    /// The row's encoded attribute values. A search does not read them with a refine record.
+    pub attributes: &'a [u8],
     /// The point minus the cluster's centroid.
     pub(crate) residual: ScaledCode<'a>,
     pub(crate) detail: Detail<'a>,
@@ -43,7 +48,7 @@ pub(super) struct Header {
     /// Negative for an outlier.
     scale: Bf16,
     /// [`STRING_ID_FLAG`], plus a number that is 0 without a detail. In a buffer or block it is the
-    /// detail's kind; in a refine section, its position counted from 1.
+    /// detail's kind, with [`ATTRIBUTES_FLAG`]; in a refine section, its position counted from 1.
     flags: u16,
 }
 
@@ -98,6 +103,7 @@ impl Header {
             file_id: self.file_id,
             row: self.row,
             id,
+            attributes: &[],
             residual,
             detail,
             is_outlier,
@@ -106,7 +112,7 @@ impl Header {
 }
 
 impl<'a> Entry<'a> {
-    pub(super) fn get_string_bytes(&self) -> &'a [u8] {
+    pub(crate) fn get_string_bytes(&self) -> &'a [u8] {
         match self.id {
             RowIdRef::Int64(_) => &[],
             RowIdRef::String(id) => id.as_bytes(),
@@ -116,12 +122,17 @@ impl<'a> Entry<'a> {
     /// Appends the entry in the form that a block has.
     pub fn write(&self, bytes: &mut Vec<u8>) {
         let (detail_kind, detail) = self.detail.split();
-        let header = Header::new(self, detail_kind as u16, 0);
+        let attributes_flag = if self.attributes.is_empty() { 0 } else { ATTRIBUTES_FLAG };
+        let header = Header::new(self, detail_kind as u16 | attributes_flag, 0);
         bytes.extend_from_slice(&self.cluster.to_le_bytes());
         bytes.extend_from_slice(bytemuck::bytes_of(&header));
         bytes.extend_from_slice(cast_slice(self.residual.code));
         bytes.extend_from_slice(detail);
         bytes.extend_from_slice(self.get_string_bytes());
+        if !self.attributes.is_empty() {
+            bytes.extend_from_slice(&(self.attributes.len() as u32).to_le_bytes());
+            bytes.extend_from_slice(self.attributes);
+        }
     }
 
     /// Starts to load the entry in `bytes` into the processor's cache.
@@ -136,11 +147,17 @@ impl<'a> Entry<'a> {
         let (cluster, rest) = bytes.split_first_chunk()?;
         let (header, rest) = Header::split(rest)?;
         let (code, rest) = rest.split_at_checked(dimension)?;
-        let detail_kind = DetailKind::from_number(header.get_detail_number())?;
+        let detail_kind = DetailKind::from_number(header.get_detail_number() & !ATTRIBUTES_FLAG)?;
         let (detail, rest) = rest.split_at_checked(detail_kind.get_size_bytes(dimension))?;
         let (string, rest) = rest.split_at_checked(header.get_string_span().1)?;
         let (cluster, detail) = (u32::from_le_bytes(*cluster), detail_kind.create_detail(detail));
-        Some((header.create_entry(cluster, code, detail, string)?, rest))
+        let entry = header.create_entry(cluster, code, detail, string)?;
+        if header.flags & ATTRIBUTES_FLAG == 0 {
+            return Some((entry, rest));
+        }
+        let (size_bytes, rest) = rest.split_first_chunk()?;
+        let (attributes, rest) = rest.split_at_checked(u32::from_le_bytes(*size_bytes) as usize)?;
+        Some((Self { attributes, ..entry }, rest))
     }
 }
 

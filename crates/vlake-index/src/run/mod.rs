@@ -7,6 +7,7 @@ mod cells;
 mod detail;
 mod directory;
 mod entry;
+mod format_v1;
 mod overlay;
 mod packing;
 mod reader;
@@ -21,19 +22,19 @@ pub use self::block_directory::{BlockDirectory, BlockInfo};
 pub use self::blocks::BlockWriter;
 pub(crate) use self::cells::{MAX_CELL_ROW_COUNT, get_centroid_share};
 pub(crate) use self::detail::{Detail, DetailKind};
-pub use self::directory::{SegmentDirectory, SegmentInfo};
+pub use self::directory::{ColumnInfo, GroupInfo, SegmentDirectory, SegmentInfo};
 pub use self::entry::{Entries, Entry};
 pub use self::overlay::{EntryReader, Overlay};
 pub use self::reader::{SectionKind, SegmentReader};
 pub(crate) use self::refine_section::RefineLayout;
-pub use self::refine_section::RefineSection;
+pub use self::refine_section::{AttributeTable, RefineSection};
 pub(crate) use self::scan_section::CellExtent;
 pub use self::scan_section::ScanSection;
 pub use self::segment::Segment;
 
 /// Seals `payload`, zeros and `footer` into a multiple of 64 bytes, so that the next section of the
 /// object starts on a cache line.
-fn seal_section(format: &Format, mut payload: Vec<u8>, footer: &[u8]) -> Bytes {
+pub(crate) fn seal_section(format: &Format, mut payload: Vec<u8>, footer: &[u8]) -> Bytes {
     let suffix_size = footer.len() + TRAILER_SIZE_BYTES;
     let size = (payload.len() + suffix_size).next_multiple_of(64);
     payload.reserve_exact(size - payload.len());

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! record  = | header | code | short code, if the model has them |
-//! section = | record | record | ... | fine codes or vectors of some rows | string ids | zeros |
+//! section = | record | record | ... | fine codes or vectors of some rows | string ids | attributes | zeros |
+//! attributes, if a row has any = | offset of each row's values, then of their end: u32 | values |
 //! ```
 
 use std::mem::size_of;
@@ -10,6 +11,7 @@ use std::ops::Range;
 
 use bytemuck::cast_slice;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, ReadMode, Result};
 
@@ -37,6 +39,43 @@ pub(crate) struct RefineLayout {
 pub struct RefineSection {
     bytes: Bytes,
     layout: RefineLayout,
+    attribute_table: AttributeTable,
+}
+
+/// The offset in a refine section of the offsets of its rows' attribute values; 0 if no row has any.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct AttributeTable(u32);
+
+impl AttributeTable {
+    /// Returns the byte range of the values of `row`. `read_offsets` returns a range of the section.
+    fn locate_values(
+        self,
+        row: usize,
+        read_offsets: impl FnOnce(Range<usize>) -> Option<[u8; 8]>,
+    ) -> Option<Range<usize>> {
+        if self.0 == 0 {
+            return Some(0..0);
+        }
+        let start = self.0 as usize + row * size_of::<u32>();
+        let offsets = u64::from_le_bytes(read_offsets(start..start + 2 * size_of::<u32>())?);
+        Some(offsets as u32 as usize..(offsets >> 32) as usize)
+    }
+
+    /// Reads the attribute values of one row of a section that is not in RAM.
+    pub(crate) fn read_values(
+        self,
+        row: usize,
+        reader: &dyn SegmentReader,
+        mode: ReadMode,
+    ) -> Option<Vec<u8>> {
+        let read = |range: Range<usize>| {
+            let mut bytes = Vec::new();
+            (range.is_empty()
+                || reader.read_ranges(SectionKind::Refine, &[range], mode, &mut bytes))
+            .then_some(bytes)
+        };
+        read(self.locate_values(row, |range| read(range)?.try_into().ok())?)
+    }
 }
 
 impl RefineLayout {
@@ -107,7 +146,7 @@ impl RefineSection {
     pub(super) fn encode<'a>(
         layout: RefineLayout,
         rows: impl Iterator<Item = (Entry<'a>, bool)> + Clone,
-    ) -> Bytes {
+    ) -> (Bytes, AttributeTable) {
         let get_long_detail = |(entry, keeps_detail): (Entry<'a>, bool)| {
             let (kind, bytes) = entry.detail.split();
             (keeps_detail && kind == layout.long_kind).then_some(bytes)
@@ -129,16 +168,27 @@ impl RefineSection {
             string_offset += entry.get_string_bytes().len();
         }
         long_details.for_each(|detail| payload.extend_from_slice(detail));
-        rows.for_each(|(entry, _)| payload.extend_from_slice(entry.get_string_bytes()));
-        seal_section(&FORMAT, payload, &[])
+        rows.clone().for_each(|(entry, _)| payload.extend_from_slice(entry.get_string_bytes()));
+        let attributes = rows.map(|(entry, _)| entry.attributes);
+        let mut table = AttributeTable::default();
+        if attributes.clone().any(|values| !values.is_empty()) {
+            table = AttributeTable(payload.len() as u32);
+            let mut offset = table.0 + (layout.row_count + 1) * size_of::<u32>() as u32;
+            for size_bytes in attributes.clone().map(<[u8]>::len).chain([0]) {
+                payload.extend_from_slice(&offset.to_le_bytes());
+                offset += size_bytes as u32;
+            }
+            attributes.for_each(|values| payload.extend_from_slice(values));
+        }
+        (seal_section(&FORMAT, payload, &[]), table)
     }
 
     /// A section of version 1 is one of version 2 whose model has neither short codes nor vectors.
     pub fn open(model: &Model, info: &SegmentInfo, bytes: Bytes) -> Result<Self> {
         FORMAT.open_any_version(&bytes)?;
-        let section =
-            Self { bytes, layout: RefineLayout::new(model, info.cluster, info.row_count) };
-        if (0..info.row_count as usize).any(|row| section.get(row).is_none()) {
+        let layout = RefineLayout::new(model, info.cluster, info.row_count);
+        let section = Self { bytes, layout, attribute_table: info.attribute_table };
+        if (0..info.row_count as usize).any(|row| section.get_with_attributes(row).is_none()) {
             return Err(Error::corrupt(format!(
                 "refine section does not match cluster {}",
                 info.cluster
@@ -150,7 +200,13 @@ impl RefineSection {
     /// The segment's entries, for a fold.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Entry<'_>> {
         (0..self.layout.row_count as usize)
-            .map(|row| self.get(row).expect("`open` validated each entry"))
+            .map(|row| self.get_with_attributes(row).expect("`open` validated each entry"))
+    }
+
+    pub(crate) fn get_with_attributes(&self, row: usize) -> Option<Entry<'_>> {
+        let read_offsets = |range| self.bytes.get(range).and_then(<[u8]>::first_chunk).copied();
+        let attributes = self.bytes.get(self.attribute_table.locate_values(row, read_offsets)?)?;
+        Some(Entry { attributes, ..self.get(row)? })
     }
 
     #[inline]

@@ -15,7 +15,7 @@ use vlake_core::{Error, Result};
 use vlake_vector::{BLOCK_ROW_COUNT, Bf16};
 
 use super::segment::MAX_BUILT_CELL_ROW_COUNT;
-use super::{MAX_CELL_ROW_COUNT, seal_section};
+use super::{AttributeTable, MAX_CELL_ROW_COUNT, seal_section};
 use crate::{Model, SegmentInfo};
 
 const FORMAT: Format = Format { name: "scan section", magic: *b"VLSC", version: 2 };
@@ -66,6 +66,7 @@ pub struct ScanSection {
     cell_count: u32,
     pub(crate) row_count: u32,
     pub(crate) ordinal: u32,
+    pub(crate) attribute_table: AttributeTable,
 }
 
 impl ScanSection {
@@ -99,6 +100,7 @@ impl ScanSection {
             cell_count,
             row_count: info.row_count,
             ordinal: info.ordinal,
+            attribute_table: info.attribute_table,
         };
         section.is_tiled(max_block_count).then_some(section).ok_or_else(create_error)
     }
@@ -172,7 +174,7 @@ impl ScanSection {
     }
 
     #[inline]
-    fn get_start(&self, index: usize) -> (usize, usize) {
+    pub(crate) fn get_start(&self, index: usize) -> (usize, usize) {
         let [a, b, c, d] = self.get_starts()[index];
         (u16::from_le_bytes([a, b]).into(), u16::from_le_bytes([c, d]).into())
     }

@@ -6,8 +6,8 @@ use vlake_vector::{ScaledCode, compute_squared_distance, get_sort_key, vectorize
 use super::cells::CellEncoder;
 use super::packing::assign_cells;
 use super::scan_section::Cell;
-use super::{DetailKind, RefineLayout};
-use crate::{ClusterId, Entries, Entry, Model, RefineSection, ScanSection};
+use super::{AttributeTable, DetailKind, RefineLayout};
+use crate::{ClusterId, Entries, Entry, Model, RefineSection, ScanSection, ValueRows};
 
 /// k-means cannot divide identical rows. Their cell is cut, because a search counts cells, not rows.
 pub(super) const MAX_BUILT_CELL_ROW_COUNT: usize = 128;
@@ -23,6 +23,9 @@ pub struct Segment {
     pub row_count: u32,
     pub scan: Bytes,
     pub refine: Bytes,
+    pub(super) attribute_table: AttributeTable,
+    /// In the order of the segment's rows, for its attribute group.
+    pub values: ValueRows,
 }
 
 /// An entry with the position of its 8-bit code in the scan space.
@@ -70,8 +73,10 @@ impl Segment {
             false => mark_near_duplicates(&rows, model.get_record_kind()),
         };
         let entries = rows.iter().map(|row| row.entry).zip(kept_details.iter().copied());
-        let refine = RefineSection::encode(layout, entries);
-        Self { cluster, row_count, scan: encode_cells(&mut encoder, &rows), refine }
+        let (refine, attribute_table) = RefineSection::encode(layout, entries);
+        let values = rows.iter().map(|row| row.entry).collect();
+        let scan = encode_cells(&mut encoder, &rows);
+        Self { cluster, row_count, scan, refine, attribute_table, values }
     }
 }
 

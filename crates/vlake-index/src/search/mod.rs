@@ -11,8 +11,10 @@ mod bound;
 mod buffers;
 mod cached_cells;
 mod calibration;
+mod filtered_scan;
 mod forecast;
 mod frontier;
+mod matches;
 mod open;
 mod parameters;
 mod planner;
@@ -27,6 +29,7 @@ mod stop_rule;
 mod stretch;
 
 pub use self::calibration::{Calibration, PROMISED_K, TARGET_RECALL, Trial};
+pub use self::matches::{Matches, RoundFilter, RowOptions};
 pub use self::parameters::StopParameters;
 pub use self::planner::Search;
 pub use self::query::{MissingSections, Part, Query, Refine, Rows};

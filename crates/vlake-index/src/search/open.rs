@@ -101,7 +101,7 @@ impl Query<'_> {
     /// Appends the scores and priorities of the cells of `segment` to `buffers`. The priority is minus
     /// infinity for the padding, and for a cell that the round must not scan.
     fn score_cells(&self, round: &Round, segment: &OpenedSegment<'_>, buffers: &mut Buffers) {
-        let OpenedSegment { probe, scan, .. } = *segment;
+        let OpenedSegment { probe_index, probe, scan } = *segment;
         let (blocks, base_score) = (scan.get_centroid_blocks(), probe.centroid.score);
         let radii = scan.get_padded_radii();
         let [scores, priorities] = buffers.append_cells(radii.len());
@@ -129,6 +129,9 @@ impl Query<'_> {
                 }
             },
         );
+        if let Some(filter) = &round.filter {
+            filter.exclude_cells(probe_index, scan, priorities.as_flattened_mut());
+        }
         if !probe.is_new {
             for mask in round.find_scanned_masks(probe.cluster, scan.ordinal) {
                 let priorities = priorities.as_flattened_mut();
@@ -167,7 +170,12 @@ impl Query<'_> {
             remaining_scores = &remaining_scores[padded_count..];
             remaining_priorities = &remaining_priorities[padded_count..];
             if probe.is_new {
-                result.work.opened_cell_count += radii.len() as u64;
+                result.work.opened_cell_count += match round.filter {
+                    Some(_) => select_greater(priorities, f32::NEG_INFINITY)
+                        .map(u64::count_ones)
+                        .sum::<u32>() as usize,
+                    None => radii.len(),
+                } as u64;
                 if round.measures_cells {
                     let min_radius = probe.compute_min_cell_radius();
                     let get_node =

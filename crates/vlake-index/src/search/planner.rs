@@ -13,6 +13,7 @@ use super::ambiguity::{is_ambiguous, retain_ambiguous};
 use super::bound::{compute_hidden_deviation_count, widen_failed_bound};
 use super::calibration::PROMISED_K;
 use super::forecast::{CellMoments, Forecast};
+use super::matches::{RoundFilter, RowOptions};
 use super::parameters::StopParameters;
 use super::query::Query;
 use super::ranking::{Node, Ranking, count_mean_greater};
@@ -73,6 +74,7 @@ pub struct Search<'a> {
     work: WorkCounts,
     /// The work before a restart.
     discarded_work: WorkCounts,
+    options: RowOptions,
 }
 
 impl Search<'static> {
@@ -108,12 +110,17 @@ impl<'a> Search<'a> {
             narrowest_deviation_count: f32::INFINITY,
             work: WorkCounts::default(),
             discarded_work: WorkCounts::default(),
+            options: RowOptions::default(),
         }
     }
 
     /// `outlying_clusters` are those of the generation.
     pub fn with_outlying_clusters(self, outlying_clusters: OutlyingClusters) -> Self {
         Self { outlying_clusters, ..self }
+    }
+
+    pub fn with_row_options(self, options: RowOptions) -> Self {
+        Self { options, ..self }
     }
 
     /// Returns `None` when the search is complete.
@@ -193,7 +200,8 @@ impl<'a> Search<'a> {
         if is_ambiguous {
             retain_ambiguous(&mut self.candidates, self.rule.k);
         }
-        let create_neighbor = |Candidate { score, id, file_id, row, .. }| Neighbor {
+        let create_neighbor = |Candidate { score, id, file_id, row, attributes, .. }| Neighbor {
+            attributes,
             id,
             file_id,
             row,
@@ -228,7 +236,8 @@ impl<'a> Search<'a> {
     fn restart(&mut self, query: &mut Query<'_>, stretch: f32) -> Vec<u32> {
         query.set_stretch(stretch);
         let search = Self::with_parameters(query, self.k, self.rule.effort, self.rule.parameters)
-            .with_outlying_clusters(self.outlying_clusters.clone());
+            .with_outlying_clusters(self.outlying_clusters.clone())
+            .with_row_options(self.options.clone());
         let min_deviation_count = self.min_deviation_count;
         *self = Self { discarded_work: self.get_work(), min_deviation_count, ..search };
         // Only a query that is far from all rows is stretched.
@@ -406,6 +415,8 @@ impl<'a> Search<'a> {
             sample_count: self.get_sample_count(),
             deviation_count,
             best_keys: self.candidates.iter().take(self.rule.k).map(|row| row.key).collect(),
+            filter: self.options.filter.clone().map(|predicate| RoundFilter::new(predicate, false)),
+            returns_attributes: self.options.returns_attributes,
         }
     }
 }

@@ -107,15 +107,31 @@ impl<'a> Refiner<'a> {
     pub fn finish(mut self, mut result: RoundResult) -> Result<RoundResult, MissingSections> {
         let threshold = self.get_threshold();
         self.unreadable_hits.retain(|(_, _, bound)| *bound >= threshold);
+        select_candidates(&mut self.candidates, self.round.candidate_count, threshold);
+        if self.round.returns_attributes && self.unreadable_hits.is_empty() {
+            self.read_attributes();
+        }
         if !self.unreadable_hits.is_empty() {
             return Err(self.describe_missing());
         }
         self.samples.retain(|sample| sample.bound >= threshold);
-        select_candidates(&mut self.candidates, self.round.candidate_count, threshold);
         self.hidden_keys.retain(|key| *key >= threshold);
         result.work.refined_row_count = self.refined_row_count;
         let Self { candidates, samples, hidden_keys, .. } = self;
         Ok(RoundResult { candidates, samples, hidden_keys, ..result })
+    }
+
+    fn read_attributes(&mut self) {
+        for mode in [ReadMode::NonBlocking, ReadMode::Blocking] {
+            self.unreadable_hits.clear();
+            for candidate in self.candidates.iter_mut().filter(|it| it.attributes.is_none()) {
+                let (part_index, row) = (candidate.source.0 as usize, candidate.source.1 as usize);
+                candidate.attributes = self.parts[part_index].read_attributes(row, mode);
+                if candidate.attributes.is_none() {
+                    self.unreadable_hits.push((part_index, row, candidate.key));
+                }
+            }
+        }
     }
 
     fn describe_missing(mut self) -> MissingSections {
@@ -241,7 +257,7 @@ impl<'a> Refiner<'a> {
         let max_deviation = compute_deviation(if is_fine { record_step } else { code_step });
         let max_key = bound.min(score as f32 + CODE_DEVIATION_COUNT * max_deviation);
         if max_key >= threshold {
-            let Entry { file_id, row, .. } = entry;
+            let (Entry { file_id, .. }, source) = (entry, (source.part_index, row as u32));
             self.candidates.push(Candidate {
                 key,
                 score,
@@ -250,7 +266,9 @@ impl<'a> Refiner<'a> {
                 is_fine,
                 id: entry.id.into(),
                 file_id,
-                row,
+                row: entry.row,
+                attributes: None,
+                source,
             });
         }
         if key >= threshold {

@@ -5,11 +5,13 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId};
 use vlake_vector::get_sort_key;
 
 use super::forecast::CellMoments;
+use super::matches::RoundFilter;
 use super::ranking::{Node, Ranking};
 use crate::{ClusterId, Model, ShardId};
 
@@ -42,6 +44,10 @@ pub struct Round {
     pub(super) deviation_count: f32,
     /// The keys of the best candidates of earlier rounds, best first.
     pub(super) best_keys: Vec<f32>,
+    /// A round with a filter needs [`Self::apply_matches`] on the node that executes it.
+    pub filter: Option<RoundFilter>,
+    /// Whether the candidates get their attribute values.
+    pub(super) returns_attributes: bool,
 }
 
 /// A cluster that a round opens.
@@ -78,6 +84,7 @@ impl Round {
             probes: probes.copied().collect(),
             scanned_masks: masks.copied().collect(),
             best_keys: self.best_keys.clone(),
+            filter: self.filter.clone(),
             ..*self
         }
     }
@@ -133,6 +140,8 @@ pub struct RoundResult {
     /// See [`Round::cell_sample_stride`].
     pub(super) sampled_cells: Vec<Node>,
     pub(super) moments: CellMoments,
+    /// Under a filter, the probed or listed clusters that have a match, live or not.
+    pub(super) matching_clusters: Vec<ClusterId>,
     pub(super) work: WorkCounts,
 }
 
@@ -166,6 +175,10 @@ pub(super) struct Candidate {
     pub id: RowId,
     pub file_id: FileId,
     pub row: u32,
+    pub attributes: Option<Bytes>,
+    /// The part and its row, during the scan that found the candidate.
+    #[serde(skip)]
+    pub source: (u32, u32),
 }
 
 impl Candidate {
@@ -218,6 +231,7 @@ impl RoundResult {
         concatenate(&mut self.hidden_keys, other.hidden_keys);
         concatenate(&mut self.scanned_masks, other.scanned_masks);
         concatenate(&mut self.sampled_cells, other.sampled_cells);
+        concatenate(&mut self.matching_clusters, other.matching_clusters);
         self.moments.merge(other.moments);
         self.work += other.work;
     }

@@ -57,6 +57,9 @@ impl Query<'_> {
                 let mut scan = |jobs: &[ScanJob<'_>]| self.row_tables.scan(jobs, threshold, hits);
                 scan(jobs);
                 scan_cached_cells(self.model, parts, &sources, jobs, &mut scan)?;
+                if let Some(filter) = &round.filter {
+                    hits.retain(|_, index| filter.is_match(parts, &sources, index));
+                }
                 refiner.refine_hits(hits);
             }
             refiner.finish(result)
@@ -92,14 +95,22 @@ impl Query<'_> {
             let cluster_score = probe.centroid.score;
             let squared_distance = self.get_squared_error_scale(cluster_score);
             let margins = self.errors.compute_margins(round.deviation_count, squared_distance);
-            let mut add_job =
-                |blocks: &'p [u8], base_score: f32, correlation: f32, source: Source| {
-                    let [margin, outlier_margin] = margins
-                        .compute_for_cell(self.get_squared_error_scale(base_score), correlation);
-                    let first_index = (sources.len() * MAX_CELL_ROW_COUNT) as u32;
-                    sources.push(source);
-                    visit_job(ScanJob { blocks, first_index, base_score, margin, outlier_margin });
-                };
+            let mut add_job = |blocks: &'p [u8],
+                               base_score: f32,
+                               correlation: f32,
+                               source: Source| {
+                let [margin, outlier_margin] =
+                    margins.compute_for_cell(self.get_squared_error_scale(base_score), correlation);
+                let first_index = (sources.len() * MAX_CELL_ROW_COUNT) as u32;
+                let job = ScanJob { blocks, first_index, base_score, margin, outlier_margin };
+                match &round.filter {
+                    Some(filter) if !blocks.is_empty() => {
+                        filter.visit_blocks(part, &source.rows, job, block_size, &mut visit_job);
+                    }
+                    _ => visit_job(job),
+                }
+                sources.push(source);
+            };
             match part.rows {
                 Rows::Segment { scan, .. } => {
                     let row_blocks = scan.get_row_blocks();

@@ -2,13 +2,16 @@ use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use vlake_core::{FileId, Metric, OutlyingClusters, RowIdRef};
+use vlake_filter::{AttributeType, List, Value, encode_row};
 use vlake_index::{
-    Branch, Entries, IndexOptions, Model, Overlay, RefineSection, ScanSection, Segment,
-    SegmentDirectory, SegmentInfo, ShardMap, SourceRow, Transform,
+    AttributeGroup, Branch, Entries, Entry, GroupInfo, IndexOptions, IndexedColumn, Model, Overlay,
+    OverlayAttributes, RefineSection, ScanSection, Segment, SegmentDirectory, SegmentInfo,
+    ShardMap, SourceRow, Transform, ValueRows,
 };
 use vlake_vector::train_kmeans;
 
 pub const FILE_ROW_COUNT: usize = 100;
+const GROUP_SEGMENT_COUNT: usize = 5;
 
 /// Rows near a 12-dimensional subspace, so that a wide table gets a projection.
 pub fn generate_rows(row_count: usize, dimension: usize, seed: u64) -> Vec<f32> {
@@ -61,14 +64,49 @@ pub fn train_model_with(
     Model::decode(&model.encode()).unwrap()
 }
 
+/// The attributes of [`encode_attributes`], whose ids count from 1.
+pub const ATTRIBUTES: [(&str, AttributeType); 6] = [
+    ("small", AttributeType::Integer),
+    ("serial", AttributeType::Integer),
+    ("wide", AttributeType::Integer),
+    ("tenant", AttributeType::String),
+    ("tags", AttributeType::StringList),
+    ("late", AttributeType::Integer),
+];
+
+/// Every eleventh row has no values at all.
+pub fn encode_attributes(number: usize) -> Vec<u8> {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(number as u64);
+    let tenant = format!("t{}", 1000f64.powf(rng.random()) as u32);
+    let (mut tags, mut bytes) = (Vec::new(), Vec::new());
+    for _ in 0..rng.random_range(0..4) {
+        let tag = [None, Some(""), Some("a"), Some("b"), Some(&*tenant)][rng.random_range(0..5)];
+        List::encode_element(tag, &mut tags);
+    }
+    let values = [
+        Value::Number(rng.random_range(-3..4)),
+        Value::Number(number as i128),
+        Value::Number(rng.random::<i64>().into()),
+        Value::String(&tenant),
+        Value::List(List::from_encoded(&tags)),
+        if number >= 3900 { Value::Number(1) } else { Value::Null },
+    ];
+    if !number.is_multiple_of(11) {
+        encode_row((1..).zip(values).filter(|_| rng.random_bool(0.9)), &mut bytes);
+    }
+    bytes
+}
+
 /// A row's id is its number as a string. The entries are sorted.
 pub fn encode_rows(model: &Model, rows: &[f32], dimension: usize) -> Entries {
     let ids: Vec<String> = (0..rows.len() / dimension).map(|number| number.to_string()).collect();
+    let attributes: Vec<_> = (0..ids.len()).map(encode_attributes).collect();
     let create_row = |(number, vector): (usize, _)| SourceRow {
         id: RowIdRef::String(&ids[number]),
         file_id: (number / FILE_ROW_COUNT) as FileId,
         row: (number % FILE_ROW_COUNT) as u32,
         vector,
+        attributes: &attributes[number],
     };
     let rows: Vec<_> = rows.chunks(dimension).enumerate().map(create_row).collect();
     let mut entries = Entries::default();
@@ -91,27 +129,51 @@ pub struct Index {
     pub segments: Vec<LoadedSegment>,
     pub outlying_clusters: OutlyingClusters,
     pub overlays: Vec<(Overlay, Entries)>,
+    /// One for each group of `directory`.
+    pub groups: Vec<AttributeGroup>,
+    /// One for each shard.
+    pub overlay_attributes: Vec<OverlayAttributes>,
 }
 
 impl Index {
     /// Files below `base_end` go to the base run, and the others to overlays.
     pub fn build(model: Model, entries: &Entries, base_end: FileId) -> Self {
         let mut deltas = vec![Entries::default(); model.get_cluster_count()];
-        let (base, delta): (Vec<_>, Vec<_>) =
+        let (base, mut delta): (Vec<_>, Vec<_>) =
             entries.iter().partition(|entry| entry.file_id < base_end);
-        delta.into_iter().for_each(|entry| deltas[entry.cluster as usize].push(entry));
+        let mut overlay_attributes = vec![OverlayAttributes::new(true); model.get_shard_count()];
+        let get_delta = |entry: &Entry<'_>| (entry.file_id, model.get_shard(entry.cluster));
+        delta.sort_by_key(get_delta);
+        for entries in delta.chunk_by(|left, right| get_delta(left) == get_delta(right)) {
+            let mut rows = Vec::new();
+            for &entry in entries {
+                rows.push((deltas[entry.cluster as usize].len() as u32, entry));
+                deltas[entry.cluster as usize].push(entry);
+            }
+            overlay_attributes[get_delta(&entries[0]).1 as usize].extend(&rows);
+        }
         let create_overlay = |entries| (Overlay::from_entries(&model, &entries), entries);
         let overlays = deltas.into_iter().map(create_overlay).collect();
         let (mut directory, mut object) = (SegmentDirectory::default(), Vec::new());
-        let clusters = base.chunk_by(|left, right| left.cluster == right.cluster);
-        for members in
-            clusters.flat_map(|cluster| cluster.chunks(model.get_max_segment_row_count()))
-        {
-            let mut buffer = Entries::default();
-            members.iter().for_each(|&entry| buffer.push(entry));
-            let segment = Segment::build(&model, &buffer);
-            directory.push(&segment);
-            object.extend(segment.scan.iter().chain(&segment.refine));
+        let get_shard = |entry: &Entry<'_>| model.get_shard(entry.cluster);
+        for shard in base.chunk_by(|left, right| get_shard(left) == get_shard(right)) {
+            let clusters = shard.chunk_by(|left, right| left.cluster == right.cluster);
+            let segments =
+                clusters.flat_map(|cluster| cluster.chunks(model.get_max_segment_row_count()));
+            for group in segments.collect::<Vec<_>>().chunks(GROUP_SEGMENT_COUNT) {
+                let mut values = Vec::new();
+                for members in group {
+                    let mut buffer = Entries::default();
+                    members.iter().for_each(|&entry| buffer.push(entry));
+                    let segment = Segment::build(&model, &buffer);
+                    directory.push(&segment);
+                    object.extend(segment.scan.iter().chain(&segment.refine));
+                    values.push(segment.values);
+                }
+                let columns = ValueRows::encode_columns(&values);
+                directory.push_group(group.len(), &columns);
+                object.extend(columns.iter().flat_map(|(_, section)| section));
+            }
         }
         let (object, directory) =
             (Bytes::from(object), SegmentDirectory::decode(&directory.encode()).unwrap());
@@ -121,7 +183,20 @@ impl Index {
             refine: RefineSection::open(&model, info, slice_object(&object, &info.refine)).unwrap(),
         };
         let segments = directory.get_segments().iter().map(open_segment).collect();
+        let open_group = |info: &GroupInfo| {
+            let mut group = AttributeGroup::new(directory.count_rows(info.segments.clone()));
+            for column in &info.columns {
+                let opened = IndexedColumn::open(
+                    column.row_count as usize,
+                    slice_object(&object, &column.range),
+                );
+                group.add_column(column.attribute_id, opened.unwrap().into());
+            }
+            group
+        };
         Self {
+            groups: directory.get_groups().iter().map(open_group).collect(),
+            overlay_attributes,
             outlying_clusters: model.find_outlying_clusters(entries),
             model,
             object,

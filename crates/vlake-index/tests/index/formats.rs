@@ -4,8 +4,8 @@ use rand::{RngExt, SeedableRng};
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES, read_version};
 use vlake_core::{ErrorKind, Metric, Result, RowId};
 use vlake_index::{
-    BlockDirectory, BlockWriter, Entries, Entry, Model, Query, RefineSection, ScanSection, Search,
-    SegmentDirectory, ShardMap,
+    BlockDirectory, BlockWriter, Entries, Entry, IndexedColumn, Model, Query, RefineSection,
+    ScanSection, Search, SegmentDirectory, ShardMap,
 };
 
 use crate::fixture::{Index, encode_rows, generate_rows, slice_object, train_model};
@@ -17,8 +17,8 @@ fn create_entries(shard_map: ShardMap) -> (Model, Entries) {
     (model, entries)
 }
 
-fn describe_entry(entry: Entry<'_>) -> (u32, u32, u32, RowId) {
-    (entry.cluster, entry.file_id, entry.row, entry.id.into())
+fn describe_entry(entry: Entry<'_>) -> (u32, u32, u32, RowId, Vec<u8>) {
+    (entry.cluster, entry.file_id, entry.row, entry.id.into(), entry.attributes.to_vec())
 }
 
 /// Returns the object's blocks and its directory.
@@ -118,6 +118,11 @@ fn decoders_report_damage_without_panicking() {
     check_decoder(&slice_object(&index.object, &info.refine), |bytes| {
         RefineSection::open(model, info, bytes).map(|section| section.iter().for_each(drop))
     });
+    for column in &index.directory.get_groups()[0].columns {
+        check_decoder(&slice_object(&index.object, &column.range), |bytes| {
+            IndexedColumn::open(column.row_count as usize, bytes).map(drop)
+        });
+    }
 }
 
 #[test]

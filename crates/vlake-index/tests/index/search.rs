@@ -1,23 +1,26 @@
 use std::cell::Cell;
 use std::collections::HashSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use vlake_core::{FileId, Metric, Neighbor, ReadMode, RowId, RowIdRef};
+use vlake_filter::Predicate;
 use vlake_index::{
-    MAX_PRECISION, Model, Part, Query, Refine, Round, RoundResult, Rows, Search, SectionKind,
-    SegmentInfo, SegmentReader, ShardMap,
+    MAX_PRECISION, Model, Part, Query, Refine, Round, RoundResult, RowOptions, Rows, Search,
+    SectionKind, SegmentInfo, SegmentReader, ShardMap,
 };
 use vlake_vector::{compute_dot_f64, compute_squared_distance_f64};
 use vlake_workload::{Generator, GroundTruth, Stream};
 
+use crate::filters::find_matches;
 use crate::fixture::{
     FILE_ROW_COUNT, Index, Training, encode_rows, generate_rows, train_model, train_model_with,
 };
 
 #[derive(Clone, Copy, PartialEq)]
-enum Residency {
+pub enum Residency {
     Resident,
     Cached,
     /// Absent until a scan asks for the section.
@@ -25,25 +28,29 @@ enum Residency {
 }
 
 #[derive(Clone, Copy)]
-struct Request<'a> {
-    k: usize,
-    effort: f32,
-    covered_end: FileId,
-    owner_count: u32,
-    residency: Residency,
-    is_hidden: &'a dyn Fn(usize) -> bool,
+pub struct Request<'a> {
+    pub k: usize,
+    pub effort: f32,
+    pub covered_end: FileId,
+    pub owner_count: u32,
+    pub residency: Residency,
+    pub is_hidden: &'a dyn Fn(usize) -> bool,
+    pub filter: Option<&'a Arc<Predicate>>,
+    pub returns_attributes: bool,
 }
 
-const REQUEST: Request<'_> = Request {
+pub const REQUEST: Request<'_> = Request {
     k: 10,
     effort: 1.0,
     covered_end: FileId::MAX,
     owner_count: 1,
     residency: Residency::Resident,
     is_hidden: &|_| false,
+    filter: None,
+    returns_attributes: false,
 };
 
-fn parse_number(id: RowIdRef<'_>) -> usize {
+pub fn parse_number(id: RowIdRef<'_>) -> usize {
     let RowIdRef::String(id) = id else { panic!("the fixture has string ids") };
     id.parse().unwrap()
 }
@@ -76,6 +83,10 @@ impl SegmentReader for SlowReader<'_> {
 }
 
 fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>) -> RoundResult {
+    let (round, mut listed) = (&mut round.clone(), RoundResult::default());
+    if round.filter.is_some() {
+        listed = round.apply_matches(find_matches(index, round, request.covered_end));
+    }
     let create_reader = |info| SlowReader { object: &index.object, info };
     let readers: Vec<_> = index.segments.iter().map(|it| create_reader(&it.info)).collect();
     let heads: Vec<_> = index.segments.iter().map(|segment| segment.scan.copy_head()).collect();
@@ -108,7 +119,10 @@ fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>
         match Query::for_round(&index.model, vector, round)
             .execute(round, &parts, &|id, _, _| (request.is_hidden)(parse_number(id)))
         {
-            Ok(result) => return result,
+            Ok(result) => {
+                listed.merge(result);
+                return listed;
+            }
             Err(missing) => {
                 assert!(
                     loaded_parts.is_empty(),
@@ -120,10 +134,14 @@ fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>
     }
 }
 
-fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neighbor>, u64) {
+pub fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neighbor>, u64) {
     let mut query = Query::new(&index.model, vector);
     let mut search = Search::new(&query, request.k, request.effort)
-        .with_outlying_clusters(index.outlying_clusters.clone());
+        .with_outlying_clusters(index.outlying_clusters.clone())
+        .with_row_options(RowOptions {
+            filter: request.filter.cloned(),
+            returns_attributes: request.returns_attributes,
+        });
     while let Some(round) = search.plan_round(&mut query) {
         let mut result = RoundResult::default();
         for owner in (0..request.owner_count).rev() {

@@ -106,7 +106,7 @@ fn encode_batch(
             hidden_rows.entry(file.id).or_default().insert(row);
             continue;
         }
-        rows.push(SourceRow { id, file_id: file.id, row, vector });
+        rows.push(SourceRow { id, file_id: file.id, row, vector, attributes: &[] });
         size_bytes += model.get_entry_size_bytes();
         if let RowIdRef::String(text) = id {
             size_bytes += text.len();

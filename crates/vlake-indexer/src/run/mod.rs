@@ -6,6 +6,7 @@
 //! ```
 
 mod encoder;
+mod groups;
 mod merger;
 mod reader;
 mod writer;
@@ -36,7 +37,7 @@ impl Slice {
         self.range.clone().map(|index| self.entries.get(index))
     }
 
-    /// The mean over the buffer: entries with string ids differ in size.
+    /// The mean over the buffer: entries with string ids or attributes differ in size.
     fn get_entry_size_bytes(&self) -> usize {
         self.entries.get_size_bytes().div_ceil(self.entries.len())
     }

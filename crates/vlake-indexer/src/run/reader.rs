@@ -8,8 +8,8 @@ use futures::stream::{self, BoxStream, StreamExt};
 use vlake_catalog::{ObjectRef, RunObject};
 use vlake_core::{Environment, Priority, Result};
 use vlake_index::{
-    BlockDirectory, ClusterId, Entries, Model, RefineSection, ScanSection, SegmentDirectory,
-    SegmentInfo,
+    BlockDirectory, ClusterId, Entries, IndexedColumn, Model, RefineSection, ScanSection,
+    SegmentDirectory, SegmentInfo,
 };
 use vlake_storage::Store;
 
@@ -59,6 +59,12 @@ pub(super) async fn open_block_run(
     Ok(stream_sections(resources, store, run, blocks.collect(), read_size_bytes, decode))
 }
 
+enum BasePart {
+    Segment(SegmentInfo),
+    /// With its row count.
+    Column(usize),
+}
+
 pub(super) async fn open_base_run(
     resources: Arc<Resources>,
     model: Arc<Model>,
@@ -68,17 +74,26 @@ pub(super) async fn open_base_run(
     let store = resources.store.clone();
     let directory = read_segment_directory(&*store, &run).await?;
     let segments = directory.get_segments().iter();
-    let sections =
-        segments.map(|segment| (segment.scan.start..segment.refine.end, segment.clone()));
-    let decode = move |segment: &SegmentInfo, mut bytes: Bytes| {
-        // The entries are all in the refine section, but damage to either section needs a repair.
+    let segments = segments.map(|it| (it.scan.start..it.refine.end, BasePart::Segment(it.clone())));
+    let columns = directory.get_groups().iter().flat_map(|group| &group.columns);
+    let columns = columns.map(|it| (it.range.clone(), BasePart::Column(it.row_count as usize)));
+    let mut sections: Vec<_> = segments.chain(columns).collect();
+    sections.sort_by_key(|(range, _)| range.start);
+    let decode = move |part: &BasePart, mut bytes: Bytes| {
+        // The entries are all in the refine sections, but damage to any section needs a repair.
+        let segment = match part {
+            BasePart::Segment(segment) => segment,
+            BasePart::Column(row_count) => {
+                return IndexedColumn::open(*row_count, bytes).map(|_| Entries::default());
+            }
+        };
         let scan_size_bytes = (segment.scan.end - segment.scan.start) as usize;
         ScanSection::open(&model, segment, bytes.split_to(scan_size_bytes))?;
         let mut entries = Entries::with_capacity(bytes.len());
         RefineSection::open(&model, segment, bytes)?.iter().for_each(|entry| entries.push(entry));
         Ok(entries)
     };
-    Ok(stream_sections(resources, store, run, sections.collect(), read_size_bytes, decode))
+    Ok(stream_sections(resources, store, run, sections, read_size_bytes, decode))
 }
 
 /// Reads `sections`, which are in ascending order, in requests of about `read_size_bytes`.
@@ -96,7 +111,7 @@ fn stream_sections<Info: Send + 'static>(
         let start = group[0].0.start;
         let max_end = start + read_size_bytes as u64;
         group.extend(std::iter::from_fn(|| sections.next_if(|(range, _)| range.end <= max_end)));
-        let end = group[group.len() - 1].0.end;
+        let end = group.iter().map(|(range, _)| range.end).fold(start, u64::max);
         let (owner, store) = (resources.clone(), store.clone());
         let (path, decode) = (run.path.clone(), decode.clone());
         Some(resources.environment.spawn_scoped(async move {

@@ -11,11 +11,14 @@ use vlake_core::{FileId, Result};
 use vlake_index::{BlockWriter, Entries, Model, Segment, SegmentDirectory};
 use vlake_storage::Upload;
 
+use super::groups::{EncodedGroup, GroupEncoder};
 use super::{Merger, Slice};
 use crate::resources::{Job, Resources};
 
 /// Building a segment takes this many times the size of its entries.
 const SEGMENT_MEMORY_FACTOR: usize = 5;
+/// The attribute groups take this share of the memory that builds a base run.
+const GROUP_MEMORY_DIVISOR: usize = 3;
 const MAX_SEGMENT_ID_SIZE_BYTES: usize = 2 << 20;
 /// Each write to a directory store changes threads, so blocks and segments are written together.
 const WRITE_SIZE_BYTES: usize = 1 << 20;
@@ -137,6 +140,8 @@ pub async fn write_base_run(
     path: Arc<str>,
 ) -> Result<WrittenBase> {
     let capacity_bytes = resources.memory.get_segment_job_size_bytes(merger.get_source_count());
+    let mut groups = GroupEncoder::new(resources.clone(), capacity_bytes / GROUP_MEMORY_DIVISOR);
+    let capacity_bytes = capacity_bytes - capacity_bytes / GROUP_MEMORY_DIVISOR;
     // A fold reads whole segments, so long string ids must not make them much larger.
     let max_segment_size_bytes = (model.get_max_segment_row_count() * model.get_entry_size_bytes())
         .saturating_add(MAX_SEGMENT_ID_SIZE_BYTES)
@@ -160,15 +165,33 @@ pub async fn write_base_run(
             row_count += u64::from(segment.row_count);
             upload.write_buffered(segment.scan).await?;
             upload.write_buffered(segment.refine).await?;
+            if let Some(group) = groups.push_segment(segment.values).await {
+                write_group(&mut upload, &mut directory, group).await?;
+            }
         }
         for (file_id, row) in positions {
             hidden_rows.entry(file_id).or_default().insert(row);
         }
     }
+    for group in groups.finish().await {
+        write_group(&mut upload, &mut directory, group).await?;
+    }
     let directory = directory.encode();
     let directory_size_bytes = directory.len() as u64;
     let object = upload.finish(directory, directory_size_bytes).await?;
     Ok(WrittenBase { object, row_count, hidden_rows })
+}
+
+async fn write_group(
+    upload: &mut RunUpload,
+    directory: &mut SegmentDirectory,
+    EncodedGroup { segment_count, columns }: EncodedGroup,
+) -> Result<()> {
+    directory.push_group(segment_count, &columns);
+    for (_, section) in columns {
+        upload.write_buffered(section).await?;
+    }
+    Ok(())
 }
 
 /// Returns a segment for each cluster of `batch` that has live entries, and the hidden positions.

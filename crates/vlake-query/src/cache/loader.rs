@@ -24,13 +24,17 @@ pub(crate) const CONCURRENT_READ_COUNT: usize = 8;
 /// The scan kernels are fastest on whole cache lines.
 const SECTION_ALIGNMENT_BYTES: usize = 64;
 
-/// One of the two sections of a segment.
+/// One of the two sections of a segment, or a column of an attribute group.
 pub(crate) trait Section: Any + Send + Sync + Sized {
-    fn get_range(info: &SegmentInfo) -> Range<u64>;
-    fn open(model: &Model, info: &SegmentInfo, bytes: Bytes) -> Result<Self>;
+    type Info: Clone + Send + Sync;
+
+    fn get_range(info: &Self::Info) -> Range<u64>;
+    fn open(model: &Model, info: &Self::Info, bytes: Bytes) -> Result<Self>;
 }
 
 impl Section for ScanSection {
+    type Info = SegmentInfo;
+
     fn get_range(info: &SegmentInfo) -> Range<u64> {
         info.scan.clone()
     }
@@ -41,6 +45,8 @@ impl Section for ScanSection {
 }
 
 impl Section for RefineSection {
+    type Info = SegmentInfo;
+
     fn get_range(info: &SegmentInfo) -> Range<u64> {
         info.refine.clone()
     }
@@ -208,7 +214,7 @@ impl Loader {
         context: &Context<'_>,
         model: &Arc<Model>,
         key: &ObjectKey,
-        info: &SegmentInfo,
+        info: &S::Info,
     ) -> Result<Arc<S>> {
         let range = S::get_range(info);
         let (key, size_bytes) = ((key.clone(), Item::Offset(range.start)), get_range_size(&range));
@@ -228,12 +234,12 @@ impl Loader {
         load.await
     }
 
-    async fn read_section<S: Section>(
+    pub(super) async fn read_section<S: Section>(
         &self,
         context: &Context<'_>,
         model: &Model,
         key: &ObjectKey,
-        info: &SegmentInfo,
+        info: &S::Info,
     ) -> Result<S> {
         let range = S::get_range(info);
         let disk_key = format_disk_key(key, &range);
@@ -334,7 +340,7 @@ pub(crate) fn format_disk_key(key: &ObjectKey, range: &Range<u64>) -> CacheKey {
 
 fn open_sections<S: Section>(
     model: &Model,
-    infos: &[SegmentInfo],
+    infos: &[S::Info],
     sections: Vec<Bytes>,
 ) -> Result<Vec<S>> {
     infos.iter().zip(sections).map(|(info, bytes)| S::open(model, info, bytes)).collect()

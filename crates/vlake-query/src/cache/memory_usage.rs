@@ -7,16 +7,22 @@ use super::Cache;
 pub struct MemoryUsage {
     /// Centroids, and the directories of base runs.
     pub routing_bytes: u64,
-    /// The scan codes of delta rows.
+    /// The scan codes and attribute columns of delta rows.
     pub overlay_bytes: u64,
     pub scan_bytes: u64,
+    /// The columns of the base runs that filters read.
+    pub attribute_bytes: u64,
     /// Refine sections, and the entries of delta rows.
     pub refine_bytes: u64,
 }
 
 impl MemoryUsage {
     pub fn get_total_bytes(&self) -> u64 {
-        self.routing_bytes + self.overlay_bytes + self.scan_bytes + self.refine_bytes
+        self.routing_bytes
+            + self.overlay_bytes
+            + self.scan_bytes
+            + self.attribute_bytes
+            + self.refine_bytes
     }
 }
 
@@ -31,6 +37,7 @@ pub(crate) fn measure_memory(cache: &Cache) -> MemoryUsage {
         usage.refine_bytes += shard.overlays.get_entry_bytes();
         usage.scan_bytes += u64::from(shard.heads.is_some()) * shard.head_bytes;
         usage.scan_bytes += u64::from(shard.scans.is_some()) * shard.scan_bytes;
+        usage.attribute_bytes += u64::from(shard.groups.is_some()) * shard.attribute_bytes;
         usage.refine_bytes += u64::from(shard.refines.is_some()) * shard.refine_bytes;
     }
     usage
@@ -41,6 +48,7 @@ pub(crate) fn record_metrics(usage: MemoryUsage) {
         ("routing", usage.routing_bytes),
         ("overlay", usage.overlay_bytes),
         ("scan", usage.scan_bytes),
+        ("attribute", usage.attribute_bytes),
         ("refine", usage.refine_bytes),
     ] {
         metrics::gauge!("vlake_query_index_memory_bytes", "kind" => kind).set(size_bytes as f64);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use vlake_catalog::QueryClass;
 use vlake_core::{Neighbor, Result};
-use vlake_index::{PROMISED_K, StopParameters};
+use vlake_index::{PROMISED_K, RowOptions, StopParameters};
 use vlake_table::TestQuery;
 
 use crate::admission::Context;
@@ -110,9 +110,10 @@ impl Evaluator<'_> {
         &self,
         query: &TestQuery,
         k: usize,
-        effort: (f32, &'static StopParameters),
+        (effort, parameters): (f32, &'static StopParameters),
     ) -> Result<Vec<Neighbor>> {
         let Self { searcher, context, table, index, .. } = *self;
+        let effort = (effort, parameters, RowOptions::default());
         let answer = search_index(&searcher.peers, context, table, index, &query.vector, k, effort);
         Ok(answer.await?.neighbors)
     }

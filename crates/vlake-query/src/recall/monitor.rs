@@ -156,7 +156,13 @@ mod tests {
         let mut samples = TableSamples::default();
         (1..=4 * CAPACITY).find(|&index| {
             let (mut query, distance) = (TestQuery::new([].into(), false), (index % 4) as f64);
-            query.add_neighbors([Neighbor { id: RowId::Int64(0), file_id: 0, row: 0, distance }]);
+            query.add_neighbors([Neighbor {
+                id: RowId::Int64(0),
+                file_id: 0,
+                row: 0,
+                distance,
+                attributes: None,
+            }]);
             samples.record_recall(query, get_recall(index), CAPACITY)
         })
     }

@@ -4,7 +4,7 @@ use std::iter;
 use std::sync::Arc;
 
 use vlake_core::{Error, Neighbor, Priority, Result};
-use vlake_index::{Query, Search, StopParameters};
+use vlake_index::{Query, RowOptions, Search, StopParameters};
 
 use super::executor::Executor;
 use super::remote_round::distribute_round;
@@ -29,13 +29,14 @@ pub(crate) async fn search_index(
     index: &Arc<IndexView>,
     vector: &[f32],
     k: usize,
-    (effort, parameters): (f32, &'static StopParameters),
+    (effort, parameters, options): (f32, &'static StopParameters, RowOptions),
 ) -> Result<Answer> {
     let report_error = |error: &Error| table.report_index_error(context.resources, index, error);
     let executor = Executor::load(context, index, vector).await.inspect_err(report_error)?;
     let mut query = Query::new(&executor.model, vector);
     let mut search = Search::with_parameters(&query, k, effort, parameters)
-        .with_outlying_clusters(index.generation.outlying_clusters.clone());
+        .with_outlying_clusters(index.generation.outlying_clusters.clone())
+        .with_row_options(options);
     context.stages.start_stage(Stage::Local);
     for stage in iter::once(Stage::SeedRound).chain(iter::repeat(Stage::LaterRounds)) {
         let next_round;

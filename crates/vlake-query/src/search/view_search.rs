@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future;
 use vlake_core::Result;
-use vlake_index::StopParameters;
+use vlake_index::{RowOptions, StopParameters};
 use vlake_table::{merge_neighbors, validate_vector};
 
 use super::Searcher;
@@ -27,7 +27,8 @@ pub(crate) async fn search_view(
     validate_vector(snapshot.get_settings(), vector)?;
     let search_covered_files = || async {
         let Some(index) = &view.index else { return Ok(Answer::default()) };
-        let effort = (index.generation.search_effort, &StopParameters::FITTED);
+        let effort =
+            (index.generation.search_effort, &StopParameters::FITTED, RowOptions::default());
         let mut answer =
             search_index(&searcher.peers, context, table, index, vector, k, effort).await?;
         if answer.is_ambiguous {

@@ -190,7 +190,8 @@ impl NeighborScan {
                 let function = DistanceFunction::new(self.space.metric, &query.vector);
                 let distance = function.compute_distance(vector);
                 if distance <= query.get_max_distance() {
-                    let neighbor = Neighbor { id: id.into(), file_id, row, distance };
+                    let neighbor =
+                        Neighbor { id: id.into(), file_id, row, distance, attributes: None };
                     if query.insert_neighbor(&neighbor) {
                         found.push((query_index, neighbor));
                     }

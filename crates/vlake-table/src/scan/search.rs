@@ -300,7 +300,7 @@ impl<'a> ExactSearch<'a> {
 impl Candidate<'_> {
     fn to_neighbor(&self) -> Neighbor {
         let Self { distance, file_id, row, id, .. } = *self;
-        Neighbor { id: id.into(), file_id, row, distance }
+        Neighbor { id: id.into(), file_id, row, distance, attributes: None }
     }
 }
 

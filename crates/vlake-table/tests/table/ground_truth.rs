@@ -22,6 +22,7 @@ fn scan_rows(scan: &NeighborScan, rows: &[&[f32]], ids: Range<usize>) -> Vec<(us
 fn sort_rows(metric: Metric, query: &[f32], rows: &[&[f32]]) -> Vec<Neighbor> {
     let function = DistanceFunction::new(metric, query);
     let create_neighbor = |(id, vector): (usize, &&[f32])| Neighbor {
+        attributes: None,
         id: RowId::Int64(id as i64),
         file_id: (id / FILE_ROW_COUNT) as FileId,
         row: (id % FILE_ROW_COUNT) as u32,

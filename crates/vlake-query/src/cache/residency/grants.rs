@@ -18,6 +18,8 @@ pub(in crate::cache) enum Level {
     /// Searches read the cells that they select from the disk cache.
     Heads,
     Scan,
+    /// The columns that filters read. Below this level they come from the section cache.
+    Attributes,
     ScanAndRefine,
 }
 
@@ -121,7 +123,10 @@ impl Allocation {
             (Level::Overlays, _) => 0,
             (Level::Heads, Some(shard)) => shard.head_bytes,
             (Level::Scan, Some(shard)) => shard.scan_bytes,
-            (Level::ScanAndRefine, Some(shard)) => shard.scan_bytes + shard.refine_bytes,
+            (Level::Attributes, Some(shard)) => shard.scan_bytes + shard.attribute_bytes,
+            (Level::ScanAndRefine, Some(shard)) => {
+                shard.scan_bytes + shard.attribute_bytes + shard.refine_bytes
+            }
         };
         let overlay_bytes = self.code_bytes + u64::from(has_entries) * self.entry_bytes;
         Some(self.directory_bytes + overlay_bytes + section_bytes)

@@ -72,7 +72,9 @@ async fn load_sections(
         scans.extend(more_scans);
         refines.extend(more_refines);
     }
+    let groups = shard.warm_groups(context, loader, &model, level >= Level::Attributes).await?;
     demand.get_slot().update(|shard| {
+        shard.groups = groups;
         let sections = Some(scans.into());
         (shard.heads, shard.scans) =
             if level == Level::Heads { (sections, None) } else { (None, sections) };

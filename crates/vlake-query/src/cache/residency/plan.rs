@@ -30,17 +30,19 @@ const ACTIVE_DURATION: Duration = Duration::from_secs(60);
 
 const WHOLE_SHARD: Grant = Grant::with_entries(Level::ScanAndRefine);
 
-const STEPS_WITH_DISK: [Grant; 3] = [
+const STEPS_WITH_DISK: [Grant; 4] = [
     Grant::without_entries(Level::Overlays),
     Grant::without_entries(Level::Heads),
     Grant::without_entries(Level::Scan),
+    Grant::without_entries(Level::Attributes),
 ];
 
 /// The entries come early: they are spread over all deltas, while a section takes one read.
-const STEPS_WITHOUT_DISK: [Grant; 4] = [
+const STEPS_WITHOUT_DISK: [Grant; 5] = [
     Grant::without_entries(Level::Overlays),
     Grant::with_entries(Level::Overlays),
     Grant::without_entries(Level::Scan),
+    Grant::without_entries(Level::Attributes),
     WHOLE_SHARD,
 ];
 

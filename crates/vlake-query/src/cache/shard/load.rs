@@ -10,9 +10,10 @@ use bytes::Bytes;
 use futures::{FutureExt, future};
 use vlake_catalog::DeltaRun;
 use vlake_core::Result;
-use vlake_index::{ClusterId, Model, ScanSection, SegmentDirectory, ShardId};
+use vlake_index::{ClusterId, Model, OverlayAttributes, ScanSection, SegmentDirectory, ShardId};
 use vlake_storage::DiskCache;
 
+use super::attributes::measure_resident_columns;
 use super::deltas::{Destination, select_continuation};
 use super::entry_log::{EntryLog, LogSettings};
 use super::{Overlays, Shard, estimate_directory_bytes};
@@ -110,21 +111,45 @@ impl IndexView {
         context: &Context<'_>,
         cluster: ClusterId,
     ) -> Result<Arc<Overlays>> {
-        let (model, sections) = (self.load_model(context).await?, &self.loader.sections);
-        let index = model.get_shard(cluster) as usize;
-        // Both take one read of each delta. Whole shards share it, but must not evict each other.
-        let clusters = match 2 * self.delta_bytes <= sections.get_capacity_bytes() {
-            true => model.get_shard_clusters(index as ShardId),
+        let model = self.load_model(context).await?;
+        let clusters = match self.are_deltas_cacheable() {
+            true => model.get_shard_clusters(model.get_shard(cluster)),
             false => cluster..cluster + 1,
         };
+        self.load_cached_overlays(context, clusters).await
+    }
+
+    /// A cluster and its shard both take one read of each delta. Whole shards share it, but must not
+    /// evict each other.
+    fn are_deltas_cacheable(&self) -> bool {
+        2 * self.delta_bytes <= self.loader.sections.get_capacity_bytes()
+    }
+
+    /// `clusters` are one cluster or a whole shard. The overlays of a large shard lack their entries.
+    /// Unlike resident overlays, they have a column of ids for filters.
+    pub async fn load_cached_overlays(
+        self: &Arc<Self>,
+        context: &Context<'_>,
+        clusters: Range<ClusterId>,
+    ) -> Result<Arc<Overlays>> {
+        let (model, sections) = (self.load_model(context).await?, &self.loader.sections);
+        let index = model.get_shard(clusters.start) as usize;
         let base = &self.generation.bases[index];
         let base_key = self.create_key(&base.object.path);
         let cache_key = (base_key.clone(), Item::Overlays(clusters.clone(), base.file_id_end));
-        let overlays = match sections.get::<Overlays>(&cache_key) {
+        let mut overlays = match sections.get::<Overlays>(&cache_key) {
             Some(overlays) if overlays.file_ids.end >= self.covered_end => return Ok(overlays),
             Some(overlays) => Overlays::clone(&overlays),
-            None => self.create_overlays(context, &model, index, clusters.clone(), None),
+            None => {
+                let mut overlays =
+                    self.create_overlays(context, &model, index, clusters.clone(), None);
+                overlays.attributes = OverlayAttributes::new(true);
+                overlays
+            }
         };
+        if clusters.len() > 1 && !self.are_deltas_cacheable() {
+            overlays.entries.release_pages();
+        }
         let deltas = select_continuation(&self.generation.deltas, overlays.file_ids.end);
         let item = Item::Extension(Some(clusters), base.file_id_end, list_paths(&deltas));
         let (view, key) = (self.clone(), (base_key, item));
@@ -223,11 +248,13 @@ impl IndexView {
                 .sum(),
             scan_bytes: segments.iter().map(|info| get_range_size(&info.scan)).sum(),
             refine_bytes: segments.iter().map(|info| get_range_size(&info.refine)).sum(),
+            attribute_bytes: measure_resident_columns(&directory),
             key: self.create_key(&object.path),
             directory: Arc::new(directory),
             scans: None,
             refines: None,
             heads: None,
+            groups: None,
             overlays: Arc::new(self.create_overlays(context, &model, index, clusters, None)),
             has_resident_overlays: false,
         })

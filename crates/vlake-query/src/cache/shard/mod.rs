@@ -1,5 +1,6 @@
 //! What a node has loaded of one shard: its base run, and the deltas after it as overlays.
 
+mod attributes;
 mod deltas;
 mod entry_log;
 mod load;
@@ -11,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use vlake_catalog::RunObject;
-use vlake_index::{ClusterId, RefineSection, ScanSection, SegmentDirectory};
+use vlake_index::{AttributeGroup, ClusterId, RefineSection, ScanSection, SegmentDirectory};
 
 pub(crate) use self::overlays::Overlays;
 use super::ObjectKey;
@@ -29,11 +30,15 @@ pub(crate) struct Shard {
     pub head_bytes: u64,
     pub scan_bytes: u64,
     pub refine_bytes: u64,
+    /// Without the ids, which only the section cache holds.
+    pub attribute_bytes: u64,
     /// If resident, one for each segment of `directory`.
     pub scans: Option<Arc<[ScanSection]>>,
     pub refines: Option<Arc<[RefineSection]>>,
     /// In place of `scans`, if the cells come from the disk cache.
     pub heads: Option<Arc<[ScanSection]>>,
+    /// If resident, one for each group of `directory`.
+    pub groups: Option<Arc<[AttributeGroup]>>,
     /// They cover no file unless they are resident.
     pub overlays: Arc<Overlays>,
     pub has_resident_overlays: bool,
@@ -50,6 +55,7 @@ impl Shard {
     pub(super) fn get_grant(&self) -> Grant {
         let level = match self {
             Self { refines: Some(_), .. } => Level::ScanAndRefine,
+            Self { groups: Some(_), .. } => Level::Attributes,
             Self { scans: Some(_), .. } => Level::Scan,
             Self { heads: Some(_), .. } => Level::Heads,
             Self { has_resident_overlays: true, .. } => Level::Overlays,
@@ -61,6 +67,7 @@ impl Shard {
 
     fn release_memory(&mut self, Grant { level, has_entries }: Grant) {
         self.refines.take_if(|_| level < Level::ScanAndRefine);
+        self.groups.take_if(|_| level < Level::Attributes);
         if let Some(scans) = self.scans.take_if(|_| level < Level::Scan) {
             let copy_heads = || scans.iter().map(ScanSection::copy_head).collect();
             self.heads = (level == Level::Heads).then(copy_heads);

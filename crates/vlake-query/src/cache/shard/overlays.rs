@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use vlake_core::{FileId, Result};
-use vlake_index::{ClusterId, Entries, Entry, Model, Overlay};
+use vlake_index::{ClusterId, Entries, Entry, Model, Overlay, OverlayAttributes};
 
 use super::entry_log::{EntryLog, FullPages};
 
@@ -17,6 +17,7 @@ use super::entry_log::{EntryLog, FullPages};
 pub(crate) struct Overlays {
     pub file_ids: Range<FileId>,
     pub entries: EntryLog,
+    pub attributes: OverlayAttributes,
     clusters: Range<ClusterId>,
     /// For each of `clusters`, or empty while none has a row.
     overlays: Arc<Vec<Option<Arc<Overlay>>>>,
@@ -32,6 +33,7 @@ impl Overlays {
         Self {
             file_ids: file_id_start..file_id_start,
             entries,
+            attributes: OverlayAttributes::new(false),
             clusters,
             overlays: Arc::default(),
             overlay_bytes: 0,
@@ -53,7 +55,8 @@ impl Overlays {
 
     /// The memory without the pages of `entries`.
     pub fn get_code_bytes(&self) -> u64 {
-        self.overlay_bytes + size_of_val(&self.overlays[..]) as u64 + self.entries.get_fixed_bytes()
+        let size_bytes = size_of_val(&self.overlays[..]) + self.attributes.get_size_bytes();
+        self.overlay_bytes + size_bytes as u64 + self.entries.get_fixed_bytes()
     }
 
     /// The memory of the pages of `entries`.
@@ -73,16 +76,18 @@ impl Overlays {
         };
         let entries: Vec<_> = blocks.iter().flat_map(Entries::iter).filter(is_new).collect();
         let (numbers, pages) = self.entries.extend(&entries)?;
-        let mut numbers = numbers.into_iter();
+        let (mut numbers, mut rows) = (numbers.into_iter(), Vec::with_capacity(entries.len()));
         for group in entries.chunk_by(|left, right| left.cluster == right.cluster) {
             let overlays = Arc::make_mut(&mut self.overlays);
             overlays.resize(self.clusters.len(), None);
             let overlay = &mut overlays[(group[0].cluster - self.clusters.start) as usize];
             self.overlay_bytes -= overlay.as_ref().map_or(0, |it| it.get_size_bytes() as u64);
             let overlay = Arc::make_mut(overlay.get_or_insert_default());
+            rows.extend((overlay.count_rows(FileId::MAX) as u32..).zip(group.iter().copied()));
             overlay.extend(model, numbers.by_ref().take(group.len()).zip(group.iter().copied()));
             self.overlay_bytes += overlay.get_size_bytes() as u64;
         }
+        self.attributes.extend(&rows);
         Ok(pages)
     }
 }

@@ -1,8 +1,10 @@
 //! Executes a round, or some of its shards, on this node: for its own searches and for its peers'.
 //!
-//! `resident` borrows what the node holds. If that lacks anything, `cold` loads it.
+//! `resident` borrows what the node holds. If that lacks anything, `cold` loads it. Before either,
+//! `filter` finds the rows that match a round's filter.
 
 mod cold;
+mod filter;
 mod resident;
 
 use std::sync::Arc;
@@ -38,14 +40,20 @@ impl Executor {
         query: &mut Query<'_>,
         round: &Round,
     ) -> Option<RoundResult> {
+        if round.filter.is_some() {
+            return self.execute_filtered_in_memory(context, query, round);
+        }
         self.is_inline(context, round).then(|| self.execute_resident(query, round, None))?
     }
 
-    pub async fn execute_round(
-        &self,
-        context: &Context<'_>,
-        mut round: Round,
-    ) -> Result<RoundResult> {
+    pub async fn execute_round(&self, context: &Context<'_>, round: Round) -> Result<RoundResult> {
+        match round.filter {
+            Some(_) => Box::pin(self.execute_filtered(context, round)).await,
+            None => self.scan_round(context, round).await,
+        }
+    }
+
+    async fn scan_round(&self, context: &Context<'_>, mut round: Round) -> Result<RoundResult> {
         if self.is_resident(&round) {
             if self.is_inline(context, &round) {
                 let (query, mode) = (&mut self.create_query(&round), Some(ReadMode::NonBlocking));
@@ -74,7 +82,8 @@ impl Executor {
     /// Estimates the work by the vector components in the round's clusters.
     fn is_inline(&self, context: &Context<'_>, round: &Round) -> bool {
         let row_count = self.index.snapshot.get_row_count() / self.model.get_cluster_count() as u64;
-        context.is_inline((round.probes.len() * self.vector.len()) as u64 * row_count)
+        let row_count = round.count_matches().unwrap_or(round.probes.len() as u64 * row_count);
+        context.is_inline(self.vector.len() as u64 * row_count)
     }
 
     fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId, row: u32) -> bool {

@@ -69,7 +69,7 @@ impl Executor {
         query.execute(round, &parts, &|id, file_id, row| self.is_hidden(id, file_id, row)).ok()
     }
 
-    fn resolve_shard<'a>(
+    pub(super) fn resolve_shard<'a>(
         &self,
         resolved: &'a ResolvedShards,
         cluster: ClusterId,

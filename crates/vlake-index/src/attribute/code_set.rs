@@ -1,0 +1,160 @@
+//! Marks the rows of a column that have one of some values: through their postings if those are few, and
+//! otherwise by comparing the codes of the requested rows.
+
+use std::ops::Range;
+
+use vlake_vector::vectorize;
+
+use super::IndexedColumn;
+use super::column::{Codes, decode_row};
+use super::condition::{Spans, WORD_ROW_COUNT};
+
+/// Costs, in postings: of the binary search for one span's postings, and of comparing the codes of one
+/// word with one range.
+const SEARCH_COST: usize = 24;
+const COMPARISON_COST: usize = 6;
+
+pub(super) struct CodeSet<'a> {
+    column: &'a IndexedColumn,
+    /// Ascending, disjoint and not empty.
+    ranges: Vec<Range<usize>>,
+    pub posting_count: usize,
+}
+
+impl<'a> CodeSet<'a> {
+    pub fn new(column: &'a IndexedColumn, mut ranges: Vec<Range<usize>>) -> Self {
+        ranges.retain(|range| !range.is_empty());
+        let posting_count = ranges.iter().map(|range| column.get_rows(range.clone()).len()).sum();
+        Self { column, ranges, posting_count }
+    }
+
+    /// The codes among `codes` whose keys lie in `key_ranges`, which ascend.
+    pub fn from_keys<Key: Ord>(
+        column: &'a IndexedColumn,
+        mut codes: Range<usize>,
+        get_key: impl Fn(usize) -> Key,
+        key_ranges: impl Iterator<Item = (Key, Option<Key>)>,
+    ) -> Self {
+        let mut ranges = Vec::new();
+        for (start_key, end_key) in key_ranges {
+            let start = find_partition(codes.clone(), |code| get_key(code) < start_key);
+            let is_within = |code| end_key.as_ref().is_none_or(|end_key| get_key(code) < *end_key);
+            // An equality has at most one code.
+            let near_end = codes.end.min(start + 2);
+            codes.start = match find_partition(start..near_end, is_within) {
+                end if end < near_end => end,
+                _ => find_partition(near_end..codes.end, is_within),
+            };
+            ranges.extend((start < codes.start).then_some(start..codes.start));
+        }
+        Self::new(column, ranges)
+    }
+
+    /// Whether the set has every row of a column of `row_count` rows.
+    pub fn is_complete(&self, row_count: usize) -> bool {
+        self.posting_count == row_count && !matches!(self.column.get_codes(), Codes::None)
+    }
+
+    /// See [`super::Condition::mark_rows`].
+    pub fn mark_rows(&self, spans: &Spans, words: &mut [u64]) {
+        let word_count: usize = spans.iter().map(Range::len).sum();
+        let search_cost =
+            |rows: &[_]| SEARCH_COST * spans.len() + rows.len() * word_count / words.len();
+        let is_searched =
+            |codes: &Range<usize>, rows: &[_]| codes.len() == 1 && search_cost(rows) < rows.len();
+        let postings = self.ranges.iter().map(|codes| {
+            let rows = self.column.get_rows(codes.clone());
+            (rows, is_searched(codes, rows))
+        });
+        let estimate_cost = |(rows, is_searched): (&[_], bool)| {
+            if is_searched { search_cost(rows) } else { rows.len() }
+        };
+        let posting_cost: usize = postings.clone().map(estimate_cost).sum();
+        let is_compared =
+            word_count * WORD_ROW_COUNT.min(COMPARISON_COST * self.ranges.len()) < posting_cost;
+        match self.column.get_codes() {
+            Codes::Narrow(codes) if is_compared => {
+                self.compare_codes(codes, u16::from, spans, words)
+            }
+            Codes::Wide(codes) if is_compared => {
+                self.compare_codes(codes, u16::from_le_bytes, spans, words)
+            }
+            _ => {
+                let postings: Vec<_> = postings.collect();
+                mark_postings(&postings, spans, words);
+            }
+        }
+    }
+
+    fn compare_codes<Code: Copy + Default>(
+        &self,
+        codes: &[Code],
+        widen: impl Fn(Code) -> u16 + Copy,
+        spans: &Spans,
+        words: &mut [u64],
+    ) {
+        let (chunks, remainder) = codes.as_chunks::<WORD_ROW_COUNT>();
+        let mut last_chunk = [Code::default(); WORD_ROW_COUNT];
+        last_chunk[..remainder.len()].copy_from_slice(remainder);
+        let get_chunk = |index: usize| chunks.get(index).unwrap_or(&last_chunk);
+        let indexes = spans.iter().cloned().flatten();
+        if COMPARISON_COST * self.ranges.len() > WORD_ROW_COUNT {
+            let mut is_member = vec![0; self.column.dictionary.count_values()];
+            self.ranges.iter().for_each(|range| is_member[range.clone()].fill(1));
+            let look_up = |code| is_member[usize::from(widen(code))];
+            return indexes
+                .for_each(|index| words[index] = pack_flags(get_chunk(index).map(look_up)));
+        }
+        vectorize(
+            #[inline(always)]
+            || {
+                for index in indexes {
+                    let (chunk, mut flags) = (get_chunk(index), [0; WORD_ROW_COUNT]);
+                    for range in &self.ranges {
+                        let (first, max_offset) = (range.start as u16, (range.len() - 1) as u16);
+                        for (flag, &code) in flags.iter_mut().zip(chunk) {
+                            *flag |= u8::from(widen(code).wrapping_sub(first) <= max_offset);
+                        }
+                    }
+                    words[index] = pack_flags(flags);
+                }
+            },
+        );
+    }
+}
+
+/// Each of `postings` comes with whether it ascends, and is to be searched for each span.
+fn mark_postings(postings: &[(&[[u8; 2]], bool)], spans: &Spans, words: &mut [u64]) {
+    spans.iter().for_each(|span| words[span.clone()].fill(0));
+    let mut mark = |row: usize| words[row / WORD_ROW_COUNT] |= 1 << (row % WORD_ROW_COUNT);
+    for &(mut rows, is_searched) in postings {
+        if !is_searched {
+            rows.iter().map(decode_row).for_each(&mut mark);
+            continue;
+        }
+        for span in spans {
+            rows =
+                &rows[rows.partition_point(|row| decode_row(row) < span.start * WORD_ROW_COUNT)..];
+            let rows = rows.iter().map(decode_row);
+            rows.take_while(|&row| row < span.end * WORD_ROW_COUNT).for_each(&mut mark);
+        }
+    }
+}
+
+/// Bit `i` of the result is `flags[i]`, which is 0 or 1.
+#[inline(always)]
+fn pack_flags(flags: [u8; WORD_ROW_COUNT]) -> u64 {
+    const GATHERING_FACTOR: u64 = 0x0102_0408_1020_4080;
+    let pack_byte = |flags: u64| (flags.wrapping_mul(GATHERING_FACTOR) >> 56) as u8;
+    u64::from_le_bytes(bytemuck::cast::<_, [u64; 8]>(flags).map(pack_byte))
+}
+
+/// The first of `codes` for which `is_before` is false.
+#[inline]
+fn find_partition(mut codes: Range<usize>, is_before: impl Fn(usize) -> bool) -> usize {
+    while !codes.is_empty() {
+        let middle = codes.start.midpoint(codes.end);
+        codes = if is_before(middle) { middle + 1..codes.end } else { codes.start..middle };
+    }
+    codes.start
+}

@@ -1,0 +1,207 @@
+//! A predicate, translated to the codes of one group.
+
+use std::ops::Range;
+
+use vlake_filter::{Predicate, Test, Value};
+
+use super::code_set::CodeSet;
+use super::{AttributeGroup, IndexedColumn};
+
+/// A bitmap has one word for this many rows.
+pub(crate) const WORD_ROW_COUNT: usize = u64::BITS as usize;
+
+/// Ascending, disjoint ranges of the words of a group's bitmap.
+pub(crate) type Spans = [Range<usize>];
+
+pub(crate) struct Condition<'a> {
+    node: Node<'a>,
+    /// At least the number of matching rows.
+    pub max_match_count: usize,
+}
+
+enum Node<'a> {
+    Constant(bool),
+    Codes(CodeSet<'a>),
+    Not(Box<Condition<'a>>),
+    /// The most selective operand comes first.
+    And(Vec<Condition<'a>>),
+    Or(Vec<Condition<'a>>),
+    /// A predicate without postings, which is evaluated for each row.
+    Rows(&'a Predicate, &'a AttributeGroup),
+}
+
+impl<'a> Condition<'a> {
+    pub fn new(predicate: &'a Predicate, group: &'a AttributeGroup) -> Self {
+        let row_count = group.row_count;
+        let translate = |operand| Self::new(operand, group);
+        match predicate {
+            Predicate::And(operands) => {
+                Self::combine(true, operands.iter().map(translate), row_count)
+            }
+            Predicate::Or(operands) => {
+                Self::combine(false, operands.iter().map(translate), row_count)
+            }
+            Predicate::Condition { attribute_id, test } => match group.find_column(*attribute_id) {
+                Some(column) => Self::translate_test(test, column, row_count),
+                None => Self::create_constant(test.matches(Value::Null), row_count),
+            },
+            Predicate::Comparison(_) => {
+                Self { node: Node::Rows(predicate, group), max_match_count: row_count }
+            }
+        }
+    }
+
+    fn create_constant(value: bool, row_count: usize) -> Self {
+        Self { node: Node::Constant(value), max_match_count: usize::from(value) * row_count }
+    }
+
+    fn combine(
+        is_conjunction: bool,
+        operands: impl Iterator<Item = Self>,
+        row_count: usize,
+    ) -> Self {
+        let mut kept = Vec::new();
+        for operand in operands {
+            match operand.node {
+                Node::Constant(value) if value == is_conjunction => {}
+                Node::Constant(_) => return operand,
+                _ => kept.push(operand),
+            }
+        }
+        if kept.len() <= 1 {
+            return kept.pop().unwrap_or(Self::create_constant(is_conjunction, row_count));
+        }
+        kept.sort_by_key(|operand| operand.max_match_count);
+        match is_conjunction {
+            true => Self { max_match_count: kept[0].max_match_count, node: Node::And(kept) },
+            false => Self {
+                max_match_count: kept.iter().map(|it| it.max_match_count).sum(),
+                node: Node::Or(kept),
+            },
+        }
+    }
+
+    fn translate_test(test: &Test, column: &'a IndexedColumn, row_count: usize) -> Self {
+        let dictionary = &column.dictionary;
+        let from_codes = |codes: CodeSet<'a>| match codes.posting_count {
+            0 => Self::create_constant(false, row_count),
+            _ if codes.is_complete(row_count) => Self::create_constant(true, row_count),
+            max_match_count => Self { node: Node::Codes(codes), max_match_count },
+        };
+        let select_nulls = || from_codes(CodeSet::new(column, vec![dictionary.get_null_codes()]));
+        let select_element = |element: &str| {
+            let successor = [element.as_bytes(), &[0]].concat();
+            let ranges = [(element.as_bytes(), Some(&successor[..]))].into_iter();
+            from_codes(CodeSet::from_keys(
+                column,
+                dictionary.get_string_codes(),
+                |code| dictionary.get_string(code),
+                ranges,
+            ))
+        };
+        match test {
+            Test::IsNull => select_nulls(),
+            Test::IsNotNull => select_nulls().negate(row_count),
+            Test::Numbers(set) => {
+                let ranges = set.iterate_ranges().map(|(start, end)| (*start, end.copied()));
+                let get_key = |code| dictionary.get_number(code);
+                from_codes(CodeSet::from_keys(
+                    column,
+                    dictionary.get_number_codes(),
+                    get_key,
+                    ranges,
+                ))
+            }
+            Test::Strings(set) => {
+                let ranges = set
+                    .iterate_ranges()
+                    .map(|(start, end)| (start.as_bytes(), end.map(|end| end.as_bytes())));
+                from_codes(CodeSet::from_keys(
+                    column,
+                    dictionary.get_string_codes(),
+                    |code| dictionary.get_string(code),
+                    ranges,
+                ))
+            }
+            Test::Contains(element) => select_element(element),
+            Test::Lacks(element) => {
+                let operands = [select_nulls(), select_element(element)].into_iter();
+                Self::combine(false, operands, row_count).negate(row_count)
+            }
+        }
+    }
+
+    fn negate(self, row_count: usize) -> Self {
+        match self.node {
+            Node::Constant(value) => Self::create_constant(!value, row_count),
+            _ => Self { node: Node::Not(Box::new(self)), max_match_count: row_count },
+        }
+    }
+
+    /// Makes the bits of `words` within `spans` tell whether their rows match. The other bits, and those
+    /// beyond the group's last row, get arbitrary values.
+    pub fn mark_rows(&self, spans: &Spans, words: &mut [u64]) {
+        let iterate_words = || spans.iter().cloned().flatten();
+        match &self.node {
+            Node::Constant(value) => {
+                spans
+                    .iter()
+                    .for_each(|span| words[span.clone()].fill(u64::from(*value).wrapping_neg()));
+            }
+            Node::Codes(codes) => codes.mark_rows(spans, words),
+            Node::Not(operand) => {
+                operand.mark_rows(spans, words);
+                iterate_words().for_each(|index| words[index] = !words[index]);
+            }
+            Node::And(operands) => {
+                mark_combination(operands, spans, words, 0, |left, right| left & right)
+            }
+            Node::Or(operands) => {
+                mark_combination(operands, spans, words, u64::MAX, |left, right| left | right)
+            }
+            Node::Rows(predicate, group) => {
+                let is_match = |row: usize| {
+                    let get_value =
+                        |id| group.find_column(id).map_or(Value::Null, |it| it.get_value(row));
+                    row < group.row_count && predicate.matches_row(&get_value)
+                };
+                for index in iterate_words() {
+                    let get_bit = |bit| u64::from(is_match(index * WORD_ROW_COUNT + bit)) << bit;
+                    words[index] = (0..WORD_ROW_COUNT).map(get_bit).sum();
+                }
+            }
+        }
+    }
+}
+
+/// Each operand is evaluated only for the words that are not `final_word`, which no operand can change.
+fn mark_combination(
+    operands: &[Condition<'_>],
+    spans: &Spans,
+    words: &mut [u64],
+    final_word: u64,
+    combine: impl Fn(u64, u64) -> u64,
+) {
+    operands[0].mark_rows(spans, words);
+    let (mut operand_words, mut open_spans) = (vec![0; words.len()], Vec::new());
+    for operand in &operands[1..] {
+        open_spans.clear();
+        for span in spans {
+            let open_words = span.clone().filter(|&index| words[index] != final_word);
+            open_words.for_each(|index| add_span(&mut open_spans, index..index + 1));
+        }
+        operand.mark_rows(&open_spans, &mut operand_words);
+        for index in open_spans.iter().cloned().flatten() {
+            words[index] = combine(words[index], operand_words[index]);
+        }
+    }
+}
+
+/// Appends `span`, which starts and ends no earlier than the last of `spans`.
+#[inline]
+pub(crate) fn add_span(spans: &mut Vec<Range<usize>>, span: Range<usize>) {
+    match spans.last_mut().filter(|last| last.end >= span.start) {
+        Some(last) => last.end = span.end,
+        None => spans.push(span),
+    }
+}
