@@ -36,3 +36,18 @@ overloaded, and the new binary was a development build, so the runs disagree:
 
 So the pause is gone by construction, but its gain in the p99 is not shown here. An append costs about twice as long. A listing reads
 the log's directory on every drive, and that cost was not measured on a large MinIO.
+
+## A listing of one key lost entries
+
+**Wrong guess:** that a listing only reads. A load on four MinIO servers lost log entry 321, whose put had returned 200. MinIO answers
+`max-keys=1` with a lookup of the object that takes no lock. If only some drives have the object yet, that lookup deletes it as the debris
+of a failed write. Every test had used one drive, where an object appears at once. Release 0.1.0 probes with GET and is not affected.
+
+| Plain puts beside four probing clients, 12 s | Lost with `max-keys=1` | Lost with `max-keys=2` |
+| --- | --- | --- |
+| 2 drives, no parity | 263 of 1,606 | 0 of 1,292 |
+| 8 drives, 2 for parity | 48 of 860 | 0 of 830 |
+| 4 drives, 2 for parity | 0 of 1,123 | Not run |
+
+The probe now asks for two keys, which takes the path of every other listing. All MinIO tests run on two drives, and
+`minio_keeps_every_entry_that_is_probed_during_its_put` fails at its first entry with the old value.

@@ -1,5 +1,6 @@
-//! MinIO's key locks, with a writer that is cut off in the middle of a request.
+//! The requests that avoid MinIO's key locks, against writers that are cut off and concurrent probes.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -69,4 +70,34 @@ async fn minio_key_stays_usable_when_its_writer_is_cut_off() {
     };
     timeout(TIMEOUT, use_key).await.expect("the key is not locked");
     assert!(healthy.has_blocking_reads());
+}
+
+/// A lookup without a lock can meet an object that only some drives have yet, and delete it as debris.
+#[tokio::test]
+#[ignore = "needs the S3 server that .ci/run starts"]
+async fn minio_keeps_every_entry_that_is_probed_during_its_put() {
+    const ENTRY_COUNT: usize = 200;
+    let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").expect("VLAKE_TEST_S3_ENDPOINT is set");
+    let location = format!("s3://lake/probes/{:x}", Environment::for_system(1).generate_id());
+    let options = S3Options::for_endpoint(&endpoint, "testkey", "testsecret");
+    let (store, next_index) = (open_store(&location, &options).unwrap(), Cell::new(0));
+    let put_entries = async {
+        for index in 0..ENTRY_COUNT {
+            let path = format!("log/{index}");
+            let outcome = store.put_if_absent(&path, path.clone().into()).await.unwrap();
+            assert_eq!(outcome, PutOutcome::Created);
+            assert!(store.head(&path).await.unwrap().is_some(), "{path} is not visible");
+            next_index.set(index + 1);
+        }
+    };
+    let probe_next_entry = async |_| {
+        while let index @ ..ENTRY_COUNT = next_index.get() {
+            let path = format!("log/{index}");
+            if store.head(&path).await.unwrap().is_some() {
+                assert_eq!(store.get(&path).await.unwrap(), path);
+            }
+        }
+    };
+    future::join(put_entries, future::join_all((0..4).map(probe_next_entry))).await;
+    assert_eq!(store.list_all("log").await.unwrap().len(), ENTRY_COUNT);
 }

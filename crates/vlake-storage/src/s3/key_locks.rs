@@ -68,9 +68,12 @@ impl S3Store {
     }
 
     /// A key sorts before all others that start with it.
+    ///
+    /// `max_keys` must not be 1. MinIO answers that with a lookup of the object without its lock, which
+    /// deletes an object that only some drives have yet, although its put then succeeds.
     pub(super) async fn head_by_listing(&self, path: &str) -> Result<Option<ObjectMetadata>> {
         let key = self.get_key(path)?;
-        let options = PaginatedListOptions { max_keys: Some(1), ..Default::default() };
+        let options = PaginatedListOptions { max_keys: Some(2), ..Default::default() };
         let page = read_page(&self.client, key.as_ref(), options).await;
         let (page, _) = page.map_err(|error| convert_error(path, error))?;
         let object = page.contents.into_iter().find(|object| object.key == key.as_ref());
