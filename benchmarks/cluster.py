@@ -43,6 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--zone", type=parse_hosts, action="append", required=True, help="its query hosts"
     )
+    parser.add_argument("--ignore-zones", action="store_true", help="any two nodes own a shard")
     parser.add_argument("--index-hosts", type=parse_hosts, required=True)
     parser.add_argument("--client-host", required=True)
     parser.add_argument("--binaries", type=Path, required=True, help="vlake, vlake-bench and minio")
@@ -171,7 +172,8 @@ def start_servers(host: Host) -> None:
     flags += ["--roles", "query,ingest" if host.name in host.query_hosts else "index"]
     for index, zone in enumerate(arguments.zone):
         if host.name in zone:
-            flags += ["--zone", f"zone{index}", "--cache-dir", arguments.cache_directory]
+            flags += ["--cache-dir", arguments.cache_directory]
+            flags += [] if arguments.ignore_zones else ["--zone", f"zone{index}"]
     host.stop_server("vlake")
     host.start_server("vlake", "serve", *flags, *arguments.extra)
 
