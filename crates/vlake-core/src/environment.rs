@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 
-use crate::Compute;
+use crate::{Compute, SearchActivity};
 
 /// The machine that a node runs on. The simulator's host can pause or end all of a node's tasks
 /// and skew its clock.
@@ -40,12 +40,13 @@ pub struct Environment {
     host: Arc<dyn Host>,
     rng: Arc<Mutex<Xoshiro256PlusPlus>>,
     compute: Compute,
+    search_activity: Arc<SearchActivity>,
 }
 
 impl Environment {
     pub fn new(host: Arc<dyn Host>, seed: u64, compute: Compute) -> Self {
         let rng = Arc::new(Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed)));
-        Self { host, rng, compute }
+        Self { host, rng, compute, search_activity: Arc::default() }
     }
 
     /// The environment of a real process, with `thread_count` CPU threads of each priority.
@@ -93,5 +94,9 @@ impl Environment {
 
     pub fn get_compute(&self) -> &Compute {
         &self.compute
+    }
+
+    pub fn get_search_activity(&self) -> &Arc<SearchActivity> {
+        &self.search_activity
     }
 }

@@ -13,6 +13,7 @@ mod memory;
 mod outlying_clusters;
 mod read_mode;
 mod recall;
+mod search_activity;
 mod standing_delay;
 mod start_queue;
 mod types;
@@ -27,6 +28,7 @@ pub use error::{Error, ErrorKind, Resource, Result};
 pub use memory::{MemoryBudget, Reservation};
 pub use outlying_clusters::OutlyingClusters;
 pub use read_mode::ReadMode;
+pub use search_activity::SearchActivity;
 pub use standing_delay::StandingDelay;
 pub use start_queue::StartQueue;
 pub use types::{

@@ -25,7 +25,8 @@ pub struct TableOptions {
     pub max_decoded_size_bytes: u64,
     /// A data file whose file index would be larger gets none.
     pub max_file_index_size_bytes: usize,
-    /// How long a write waits for `WriteObserver::observe_file`.
+    /// How long a write waits for `WriteObserver::observe_file`. After an earlier commit, searches
+    /// would wait for the file instead.
     pub hint_timeout: Duration,
     /// The time from a write's arrival to its deadline, unless its work is larger by itself.
     pub call_timeout: Duration,
@@ -41,7 +42,7 @@ impl Default for TableOptions {
             max_decoded_size_bytes: 1 << 30,
             max_file_index_size_bytes: 80 << 20,
             call_timeout: vlake_core::Deadline::CALL_TIMEOUT,
-            hint_timeout: Duration::from_millis(100),
+            hint_timeout: Duration::from_millis(500),
         }
     }
 }

@@ -1,16 +1,13 @@
 //! Admits new searches: counts them, and passes them through the queues of the peers and the CPU.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use tokio::time::Instant;
-use vlake_core::{Compute, Error, Resource, Result, StartQueue};
+use vlake_core::{Environment, Error, Resource, Result, SearchActivity, StartQueue};
 
 use super::cpu_queue::CpuQueue;
 use super::peer_limit::PeerLimit;
 use crate::QueryOptions;
-
-const SERVING_DURATION: Duration = Duration::from_secs(1);
 
 pub(crate) struct Admission {
     pub cpu_queue: CpuQueue,
@@ -18,9 +15,7 @@ pub(crate) struct Admission {
     peer_queue: StartQueue,
     running_count: AtomicUsize,
     max_running_count: usize,
-    started_at: Instant,
-    /// In milliseconds since `started_at`.
-    serving_until_millis: AtomicU64,
+    pub activity: Arc<SearchActivity>,
 }
 
 /// Counts a search until it is dropped.
@@ -33,7 +28,8 @@ impl Drop for Permit<'_> {
 }
 
 impl Admission {
-    pub fn new(compute: Compute, options: &QueryOptions) -> Self {
+    pub fn new(environment: &Environment, options: &QueryOptions) -> Self {
+        let compute = environment.get_compute().clone();
         let detector = options.create_delay_detector();
         Self {
             peer_queue: StartQueue::new(Resource::Peers, compute.get_thread_count(), detector),
@@ -42,8 +38,7 @@ impl Admission {
             peer_limit: PeerLimit::new(options.max_queue_delay / 2),
             running_count: AtomicUsize::new(0),
             max_running_count: options.max_concurrent_query_count,
-            started_at: Instant::now(),
-            serving_until_millis: AtomicU64::new(0),
+            activity: environment.get_search_activity().clone(),
         }
     }
 
@@ -60,7 +55,7 @@ impl Admission {
     pub fn admit_query(&self) -> Result<Permit<'_>> {
         self.check_capacity()?;
         self.running_count.fetch_add(1, Ordering::Relaxed);
-        self.record_arrival();
+        self.activity.record_arrival();
         Ok(Permit(self))
     }
 
@@ -75,21 +70,6 @@ impl Admission {
             self.peer_queue.wait_for_turn(may_shed, has_room).await?;
         }
         self.cpu_queue.wait_for_turn(may_shed).await
-    }
-
-    /// Records that a search or the call of a peer has arrived.
-    pub fn record_arrival(&self) {
-        let until_millis = (self.started_at.elapsed() + SERVING_DURATION).as_millis() as u64;
-        // Most arrivals only read the shared cache line.
-        if self.serving_until_millis.load(Ordering::Relaxed) < until_millis {
-            self.serving_until_millis.store(until_millis, Ordering::Relaxed);
-        }
-    }
-
-    /// Whether a search or the call of a peer has arrived within [`SERVING_DURATION`].
-    pub fn is_serving(&self) -> bool {
-        (self.started_at.elapsed().as_millis() as u64)
-            < self.serving_until_millis.load(Ordering::Relaxed)
     }
 
     pub fn get_running_count(&self) -> usize {

@@ -32,7 +32,7 @@ impl Resources {
     /// The background tasks of all layers end when the guard is dropped.
     pub fn start(environment: Environment, options: QueryOptions) -> (Arc<Self>, DropGuard) {
         let resources = Arc::new(Self {
-            admission: Admission::new(environment.get_compute().clone(), &options),
+            admission: Admission::new(&environment, &options),
             read_budget: ReadBudget::new(options.split_memory().read_buffer_bytes),
             shutdown: CancellationToken::new(),
             environment,

@@ -45,7 +45,7 @@ impl QueryHeader {
         let Some(deadline) = self.deadline else {
             return Context::new(resources, Priority::Background);
         };
-        resources.admission.record_arrival();
+        resources.admission.activity.record_arrival();
         Context::for_search(resources, deadline, false)
     }
 

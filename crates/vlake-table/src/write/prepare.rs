@@ -78,7 +78,8 @@ impl Writer {
                 // A compressed body says little about the cost of decoding it.
                 let decode =
                     timer.run_as_work(self.prepare_rows(&rules, format, content, is_upsert));
-                let rows = self.cpu_queue.run_in_turn(size_bytes, decode).await;
+                let is_serving = self.environment.get_search_activity().is_serving();
+                let rows = self.cpu_queue.run_in_turn(size_bytes, is_serving, decode).await;
                 let rows = rows.map_err(convert_input_error)?;
                 let file = remove_known_columns(rows.file, &mut columns);
                 PreparedWrite::Rows(PreparedRows { file, ..rows })

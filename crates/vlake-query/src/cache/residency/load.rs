@@ -53,7 +53,7 @@ async fn load_sections(
         loads.push(async move {
             let size_bytes = infos.iter().map(get_size).sum::<u64>();
             let mut _load_reservation = None;
-            if resources.admission.is_serving() {
+            if resources.admission.activity.is_serving() {
                 _load_reservation = Some(planner.load_budget.reserve(size_bytes as usize).await);
             }
             // The read and the copy of its sections.
