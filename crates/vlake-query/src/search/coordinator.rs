@@ -52,8 +52,7 @@ pub(crate) async fn search(
 ) -> Result<SearchResponse> {
     let SearchRequest { vector, k, snapshot, exact, rescore, columns } = request;
     let parameters = Parameters { k, snapshot, exact, rescore, columns };
-    let _permit = searcher.resources.admission.admit_query()?;
-    validate_k(k)?;
+    let _permit = admit_search(searcher, k)?;
     let context = Context::for_search(&searcher.resources, deadline, true);
     let vector = vector.values;
     if snapshot.is_none() && !exact {
@@ -106,8 +105,7 @@ pub(crate) async fn search_batch(
 ) -> Result<BatchSearchResponse> {
     let BatchSearchRequest { vectors, k, snapshot, exact, rescore, columns } = request;
     let parameters = Parameters { k, snapshot, exact, rescore, columns };
-    let _permit = searcher.resources.admission.admit_query()?;
-    validate_k(k)?;
+    let _permit = admit_search(searcher, k)?;
     if vectors.len() > MAX_BATCH_VECTOR_COUNT {
         return Err(Error::invalid_argument(format!(
             "vectors has {} elements, but the limit is {MAX_BATCH_VECTOR_COUNT}",
@@ -118,11 +116,12 @@ pub(crate) async fn search_batch(
     search_one_snapshot(searcher, table_name, vectors, parameters, deadline).await
 }
 
-fn validate_k(k: usize) -> Result<()> {
-    if (1..=MAX_K).contains(&k) {
-        return Ok(());
+/// The search counts as running until the result is dropped.
+fn admit_search(searcher: &Searcher, k: usize) -> Result<impl Sized> {
+    if !(1..=MAX_K).contains(&k) {
+        return Err(Error::invalid_argument(format!("k {k} is not between 1 and {MAX_K}")));
     }
-    Err(Error::invalid_argument(format!("k {k} is not between 1 and {MAX_K}")))
+    searcher.resources.admission.admit_query()
 }
 
 fn describe_snapshot(snapshot: &Snapshot) -> (SnapshotId, Option<u64>) {
