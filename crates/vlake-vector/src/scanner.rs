@@ -1,29 +1,57 @@
-//! A scan of cells that are scattered over RAM, as a pipeline over batches of blocks.
+//! A scan of cells that are scattered over RAM, as a pipeline over batches of jobs.
 //!
-//! 1. One line of each block is prefetched, in a burst. A prefetch that misses the TLB stalls the core for
+//! 1. The ends of each job are prefetched, in a burst. A prefetch that misses the TLB stalls the core for
 //!    the page walk, and walks overlap only if they are a few instructions apart.
 //! 2. The other lines are prefetched at an even pace, while the previous batch is scanned.
 //! 3. The batch is scanned.
 //!
 //! journal/memory-stalls.md has the measurements.
 
-use crate::kernels::Batch;
-use crate::{
-    BLOCK_ROW_COUNT, Hits, InstructionSet, LookupTables, ScanJob, prefetch, prefetch_line,
-};
+use crate::{BLOCK_ROW_COUNT, Hits, InstructionSet, LookupTables, ScanJob, prefetch_ends};
 
-const BATCH_BLOCK_COUNT: usize = 32;
+const BATCH_JOB_COUNT: usize = 16;
+/// A longer job is split. Few cells have more blocks.
+const MAX_JOB_BLOCK_COUNT: usize = 4;
 const STAGE_COUNT: usize = 3;
+
+/// Jobs with a flat list of their blocks. A loop over the blocks of each job would end in a mispredicted
+/// branch, which takes longer than a block does.
+pub(crate) struct Batch<'a> {
+    jobs: [ScanJob<'a>; BATCH_JOB_COUNT],
+    job_count: usize,
+    /// A job's index times [`MAX_JOB_BLOCK_COUNT`], plus the index of a block in it.
+    blocks: [u8; BATCH_JOB_COUNT * MAX_JOB_BLOCK_COUNT],
+    block_count: usize,
+}
+
+impl Default for Batch<'_> {
+    fn default() -> Self {
+        Self { jobs: Default::default(), job_count: 0, blocks: [0; _], block_count: 0 }
+    }
+}
+
+impl<'a> Batch<'a> {
+    /// Each block as its job and its index there.
+    #[inline(always)]
+    pub fn list_blocks(&self) -> impl ExactSizeIterator<Item = (&ScanJob<'a>, usize)> {
+        self.blocks[..self.block_count].iter().map(|&block| {
+            let job_index = usize::from(block) / MAX_JOB_BLOCK_COUNT % BATCH_JOB_COUNT;
+            (&self.jobs[job_index], usize::from(block) % MAX_JOB_BLOCK_COUNT)
+        })
+    }
+}
 
 pub struct Scanner<'a> {
     instruction_set: InstructionSet,
     tables: &'a LookupTables,
     threshold: f32,
     hits: &'a mut Hits,
-    /// A ring buffer of the stages' batches, with a job for each block.
-    batches: [[ScanJob<'a>; BATCH_BLOCK_COUNT]; STAGE_COUNT],
-    /// For each stage, the index and the length of its batch. The first one is being filled.
-    stages: [(usize, usize); STAGE_COUNT],
+    block_size_bytes: usize,
+    /// Rounded up from `2^32 / block_size_bytes`, to divide by it.
+    block_size_reciprocal: u64,
+    /// A ring buffer. The batch after the one that is being filled is the oldest.
+    batches: [Batch<'a>; STAGE_COUNT],
+    filled_index: usize,
 }
 
 impl<'a> Scanner<'a> {
@@ -40,21 +68,40 @@ impl<'a> Scanner<'a> {
         threshold: f32,
         hits: &'a mut Hits,
     ) -> Self {
-        let (batches, stages) = (Default::default(), std::array::from_fn(|index| (index, 0)));
-        Self { instruction_set, tables, threshold, hits, batches, stages }
+        let block_size_bytes = (tables.words.len() + 1) * 64;
+        Self {
+            instruction_set,
+            tables,
+            threshold,
+            hits,
+            block_size_bytes,
+            block_size_reciprocal: u64::from(u32::MAX / block_size_bytes as u32 + 1),
+            batches: Default::default(),
+            filled_index: 0,
+        }
     }
 
     #[inline(always)]
     pub fn push_job(&mut self, mut job: ScanJob<'a>) {
-        let block_size_bytes = (self.tables.words.len() + 1) * 64;
-        while let Some(blocks) = job.blocks.split_off(..block_size_bytes) {
-            let (index, length) = &mut self.stages[0];
-            self.batches[*index][*length] = ScanJob { blocks, ..job };
-            *length += 1;
-            job.first_index += BLOCK_ROW_COUNT as u32;
-            if *length == BATCH_BLOCK_COUNT {
+        let max_size_bytes = MAX_JOB_BLOCK_COUNT * self.block_size_bytes;
+        loop {
+            let (blocks, rest) = job.blocks.split_at(job.blocks.len().min(max_size_bytes));
+            let batch = &mut self.batches[self.filled_index];
+            let first_block = (batch.job_count * MAX_JOB_BLOCK_COUNT) as u32;
+            let numbers = (0x0101_0101 * first_block + 0x0302_0100).to_le_bytes();
+            batch.blocks[batch.block_count..][..MAX_JOB_BLOCK_COUNT].copy_from_slice(&numbers);
+            batch.block_count +=
+                ((blocks.len() as u64 * self.block_size_reciprocal) >> 32) as usize;
+            batch.jobs[batch.job_count] = ScanJob { blocks, ..job };
+            batch.job_count += 1;
+            if batch.job_count == BATCH_JOB_COUNT {
                 self.advance_stages();
             }
+            if rest.is_empty() {
+                return;
+            }
+            job.blocks = rest;
+            job.first_index += (MAX_JOB_BLOCK_COUNT * BLOCK_ROW_COUNT) as u32;
         }
     }
 
@@ -65,12 +112,18 @@ impl<'a> Scanner<'a> {
     }
 
     fn advance_stages(&mut self) {
-        let [new_jobs, upcoming_jobs, jobs] =
-            self.stages.map(|(index, length)| &self.batches[index][..length]);
-        new_jobs.iter().for_each(|job| prefetch_line(&job.blocks[0]));
-        upcoming_jobs.iter().skip(jobs.len()).for_each(|job| prefetch(job.blocks));
-        let batch = Batch { jobs, upcoming_jobs };
-        self.instruction_set.scan_blocks(self.tables, batch, self.threshold, self.hits);
-        self.stages = [(self.stages[2].0, 0), self.stages[0], self.stages[1]];
+        let newest_index = self.filled_index;
+        self.filled_index = (newest_index + 1) % STAGE_COUNT;
+        let [newest, oldest, upcoming] =
+            [0, 1, 2].map(|offset| &self.batches[(newest_index + offset) % STAGE_COUNT]);
+        newest.jobs[..newest.job_count].iter().for_each(|job| prefetch_ends(job.blocks));
+        self.instruction_set.scan_blocks(
+            self.tables,
+            [oldest, upcoming],
+            self.threshold,
+            self.hits,
+        );
+        let oldest = &mut self.batches[self.filled_index];
+        (oldest.job_count, oldest.block_count) = (0, 0);
     }
 }

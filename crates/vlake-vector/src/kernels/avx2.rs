@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Batch, Block, push_hits, scalar, split_blocks};
+use super::{Batch, Block, get_block, iterate_blocks, push_hits, scalar};
 use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{Hits, LookupTables, ScanJob};
 
@@ -68,16 +68,16 @@ pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
 #[target_feature(enable = "avx2")]
 pub fn scan_blocks<const N: usize>(
     tables: &LookupTables,
-    batch: Batch<'_>,
+    batches: [&Batch<'_>; 2],
     threshold: f32,
     hits: &mut Hits,
 ) {
-    for (job, block) in batch.iterate_blocks::<N>(tables) {
+    for (job, block, first_index) in iterate_blocks::<N>(tables, batches) {
         let bounds = compute_bounds(tables, job, block);
         let compare =
             |half| _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(half, _mm256_set1_ps(threshold)));
         let mask = (compare(bounds[0]) | compare(bounds[1]) << 8) as u32;
-        push_hits(mask, cast(bounds), job.first_index, hits);
+        push_hits(mask, cast(bounds), first_index, hits);
     }
 }
 
@@ -87,7 +87,8 @@ pub fn score_blocks<const N: usize>(
     job: &ScanJob<'_>,
     bounds: &mut [[f32; 16]],
 ) {
-    for (bounds, block) in bounds.iter_mut().zip(split_blocks::<N>(tables, job.blocks)) {
+    for (index, bounds) in bounds.iter_mut().enumerate() {
+        let block = get_block::<N>(tables, job, index).expect("job has a block for each of bounds");
         *bounds = cast(compute_bounds(tables, job, block));
     }
 }

@@ -5,7 +5,7 @@ use std::array;
 
 use bytemuck::cast;
 
-use super::{Batch, Block, split_blocks};
+use super::{Batch, Block, get_block, iterate_blocks};
 use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{Hits, LookupTables, ScanJob};
 
@@ -92,16 +92,16 @@ pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,popcnt")]
 pub fn scan_blocks<const N: usize>(
     tables: &LookupTables,
-    batch: Batch<'_>,
+    batches: [&Batch<'_>; 2],
     threshold: f32,
     hits: &mut Hits,
 ) {
     let rows: __m512i = cast(array::from_fn::<u32, 16, _>(|row| row as u32));
-    for (job, block) in batch.iterate_blocks::<N>(tables) {
+    for (job, block, first_index) in iterate_blocks::<N>(tables, batches) {
         let bounds = compute_bounds(tables, job, block);
         let mask = _mm512_cmp_ps_mask::<_CMP_GE_OQ>(bounds, _mm512_set1_ps(threshold));
         if mask != 0 {
-            let indexes = _mm512_add_epi32(rows, _mm512_set1_epi32(job.first_index as i32));
+            let indexes = _mm512_add_epi32(rows, _mm512_set1_epi32(first_index as i32));
             let (bounds, indexes) = (
                 _mm512_maskz_compress_ps(mask, bounds),
                 _mm512_maskz_compress_epi32(mask, indexes),
@@ -117,7 +117,8 @@ pub fn score_blocks<const N: usize>(
     job: &ScanJob<'_>,
     bounds: &mut [[f32; 16]],
 ) {
-    for (bounds, block) in bounds.iter_mut().zip(split_blocks::<N>(tables, job.blocks)) {
+    for (index, bounds) in bounds.iter_mut().enumerate() {
+        let block = get_block::<N>(tables, job, index).expect("job has a block for each of bounds");
         *bounds = cast(compute_bounds(tables, job, block));
     }
 }

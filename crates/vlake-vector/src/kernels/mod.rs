@@ -17,6 +17,7 @@ use std::sync::LazyLock;
 use crate::DIMENSION_ALIGNMENT;
 use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
+use crate::scanner::Batch;
 
 const CACHE_LINE_SIZE_BYTES: usize = 64;
 
@@ -139,19 +140,19 @@ impl InstructionSet {
         dispatch!(self, mask_greater(values, threshold))
     }
 
-    /// Appends the rows of `batch` whose bound is at least `threshold`.
+    /// Appends the rows of the first batch whose bound is at least `threshold`, and prefetches the second.
     #[inline]
     pub(crate) fn scan_blocks(
         self,
         tables: &LookupTables,
-        batch: Batch<'_>,
+        batches: [&Batch<'_>; 2],
         threshold: f32,
         hits: &mut Hits,
     ) {
         // The shortest code gets its own copy of the loop, unrolled, with the tables in registers.
         match tables.words.len() {
-            4 => dispatch!(self, scan_blocks::<4>(tables, batch, threshold, hits)),
-            _ => dispatch!(self, scan_blocks::<0>(tables, batch, threshold, hits)),
+            4 => dispatch!(self, scan_blocks::<4>(tables, batches, threshold, hits)),
+            _ => dispatch!(self, scan_blocks::<0>(tables, batches, threshold, hits)),
         }
     }
 
@@ -216,43 +217,45 @@ struct Block<'a> {
     factors: &'a [u8; 64],
 }
 
-/// The blocks in `bytes`. `N` is the number of words of a code, or 0 if that is not a constant.
+/// `N` is the number of words of a code, or 0 if that is not a constant.
 #[inline(always)]
-fn split_blocks<'a, const N: usize>(
+fn get_block<'a, const N: usize>(
     tables: &'a LookupTables,
-    bytes: &'a [u8],
-) -> impl Iterator<Item = Block<'a>> {
+    job: &ScanJob<'a>,
+    index: usize,
+) -> Option<Block<'a>> {
     let tables = if N == 0 { &tables.words[..] } else { &tables.words[..N] };
-    let mut lines = bytes.as_chunks::<64>().0;
-    std::iter::from_fn(move || {
-        let (factors, words) = lines.split_off(..tables.len() + 1)?.split_last()?;
-        Some(Block { words, tables, factors })
-    })
+    let (size_bytes, bytes) = ((tables.len() + 1) * CACHE_LINE_SIZE_BYTES, job.blocks);
+    let lines = bytes.get(index * size_bytes..(index + 1) * size_bytes)?.as_chunks().0;
+    Some(Block { words: &lines[..tables.len()], tables, factors: &lines[tables.len()] })
 }
 
-/// Jobs of one block each.
-#[derive(Clone, Copy)]
-pub(crate) struct Batch<'a> {
-    pub jobs: &'a [ScanJob<'a>],
-    /// One of these is prefetched for each of `jobs`.
-    pub upcoming_jobs: &'a [ScanJob<'a>],
-}
-
-impl<'a> Batch<'a> {
-    #[inline(always)]
-    fn iterate_blocks<const N: usize>(
-        self,
-        tables: &'a LookupTables,
-    ) -> impl Iterator<Item = (&'a ScanJob<'a>, Block<'a>)> {
-        let get_block = |job: &ScanJob<'a>| split_blocks::<N>(tables, job.blocks).next();
-        self.jobs.iter().enumerate().map_while(move |(index, job)| {
-            if let Some(block) = self.upcoming_jobs.get(index).and_then(get_block) {
-                block.words.iter().for_each(prefetch_line);
-                prefetch_line(block.factors);
-            }
-            Some((job, get_block(job)?))
-        })
-    }
+/// Lists each block of `batch` with its job and the index of its first row. Meanwhile it prefetches
+/// `upcoming`.
+#[inline(always)]
+fn iterate_blocks<'a, const N: usize>(
+    tables: &'a LookupTables,
+    [batch, upcoming]: [&'a Batch<'a>; 2],
+) -> impl Iterator<Item = (&'a ScanJob<'a>, Block<'a>, u32)> {
+    let prefetch_block = move |(job, index): (&ScanJob<'_>, usize)| {
+        if let Some(block) = get_block::<N>(tables, job, index) {
+            block.words.iter().for_each(prefetch_line);
+            prefetch_line(block.factors);
+        }
+    };
+    let (mut blocks, mut upcoming_blocks) = (batch.list_blocks(), upcoming.list_blocks());
+    std::iter::from_fn(
+        #[inline(always)]
+        move || {
+            let Some((job, index)) = blocks.next() else {
+                upcoming_blocks.by_ref().for_each(prefetch_block);
+                return None;
+            };
+            upcoming_blocks.next().map(prefetch_block);
+            let first_index = job.first_index + (index * BLOCK_ROW_COUNT) as u32;
+            Some((job, get_block::<N>(tables, job, index)?, first_index))
+        },
+    )
 }
 
 /// Appends the rows whose bit is set in `mask`.

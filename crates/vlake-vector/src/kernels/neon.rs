@@ -7,19 +7,19 @@ use bytemuck::cast;
 pub use super::scalar::{
     apply_hadamard, count_greater, mask_greater, multiply_rows, run_job, update_nearest,
 };
-use super::{Batch, Block, scalar, split_blocks};
+use super::{Batch, Block, get_block, iterate_blocks, scalar};
 use crate::panel::Line;
 use crate::scan_code::{Hits, LookupTables, ScanJob};
 
 #[target_feature(enable = "neon")]
 pub fn scan_blocks<const N: usize>(
     tables: &LookupTables,
-    batch: Batch<'_>,
+    batches: [&Batch<'_>; 2],
     threshold: f32,
     hits: &mut Hits,
 ) {
-    for (job, block) in batch.iterate_blocks::<N>(tables) {
-        scalar::push_bounds(compute_bounds(tables, job, block), job.first_index, threshold, hits);
+    for (job, block, first_index) in iterate_blocks::<N>(tables, batches) {
+        scalar::push_bounds(compute_bounds(tables, job, block), first_index, threshold, hits);
     }
 }
 
@@ -29,7 +29,8 @@ pub fn score_blocks<const N: usize>(
     job: &ScanJob<'_>,
     bounds: &mut [[f32; 16]],
 ) {
-    for (bounds, block) in bounds.iter_mut().zip(split_blocks::<N>(tables, job.blocks)) {
+    for (index, bounds) in bounds.iter_mut().enumerate() {
+        let block = get_block::<N>(tables, job, index).expect("job has a block for each of bounds");
         *bounds = compute_bounds(tables, job, block);
     }
 }

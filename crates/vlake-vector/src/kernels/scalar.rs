@@ -1,6 +1,6 @@
 //! The portable reference kernels.
 
-use super::{Batch, Block, push_hits, split_blocks};
+use super::{Batch, Block, get_block, iterate_blocks, push_hits};
 use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
 
@@ -74,12 +74,12 @@ pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
 
 pub fn scan_blocks<const N: usize>(
     tables: &LookupTables,
-    batch: Batch<'_>,
+    batches: [&Batch<'_>; 2],
     threshold: f32,
     hits: &mut Hits,
 ) {
-    for (job, block) in batch.iterate_blocks::<N>(tables) {
-        push_bounds(compute_bounds(tables, job, block), job.first_index, threshold, hits);
+    for (job, block, first_index) in iterate_blocks::<N>(tables, batches) {
+        push_bounds(compute_bounds(tables, job, block), first_index, threshold, hits);
     }
 }
 
@@ -88,7 +88,8 @@ pub fn score_blocks<const N: usize>(
     job: &ScanJob<'_>,
     bounds: &mut [[f32; 16]],
 ) {
-    for (bounds, block) in bounds.iter_mut().zip(split_blocks::<N>(tables, job.blocks)) {
+    for (index, bounds) in bounds.iter_mut().enumerate() {
+        let block = get_block::<N>(tables, job, index).expect("job has a block for each of bounds");
         *bounds = compute_bounds(tables, job, block);
     }
 }
