@@ -93,16 +93,18 @@ pub struct Hits {
 }
 
 impl ScanCodec {
+    #[inline]
     pub fn new(dimension: usize, bit_count: usize) -> Self {
         assert!(Self::is_valid(dimension, bit_count));
         Self { dimension, bit_count }
     }
 
     /// A longer code would overflow the kernels' 16-bit sums.
+    #[inline]
     pub fn is_valid(dimension: usize, bit_count: usize) -> bool {
         matches!(bit_count, 1 | 2)
             && dimension.is_multiple_of(DIMENSION_ALIGNMENT)
-            && (1..=4096 / bit_count).contains(&dimension)
+            && (1..=4096 >> (bit_count - 1)).contains(&dimension)
     }
 
     pub fn get_dimension(&self) -> usize {
@@ -115,6 +117,7 @@ impl ScanCodec {
     }
 
     /// The sine of the angle between a randomly rotated vector and its levels.
+    #[inline]
     pub fn get_relative_error(&self) -> f32 {
         if self.bit_count == 1 { 0.603 } else { 0.343 }
     }
@@ -158,6 +161,7 @@ impl ScanCodec {
     }
 
     /// The norm of the vector that a row encodes is about this times the magnitude of its factor.
+    #[inline]
     pub fn compute_norm_ratio(&self) -> f32 {
         (self.dimension as f32 * (1.0 - self.get_relative_error().powi(2))).sqrt()
     }

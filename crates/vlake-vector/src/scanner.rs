@@ -41,7 +41,7 @@ impl<'a> Batch<'a> {
     }
 }
 
-pub struct Scanner<'a> {
+pub struct Scanner<'a, 'j> {
     instruction_set: InstructionSet,
     tables: &'a LookupTables,
     threshold: f32,
@@ -50,11 +50,11 @@ pub struct Scanner<'a> {
     /// Rounded up from `2^32 / block_size_bytes`, to divide by it.
     block_size_reciprocal: u64,
     /// A ring buffer. The batch after the one that is being filled is the oldest.
-    batches: [Batch<'a>; STAGE_COUNT],
+    batches: [Batch<'j>; STAGE_COUNT],
     filled_index: usize,
 }
 
-impl<'a> Scanner<'a> {
+impl<'a, 'j> Scanner<'a, 'j> {
     /// Appends to `hits` the rows whose bound is at least `threshold`, which must be finite.
     #[inline]
     pub fn new(tables: &'a LookupTables, threshold: f32, hits: &'a mut Hits) -> Self {
@@ -82,7 +82,7 @@ impl<'a> Scanner<'a> {
     }
 
     #[inline(always)]
-    pub fn push_job(&mut self, mut job: ScanJob<'a>) {
+    pub fn push_job(&mut self, mut job: ScanJob<'j>) {
         let max_size_bytes = MAX_JOB_BLOCK_COUNT * self.block_size_bytes;
         loop {
             let (blocks, rest) = job.blocks.split_at(job.blocks.len().min(max_size_bytes));

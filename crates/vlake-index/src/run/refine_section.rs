@@ -107,7 +107,7 @@ impl RefineLayout {
         [detail_range, string_start..string_start + string_length]
     }
 
-    #[inline]
+    #[inline(always)]
     fn create_entry<'a>(&self, [record, long_detail, string]: [&'a [u8]; 3]) -> Option<Entry<'a>> {
         let (header, codes) = Header::split(record)?;
         let (code, record_detail) = codes.split_at(self.dimension as usize);
@@ -214,7 +214,7 @@ impl RefineSection {
         self.bytes.get(self.layout.locate_record(row))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get(&self, row: usize) -> Option<Entry<'_>> {
         let record = self.get_record_bytes(row)?;
         let [detail_range, string_range] = self.layout.locate_extras(Header::split(record)?.0);

@@ -102,6 +102,7 @@ impl ScanErrors {
     /// Codes say nothing about the score outside the scan space. An outlier gets its Cauchy-Schwarz bound.
     /// Any other row gets that times the share of the scores' variance that lies there, beyond the share
     /// for which the row's factor allows.
+    #[inline(always)]
     pub fn compute_margins(&self, deviation_count: f32, squared_distance: f32) -> Margins<'_> {
         let squared_distance = self.norms.reduce_distance(squared_distance);
         let (outside, share) =
@@ -128,7 +129,7 @@ impl ScanErrors {
 
 impl Margins<'_> {
     /// For a typical row and for an outlier, in a cell at `squared_distance` from the query.
-    #[inline]
+    #[inline(always)]
     pub fn compute_for_cell(&self, squared_distance: f32, correlation: f32) -> [f32; 2] {
         let count = self.deviation_count + SHARED_ERROR_DEVIATION_COUNT * correlation * correlation;
         let squared_distance = self.errors.norms.reduce_distance(squared_distance);
@@ -136,7 +137,8 @@ impl Margins<'_> {
         let variance = self.errors.code_variance * (squared_distance - discount)
             + self.errors.row_rounding_variance
             + self.errors.cell_rounding_variance * correlation;
-        self.outside_margins.map(|margin| margin + count * variance.sqrt())
+        let (margin, [typical, outlier]) = (count * variance.sqrt(), self.outside_margins);
+        [typical + margin, outlier + margin]
     }
 }
 

@@ -198,6 +198,7 @@ impl Query<'_> {
                     let index = (word_index * u64::BITS) as usize + bit;
                     cells.push(SelectedCell {
                         score: scores[index],
+                        cluster_score: probe.centroid.score,
                         radius: radii[index],
                         factor: codec.get_factor(blocks, index),
                         extent: CellExtent::new(starts[index], starts[index + 1]),

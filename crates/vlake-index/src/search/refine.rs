@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use vlake_core::{FileId, ReadMode, RowIdRef};
 use vlake_vector::{
-    DistanceFunction, Hits, compute_decoded_dot, compute_decoded_squared_distance, compute_dot,
-    prefetch, prefetch_ends, prefetch_line,
+    DistanceFunction, Hits, ScaledCode, compute_decoded_dot, compute_decoded_squared_distance,
+    compute_dot, prefetch, prefetch_ends, prefetch_line,
 };
 
 use super::ambiguity::CODE_DEVIATION_COUNT;
@@ -17,7 +17,8 @@ use crate::Entry;
 use crate::run::{Detail, DetailKind, MAX_CELL_ROW_COUNT, RefineLayout};
 
 /// How many bytes of codes are being fetched from RAM while as many are scored.
-const PREFETCH_SIZE_BYTES: usize = 1024;
+const PREFETCH_SIZE_BYTES: usize = 1536;
+/// The pages of this many records are looked up together.
 const BURST_HIT_COUNT: usize = 32;
 /// The first batch has this many hits beyond the number of candidates.
 const EXTRA_HIT_COUNT: usize = 8;
@@ -27,6 +28,25 @@ pub(super) struct Source {
     pub part_index: u32,
     pub rows: Range<u32>,
     pub cell: Option<Node>,
+}
+
+#[derive(Clone, Copy)]
+struct LocatedHit<'a> {
+    bound: f32,
+    source: &'a Source,
+    /// In the source's part.
+    row: usize,
+    /// Empty unless the part is a resident segment.
+    record: &'a [u8],
+    centroid: ScaledCode<'a>,
+}
+
+impl LocatedHit<'_> {
+    #[inline]
+    fn prefetch(&self) {
+        prefetch(self.record);
+        prefetch(bytemuck::cast_slice(self.centroid.code));
+    }
 }
 
 pub(super) struct Refiner<'a> {
@@ -43,7 +63,7 @@ pub(super) struct Refiner<'a> {
     /// The part, row and bound of each hit whose entry was not readable.
     unreadable_hits: Vec<(usize, usize, f32)>,
     /// The hits of the current batch whose entries the disk is reading.
-    deferred_hits: Vec<(f32, u32)>,
+    deferred_hits: Vec<LocatedHit<'a>>,
     decoded_values: Vec<f32>,
     refined_row_count: u64,
 }
@@ -82,22 +102,29 @@ impl<'a> Refiner<'a> {
     /// to overlap its cache misses and disk reads.
     pub fn refine_hits(&mut self, hits: &mut Hits) {
         let (mut batch, mut buffer) = (Vec::with_capacity(256), Vec::new());
+        let mut located_hits = Vec::with_capacity(BURST_HIT_COUNT);
         let mut batch_size = self.round.candidate_count + EXTRA_HIT_COUNT;
-        let group_size = PREFETCH_SIZE_BYTES / self.query.point.len() + 1;
+        let prefetch_count = PREFETCH_SIZE_BYTES / self.query.point.len() + 1;
         while hits.iter().len() > 0 {
             hits.take_largest(batch_size, &mut batch);
             batch.iter().for_each(|&(_, index)| self.prefetch_section(index));
-            self.prefetch_pages(&batch);
-            let mut groups = batch.chunks(group_size).peekable();
-            self.prefetch_entries(groups.peek().copied());
-            while let Some(group) = groups.next() {
-                self.prefetch_entries(groups.peek().copied());
-                for &hit in group {
+            for burst in batch.chunks(BURST_HIT_COUNT) {
+                located_hits.clear();
+                located_hits.extend(burst.iter().filter_map(|&hit| self.locate_hit(hit)));
+                // See `Scanner` for why these prefetches are in a loop of their own.
+                for hit in &located_hits {
+                    prefetch_ends(hit.record);
+                    prefetch_line(&hit.centroid.code[0]);
+                }
+                let mut upcoming = located_hits.iter();
+                upcoming.by_ref().take(prefetch_count).for_each(LocatedHit::prefetch);
+                for hit in &located_hits {
+                    upcoming.next().inspect(|hit| hit.prefetch());
                     self.refine_hit(hit, ReadMode::NonBlocking, &mut buffer);
                 }
             }
             for hit in std::mem::take(&mut self.deferred_hits) {
-                self.refine_hit(hit, ReadMode::Blocking, &mut buffer);
+                self.refine_hit(&hit, ReadMode::Blocking, &mut buffer);
             }
             hits.retain_at_least(self.get_threshold());
             batch_size *= 4;
@@ -150,7 +177,7 @@ impl<'a> Refiner<'a> {
 
     /// Returns the hit's source and its row in the part, unless the snapshot does not cover it.
     #[inline]
-    fn locate_hit(&self, index: u32) -> Option<(&'a Source, usize)> {
+    fn locate_row(&self, index: u32) -> Option<(&'a Source, usize)> {
         let (source, row) = (
             &self.sources[index as usize / MAX_CELL_ROW_COUNT],
             index as usize % MAX_CELL_ROW_COUNT,
@@ -160,7 +187,7 @@ impl<'a> Refiner<'a> {
 
     #[inline]
     fn prefetch_section(&self, index: u32) {
-        let Some((source, row)) = self.locate_hit(index) else { return };
+        let Some((source, row)) = self.locate_row(index) else { return };
         match self.parts[source.part_index as usize].rows {
             Rows::Segment { refine: Refine::Resident(section), .. } => prefetch_line(section),
             Rows::Overlay { overlay, .. } => overlay.prefetch_entry_number(row),
@@ -168,55 +195,39 @@ impl<'a> Refiner<'a> {
         }
     }
 
-    /// See [`vlake_vector::Scanner`] for why these prefetches are in a loop of their own.
-    fn prefetch_pages(&self, hits: &[(f32, u32)]) {
-        for hits in hits.chunks(BURST_HIT_COUNT) {
-            let mut records = [&[][..]; BURST_HIT_COUNT];
-            for (record, &(_, index)) in records.iter_mut().zip(hits) {
-                if let Some((source, row)) = self.locate_hit(index)
-                    && let Rows::Segment { refine: Refine::Resident(section), .. } =
-                        self.parts[source.part_index as usize].rows
-                {
-                    *record = section.get_record_bytes(row).unwrap_or_default();
-                }
-            }
-            records[..hits.len()].iter().for_each(|record| prefetch_ends(record));
-        }
-    }
-
+    /// Returns `None` if the hit cannot be a candidate. Starts to load an entry of an overlay.
     #[inline]
-    fn prefetch_entries(&self, hits: Option<&[(f32, u32)]>) {
-        let threshold = self.get_threshold();
-        for &(_, index) in hits.unwrap_or_default().iter().filter(|hit| hit.0 >= threshold) {
-            let Some((source, row)) = self.locate_hit(index) else { continue };
-            let part = &self.parts[source.part_index as usize];
-            match part.rows {
-                Rows::Segment { refine: Refine::Resident(section), .. } => {
-                    prefetch(section.get_record_bytes(row).unwrap_or_default());
-                }
-                Rows::Overlay { overlay, entries, .. } => {
-                    entries.prefetch_entry(overlay.get_entry_number(row));
-                }
-                Rows::Segment { .. } => continue,
+    fn locate_hit(&self, (bound, index): (f32, u32)) -> Option<LocatedHit<'a>> {
+        let (source, row) = self.locate_row(index).filter(|_| bound >= self.get_threshold())?;
+        let part = &self.parts[source.part_index as usize];
+        let record = match part.rows {
+            Rows::Segment { refine: Refine::Resident(section), .. } => {
+                section.get_record_bytes(row)
             }
-            let cluster = self.round.probes[part.probe_index].cluster;
-            prefetch_line(&self.query.model.get_centroid(cluster).code[0]);
-        }
-    }
-
-    #[inline]
-    fn refine_hit(&mut self, (bound, index): (f32, u32), mode: ReadMode, buffer: &mut Vec<u8>) {
-        let threshold = self.get_threshold();
-        let Some((source, row)) = self.locate_hit(index).filter(|_| bound >= threshold) else {
-            return;
+            Rows::Overlay { overlay, entries, .. } => {
+                entries.prefetch_entry(overlay.get_entry_number(row));
+                None
+            }
+            Rows::Segment { .. } => None,
         };
+        let centroid = self.query.model.get_centroid(self.round.probes[part.probe_index].cluster);
+        Some(LocatedHit { bound, source, row, record: record.unwrap_or_default(), centroid })
+    }
+
+    #[inline]
+    fn refine_hit(&mut self, hit: &LocatedHit<'a>, mode: ReadMode, buffer: &mut Vec<u8>) {
+        let (LocatedHit { bound, source, row, centroid, .. }, threshold) =
+            (*hit, self.get_threshold());
+        if bound < threshold {
+            return;
+        }
         let part = &self.parts[source.part_index as usize];
         let probe = &self.round.probes[part.probe_index];
         let entry = match part.rows {
             Rows::Overlay { overlay, entries, may_block, .. } => {
                 let entry = entries.read_entry(overlay.get_entry_number(row), mode, buffer);
                 if entry.is_none() && mode == ReadMode::NonBlocking && may_block {
-                    return self.deferred_hits.push((bound, index));
+                    return self.deferred_hits.push(*hit);
                 }
                 entry
             }
@@ -225,7 +236,7 @@ impl<'a> Refiner<'a> {
                 let layout = RefineLayout::new(self.query.model, probe.cluster, scan.row_count);
                 let entry = layout.read_entry(row, reader, mode, buffer);
                 if entry.is_none() && mode == ReadMode::NonBlocking {
-                    return self.deferred_hits.push((bound, index));
+                    return self.deferred_hits.push(*hit);
                 }
                 entry
             }
@@ -235,7 +246,7 @@ impl<'a> Refiner<'a> {
             return self.unreadable_hits.push((source.part_index as usize, row, bound));
         };
         self.refined_row_count += 1;
-        let score = self.compute_score(&entry);
+        let score = self.compute_score(&entry, centroid);
         let key = bound.min(score as f32);
         if (self.is_hidden)(entry.id, entry.file_id, entry.row) {
             return self.hidden_keys.push(key);
@@ -278,10 +289,9 @@ impl<'a> Refiner<'a> {
     }
 
     #[inline]
-    fn compute_score(&mut self, entry: &Entry<'_>) -> f64 {
+    fn compute_score(&mut self, entry: &Entry<'_>, centroid: ScaledCode<'_>) -> f64 {
         let (query, values) = (self.query, &mut self.decoded_values);
         let (point, residual) = (&query.point, entry.residual);
-        let centroid = query.model.get_centroid(entry.cluster);
         f64::from(match entry.detail {
             Detail::None if query.is_dot() => compute_decoded_dot(point, centroid, residual),
             Detail::None => -compute_decoded_squared_distance(point, centroid, residual) / 2.0,

@@ -1,5 +1,7 @@
 //! The cells that a round scans, each with all that the scan needs of its segment's head.
 
+use std::ops::Range;
+
 use vlake_vector::{Bf16, get_sort_key, visit_bits};
 
 use super::ranking::Node;
@@ -14,6 +16,7 @@ const CELL_RADIUS_FLOOR: f32 = 0.1;
 #[derive(Clone, Copy)]
 pub(super) struct SelectedCell {
     pub score: f32,
+    pub cluster_score: f32,
     pub radius: Bf16,
     /// Of the cell's code.
     pub factor: Bf16,
@@ -57,7 +60,7 @@ impl SelectedCell {
 
 impl SelectedWord {
     #[inline]
-    fn get_positions(&self) -> std::ops::Range<usize> {
+    fn get_positions(&self) -> Range<usize> {
         let start = self.first_position as usize;
         start..start + self.mask.bits.count_ones() as usize
     }
@@ -106,20 +109,20 @@ impl Selection {
         self.list_cells(probe_index, ordinal).next().is_some()
     }
 
-    /// The cells of a segment, in slices that are not empty.
+    /// The positions in `cells` of the cells of a segment, in ranges that are not empty.
     #[inline]
     pub(super) fn list_cells(
         &self,
         probe_index: usize,
         ordinal: u32,
-    ) -> impl Iterator<Item = &[SelectedCell]> {
+    ) -> impl Iterator<Item = Range<usize>> {
         let [start, end] = [probe_index, probe_index + 1].map(|index| self.probe_starts[index]);
         let mut words = &self.words[start as usize..end as usize];
         if ordinal > 0 {
             words = &words[words.partition_point(|word| word.mask.segment_ordinal < ordinal)..];
         }
         let words = words.iter().take_while(move |word| word.mask.segment_ordinal == ordinal);
-        words.map(|word| &self.cells[word.get_positions()])
+        words.map(SelectedWord::get_positions)
     }
 
     /// Of cells with equal priorities, the first ones stay.
