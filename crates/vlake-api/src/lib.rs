@@ -5,6 +5,7 @@
 
 mod columns;
 mod error;
+mod get;
 mod id;
 mod list;
 mod operations;
@@ -15,6 +16,7 @@ mod write;
 
 pub use columns::ColumnValues;
 pub use error::{ErrorBody, ErrorCode, ErrorResponse};
+pub use get::{GetRequest, GetResponse, Row};
 pub use operations::{
     BackupRequest, BackupResponse, ClusterStatus, Faults, LatencyProfile, NodeStatus, StoreLatency,
 };
@@ -30,6 +32,7 @@ pub use table::{
 };
 pub use vector::{Vector, VectorEncoding};
 pub use vlake_core::{IdType, Metric, RowFormat, RowId, SnapshotId};
+pub use vlake_filter::AttributeType;
 pub use write::{
     AddFilesRequest, DeleteRequest, DeleteResponse, FlushResponse, WriteParameters, WriteResponse,
 };
@@ -40,6 +43,8 @@ pub const MAX_BODY_SIZE_BYTES: usize = 256 << 20;
 pub const MAX_K: usize = 1_000;
 pub const MAX_BATCH_VECTOR_COUNT: usize = 1_000;
 pub const MAX_DELETE_ID_COUNT: usize = 1_000_000;
+/// Of the ids of a `get`, and of the rows that have them.
+pub const MAX_GET_ROW_COUNT: usize = 10_000;
 pub const MAX_PATH_COUNT: usize = 100_000;
 pub const MAX_COLUMN_COUNT: usize = 1_000;
 /// `verify` stops at this many.

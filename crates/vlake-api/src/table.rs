@@ -1,10 +1,13 @@
 //! Tables, their snapshots and files, and their maintenance.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::list::deserialize_truncated;
 use crate::vector::EncodedVector;
-use crate::{IdType, Metric, Vector};
+use crate::{AttributeType, IdType, MAX_COLUMN_COUNT, Metric, Vector, is_default};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +30,15 @@ pub struct CreateTableRequest {
     /// How long a snapshot stays readable after the commit that superseded it.
     #[serde(default = "get_default_retention_seconds")]
     pub retention_seconds: u64,
+    /// Columns that the index stores, for filters and results. At most 64.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(deserialize_with = "deserialize_truncated::<MAX_COLUMN_COUNT, _, _>")]
+    pub attributes: Vec<String>,
+    /// By name: `boolean`, `integer`, `float32`, `float64`, `date`, `timestamp`, `string` or
+    /// `string_list`. Other attributes take the type of their first values.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub attribute_types: BTreeMap<String, AttributeType>,
 }
 
 fn get_default_id_column() -> String {
@@ -52,16 +64,26 @@ impl CreateTableRequest {
             id_column: get_default_id_column(),
             vector_column: get_default_vector_column(),
             retention_seconds: get_default_retention_seconds(),
+            attributes: Vec::new(),
+            attribute_types: BTreeMap::new(),
         }
     }
 }
 
 /// The settings to change.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct UpdateTableRequest {
     /// Applies to every snapshot that has not expired yet.
-    pub retention_seconds: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub retention_seconds: Option<u64>,
+    /// Replaces the list. A new one can be filtered once a rebuild has stored its values.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub attributes: Option<Vec<String>>,
+    /// As at the creation, for names in `attributes`. A changed type makes the attribute a new one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub attribute_types: BTreeMap<String, AttributeType>,
 }
 
 /// A table's settings and its newest snapshot.
@@ -76,6 +98,15 @@ pub struct TableStatus {
     pub id_column: String,
     pub vector_column: String,
     pub retention_seconds: u64,
+    #[serde(default)]
+    pub attributes: Vec<String>,
+    /// Of the attributes that have a declared type or a value.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub attribute_types: BTreeMap<String, AttributeType>,
+    /// The attributes that cannot be filtered until a rebuild has stored their values.
+    #[serde(default)]
+    pub pending_attributes: Vec<String>,
     pub snapshot: u64,
     pub oldest_snapshot: u64,
     pub file_count: u64,

@@ -13,8 +13,10 @@ use crate::paths::{Scope, find_file_object_kind};
 use crate::replacement::check_no_source;
 use crate::state::{State, Watermarks};
 use crate::tombstones::TombstoneBatch;
+use crate::{
+    AttributeDefinition, BaseRun, Build, BuildOutput, DataFile, DeltaRun, FoldRound, Generation,
+};
 use crate::{BacklogLimits, Purge, RemovedFile, Replacement, is_managed_path};
-use crate::{BaseRun, Build, BuildOutput, DataFile, DeltaRun, FoldRound, Generation};
 use crate::{BuildFailure, FileSet, ObjectKind, Operation, PendingWrite, Receipt, WriteRoute};
 
 /// Returns `Conflict` with the formatted message unless the condition holds.
@@ -198,9 +200,14 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             state.is_rebuild_requested |= has_index;
             state.purge = Some(Purge { snapshot: state.id, indexed_snapshot, is_collected: false });
         }
-        Operation::SetRetention { retention_seconds } => {
-            Arc::make_mut(&mut state.identity).settings.retention_seconds = *retention_seconds;
+        Operation::UpdateSettings { retention_seconds, attributes } => {
+            if let Some(retention_seconds) = retention_seconds {
+                Arc::make_mut(&mut state.identity).settings.retention_seconds = *retention_seconds;
+            }
+            attributes.as_deref().map_or(Ok(()), |it| define_attributes(state, it))?;
         }
+        Operation::AddIdRun { run } => state.id_runs.add_run(run, state.next_file_id)?,
+        Operation::TruncateIdRuns { path } => state.id_runs.truncate(path)?,
         Operation::BeginBuild { replaced_generation, parameters } => {
             require!(state.build.is_none(), "a build is registered");
             let current = state.generation.as_ref().map(|generation| generation.number);
@@ -212,6 +219,7 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             let leaving_files = replacements().flat_map(|it| &it.removed_files);
             let leaving_row_count: u64 = replacements().map(Replacement::count_removed_rows).sum();
             let purge = state.purge.filter(|purge| purge.indexed_snapshot.is_none());
+            state.attributes.begin_build();
             state.build = Some(Build {
                 id: state.id,
                 generation: current.unwrap_or(0) + 1,
@@ -322,6 +330,20 @@ fn release_write(state: &mut State, first_file_id: FileId, files: &[DataFile]) -
     state.build.as_ref().map(|build| build.id).map_or(Ok(()), |id| abandon_build(state, id))
 }
 
+fn define_attributes(state: &mut State, definitions: &[AttributeDefinition]) -> Result<()> {
+    state.attributes.define(definitions, &state.identity.settings, &mut state.columns)?;
+    let build_id = state.build.as_ref().map(|build| build.id);
+    let is_build_complete = build_id.is_some() && !state.attributes.is_build_incomplete();
+    if state.generation.is_some() {
+        state.is_rebuild_requested |=
+            state.attributes.is_generation_incomplete() && !is_build_complete;
+    } else if let Some(build_id) = build_id.filter(|_| !is_build_complete) {
+        // Filters work without an index, and must not stop working when the first is published.
+        abandon_build(state, build_id)?;
+    }
+    Ok(())
+}
+
 /// Returns the ids of `files`.
 fn append_files(state: &mut State, files: &[DataFile]) -> Result<Range<FileId>> {
     let first_file_id = state.next_file_id;
@@ -336,6 +358,7 @@ fn append_files(state: &mut State, files: &[DataFile]) -> Result<Range<FileId>> 
             Arc::make_mut(&mut state.files_with_skipped_rows).insert(file_id);
         }
     }
+    state.attributes.update_types(&state.columns)?;
     Ok(first_file_id..state.next_file_id)
 }
 
@@ -494,6 +517,7 @@ fn publish_generation(state: &mut State, build_id: SnapshotId, output: &BuildOut
         write.file_ids.end <= if write.is_deferred { base_end } else { covered_end }
     });
     state.build_failure = None;
+    state.attributes.publish_build();
     if let Some(purge) = state.purge.as_mut().filter(|it| Some(it.snapshot) == build.purge_snapshot)
     {
         purge.indexed_snapshot = Some(state.id);

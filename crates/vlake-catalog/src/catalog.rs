@@ -12,11 +12,15 @@ use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, Resource, Result};
 use vlake_storage::Store;
 
+use crate::attributes::validate_definitions;
 use crate::head::create_table_not_found_error;
 use crate::log::decode_entry;
 use crate::objects::{Objects, REQUEST_CONCURRENCY};
 use crate::polling::PollSchedule;
-use crate::{CatalogOptions, IdempotencyKey, Snapshot, Table, TableSettings, paths, peers};
+use crate::{
+    AttributeDefinition, CatalogOptions, IdempotencyKey, Snapshot, Table, TableSettings, paths,
+    peers,
+};
 
 /// The tables of one store. Cheap to clone.
 #[derive(Clone)]
@@ -111,14 +115,14 @@ impl Catalog {
         self.inner.objects.get_cache_size_bytes()
     }
 
-    /// As [`Self::commit_creation`], but returns the handle of the table.
+    /// As [`Self::commit_creation`], without attributes, but returns the handle of the table.
     pub async fn create_table(
         &self,
         name: &str,
         settings: TableSettings,
         key: Option<&IdempotencyKey>,
     ) -> Result<Table> {
-        self.commit_creation(name, settings, key).await?;
+        self.commit_creation(name, settings, &[], key).await?;
         Ok(self.insert_table(name))
     }
 
@@ -128,12 +132,14 @@ impl Catalog {
         &self,
         name: &str,
         settings: TableSettings,
+        attributes: &[AttributeDefinition],
         key: Option<&IdempotencyKey>,
     ) -> Result<Snapshot> {
         paths::validate_table_name(name)?;
         settings.validate()?;
+        validate_definitions(attributes, &settings)?;
         self.check_foreign_objects(name).await?;
-        self.insert_table(name).commit_creation(settings, key).await
+        self.insert_table(name).commit_creation(settings, attributes, key).await
     }
 
     /// Fails if the paths that a new table `name` would manage hold an object, but no log.

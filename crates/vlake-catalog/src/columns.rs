@@ -1,30 +1,83 @@
-//! The names of a table's columns: the union over its files, so that a search can check a name
-//! without reading any of them.
+//! A summary of a table's columns over all its files, so that names and types can be checked without
+//! reading any of them.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vlake_core::{Error, FileId, Result};
+use vlake_filter::TypeSet;
 
 use crate::DataFile;
 
-/// Bounds the share of the names in a checkpoint root.
+/// Bounds the share of the columns in a checkpoint root.
 const MAX_NAMES_SIZE_BYTES: usize = 1 << 20;
 
+/// A column of one file, or of all files.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Column {
     pub name: Arc<str>,
     /// Whether a path gives this Hive partition column a value that is not an integer.
     pub is_text_partition: bool,
+    /// The attribute types that match the declared types of its values.
+    pub natural_types: TypeSet,
+    /// The attribute types to which all its values convert without loss.
+    pub convertible_types: TypeSet,
+    /// Of its first timestamps that have one.
+    pub time_zone: Option<Arc<str>>,
+    pub arrow_type: ArrowType,
+}
+
+/// The exact type of a column's values.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ArrowType {
+    /// All values are null.
+    Null,
+    /// As JSON text, which the catalog does not interpret.
+    Described(Arc<str>),
+    /// The files disagree, or the type has no description.
+    Unknown,
+}
+
+impl Column {
+    /// A column whose values are all null.
+    pub fn new(name: Arc<str>) -> Self {
+        Self {
+            name,
+            is_text_partition: false,
+            natural_types: TypeSet::NONE,
+            convertible_types: TypeSet::ALL,
+            time_zone: None,
+            arrow_type: ArrowType::Null,
+        }
+    }
+
+    pub fn has_values(&self) -> bool {
+        self.arrow_type != ArrowType::Null
+    }
+
+    /// The column that has the values of both.
+    fn merge(&self, other: &Self) -> Self {
+        Self {
+            name: self.name.clone(),
+            is_text_partition: self.is_text_partition || other.is_text_partition,
+            natural_types: self.natural_types.unite(other.natural_types),
+            convertible_types: self.convertible_types.intersect(other.convertible_types),
+            time_zone: self.time_zone.clone().or(other.time_zone.clone()),
+            arrow_type: match (&self.arrow_type, &other.arrow_type) {
+                (ArrowType::Null, arrow_type) | (arrow_type, ArrowType::Null) => arrow_type.clone(),
+                (first, second) if first == second => first.clone(),
+                _ => ArrowType::Unknown,
+            },
+        }
+    }
 }
 
 /// Only grows, so a writer may leave out of its operation what any earlier snapshot has recorded.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ColumnSet {
-    /// The value is [`Column::is_text_partition`].
     #[serde(deserialize_with = "crate::objects::deserialize_map")]
-    columns: imbl::OrdMap<Arc<str>, bool>,
+    columns: imbl::OrdMap<Arc<str>, Column>,
     names_size_bytes: usize,
     /// The columns of the files below this id are not recorded yet.
     unrecorded_file_end: FileId,
@@ -49,8 +102,12 @@ impl ColumnSet {
         self.columns.contains_key(name)
     }
 
+    pub fn get_column(&self, name: &str) -> Option<&Column> {
+        self.columns.get(name)
+    }
+
     pub fn is_text_partition(&self, name: &str) -> bool {
-        self.columns.get(name) == Some(&true)
+        self.get_column(name).is_some_and(|column| column.is_text_partition)
     }
 
     /// In ascending order.
@@ -58,17 +115,20 @@ impl ColumnSet {
         self.columns.keys().map(|name| &**name)
     }
 
-    /// Returns whether `column` changed the set.
+    /// Returns whether `column` changed the set. A full set takes no new name.
     pub fn insert(&mut self, column: &Column) -> bool {
-        match self.columns.get(&column.name) {
-            Some(&is_text_partition) if is_text_partition >= column.is_text_partition => {
-                return false;
-            }
-            Some(_) => {}
-            None if self.is_full() => return false,
-            None => self.names_size_bytes += column.name.len() + size_of::<Column>(),
+        let measure = |column: &Column| match &column.arrow_type {
+            ArrowType::Described(text) => size_of::<Column>() + column.name.len() + text.len(),
+            _ => size_of::<Column>() + column.name.len(),
+        };
+        let known = self.columns.get(&column.name);
+        let merged = known.map_or_else(|| column.clone(), |known| known.merge(column));
+        if known == Some(&merged) || (known.is_none() && self.is_full()) {
+            return false;
         }
-        self.columns.insert(column.name.clone(), column.is_text_partition);
+        // The size never falls, because a full set may have missed names.
+        self.names_size_bytes += measure(&merged).saturating_sub(known.map_or(0, measure));
+        self.columns.insert(column.name.clone(), merged);
         true
     }
 
@@ -109,7 +169,7 @@ mod tests {
     use super::*;
 
     fn create_column(name: &str, is_text_partition: bool) -> Column {
-        Column { name: name.into(), is_text_partition }
+        Column { is_text_partition, ..Column::new(name.into()) }
     }
 
     #[test]
@@ -138,6 +198,6 @@ mod tests {
             set.insert(&create_column(&format!("{index:01000}"), false));
         }
         assert!(!set.is_complete());
-        assert_eq!(set.iterate_names().len(), 1025);
+        assert_eq!(set.iterate_names().len(), (1 << 20) / (1000 + size_of::<Column>()) + 1);
     }
 }

@@ -69,6 +69,7 @@ impl Command {
                 Operation::PublishDeltas { deltas, .. } => {
                     objects.extend(deltas.iter().map(|delta| (&delta.object).into()));
                 }
+                Operation::AddIdRun { run } => objects.push((&run.object).into()),
                 Operation::MergeDeltas { output, .. } => objects.push((&output.object).into()),
                 Operation::FoldShard { object, deletion_vectors, .. } => {
                     objects.push(object.into());
@@ -97,7 +98,8 @@ impl Command {
                 | Operation::RecordColumns { .. }
                 | Operation::BeginFold { .. }
                 | Operation::RequestRebuild
-                | Operation::SetRetention { .. }
+                | Operation::UpdateSettings { .. }
+                | Operation::TruncateIdRuns { .. }
                 | Operation::BeginBuild { .. }
                 | Operation::AbandonBuild { .. } => {}
             },

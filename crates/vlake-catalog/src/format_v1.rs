@@ -254,7 +254,7 @@ impl From<Entry> for log::Entry {
     fn from(Entry(snapshot, body): Entry) -> Self {
         let body = match body {
             Body::CreateTable(key, uuid, settings) => {
-                log::Body::CreateTable { key, uuid, settings }
+                log::Body::CreateTable { key, uuid, settings, attributes: Vec::new() }
             }
             Body::DropTable(key, created_snapshot, retention_seconds) => {
                 log::Body::DropTable { key, created_snapshot, retention_seconds }
@@ -315,6 +315,8 @@ impl From<State> for state::State {
             row_count: state.row_count,
             file_index_start: state.file_index_start,
             columns: crate::ColumnSet::with_unrecorded_files(state.next_file_id),
+            attributes: Default::default(),
+            id_runs: Default::default(),
             files_with_skipped_rows: Arc::default(),
             pending: Default::default(),
             removals: Default::default(),

@@ -6,7 +6,7 @@
 //!
 //! | Concern | Modules |
 //! | --- | --- |
-//! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones`, `replacement`, `removals`, `pending`, `columns` |
+//! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones`, `replacement`, `removals`, `pending`, `columns`, `attributes`, `id_runs` |
 //! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `tombstone_chunks`, `objects`, `format_v1` |
 //! | Reading | `head`, `probe`, `polling`, `snapshot` |
 //! | Writing | `submit`, `forward`, `committer`, `lifecycle`, `peers`, `write_permit`, `write_window` |
@@ -16,6 +16,7 @@
 
 mod age;
 mod apply;
+mod attributes;
 mod backup;
 mod calibration;
 mod catalog;
@@ -29,6 +30,7 @@ mod forward;
 mod gc;
 mod gc_schedule;
 mod head;
+mod id_runs;
 mod keys;
 mod lease;
 mod lifecycle;
@@ -59,12 +61,14 @@ mod verify;
 mod write_permit;
 mod write_window;
 
+pub use attributes::{AttributeDefinition, MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_VALUE_SIZE_BYTES};
 pub use backup::BackupReport;
 pub use calibration::{Calibration, ClassRecall, MeasuredRecall, QueryClass};
 pub use catalog::{Catalog, TombstoneUsage};
-pub use columns::{Column, ColumnSet};
+pub use columns::{ArrowType, Column, ColumnSet};
 pub use files::DeletionVectors;
 pub use gc::GcReport;
+pub use id_runs::{IdRun, RowPosition};
 pub use lease::FenceLease;
 pub use operation::{IdempotencyKey, Operation, Receipt};
 pub use options::CatalogOptions;

@@ -14,7 +14,7 @@ use crate::committer::Backoff;
 use crate::head::{Head, create_table_not_found_error};
 use crate::keys::CommitKey;
 use crate::log::{Body, LoadedEntry};
-use crate::{IdempotencyKey, Snapshot, Table, TableSettings, paths};
+use crate::{AttributeDefinition, IdempotencyKey, Snapshot, Table, TableSettings, paths};
 
 const POINTER_FORMAT: Format = Format { name: "key pointer", magic: *b"VLKP", version: 1 };
 
@@ -37,11 +37,17 @@ impl Table {
     pub(crate) async fn commit_creation(
         &self,
         settings: TableSettings,
+        attributes: &[AttributeDefinition],
         key: Option<&IdempotencyKey>,
     ) -> Result<Snapshot> {
         let uuid = self.get_environment().generate_id();
         let create_body = |head: &Head, key| match head.snapshot {
-            None => Ok(Body::CreateTable { key, uuid, settings: settings.clone() }),
+            None => Ok(Body::CreateTable {
+                key,
+                uuid,
+                settings: settings.clone(),
+                attributes: attributes.to_vec(),
+            }),
             Some(_) => {
                 let message = format!("table {:?} already exists", self.get_name());
                 Err(Error::new(ErrorKind::TableExists, message))

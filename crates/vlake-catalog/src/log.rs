@@ -22,7 +22,7 @@ use crate::command::{Change, Command, Payload, StoredCommand};
 use crate::keys::CommitKey;
 use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::state::{CheckpointRef, Identity, State};
-use crate::{TableSettings, format_v1, paths};
+use crate::{AttributeDefinition, TableSettings, format_v1, paths};
 
 pub(crate) const ENTRY_FORMAT: Format = Format { name: "log entry", magic: *b"VLOG", version: 2 };
 
@@ -61,6 +61,7 @@ pub(crate) enum Body {
         key: CommitKey,
         uuid: u128,
         settings: TableSettings,
+        attributes: Vec<AttributeDefinition>,
     },
     DropTable {
         key: CommitKey,
@@ -229,10 +230,16 @@ impl Log {
     ) -> Result<Option<State>> {
         let id = loaded.entry.snapshot;
         match (&loaded.entry.body, state) {
-            (Body::CreateTable { uuid, settings, .. }, _) => {
+            (Body::CreateTable { uuid, settings, attributes, .. }, _) => {
                 let (name, settings) = (self.table.to_string(), settings.clone());
                 let identity = Identity { name, uuid: *uuid, created_snapshot: id, settings };
-                Ok(Some(State { entry_nonce: loaded.entry.nonce, ..State::new(identity) }))
+                let mut state = State { entry_nonce: loaded.entry.nonce, ..State::new(identity) };
+                state.attributes.define(
+                    attributes,
+                    &state.identity.settings,
+                    &mut state.columns,
+                )?;
+                Ok(Some(state))
             }
             (Body::DropTable { .. }, _) => Ok(None),
             (Body::Commands { .. }, Some(state)) => self.replay(state, loaded).await.map(Some),

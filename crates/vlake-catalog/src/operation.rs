@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId, SnapshotId};
 
 use crate::{
-    BacklogLimits, BuildOutput, Column, DataFile, DeltaRun, MeasuredRecall, ObjectRef, Replacement,
-    RunObject,
+    AttributeDefinition, BacklogLimits, BuildOutput, Column, DataFile, DeltaRun, IdRun,
+    MeasuredRecall, ObjectRef, Replacement, RunObject,
 };
 
 /// A change to a table.
@@ -88,8 +88,10 @@ pub enum Operation {
     /// Records a request that the next `BeginBuild` takes over.
     RequestRebuild,
 
-    /// Changes the retention of all snapshots that have not expired yet.
-    SetRetention { retention_seconds: u64 },
+    /// Changes the retention of all snapshots that have not expired yet, and replaces the attributes.
+    /// It requests a rebuild if the index lacks values of one, and fails with `InvalidArgument` if
+    /// the values of one do not have a common type.
+    UpdateSettings { retention_seconds: Option<u64>, attributes: Option<Vec<AttributeDefinition>> },
 
     /// Registers a build of all current files. Its id is the snapshot of the commit. No build may
     /// be registered, and `replaced_generation` must be the current generation's number.
@@ -119,6 +121,12 @@ pub enum Operation {
 
     /// Begins a [`crate::Purge`], and requests a rebuild if the table has an index.
     RequestPurge,
+
+    /// Appends `run` at the end of the id index, or replaces the runs whose positions it has.
+    AddIdRun { run: IdRun },
+
+    /// Removes the damaged id run at `path`, and all later ones.
+    TruncateIdRuns { path: Arc<str> },
 }
 
 impl Operation {
@@ -139,7 +147,9 @@ impl Operation {
             Self::FoldShard { .. } => "fold_shard",
             Self::SetSearchEffort { .. } => "set_search_effort",
             Self::RequestRebuild => "request_rebuild",
-            Self::SetRetention { .. } => "set_retention",
+            Self::UpdateSettings { .. } => "update_settings",
+            Self::AddIdRun { .. } => "add_id_run",
+            Self::TruncateIdRuns { .. } => "truncate_id_runs",
             Self::BeginBuild { .. } => "begin_build",
             Self::AbandonBuild { .. } => "abandon_build",
             Self::RecordBuildFailure { .. } => "record_build_failure",

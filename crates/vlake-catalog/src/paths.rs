@@ -39,6 +39,7 @@ pub enum ObjectKind {
     DeltaRun,
     DeletionVectors,
     GroundTruth,
+    IdRun,
 }
 
 impl ObjectKind {
@@ -51,6 +52,7 @@ impl ObjectKind {
             Self::DeltaRun => "delta",
             Self::DeletionVectors => "deletions",
             Self::GroundTruth => "ground-truth",
+            Self::IdRun => "ids",
         }
     }
 }

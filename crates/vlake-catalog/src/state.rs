@@ -9,7 +9,9 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, SnapshotId};
 
+use crate::attributes::Attributes;
 use crate::files::FileChunk;
+use crate::id_runs::IdRuns;
 use crate::keys::{Key, KeyRecord, KeyRun};
 use crate::paths::Namespace;
 use crate::removals::Removals;
@@ -17,7 +19,7 @@ use crate::tombstone_chunks::TombstoneChunk;
 use crate::tombstones::Tombstones;
 use crate::{
     BacklogLimits, Build, BuildFailure, ColumnSet, DataFile, Generation, ObjectRef, PendingWrites,
-    Purge, RemovedFile, SourceVersion, TableSettings, WriteRoute,
+    Purge, RemovedFile, RowPosition, SourceVersion, TableSettings, WriteRoute,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,6 +73,8 @@ pub(crate) struct State {
     /// The file indexes of lower file ids have left the state. It only rises.
     pub file_index_start: FileId,
     pub columns: ColumnSet,
+    pub attributes: Attributes,
+    pub id_runs: IdRuns,
     pub files_with_skipped_rows: Arc<RoaringBitmap>,
     pub pending: PendingWrites,
     pub removals: Removals,
@@ -117,6 +121,8 @@ impl State {
             row_count: 0,
             file_index_start: 0,
             columns: ColumnSet::default(),
+            attributes: Attributes::default(),
+            id_runs: IdRuns::default(),
             files_with_skipped_rows: Arc::default(),
             pending: PendingWrites::default(),
             removals: Removals::default(),
@@ -145,6 +151,7 @@ impl State {
         let file_count = chunk_end.map(|end| end as usize + self.tail_files.len());
         file_count == Some(self.next_file_id as usize)
             && self.identity.settings.validate().is_ok()
+            && self.id_runs.get_end() <= RowPosition::at_file(self.next_file_id)
             && self.generation.as_ref().is_none_or(|generation| {
                 generation.search_effort > 0.0
                     && !generation.bases.is_empty()
@@ -220,6 +227,7 @@ impl State {
         objects.extend(self.key_runs.iter().flat_map(KeyRun::list_objects));
         objects.extend(self.deletion_vectors.iter().map(|object| (&object.path).into()));
         objects.extend(self.tombstone_chunks.iter().map(|chunk| (&chunk.path).into()));
+        objects.extend(self.id_runs.0.iter().map(|run| (&run.object).into()));
         if let Some(generation) = &self.generation {
             objects.push((&generation.model).into());
             objects.extend(generation.calibration.ground_truth.iter().map(Into::into));

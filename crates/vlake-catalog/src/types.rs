@@ -98,6 +98,12 @@ pub struct RunObject {
     pub directory_size_bytes: u64,
 }
 
+impl RunObject {
+    pub fn get_directory_range(&self) -> Range<u64> {
+        self.size_bytes.saturating_sub(self.directory_size_bytes)..self.size_bytes
+    }
+}
+
 /// The entries of one shard for the files below `file_id_end`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BaseRun {

@@ -28,6 +28,7 @@ pub struct Attribute {
 
 /// Each variant says what the [`Value::Number`] of a value is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum AttributeType {
     /// 0 or 1.
     Boolean,
@@ -46,6 +47,12 @@ pub enum AttributeType {
 }
 
 impl AttributeType {
+    /// Each comes before those whose values convert to it.
+    pub const ALL: [Self; 8] = {
+        use AttributeType::*;
+        [Float64, Float32, Integer, Timestamp, Date, String, StringList, Boolean]
+    };
+
     pub fn is_float(self) -> bool {
         matches!(self, Self::Float32 | Self::Float64)
     }
@@ -71,6 +78,36 @@ impl fmt::Display for AttributeType {
             Self::String => "string",
             Self::StringList => "string_list",
         })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TypeSet(u8);
+
+impl TypeSet {
+    pub const NONE: Self = Self(0);
+    pub const ALL: Self = Self(u8::MAX);
+
+    pub fn contains(self, value_type: AttributeType) -> bool {
+        self.0 >> value_type as u8 & 1 == 1
+    }
+
+    pub fn unite(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    pub fn intersect(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    pub fn iterate_widest_first(self) -> impl Iterator<Item = AttributeType> {
+        AttributeType::ALL.into_iter().filter(move |&value_type| self.contains(value_type))
+    }
+}
+
+impl FromIterator<AttributeType> for TypeSet {
+    fn from_iter<Types: IntoIterator<Item = AttributeType>>(types: Types) -> Self {
+        Self(types.into_iter().fold(0, |bits, value_type| bits | 1 << value_type as u8))
     }
 }
 

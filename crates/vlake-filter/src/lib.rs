@@ -14,8 +14,8 @@ mod predicate;
 mod sql;
 
 pub use attribute::{
-    Attribute, AttributeId, AttributeType, ID_ATTRIBUTE, NANOS_PER_DAY, Value, decode_float,
-    encode_float, parse_timestamp,
+    Attribute, AttributeId, AttributeType, ID_ATTRIBUTE, NANOS_PER_DAY, TypeSet, Value,
+    decode_float, encode_float, parse_timestamp,
 };
 pub use batch::{AttributeBatch, BatchBuilder, Column, ColumnBuilder, List, encode_row, read_row};
 pub use predicate::{Comparison, Predicate, RangeSet, RowMask, Test};

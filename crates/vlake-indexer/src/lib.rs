@@ -5,6 +5,7 @@
 //! | `delta` | uncovered data files | a delta run | the table's leader |
 //! | `merge` | contiguous delta runs | one delta run | the table's leader |
 //! | `fold` | a shard's base run and the deltas | a new base run | the shard's leader |
+//! | `id_index` | the ids of data files, or id runs | an id run | the table's leader |
 //! | `rebuild` | all data files | a new generation | all index nodes |
 //!
 //! All work writes new immutable objects and then commits one operation, which the catalog rejects
@@ -17,6 +18,7 @@ mod delta;
 mod fold;
 mod gate;
 mod health;
+mod id_index;
 mod merge;
 mod models;
 mod observer;
@@ -29,6 +31,7 @@ mod scheduler;
 mod verify;
 
 pub use gate::{DeferringGate, IndexGate};
+pub use id_index::verify_id_run;
 pub use observer::IndexObserver;
 pub use options::{BuildOptions, IndexerOptions};
 pub use rebuild::{Phase, Progress, read_progress};

@@ -57,6 +57,10 @@ pub struct IndexerOptions {
     /// A table gets its first generation when its files and rows together cost an exact scan as
     /// much as this many rows.
     pub first_generation_row_count: u64,
+    /// The rows after the id index at which it gets a new run.
+    pub id_run_row_count: u64,
+    /// The entries of a leaf of an id run, and the children of a branch.
+    pub id_run_fan_out: usize,
     /// A table is rebuilt when it has grown by this factor since its last rebuild.
     pub rebuild_growth_factor: f64,
     /// Drift and imbalance start a rebuild only after this much growth, which bounds the cost of
@@ -139,6 +143,8 @@ impl Default for IndexerOptions {
             max_tombstone_count: 2_000_000,
             max_tombstone_age: Duration::from_secs(24 * 3600),
             first_generation_row_count: 4096,
+            id_run_row_count: 1 << 16,
+            id_run_fan_out: 2048,
             rebuild_growth_factor: 2.0,
             min_rebuild_growth_factor: 1.2,
             max_drift_factor: 1.3,
@@ -188,6 +194,8 @@ impl IndexerOptions {
             min_fold_row_count: cluster_row_count,
             max_tombstone_age: Duration::from_secs(10),
             first_generation_row_count: 2 * cluster_row_count,
+            id_run_row_count: 4 * cluster_row_count,
+            id_run_fan_out: 32,
             max_restart_duration: Duration::from_secs(10),
             stall_timeout: Duration::from_secs(60),
             build: BuildOptions {

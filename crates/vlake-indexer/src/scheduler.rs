@@ -14,7 +14,7 @@ use vlake_storage::{Store, StoreClass};
 use crate::context::{Context, NodeContext};
 use crate::models::ModelCache;
 use crate::resources::ResourcePool;
-use crate::{IndexObserver, IndexerOptions, delta, fold, health, merge, rebuild};
+use crate::{IndexObserver, IndexerOptions, delta, fold, health, id_index, merge, rebuild};
 
 /// The foreground pool gets one part in this many of the memory.
 const FOREGROUND_MEMORY_DIVISOR: usize = 8;
@@ -115,6 +115,7 @@ async fn run_table(node: Arc<NodeContext>, table: Table) {
                 node.environment.spawn_scoped(delta::run_deltas(context.clone())),
                 node.environment.spawn_scoped(merge::run_merges(context.clone())),
                 node.environment.spawn_scoped(fold::run_folds(context.clone())),
+                node.environment.spawn_scoped(id_index::run_id_index(context.clone())),
                 node.environment.spawn_scoped(rebuild::run_rebuilds(context)),
             ]
         });

@@ -1,14 +1,17 @@
 //! Creates, drops and describes tables.
 
+use std::collections::BTreeMap;
+
 use vlake_api::{
-    ClassRecallStatus, CreateTableRequest, ListSnapshotsRequest, MAX_PAGE_SIZE, RebuildError,
-    RebuildProgress, RecallStatus, SnapshotInfo, SnapshotList, TableStatus, UpdateTableRequest,
+    AttributeType, ClassRecallStatus, CreateTableRequest, ListSnapshotsRequest, MAX_PAGE_SIZE,
+    RebuildError, RebuildProgress, RecallStatus, SnapshotInfo, SnapshotList, TableStatus,
+    UpdateTableRequest,
 };
 use vlake_catalog::{
-    Calibration, ClassRecall, Generation, IdempotencyKey, Operation, Receipt, Snapshot,
-    SnapshotSummary, Table, TableSettings,
+    AttributeDefinition, Calibration, ClassRecall, Generation, IdempotencyKey, Operation, Receipt,
+    Snapshot, SnapshotSummary, Table, TableSettings,
 };
-use vlake_core::{ErrorKind, Result};
+use vlake_core::{Error, ErrorKind, Result};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Node, Tasks, resolve_limit, run_call};
@@ -29,7 +32,9 @@ impl Node {
             vector_column: request.vector_column,
             retention_seconds: request.retention_seconds,
         };
-        let commit = self.shared.catalog.commit_creation(&request.name, settings, key.as_ref());
+        let attributes = define_attributes(request.attributes, request.attribute_types)?;
+        let commit =
+            self.shared.catalog.commit_creation(&request.name, settings, &attributes, key.as_ref());
         let created = run_call("the creation", commit).await?;
         if let Some(Tasks { index_role: Some(index_role), .. }) = &*self.shared.tasks.lock() {
             index_role.discover_tables();
@@ -46,7 +51,14 @@ impl Node {
     ) -> Result<TableStatus> {
         let content = serde_json::to_string(&request).expect("a request serializes");
         let key = create_key(idempotency_key, &content);
-        let operation = Operation::SetRetention { retention_seconds: request.retention_seconds };
+        if request == UpdateTableRequest::default() {
+            return Err(Error::invalid_argument("retention_seconds or attributes is required"));
+        }
+        let UpdateTableRequest { retention_seconds, attributes, attribute_types } = request;
+        let has_attributes = attributes.is_some();
+        let definitions = define_attributes(attributes.unwrap_or_default(), attribute_types)?;
+        let attributes = has_attributes.then_some(definitions);
+        let operation = Operation::UpdateSettings { retention_seconds, attributes };
         let (table, receipt) = self.commit_operation(table, operation, key).await?;
         let snapshot = match table.get_snapshot(receipt.snapshot).await {
             Err(error) if error.kind() == ErrorKind::SnapshotExpired => table.get_cached_head()?,
@@ -103,7 +115,7 @@ impl Node {
 
     async fn describe_table(&self, head: &Snapshot) -> TableStatus {
         let settings = head.get_settings().clone();
-        let generation = head.get_generation();
+        let (generation, attributes) = (head.get_generation(), head.get_attributes().iter());
         TableStatus {
             name: head.get_table_name().to_owned(),
             dimension: settings.dimension,
@@ -112,6 +124,13 @@ impl Node {
             id_column: settings.id_column,
             vector_column: settings.vector_column,
             retention_seconds: settings.retention_seconds,
+            attributes: attributes.clone().map(|it| it.name.to_string()).collect(),
+            attribute_types: (attributes.clone())
+                .filter_map(|it| Some((it.name.to_string(), it.value_type?)))
+                .collect(),
+            pending_attributes: (attributes.filter(|it| !head.is_attribute_indexed(it.id)))
+                .map(|it| it.name.to_string())
+                .collect(),
             snapshot: head.get_id(),
             oldest_snapshot: head.get_oldest_snapshot(),
             file_count: head.count_visible_files(0),
@@ -144,6 +163,21 @@ impl Node {
             progress: progress.fraction,
             remaining_seconds: progress.remaining_time.map(|time| time.as_secs_f64()),
         })
+    }
+}
+
+fn define_attributes(
+    names: Vec<String>,
+    mut types: BTreeMap<String, AttributeType>,
+) -> Result<Vec<AttributeDefinition>> {
+    let define =
+        |name: String| AttributeDefinition { value_type: types.remove(&name), name: name.into() };
+    let definitions = names.into_iter().map(define).collect();
+    match types.keys().next() {
+        Some(name) => Err(Error::invalid_argument(format!(
+            "attribute_types has {name:.256}, which attributes does not list"
+        ))),
+        None => Ok(definitions),
     }
 }
 

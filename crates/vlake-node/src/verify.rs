@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use vlake_api::{MAX_PROBLEM_COUNT, VerifyRequest, VerifyResponse};
 use vlake_catalog::{DataFile, Snapshot, Table, VerifyScope};
 use vlake_core::{Error, ErrorKind, FileId, Result};
-use vlake_indexer::{RunCursor, verify_runs};
+use vlake_indexer::{RunCursor, verify_id_run, verify_runs};
 
 use crate::{Node, Shared, explain_expiry};
 
@@ -21,6 +21,8 @@ const PART_FILE_COUNT: usize = 4096;
 enum Cursor {
     Catalog,
     Runs(RunCursor),
+    /// The index of an id run.
+    IdRuns(u32),
     Files(FileId),
 }
 
@@ -31,6 +33,7 @@ impl Cursor {
             None if text == "start" => Ok(Self::Catalog),
             Some(("shard", shard)) => Ok(Self::Runs(RunCursor::Base(shard))),
             Some(("delta", file_id)) => Ok(Self::Runs(RunCursor::Delta(file_id))),
+            Some(("ids", index)) => Ok(Self::IdRuns(index)),
             Some(("file", file_id)) => Ok(Self::Files(file_id)),
             _ => Err(Error::invalid_argument(format!(
                 "cursor {text:?} is neither \"start\" nor a next_cursor"
@@ -43,6 +46,7 @@ impl Cursor {
             Self::Catalog => "start".to_owned(),
             Self::Runs(RunCursor::Base(shard)) => format!("shard-{shard}"),
             Self::Runs(RunCursor::Delta(file_id)) => format!("delta-{file_id}"),
+            Self::IdRuns(index) => format!("ids-{index}"),
             Self::Files(file_id) => format!("file-{file_id}"),
         }
     }
@@ -83,6 +87,9 @@ impl Verification<'_> {
                 Cursor::Runs(cursor) => {
                     self.check_runs(&self.read_head(&mut seen).await?, cursor).await?
                 }
+                Cursor::IdRuns(start) => {
+                    self.check_id_runs(&self.read_head(&mut seen).await?, start).await?
+                }
                 Cursor::Files(start) => {
                     self.check_files(&self.read_head(&mut seen).await?, start).await?
                 }
@@ -120,16 +127,36 @@ impl Verification<'_> {
         let Shared { environment, store, .. } = &*self.node.shared;
         let (failures, next_cursor) =
             verify_runs(environment, store, &self.table, head, cursor, PART_SIZE_BYTES).await?;
-        for (path, error) in failures {
-            // In the words of the first part, so that a client of several parts sees one problem.
-            let problem = match error.kind() {
-                ErrorKind::ObjectNotFound => format!("{path} does not exist"),
-                _ => error.to_string(),
-            };
-            self.response.problems.extend(self.damaged_paths.insert(path).then_some(problem));
-        }
+        failures.into_iter().for_each(|(path, error)| self.report_damage(path, &error));
         self.response.snapshot = head.get_id();
-        Ok(Some(next_cursor.map_or(Cursor::Files(0), Cursor::Runs)))
+        Ok(Some(next_cursor.map_or(Cursor::IdRuns(0), Cursor::Runs)))
+    }
+
+    async fn check_id_runs(&mut self, head: &Snapshot, start: u32) -> Result<Option<Cursor>> {
+        let mut size_bytes = 0;
+        for (index, run) in (0..).zip(head.get_id_runs()).skip(start as usize) {
+            if size_bytes >= PART_SIZE_BYTES {
+                return Ok(Some(Cursor::IdRuns(index)));
+            }
+            size_bytes += run.object.size_bytes;
+            let Err(error) = verify_id_run(&*self.node.shared.store, run).await else { continue };
+            match self.table.explain_read_error(head, error).await {
+                error if error.is_damage() => self.report_damage(run.object.path.clone(), &error),
+                // A merge has replaced the run.
+                error if error.kind() == ErrorKind::SnapshotExpired => {}
+                error => return Err(error),
+            }
+        }
+        Ok(Some(Cursor::Files(0)))
+    }
+
+    fn report_damage(&mut self, path: Arc<str>, error: &Error) {
+        // In the words of the first part, so that a client of several parts sees one problem.
+        let problem = match error.kind() {
+            ErrorKind::ObjectNotFound => format!("{path} does not exist"),
+            _ => error.to_string(),
+        };
+        self.response.problems.extend(self.damaged_paths.insert(path).then_some(problem));
     }
 
     async fn check_files(&mut self, head: &Snapshot, start: FileId) -> Result<Option<Cursor>> {

@@ -88,6 +88,7 @@ impl Simulation {
                 referenced.extend(generation.bases.iter().map(|base| &*base.object.path));
                 referenced.extend(generation.deltas.iter().map(|delta| &*delta.object.path));
             }
+            referenced.extend(head.get_id_runs().iter().map(|run| &*run.object.path));
             let recovery_objects = head.list_recovery_objects();
             referenced.extend(
                 recovery_objects.iter().filter(|it| !replaced.contains(it)).map(|it| &**it),

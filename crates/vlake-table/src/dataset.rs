@@ -5,7 +5,7 @@ use std::borrow::Cow;
 
 use futures::TryStreamExt;
 use percent_encoding::percent_decode_str;
-use vlake_catalog::{Column, DataFile, PartitionValue};
+use vlake_catalog::PartitionValue;
 use vlake_core::Result;
 use vlake_storage::{ObjectMetadata, Store};
 
@@ -46,21 +46,8 @@ pub fn parse_partitions(path: &str) -> Vec<Partition> {
     partitions
 }
 
-/// The columns that have one value in all rows of `file`, unless it stores them too.
-pub(crate) fn list_partition_columns(file: &DataFile) -> Vec<Column> {
-    let create_column =
-        |name: &str, is_text_partition| Column { name: name.into(), is_text_partition };
-    match &file.partition_values {
-        Some(values) => values.iter().map(|(name, _)| create_column(name, false)).collect(),
-        None => parse_partitions(&file.path)
-            .iter()
-            .map(|it| create_column(&it.name, it.is_text()))
-            .collect(),
-    }
-}
-
 /// The value of the column `name` in the file at `path`, which does not store it. `values` are the
-/// file's [`DataFile::partition_values`], and `is_text_partition` is that of the table's column.
+/// file's `partition_values`, and `is_text_partition` is that of the table's column.
 pub(crate) fn find_partition_value(
     path: &str,
     values: Option<&[(String, PartitionValue)]>,

@@ -9,11 +9,13 @@
 //!
 //! docs/format/table.md specifies the stored objects.
 
+mod attributes;
 mod blocks;
 mod dataset;
 mod errors;
 mod format_v1;
 mod ground_truth;
+mod id_run;
 mod ids;
 mod inspect;
 mod json_text;
@@ -29,6 +31,9 @@ mod write;
 
 pub use dataset::{Partition, is_dataset_file, is_directory, parse_partitions};
 pub use ground_truth::{GroundTruth, NeighborScan, TestQuery};
+pub use id_run::{
+    IdBranch, IdChild, IdEntry, IdLeaf, IdRunEncoder, IdRunSummary, compute_id_key, select_keys,
+};
 pub use ids::MAX_ID_SIZE_BYTES;
 pub use inspect::{InputRules, validate_vector};
 pub use lake_table::{

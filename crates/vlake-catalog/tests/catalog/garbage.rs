@@ -72,7 +72,14 @@ async fn changed_retention_binds_a_round_that_began_before_it() {
     let fixture = Fixture::new().await;
     let (writer, collector) = (fixture.start_node().await, fixture.start_node().await);
     let set_retention = async |retention_seconds| {
-        writer.commit(Operation::SetRetention { retention_seconds }).await.unwrap().snapshot
+        writer
+            .commit(Operation::UpdateSettings {
+                retention_seconds: Some(retention_seconds),
+                attributes: None,
+            })
+            .await
+            .unwrap()
+            .snapshot
     };
     writer.append(&[1]).await;
     sleep(RETENTION * 2).await;

@@ -57,7 +57,7 @@ async fn keys_of_drops_and_creations_outlive_any_number_of_later_tables() {
         let (drop_key, creation_key) = (format!("drop-{round}"), format!("create-{round}"));
         node.catalog.drop_table(TABLE, Some(&create_key(&drop_key, 1))).await.unwrap();
         let (settings, key) = (TableSettings::new(round), create_key(&creation_key, 2));
-        let created = node.catalog.commit_creation(TABLE, settings, Some(&key)).await.unwrap();
+        let created = node.catalog.commit_creation(TABLE, settings, &[], Some(&key)).await.unwrap();
         (created.get_id(), created.get_uuid(), created.get_settings().dimension)
     };
     let (node, mut answers) = (fixture.start_node().await, Vec::new());

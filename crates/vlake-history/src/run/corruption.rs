@@ -22,8 +22,8 @@ use crate::vectors::Query;
 const TABLE: usize = 0;
 const NODE_WITH_INDEXER: usize = 0;
 const NODE_WITHOUT_INDEXER: usize = 1;
-const RECOMPUTABLE_KINDS: [&str; 6] =
-    ["base", "checkpoint", "delta", "file-index", "model", "paths"];
+const RECOMPUTABLE_KINDS: [&str; 7] =
+    ["base", "checkpoint", "delta", "file-index", "ids", "model", "paths"];
 
 /// Builds a table that has every kind of object. For each kind and corruption, it then damages the
 /// newest object or all of them in a copy of the store, restarts with an empty cache, and repeats

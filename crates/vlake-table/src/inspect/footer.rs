@@ -7,13 +7,12 @@ use parquet::file::metadata::{
     ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader,
     ParquetStatisticsPolicy,
 };
-use vlake_catalog::{Column, DataFile, TableSettings};
+use vlake_catalog::TableSettings;
 use vlake_core::{Error, IdType, Result};
 
 use super::InputRules;
 use super::column::ColumnInspector;
 use super::rows::RowChecker;
-use crate::dataset::list_partition_columns;
 use crate::errors::{create_decoder_error, create_limit_error, format_column_names};
 use crate::layout::{Extent, ExtentContent};
 use crate::page::{ByteReader, Codec, ColumnType, MaxLevels, ValueType, visit_integers};
@@ -134,15 +133,6 @@ pub(crate) fn get_chunk_range(column: &ColumnChunkMetaData) -> Range<u64> {
     let dictionary_offset = column.dictionary_page_offset().filter(|&offset| offset > 0);
     let start = dictionary_offset.unwrap_or(column.data_page_offset()) as u64;
     start..start.saturating_add(column.compressed_size() as u64)
-}
-
-/// The columns that a search can read from `file`.
-pub(crate) fn list_columns(schema: &FileSchema, file: &DataFile) -> Vec<Column> {
-    let names = schema.list_names();
-    let partitions =
-        list_partition_columns(file).into_iter().filter(|it| !names.contains(&&*it.name));
-    let stored = names.iter().map(|&name| Column { name: name.into(), is_text_partition: false });
-    stored.chain(partitions).collect()
 }
 
 /// Checks the schema, and returns the inspectors of the ids and of the vectors.

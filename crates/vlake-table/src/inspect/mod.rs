@@ -15,6 +15,7 @@ use vlake_catalog::{DataFile, TableSettings};
 use vlake_core::{Error, Result};
 
 use crate::TableOptions;
+use crate::attributes::FileSurvey;
 use crate::blocks::BlockHasher;
 use crate::errors::create_limit_error;
 use crate::layout::{FileLayout, LAYOUT_FORMAT, PageMap};
@@ -24,8 +25,7 @@ use chunk::ChunkInspector;
 use column::ColumnInspector;
 use footer::ColumnChunk;
 pub(crate) use footer::{
-    FOOTER_EXPANSION_FACTOR, decode_footer, get_chunk_range, list_column_chunks, list_columns,
-    locate_footer,
+    FOOTER_EXPANSION_FACTOR, decode_footer, get_chunk_range, list_column_chunks, locate_footer,
 };
 pub use rows::validate_vector;
 pub(crate) use rows::{
@@ -64,6 +64,7 @@ pub(crate) struct Inspector {
     ids: ColumnInspector,
     vectors: ColumnInspector,
     page_maps: Vec<PageMap>,
+    survey: FileSurvey,
     /// Has the bytes before `buffer`.
     blocks: BlockHasher,
     /// Whether the last page holds neither ids nor vectors.
@@ -98,7 +99,10 @@ impl Inspector {
         let value_size_bytes = layout.column_type.value_type.get_size_bytes().unwrap_or(0) as u64;
         options
             .check_decoded_size(layout.get_values(&(0..position_count)).end * value_size_bytes)?;
+        let mut survey = FileSurvey::new(&schema, metadata.file_metadata().schema_descr());
+        ids.leaf_index.inspect(|&index| survey.skip_leaf(index));
         Ok(Self {
+            survey,
             schema,
             position_count,
             footer,
@@ -229,6 +233,9 @@ impl Inspector {
             column.inspect_page(header, &page, offset, chunk.codec, dictionary, max_size_bytes)?;
         } else {
             let size_bytes = self.chunk_inspector.check_values(leaf, header, &page)?;
+            let memory_bytes = header.stored_size_bytes + header.estimate_memory_bytes(chunk.codec);
+            let dictionary = self.chunk_inspector.dictionary.as_ref();
+            self.survey.add_page(chunk.leaf_index, (header, &page), dictionary, memory_bytes)?;
             self.other_size_bytes +=
                 size_bytes.max(header.decompressed_size_bytes.max(header.entry_count) as u64);
         }
@@ -257,6 +264,7 @@ impl Inspector {
         let skipped_row_count = positions.get_skipped_count();
         let mut vectors = self.vectors.layout;
         vectors.column_type.has_nulls = skipped_row_count > 0;
+        let (columns, attribute_sizes) = self.survey.finish(&file);
         let layout = LAYOUT_FORMAT.encode(&FileLayout {
             blocks: self.blocks.finish(),
             footer: self.footer,
@@ -264,8 +272,9 @@ impl Inspector {
             vectors,
             page_maps: self.page_maps,
             positions,
+            attribute_sizes,
         });
-        let new_columns = Some(list_columns(&self.schema, &file));
+        let new_columns = Some(columns);
         let row_count = self.position_count - skipped_row_count;
         DataFile { row_count, skipped_row_count, layout, new_columns, ..file }
     }

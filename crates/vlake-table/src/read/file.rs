@@ -85,6 +85,13 @@ impl OpenFile {
         Ok(FetchedRange { blocks: blocks.await?, range })
     }
 
+    /// The footer, with up to `extra_size_bytes` of the pages between the vectors and it.
+    pub fn locate_tail(&self, extra_size_bytes: u64) -> Range<u64> {
+        let Range { start, end } = self.layout.footer;
+        let vector_end = self.layout.vectors.get_end_offset();
+        start.saturating_sub(extra_size_bytes).max(vector_end).min(start)..end
+    }
+
     /// The size of the blocks that hold `range`.
     pub fn measure_request(&self, range: &Range<u64>) -> usize {
         let blocks = self.layout.blocks.align_range(range, self.size_bytes);

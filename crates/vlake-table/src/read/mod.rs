@@ -1,7 +1,9 @@
 //! Reads of committed data files. Every byte is checked against the file's layout before its use.
 
+mod attributes;
 mod columns;
 mod file;
+mod ids;
 mod points;
 mod stream;
 mod window;
@@ -15,14 +17,18 @@ use futures::{Stream, TryStreamExt, future};
 use vlake_api::ColumnValues;
 use vlake_catalog::{Column, DataFile, ObjectRef, TableSettings};
 use vlake_core::{Environment, FileId, Metric, Neighbor, Priority, Result, RowIdRef};
+use vlake_filter::Attribute;
 use vlake_storage::{Store, StoreClass};
 
+use crate::attributes::FileSurvey;
 use crate::errors::{add_file_context, catch_decoder_panic};
-use crate::inspect::{decode_footer, list_columns};
+use crate::inspect::decode_footer;
 use crate::layout::FileLayout;
 use crate::scan::CodeBlock;
 use crate::schema::FileSchema;
 use crate::{ExactSearch, LoadedFile, Residency, merge_neighbors};
+use attributes::AttributeRead;
+pub(crate) use columns::LeafDecoder;
 pub use columns::{ColumnBudgets, ColumnRead};
 pub(crate) use file::{OpenFile, Source};
 pub use stream::{EncodedBatch, RowStream, VectorBatch};
@@ -58,12 +64,20 @@ pub struct Reader {
     dimension: usize,
     /// Of the jobs that decode a whole file.
     priority: Priority,
+    attributes: Option<Arc<AttributeRead>>,
 }
 
 impl Reader {
     pub fn new(environment: Environment, store: Arc<dyn Store>, settings: &TableSettings) -> Self {
         let TableSettings { metric, dimension, .. } = *settings;
-        Self { environment, store, metric, dimension, priority: Priority::Foreground }
+        Self {
+            environment,
+            store,
+            metric,
+            dimension,
+            priority: Priority::Foreground,
+            attributes: None,
+        }
     }
 
     /// Sets the priority of loads and of [`Self::search_file`], which is `Foreground` by default.
@@ -76,6 +90,11 @@ impl Reader {
         Self { store, priority, ..self }
     }
 
+    /// Makes streams also decode `attributes`, which are those of a snapshot that has the files.
+    pub fn with_attributes(self, attributes: &[Attribute]) -> Self {
+        Self { attributes: AttributeRead::new(attributes, self.environment.get_compute()), ..self }
+    }
+
     /// Streams any range of rows in batches of at most `batch_size_bytes` of `f32` values. Only
     /// the pages that hold `rows` are read, and a small file takes one request.
     pub fn stream_rows(
@@ -84,12 +103,22 @@ impl Reader {
         rows: Range<u32>,
         batch_size_bytes: usize,
     ) -> Result<RowStream> {
-        RowStream::new(self.open_file(file)?, rows, batch_size_bytes)
+        self.open_stream(self.open_file(file)?, rows, batch_size_bytes)
+    }
+
+    fn open_stream(
+        &self,
+        file: Arc<OpenFile>,
+        rows: Range<u32>,
+        batch_size_bytes: usize,
+    ) -> Result<RowStream> {
+        let attributes = self.attributes.as_ref().map(|it| (it.open_file(&file), self.priority));
+        RowStream::new(file, rows, batch_size_bytes, attributes)
     }
 
     /// Splits `rows` into ranges of about `row_count` rows, to be streamed in parallel. A range is
     /// longer where its end would cut a compressed page, which both streams would have to decode.
-    /// It is shorter where its ids would take over `max_id_size_bytes` besides their first pages.
+    /// It is shorter where its ids and attributes would take over `max_id_size_bytes` besides their first pages.
     pub fn split_rows(
         &self,
         file: &DataFile,
@@ -106,7 +135,13 @@ impl Reader {
             let remaining_count = rows.end - start;
             let min_end = start + remaining_count / remaining_count.div_ceil(row_count.max(1));
             let mut end = layout.vectors.find_split_row(min_end).min(rows.end);
-            let estimate_ids = |end| layout.estimate_id_size_bytes(&(start..end));
+            let estimate_ids = |end| {
+                let attribute_bytes = self
+                    .attributes
+                    .as_ref()
+                    .map(|_| layout.estimate_attribute_size_bytes(&(start..end)));
+                layout.estimate_id_size_bytes(&(start..end)) + attribute_bytes.unwrap_or(0)
+            };
             while estimate_ids(end) > estimate_ids(start + 1) + max_id_size_bytes {
                 end -= (end - start) / 2;
             }
@@ -227,7 +262,9 @@ impl Reader {
         let file = file.clone();
         let list = move || {
             let metadata = decode_footer(&footer.verify()?)?;
-            Ok(list_columns(&FileSchema::for_committed_file(metadata.file_metadata()), &file))
+            let schema = FileSchema::for_committed_file(metadata.file_metadata());
+            let survey = FileSurvey::new(&schema, metadata.file_metadata().schema_descr());
+            Ok(survey.assume_declared_types().finish(&file).0)
         };
         let job = self.environment.get_compute().run(self.priority, || catch_decoder_panic(list));
         job.await.map_err(|error| open_file.add_context(error))
@@ -282,7 +319,7 @@ impl Reader {
         batch_size_bytes: usize,
         map: F,
     ) -> Result<impl Stream<Item = Result<T>> + Send + use<T, F>> {
-        let stream = RowStream::new(file.clone(), 0..file.row_count, batch_size_bytes)?;
+        let stream = self.open_stream(file.clone(), 0..file.row_count, batch_size_bytes)?;
         let batches = futures::stream::try_unfold(stream, |mut stream| async move {
             Ok(stream.fetch_next().await?.map(|batch| (batch, stream)))
         });

@@ -6,8 +6,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use vlake_core::{IdType, Result, RowIdRef};
+use futures::future;
+use vlake_core::{Priority, Result, RowIdRef};
+use vlake_filter::AttributeBatch;
 
+use super::attributes::{AttributeFile, AttributeWindow};
 use super::file::OpenFile;
 use super::window::{ColumnWindow, FetchPlan, PageCache};
 use crate::ids::Ids;
@@ -28,12 +31,16 @@ pub struct RowStream {
     batch_row_count: u32,
     memory_bytes: usize,
     id_size_bytes: usize,
+    attribute_size_bytes: usize,
+    /// With the priority of decoding its footer.
+    attributes: Option<(Arc<AttributeFile>, Priority)>,
 }
 
 struct Window {
     file: Arc<OpenFile>,
     ids: ColumnWindow,
     vectors: ColumnWindow,
+    attributes: Option<AttributeWindow>,
 }
 
 /// Fetched rows that are not yet verified or decoded.
@@ -47,6 +54,7 @@ pub struct VectorBatch {
     pub(crate) rows: Range<u32>,
     pub(crate) ids: Ids,
     pub(crate) vectors: Vec<f32>,
+    pub(crate) attributes: AttributeBatch,
 }
 
 impl RowStream {
@@ -54,13 +62,22 @@ impl RowStream {
         file: Arc<OpenFile>,
         rows: Range<u32>,
         batch_size_bytes: usize,
+        attributes: Option<(Arc<AttributeFile>, Priority)>,
     ) -> Result<Self> {
         file.check_rows(&rows)?;
         let row_size_bytes = file.layout.vectors.values_per_row as usize * size_of::<f32>() + 8;
         let batch_row_count = (batch_size_bytes / row_size_bytes).min(rows.len()).max(1);
         let id_size_bytes = file.layout.estimate_id_size_bytes(&rows);
-        let window_rows = plan_windows(&file.layout, rows);
-        let window_sizes = window_rows.iter().map(|rows| file.layout.estimate_memory_bytes(rows));
+        let estimate_attributes = |rows: &Range<u32>| match attributes {
+            Some(_) => file.layout.estimate_attribute_memory_bytes(rows),
+            None => 0,
+        };
+        let attribute_size_bytes =
+            attributes.as_ref().map_or(0, |_| file.layout.estimate_attribute_size_bytes(&rows));
+        let estimate =
+            |rows: &Range<u32>| file.layout.estimate_memory_bytes(rows) + estimate_attributes(rows);
+        let window_rows = plan_windows(&file.layout, rows, estimate);
+        let window_sizes = window_rows.iter().map(estimate);
         let alignment_bytes = (4 * file.layout.blocks.max_size_bytes).min(file.size_bytes) as usize;
         let memory_bytes = window_sizes.sum::<usize>() + window_rows.len() * alignment_bytes;
         Ok(Self {
@@ -71,6 +88,8 @@ impl RowStream {
             batch_row_count: batch_row_count as u32,
             memory_bytes,
             id_size_bytes,
+            attribute_size_bytes,
+            attributes,
         })
     }
 
@@ -82,6 +101,11 @@ impl RowStream {
     /// An upper bound on the text of all string ids of the stream.
     pub fn estimate_id_size_bytes(&self) -> usize {
         self.id_size_bytes
+    }
+
+    /// The size of the attribute values of all rows of the stream, in any of their encodings.
+    pub fn estimate_attribute_size_bytes(&self) -> usize {
+        self.attribute_size_bytes
     }
 
     /// Does the I/O of the next batch, and no CPU work. After an error it can be called again.
@@ -108,16 +132,26 @@ impl RowStream {
             [(&layout.ids, &layout.positions.locate_range(rows)), (&layout.vectors, rows)];
         columns.iter().for_each(|(column, rows)| plan.add_column(column, rows, &self.page_cache));
         self.page_cache.clear();
-        let mut fetched = plan.fetch_ranges(&self.file).await?.into_iter();
+        let fetch_attributes = async {
+            let Some((file, priority)) = &self.attributes else { return Ok(None) };
+            Box::pin(file.fetch_window(rows, self.batch_row_count, *priority)).await.map(Some)
+        };
+        let (fetched, attributes) =
+            future::try_join(plan.fetch_ranges(&self.file), fetch_attributes).await?;
+        let mut fetched = fetched.into_iter();
         let [ids, vectors] = columns.map(|(column, rows)| {
             ColumnWindow::assemble(column, rows, &plan, &mut fetched, &mut self.page_cache)
         });
-        Ok(Window { file: self.file.clone(), ids, vectors })
+        Ok(Window { file: self.file.clone(), ids, vectors, attributes })
     }
 }
 
 /// Splits `rows` into the longest ranges that fit the window size, or the pages of their first row.
-fn plan_windows(layout: &FileLayout, mut rows: Range<u32>) -> VecDeque<Range<u32>> {
+fn plan_windows(
+    layout: &FileLayout,
+    mut rows: Range<u32>,
+    estimate_memory: impl Fn(&Range<u32>) -> usize,
+) -> VecDeque<Range<u32>> {
     let vectors = &layout.vectors;
     let is_plain = vectors.is_plain(&rows);
     let target_bytes = if is_plain { WINDOW_SIZE_BYTES } else { PAGES_WINDOW_MEMORY_BYTES };
@@ -125,7 +159,7 @@ fn plan_windows(layout: &FileLayout, mut rows: Range<u32>) -> VecDeque<Range<u32
     let max_row_count = (target_bytes as u64 / 2 / vectors.values_per_row) as u32;
     let mut windows = VecDeque::new();
     while !rows.is_empty() {
-        let estimate = |end| layout.estimate_memory_bytes(&(rows.start..end));
+        let estimate = |end| estimate_memory(&(rows.start..end));
         let limit_bytes = estimate(rows.start + 1) + target_bytes;
         let mut ends = rows.start + 1..rows.end.min(rows.start.saturating_add(max_row_count));
         while !ends.is_empty() {
@@ -150,23 +184,16 @@ impl EncodedBatch {
 
     /// Verifies and decodes the batch. CPU work.
     pub fn decode(self) -> Result<VectorBatch> {
-        let Window { file, ids: id_window, vectors: vector_window } = &*self.window;
-        let (id_column, vector_column) = (&file.layout.ids, &file.layout.vectors);
-        let value_type = id_column.column_type.value_type;
-        let is_string = !value_type.is_number();
-        let mut ids = Ids::new(if is_string { IdType::String } else { IdType::Int64 });
-        let mut vectors = Vec::new();
-        let mut position_ranges = file.layout.positions.iterate_ranges(&self.rows);
-        position_ranges
-            .try_for_each(|positions| {
-                let values = id_column.get_values(&positions);
-                id_window.visit_plain(&values, |plain| ids.extend_from_plain(value_type, plain))
-            })
-            .and_then(|()| {
-                vector_window.read_floats(&vector_column.get_values(&self.rows), &mut vectors)
-            })
-            .map_err(|error| file.add_context(error))?;
-        Ok(VectorBatch { rows: self.rows.clone(), ids, vectors })
+        let Window { file, ids: id_window, vectors: vector_window, attributes } = &*self.window;
+        let add_context = |error| file.add_context(error);
+        let ids = id_window.read_ids(&file.layout, &self.rows).map_err(add_context)?;
+        let (values, mut vectors) = (file.layout.vectors.get_values(&self.rows), Vec::new());
+        vector_window.read_floats(&values, &mut vectors).map_err(add_context)?;
+        let attributes = match attributes {
+            Some(window) => window.decode_batch(self.rows.start).map_err(add_context)?,
+            None => AttributeBatch::new(self.rows.len(), Vec::new()),
+        };
+        Ok(VectorBatch { rows: self.rows.clone(), ids, vectors, attributes })
     }
 }
 
@@ -179,6 +206,11 @@ impl VectorBatch {
     /// Row-major.
     pub fn get_vectors(&self) -> &[f32] {
         &self.vectors
+    }
+
+    /// Those of [`super::Reader::with_attributes`]. Its row 0 is the first row of the batch.
+    pub fn get_attributes(&self) -> &AttributeBatch {
+        &self.attributes
     }
 
     pub(crate) fn get_dimension(&self) -> usize {

@@ -5,10 +5,11 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, Bytes};
-use vlake_core::Result;
+use vlake_core::{IdType, Result};
 
 use super::file::{FetchedRange, OpenFile};
-use crate::layout::{ColumnLayout, ExtentContent, PageRange, intersect};
+use crate::ids::Ids;
+use crate::layout::{ColumnLayout, ExtentContent, FileLayout, PageRange, intersect};
 use crate::page::{ByteReader, Codec, ColumnType, Dictionary, PageHeader};
 
 /// Ranges that are at most this many blocks apart share a request.
@@ -116,6 +117,17 @@ impl ColumnWindow {
             parts.push(Part { values: extent.values.clone(), content });
         }
         Self { column_type: column.column_type, parts }
+    }
+
+    /// The ids of `rows`, if this is a window of the id column.
+    pub fn read_ids(&self, layout: &FileLayout, rows: &Range<u32>) -> Result<Ids> {
+        let value_type = self.column_type.value_type;
+        let mut ids = Ids::new(if value_type.is_number() { IdType::Int64 } else { IdType::String });
+        for positions in layout.positions.iterate_ranges(rows) {
+            let values = layout.ids.get_values(&positions);
+            self.visit_plain(&values, |plain| ids.extend_from_plain(value_type, plain))?;
+        }
+        Ok(ids)
     }
 
     /// Appends the floats with the indexes `values` to `output`.

@@ -105,7 +105,7 @@ impl LoadedFile {
 impl CodeBlock {
     pub fn encode(metric: Metric, batch: VectorBatch, residency: Residency) -> Self {
         let dimension = batch.get_dimension();
-        let VectorBatch { rows, ids, vectors } = batch;
+        let VectorBatch { rows, ids, vectors, .. } = batch;
         let mut sample = Vec::new();
         for vector in vectors.chunks_exact(dimension).take(CENTER_SAMPLE_ROW_COUNT) {
             let factor = get_point_factor(metric, vector);

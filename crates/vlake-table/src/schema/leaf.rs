@@ -8,8 +8,9 @@ use parquet::schema::types::ColumnDescriptor;
 use serde::Serialize;
 use vlake_catalog::PartitionValue;
 use vlake_core::{Error, Result};
+use vlake_filter::NANOS_PER_DAY;
 
-use super::temporal::{self, NANOS_PER_DAY, TimeUnit, get_utc_zone};
+use super::temporal::{self, TimeUnit, get_utc_zone};
 use crate::ids::format_uuid;
 use crate::json_text::is_portable_json;
 
@@ -49,8 +50,8 @@ pub(crate) enum LeafType {
     Interval,
     /// The type of a column without values.
     Null,
-    /// The metadata or the value of a variant. It has no JSON text by itself, and is written as it is.
-    VariantBytes,
+    /// Written as it is, without JSON text: a part of a variant, or a value that is converted later.
+    PlainBytes,
 }
 
 impl LeafType {
@@ -136,7 +137,7 @@ impl LeafType {
             Self::String => "string",
             Self::Json => "JSON",
             Self::Uuid => "UUID",
-            Self::Binary | Self::VariantBytes => "binary",
+            Self::Binary | Self::PlainBytes => "binary",
             Self::Date => "date",
             Self::Time(_) => "time",
             Self::Timestamp { .. } => "timestamp",
@@ -168,7 +169,7 @@ impl LeafType {
             Self::String | Self::Json => {
                 2 + value.len() + 5 * value.iter().filter(is_escaped).count()
             }
-            Self::VariantBytes => value.len(),
+            Self::PlainBytes => value.len(),
             Self::Binary => 2 + 2 * value.len(),
             _ => MAX_SCALAR_TEXT_SIZE_BYTES,
         }
@@ -179,7 +180,7 @@ impl LeafType {
         let decode_integer = |bytes: &[u8]| i128::from_le_bytes(extend_integer(bytes, true));
         let decode_nanos = |unit: TimeUnit| decode_integer(value) * unit.0;
         let text = match self {
-            Self::VariantBytes => {
+            Self::PlainBytes => {
                 output.extend_from_slice(value);
                 return Ok(());
             }
@@ -228,11 +229,9 @@ impl LeafType {
             Self::Date => temporal::format_date(decode_integer(value)),
             Self::Time(unit) => temporal::format_time(decode_nanos(unit)),
             Self::Duration(unit) => temporal::format_duration(decode_nanos(unit)),
-            Self::Timestamp { zone, .. } if value.len() == 12 => {
-                let day = decode_integer(&value[8..]) - JULIAN_DAY_OF_1970;
-                temporal::format_timestamp(day * NANOS_PER_DAY + decode_integer(&value[..8]), zone)
+            Self::Timestamp { zone, .. } => {
+                temporal::format_timestamp(decode_number(self, value), zone)
             }
-            Self::Timestamp { unit, zone } => temporal::format_timestamp(decode_nanos(unit), zone),
             Self::Interval => {
                 let [months, days, milliseconds] =
                     bytemuck::cast(extend_integer::<12>(value, false));
@@ -259,17 +258,38 @@ pub(crate) fn encode_partition_value(value: PartitionValue) -> String {
     })
 }
 
+/// The value of an integer of at most 64 bits, the days of a date or the nanoseconds of a timestamp.
+#[inline]
+pub(crate) fn decode_number(leaf_type: LeafType, value: &[u8]) -> i128 {
+    let decode = |bytes: &[u8], is_signed| i128::from_le_bytes(extend_integer(bytes, is_signed));
+    match leaf_type {
+        LeafType::Integer { is_signed } => decode(value, is_signed),
+        LeafType::Timestamp { .. } if value.len() == 12 => {
+            (decode(&value[8..], true) - JULIAN_DAY_OF_1970) * NANOS_PER_DAY
+                + decode(&value[..8], true)
+        }
+        LeafType::Timestamp { unit, .. } => decode(value, true) * unit.0,
+        _ => decode(value, true),
+    }
+}
+
 pub(crate) fn encode_json_string(text: &str) -> String {
     serde_json::to_string(text).expect("a string serializes")
 }
 
-fn write_serialized(value: &(impl Serialize + ?Sized), output: &mut Vec<u8>) -> Result<()> {
+pub(crate) fn write_serialized(
+    value: &(impl Serialize + ?Sized),
+    output: &mut Vec<u8>,
+) -> Result<()> {
     serde_json::to_writer(output, value)
         .map_err(|error| Error::internal("a value cannot be written as JSON").with_source(error))
 }
 
 /// JSON has no infinite number. NaN becomes null.
-fn write_float(value: impl Serialize + Into<f64> + Copy, output: &mut Vec<u8>) -> Result<()> {
+pub(crate) fn write_float(
+    value: impl Serialize + Into<f64> + Copy,
+    output: &mut Vec<u8>,
+) -> Result<()> {
     match value.into() {
         f64::INFINITY => write_serialized("Infinity", output),
         f64::NEG_INFINITY => write_serialized("-Infinity", output),

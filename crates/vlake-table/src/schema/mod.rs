@@ -19,8 +19,11 @@ use vlake_core::Result;
 use crate::page::{MaxLevels, PhysicalFormat};
 use hints::Hints;
 pub(crate) use hints::{PANDAS_KEY, RangeIndex, visit_arrow_schema};
-pub(crate) use leaf::{LeafType, encode_json_string, encode_partition_value};
-pub(crate) use temporal::{TimeUnit, get_utc_zone};
+pub(crate) use leaf::{
+    LeafType, decode_number, encode_json_string, encode_partition_value, write_float,
+    write_serialized,
+};
+pub(crate) use temporal::{TimeUnit, format_date, format_timestamp, get_utc_zone, parse_zone};
 pub(crate) use variant::{Shredded, TypedValue};
 
 pub(crate) struct FileSchema {

@@ -2,9 +2,9 @@
 
 use arrow_array::timezone::Tz;
 use chrono::{DateTime, Datelike, Offset, SecondsFormat};
+use vlake_filter::NANOS_PER_DAY;
 
 const NANOS_PER_SECOND: i128 = 1_000_000_000;
-pub(super) const NANOS_PER_DAY: i128 = 86_400 * NANOS_PER_SECOND;
 /// The Gregorian calendar repeats after 400 years.
 const NANOS_PER_CYCLE: i128 = 146_097 * NANOS_PER_DAY;
 /// `chrono` has the years up to 262,142.
@@ -19,6 +19,15 @@ impl TimeUnit {
     pub const MILLISECOND: Self = Self(1_000_000);
     pub const MICROSECOND: Self = Self(1_000);
     pub const NANOSECOND: Self = Self(1);
+
+    pub fn get_name(self) -> &'static str {
+        match self.0 {
+            1 => "ns",
+            1_000 => "us",
+            1_000_000 => "ms",
+            _ => "s",
+        }
+    }
 }
 
 pub(crate) fn get_utc_zone() -> Tz {
@@ -26,12 +35,12 @@ pub(crate) fn get_utc_zone() -> Tz {
 }
 
 /// A timestamp with a zone is an instant, so UTC keeps its value where the name is unknown.
-pub(super) fn parse_zone(name: &str) -> Tz {
+pub(crate) fn parse_zone(name: &str) -> Tz {
     name.parse().unwrap_or_else(|_| get_utc_zone())
 }
 
 /// `nanos` counts from 1970-01-01T00:00:00.
-pub(super) fn format_timestamp(nanos: i128, zone: Option<Tz>) -> String {
+pub(crate) fn format_timestamp(nanos: i128, zone: Option<Tz>) -> String {
     let cycle_count = nanos.div_euclid(NANOS_PER_CYCLE);
     let skipped_cycle_count = if cycle_count.abs() > MAX_CYCLE_COUNT { cycle_count } else { 0 };
     let nanos = nanos - skipped_cycle_count * NANOS_PER_CYCLE;
@@ -55,7 +64,7 @@ pub(super) fn format_timestamp(nanos: i128, zone: Option<Tz>) -> String {
     }
 }
 
-pub(super) fn format_date(day: i128) -> String {
+pub(crate) fn format_date(day: i128) -> String {
     format_timestamp(day * NANOS_PER_DAY, None).trim_end_matches("T00:00:00").to_owned()
 }
 

@@ -23,7 +23,7 @@ pub(super) fn build_variant(fields: &[(String, Node)], leaves: &mut [Leaf]) -> O
     let mut binary_leaves = vec![metadata.leaves.start];
     let value =
         build_shredded(fields.iter().filter(|(name, _)| name != "metadata"), &mut binary_leaves)?;
-    binary_leaves.into_iter().for_each(|index| leaves[index].leaf_type = LeafType::VariantBytes);
+    binary_leaves.into_iter().for_each(|index| leaves[index].leaf_type = LeafType::PlainBytes);
     Some(Shape::Variant(metadata.clone().into(), value.into()))
 }
 

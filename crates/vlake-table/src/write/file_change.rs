@@ -156,7 +156,13 @@ impl Writer {
         let thread_count = self.environment.get_compute().get_thread_count();
         let files = validations.buffered(MIN_CONCURRENT_FILE_COUNT.max(2 * thread_count));
         let mut columns = head.get_columns().clone();
-        files.map_ok(|file| remove_known_columns(file, &mut columns)).try_collect().await
+        let add_columns = |file: Result<DataFile>| {
+            let file = remove_known_columns(file?, &mut columns);
+            head.check_attribute_types(&columns)
+                .map_err(|error| add_file_context(error, &file.path))?;
+            Ok(file)
+        };
+        files.map(add_columns).try_collect().await
     }
 
     async fn validate_file(

@@ -82,6 +82,7 @@ impl Writer {
                 let rows = self.cpu_queue.run_in_turn(size_bytes, is_serving, decode).await;
                 let rows = rows.map_err(convert_input_error)?;
                 let file = remove_known_columns(rows.file, &mut columns);
+                head.check_attribute_types(&columns)?;
                 PreparedWrite::Rows(PreparedRows { file, ..rows })
             }
             Write::ChangeFiles(change) => {

@@ -275,7 +275,8 @@ async fn partition_columns_have_the_values_of_their_paths() {
         r#"columns has "shard", which no file of table media has; its columns are ["id", "month", "tenant", "vector", "year"]"#
     );
     // Only a column that changes the table's set takes space in a file's record.
-    assert_eq!(files[1].new_columns.as_ref().unwrap().len(), 1);
+    let names = files[1].new_columns.iter().flatten().map(|column| &*column.name);
+    assert_eq!(names.collect::<Vec<_>>(), ["tenant", "month"]);
 }
 
 fn create_text_batch(

@@ -25,7 +25,7 @@ use self::output::Output;
 pub enum ClientCommand {
     /// Create a table
     CreateTable(Invocation<tables::CreateTable>),
-    /// Change a table's retention
+    /// Change a table's retention or attributes
     UpdateTable(Invocation<tables::UpdateTable>),
     /// Drop a table. Its files are deleted after its retention window
     DropTable(Invocation<tables::DropTable>),

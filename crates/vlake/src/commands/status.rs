@@ -66,6 +66,7 @@ fn format_details(table: &TableStatus) -> String {
     let rows = [
         ("vectors", format!("{} ({} dimensions, {metric})", table.vector_column, table.dimension)),
         ("ids", format!("{} ({id_type})", table.id_column)),
+        ("attributes", format_attributes(table)),
         ("snapshots", format!("{} to {}", table.oldest_snapshot, table.snapshot)),
         ("retention", format!("{} s", table.retention_seconds)),
         ("stored", format!("{} rows in {} files", table.row_count, table.file_count)),
@@ -80,6 +81,17 @@ fn format_details(table: &TableStatus) -> String {
         ("rebuild error", table.rebuild_error.as_ref().map_or("none", |it| &it.message).to_owned()),
     ];
     format_table(["table", &table.name], rows.map(|(name, value)| vec![name.to_owned(), value]))
+}
+
+pub fn format_attributes(table: &TableStatus) -> String {
+    let format_attribute = |name: &String| {
+        let value_type =
+            table.attribute_types.get(name).map_or("no values".into(), ToString::to_string);
+        let state = if table.pending_attributes.contains(name) { ", pending" } else { "" };
+        format!("{name} ({value_type}{state})")
+    };
+    let texts: Vec<String> = table.attributes.iter().map(format_attribute).collect();
+    if texts.is_empty() { "none".to_owned() } else { texts.join(", ") }
 }
 
 /// Rounds down, so that 100% means every row.

@@ -5,12 +5,13 @@ use chrono::DateTime;
 use clap::Args;
 use serde_json::json;
 use vlake_client::{
-    Client, CreateTableRequest, FileList, IdType, ListFilesRequest, ListSnapshotsRequest, Metric,
-    UpdateTableRequest,
+    AttributeType, Client, CreateTableRequest, FileList, IdType, ListFilesRequest,
+    ListSnapshotsRequest, Metric, TableStatus, UpdateTableRequest,
 };
 
 use super::Command;
 use super::output::{Output, format_table};
+use super::status::format_attributes;
 use crate::parse_variant;
 
 #[derive(Args)]
@@ -35,6 +36,31 @@ pub struct CreateTable {
     /// How long a snapshot stays readable after the commit that superseded it
     #[arg(long, default_value_t = 86_400)]
     retention_seconds: u64,
+    #[command(flatten)]
+    attributes: AttributeArguments,
+}
+
+#[derive(Args)]
+struct AttributeArguments {
+    /// Columns that the index stores, for filters and results, separated by commas
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    attributes: Option<Vec<String>>,
+    /// Types in place of those of the first values, such as price=float64,day=date
+    #[arg(long, value_name = "NAME=TYPE", value_delimiter = ',', requires = "attributes", value_parser = parse_attribute_type)]
+    attribute_types: Vec<(String, AttributeType)>,
+}
+
+impl AttributeArguments {
+    /// An empty argument is the empty list.
+    fn list_names(&self) -> Option<Vec<String>> {
+        let names = self.attributes.as_ref()?.iter().map(|name| name.trim().to_owned());
+        Some(names.filter(|name| !name.is_empty()).collect())
+    }
+}
+
+fn parse_attribute_type(text: &str) -> Result<(String, AttributeType), String> {
+    let (name, value_type) = text.rsplit_once('=').ok_or("expected NAME=TYPE")?;
+    Ok((name.trim().to_owned(), parse_variant(value_type).map_err(|error| error.to_string())?))
 }
 
 impl Command for CreateTable {
@@ -47,6 +73,8 @@ impl Command for CreateTable {
             id_column: self.id_column,
             vector_column: self.vector_column,
             retention_seconds: self.retention_seconds,
+            attributes: self.attributes.list_names().unwrap_or_default(),
+            attribute_types: self.attributes.attribute_types.into_iter().collect(),
         };
         let status = client.create_table(&request).await?;
         output.print(&status, |status| format!("created table {}", status.name))
@@ -58,15 +86,25 @@ pub struct UpdateTable {
     /// The table's name
     table: String,
     /// How long a snapshot stays readable after the commit that superseded it
-    #[arg(long)]
-    retention_seconds: u64,
+    #[arg(long, required_unless_present = "attributes")]
+    retention_seconds: Option<u64>,
+    #[command(flatten)]
+    attributes: AttributeArguments,
 }
 
 impl Command for UpdateTable {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let request = UpdateTableRequest { retention_seconds: self.retention_seconds };
+        let request = UpdateTableRequest {
+            retention_seconds: self.retention_seconds,
+            attributes: self.attributes.list_names(),
+            attribute_types: self.attributes.attribute_types.into_iter().collect(),
+        };
         output.print(&client.update_table(&self.table, &request).await?, |status| {
-            format!("table {} keeps snapshots for {} s", status.name, status.retention_seconds)
+            let TableStatus { name, retention_seconds, .. } = status;
+            let attributes = format_attributes(status);
+            format!(
+                "table {name} keeps snapshots for {retention_seconds} s; attributes: {attributes}"
+            )
         })
     }
 }

@@ -11,7 +11,7 @@ use crate::page::{Dictionary, Page, PageHeader, PageKind};
 use crate::schema::Leaf;
 
 #[derive(Clone, Copy)]
-pub(super) struct Entry {
+pub(crate) struct Entry {
     pub repetition: u8,
     pub definition: u8,
     /// Of its text, which is empty unless the entry has a value.
@@ -19,10 +19,10 @@ pub(super) struct Entry {
 }
 
 /// The entries of the requested rows, in order.
-pub(super) struct LeafEntries {
+pub(crate) struct LeafEntries {
     leaf: Leaf,
-    pub entries: ChargedVec<Entry>,
-    pub text: ChargedVec<u8>,
+    pub(super) entries: ChargedVec<Entry>,
+    pub(super) text: ChargedVec<u8>,
 }
 
 /// The state of decoding one span. Spans of one chunk share the dictionary.
@@ -97,7 +97,15 @@ impl SpanDecoder<'_> {
 }
 
 impl LeafEntries {
-    pub fn new(leaf: Leaf, account: &Arc<Account>) -> Self {
+    /// Yields each entry with its text.
+    pub fn iterate_entries(&self) -> impl Iterator<Item = (Entry, &[u8])> {
+        let mut text = &self.text.values[..];
+        self.entries.values.iter().map(move |&entry| {
+            (entry, text.split_off(..entry.size_bytes as usize).expect("each entry has its text"))
+        })
+    }
+
+    pub(super) fn new(leaf: Leaf, account: &Arc<Account>) -> Self {
         Self { leaf, entries: ChargedVec::new(account), text: ChargedVec::new(account) }
     }
 }

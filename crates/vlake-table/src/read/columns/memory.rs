@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use serde_json::value::RawValue;
 use tokio::sync::MutexGuard;
+use vlake_api::ColumnValues;
 use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Reservation, Result};
 
 use crate::schema::LeafType;
@@ -51,6 +53,11 @@ struct Balance {
 impl Account {
     pub fn new(budgets: ColumnBudgets) -> Arc<Self> {
         Arc::new(Self { budgets, decoding_lock: None, balance: Mutex::default() })
+    }
+
+    pub fn without_budget() -> Arc<Self> {
+        let balance = Mutex::new(Balance { reserved_bytes: usize::MAX / 2, ..Balance::default() });
+        Arc::new(Self { budgets: ColumnBudgets::new(1, 1), decoding_lock: None, balance })
     }
 
     /// Returns the account for another attempt if a charge has failed, and otherwise `error`.
@@ -176,5 +183,26 @@ impl ChargedVec<u8> {
     pub fn write_leaf(&mut self, leaf_type: LeafType, value: &[u8]) -> Result<()> {
         self.reserve(leaf_type.estimate_json_size_bytes(value))?;
         leaf_type.write_json(value, &mut self.values)
+    }
+
+    /// Turns JSON text into the values of a result that the response holds `use_count` times.
+    pub fn finish_json(self, use_count: usize) -> Result<ColumnValues> {
+        let Self { values, mut charge } = self;
+        charge.resize((1 + use_count) * values.len())?;
+        let text = String::from_utf8(values).ok().and_then(|text| RawValue::from_string(text).ok());
+        let text = text.ok_or_else(|| Error::internal("the text of columns is not JSON"))?;
+        Ok(ColumnValues::new(Arc::new(ChargedValues { text, _charge: charge })))
+    }
+}
+
+/// The text of one result, charged also for its copies in the response.
+struct ChargedValues {
+    text: Box<RawValue>,
+    _charge: Charge,
+}
+
+impl AsRef<RawValue> for ChargedValues {
+    fn as_ref(&self) -> &RawValue {
+        &self.text
     }
 }

@@ -1,11 +1,12 @@
 //! Point reads of any column as JSON.
 //!
 //! A read fetches a file's footer, and then only the pages that hold its rows (`spans`). It decodes
-//! them (`entries`) and assembles nested values (`assemble`), all within a budget (`memory`).
+//! them (`leaves`, `entries`) and assembles nested values (`assemble`), all within a budget (`memory`).
 
 mod assemble;
 mod decoder;
 mod entries;
+mod leaves;
 mod memory;
 mod spans;
 mod variant;
@@ -13,20 +14,24 @@ mod variant;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use serde_json::value::RawValue;
 use vlake_api::{ColumnValues, MAX_COLUMN_COUNT};
-use vlake_catalog::Snapshot;
-use vlake_core::{Compute, Deadline, Error, Priority, Result};
+use vlake_catalog::{ArrowType, Snapshot};
+use vlake_core::{Compute, Deadline, Error, Priority, Result, RowIdRef};
+use vlake_filter::{AttributeId, ID_ATTRIBUTE, Value, read_row};
 
 use super::OpenFile;
 use super::points::{MEMORY_LIMIT_BYTES, restore_order, sort_rows};
+use crate::attributes::AttributeWriter;
 use crate::errors::{catch_decoder_panic, format_column_names};
 use crate::schema::encode_json_string;
 use decoder::FileDecoder;
-use memory::Account;
+pub(crate) use leaves::LeafDecoder;
 pub use memory::ColumnBudgets;
+use memory::{Account, ChargedVec};
 
 /// Pages that are at most this far apart share a request, and so do the footer and the pages before it.
-const MAX_GAP_BYTES: u64 = 32 << 10;
+pub(super) const MAX_GAP_BYTES: u64 = 32 << 10;
 
 /// The columns that one request reads from the files of a snapshot, and its memory.
 #[derive(Clone)]
@@ -41,6 +46,15 @@ struct RequestedColumn {
     /// What precedes its value in a JSON object.
     prefix: String,
     is_text_partition: bool,
+    /// For an attribute or the id.
+    writer: Option<AttributeWriter>,
+}
+
+impl RequestedColumn {
+    fn write_attribute(&self, value: Value<'_>, text: &mut ChargedVec<u8>) -> Result<()> {
+        text.reserve(AttributeWriter::estimate_size_bytes(value))?;
+        self.writer.as_ref().expect("it is an attribute").write_value(value, &mut text.values)
+    }
 }
 
 impl ColumnRead {
@@ -75,8 +89,60 @@ impl ColumnRead {
             name: name.clone(),
             prefix: format!("{}{}:", if index == 0 { "" } else { "," }, encode_json_string(name)),
             is_text_partition: table_columns.is_text_partition(name),
+            writer: (snapshot.find_attribute(name))
+                .map(|attribute| AttributeWriter::new(attribute, table_columns.get_column(name))),
         });
         Ok(Self { columns: columns.collect(), account: Account::new(budgets), max_buffer_bytes })
+    }
+
+    /// The ids of the columns, if all are attributes.
+    pub fn list_attribute_ids(&self) -> Option<Vec<AttributeId>> {
+        self.columns.iter().map(|column| Some(column.writer.as_ref()?.attribute.id)).collect()
+    }
+
+    /// Returns the columns, which are all attributes, of the row with `id` and `encoded_row`.
+    pub fn format_attributes(&self, id: RowIdRef<'_>, encoded_row: &[u8]) -> Result<ColumnValues> {
+        let values: Vec<_> = read_row(encoded_row).chain([(ID_ATTRIBUTE, id.into())]).collect();
+        let text = self.write_object(|index, text| {
+            let column = &self.columns[index];
+            let id = column.writer.as_ref().map(|writer| writer.attribute.id);
+            let value = values.iter().find(|(other, _)| Some(*other) == id);
+            column.write_attribute(value.map_or(Value::Null, |&(_, value)| value), text)
+        });
+        text?.finish_json(1)
+    }
+
+    /// The description of each column's type, as a JSON object. It leaves out unknown types.
+    pub fn describe_types(&self, snapshot: &Snapshot) -> ColumnValues {
+        let describe = |requested: &RequestedColumn| {
+            let column = snapshot.get_columns().get_column(&requested.name);
+            let description = match (&requested.writer, column.map(|column| &column.arrow_type)) {
+                (Some(writer), _) => writer.describe_type(column)?,
+                (None, Some(ArrowType::Described(text))) => text.to_string(),
+                _ => return None,
+            };
+            Some(format!("{}:{description}", encode_json_string(&requested.name)))
+        };
+        let members: Vec<String> = self.columns.iter().filter_map(describe).collect();
+        let text = RawValue::from_string(format!("{{{}}}", members.join(",")));
+        ColumnValues::new(Arc::new(text.unwrap_or_default()))
+    }
+
+    /// `write_value` gets the index of each column.
+    fn write_object(
+        &self,
+        mut write_value: impl FnMut(usize, &mut ChargedVec<u8>) -> Result<()>,
+    ) -> Result<ChargedVec<u8>> {
+        let mut text = ChargedVec::new(&self.account);
+        text.extend(b"{")?;
+        for (index, column) in self.columns.iter().enumerate() {
+            text.extend(column.prefix.as_bytes())?;
+            write_value(index, &mut text)?;
+        }
+        text.extend(b"}")?;
+        text.values.shrink_to_fit();
+        text.charge.resize(text.values.len())?;
+        Ok(text)
     }
 
     /// Waits until `deadline` for more memory if `error` is the lack of it, and otherwise returns `error`. The caller
@@ -102,9 +168,7 @@ impl ColumnRead {
         rows.iter()
             .for_each(|row| use_counts[sorted_rows.partition_point(|other| other < row)] += 1);
         let footer = file.layout.footer.clone();
-        let tail_start =
-            footer.start.saturating_sub(MAX_GAP_BYTES).max(file.layout.vectors.get_end_offset());
-        let tail = tail_start.min(footer.start)..footer.end;
+        let tail = file.locate_tail(MAX_GAP_BYTES);
         let mut size_bytes = file.measure_request(&tail);
         let mut ranges = Vec::from([tail]);
         let mut decoder = None;
@@ -129,8 +193,8 @@ impl ColumnRead {
                         FileDecoder::new(read, &job_file, &footer.verify()?, positions.collect())?
                     }
                 };
-                decoder.decode_spans(fetched)?;
-                Ok(if decoder.is_finished() {
+                decoder.leaves.decode_spans(fetched)?;
+                Ok(if decoder.leaves.is_finished() {
                     Ok(decoder.finish(&use_counts)?)
                 } else {
                     Err(decoder)
@@ -140,8 +204,9 @@ impl ColumnRead {
             match job.await.map_err(|error| file.add_context(error))? {
                 Ok(values) => return Ok(restore_order(rows, &sorted_rows, &values)),
                 Err(unfinished) => {
-                    (ranges, size_bytes) =
-                        unfinished.plan_fetch(file, self.max_buffer_bytes.min(MEMORY_LIMIT_BYTES));
+                    (ranges, size_bytes) = unfinished
+                        .leaves
+                        .plan_fetch(file, self.max_buffer_bytes.min(MEMORY_LIMIT_BYTES));
                     decoder = Some(unfinished);
                 }
             }

@@ -154,7 +154,7 @@ async fn get_table_status(
     Ok(Json(services.node.get_table_status(&table).await?))
 }
 
-/// Changes a table's retention.
+/// Changes a table's retention or attributes.
 #[utoipa::path(
     patch, path = "/v1/tables/{table}", params(TablePath, KeyHeader),
     request_body = UpdateTableRequest,

@@ -1,0 +1,215 @@
+//! The attributes of a table: which columns they are, which types they have, and whether the index
+//! has their values.
+//!
+//! An attribute takes its type from the request, or else from the first commit that has values of it.
+//! Every value of every file converts to that type: a write or a change of the attributes that would
+//! break this is rejected. A change of the type makes a new attribute, with a new id.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vlake_core::{Error, Result};
+use vlake_filter::{Attribute, AttributeId, AttributeType, ID_ATTRIBUTE};
+
+use crate::{Column, ColumnSet, Snapshot, TableSettings};
+
+pub const MAX_ATTRIBUTE_COUNT: usize = 64;
+/// Of a string, or of the strings of a list with one byte for each.
+pub const MAX_ATTRIBUTE_VALUE_SIZE_BYTES: usize = 64 << 10;
+const MAX_NAME_SIZE_BYTES: usize = 256;
+
+/// An attribute as a request names it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttributeDefinition {
+    pub name: Arc<str>,
+    /// `None` keeps or infers the type.
+    pub value_type: Option<AttributeType>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Attributes {
+    pub list: Arc<[Attribute]>,
+    last_id: AttributeId,
+    /// The attributes whose values the current generation may lack.
+    missing_in_generation: Arc<[AttributeId]>,
+    /// The same for the registered build.
+    missing_in_build: Arc<[AttributeId]>,
+}
+
+impl Attributes {
+    pub fn is_generation_incomplete(&self) -> bool {
+        !self.missing_in_generation.is_empty()
+    }
+
+    pub fn is_build_incomplete(&self) -> bool {
+        !self.missing_in_build.is_empty()
+    }
+
+    pub fn begin_build(&mut self) {
+        self.missing_in_build = Arc::default();
+    }
+
+    pub fn publish_build(&mut self) {
+        self.missing_in_generation = self.missing_in_build.clone();
+    }
+
+    /// Replaces the attributes. One with an unchanged name and type keeps its id.
+    pub fn define(
+        &mut self,
+        definitions: &[AttributeDefinition],
+        settings: &TableSettings,
+        columns: &mut ColumnSet,
+    ) -> Result<()> {
+        validate_definitions(definitions, settings)?;
+        let (mut list, mut added_ids) = (Vec::new(), Vec::new());
+        for AttributeDefinition { name, value_type } in definitions {
+            let is_kept = |attribute: &&Attribute| {
+                attribute.name == *name
+                    && value_type.is_none_or(|_| attribute.value_type == *value_type)
+            };
+            if let Some(attribute) = self.list.iter().find(is_kept) {
+                list.push(attribute.clone());
+                continue;
+            }
+            if !columns.is_complete() {
+                return Err(Error::invalid_argument(
+                    "attributes cannot be added until an index node has recorded the columns of \
+                     all files, and not if their names exceed 1 MiB; retry later",
+                ));
+            }
+            self.last_id = self
+                .last_id
+                .checked_add(1)
+                .ok_or_else(|| Error::invalid_argument("the table has used all attribute ids"))?;
+            // From now on the set records the types of the column, even when it is full.
+            columns.insert(&Column::new(name.clone()));
+            let value_type = select_type(name, *value_type, columns)?;
+            list.push(Attribute { id: self.last_id, name: name.clone(), value_type });
+            if columns.get_column(name).is_some_and(|column| column.has_values()) {
+                added_ids.push(self.last_id);
+            }
+        }
+        for missing in [&mut self.missing_in_generation, &mut self.missing_in_build] {
+            let ids = list.iter().map(|attribute| attribute.id);
+            *missing = ids.filter(|id| missing.contains(id) || added_ids.contains(id)).collect();
+        }
+        self.list = list.into();
+        Ok(())
+    }
+
+    /// Checks the types after `columns` has taken those of new files, and infers the missing ones.
+    pub fn update_types(&mut self, columns: &ColumnSet) -> Result<()> {
+        for index in 0..self.list.len() {
+            let Attribute { name, value_type, .. } = &self.list[index];
+            let new_type = select_type(name, *value_type, columns)?;
+            if new_type != *value_type {
+                Arc::make_mut(&mut self.list)[index].value_type = new_type;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Snapshot {
+    /// Without the id column.
+    pub fn get_attributes(&self) -> &Arc<[Attribute]> {
+        &self.get_state().attributes.list
+    }
+
+    /// Also finds the id column.
+    pub fn find_attribute(&self, name: &str) -> Option<Attribute> {
+        let settings = self.get_settings();
+        let attribute = self.get_attributes().iter().find(|attribute| *attribute.name == *name);
+        attribute
+            .cloned()
+            .or_else(|| (name == settings.id_column).then(|| settings.create_id_attribute()))
+    }
+
+    /// Whether the attribute's values are known for all covered rows.
+    pub fn is_attribute_indexed(&self, id: AttributeId) -> bool {
+        self.get_generation().is_none()
+            || !self.get_state().attributes.missing_in_generation.contains(&id)
+    }
+
+    /// Fails as a commit would whose files make `columns` the table's.
+    pub fn check_attribute_types(&self, columns: &ColumnSet) -> Result<()> {
+        self.get_state().attributes.clone().update_types(columns)
+    }
+}
+
+impl TableSettings {
+    /// The attribute that stands for the id column in a filter.
+    pub fn create_id_attribute(&self) -> Attribute {
+        let value_type = match self.id_type {
+            vlake_core::IdType::Int64 => AttributeType::Integer,
+            vlake_core::IdType::String => AttributeType::String,
+        };
+        let name = self.id_column.as_str().into();
+        Attribute { id: ID_ATTRIBUTE, name, value_type: Some(value_type) }
+    }
+}
+
+pub(crate) fn validate_definitions(
+    definitions: &[AttributeDefinition],
+    settings: &TableSettings,
+) -> Result<()> {
+    if definitions.len() > MAX_ATTRIBUTE_COUNT {
+        let message = format!("attributes has more than {MAX_ATTRIBUTE_COUNT} names");
+        return Err(Error::invalid_argument(message));
+    }
+    for (index, AttributeDefinition { name, .. }) in definitions.iter().enumerate() {
+        let problem = if !(1..=MAX_NAME_SIZE_BYTES).contains(&name.len()) {
+            format!("does not have 1 to {MAX_NAME_SIZE_BYTES} bytes")
+        } else if **name == settings.vector_column {
+            format!("is the vector column {name:?}")
+        } else if **name == settings.id_column {
+            format!("is the id column {name:?}, on which filters work without it")
+        } else if definitions[..index].iter().any(|other| other.name == *name) {
+            format!("repeats {name:?}")
+        } else {
+            continue;
+        };
+        return Err(Error::invalid_argument(format!("attributes[{index}] {problem}")));
+    }
+    Ok(())
+}
+
+/// Returns `required_type` if all values of the column convert to it, and otherwise infers a type.
+fn select_type(
+    name: &str,
+    required_type: Option<AttributeType>,
+    columns: &ColumnSet,
+) -> Result<Option<AttributeType>> {
+    let Some(column) = columns.get_column(name).filter(|column| column.has_values()) else {
+        return Ok(required_type);
+    };
+    let is_possible = |value_type: &AttributeType| column.convertible_types.contains(*value_type);
+    let inferred_type = column.natural_types.iterate_widest_first().find(is_possible);
+    if let Some(value_type) = required_type.or(inferred_type).filter(is_possible) {
+        return Ok(Some(value_type));
+    }
+    let found: Vec<String> =
+        column.natural_types.iterate_widest_first().map(|it| it.to_string()).collect();
+    let found = match found.is_empty() {
+        true => "another type".to_owned(),
+        false => format!("type {}", found.join(" and ")),
+    };
+    let limits = format!(
+        "an attribute holds booleans, integers, floats, dates, timestamps, strings or lists of \
+         strings, of at most {MAX_ATTRIBUTE_VALUE_SIZE_BYTES} bytes"
+    );
+    Err(Error::invalid_argument(match (required_type, inferred_type) {
+        (Some(required), Some(inferred)) => format!(
+            "attribute {name:?} has type {required}, but its column has values of {found}; convert \
+             them, or set the attribute's type to {inferred} with attribute_types"
+        ),
+        (Some(required), None) => format!(
+            "attribute {name:?} has type {required}, but its column has values of {found} that \
+             do not all convert to it; convert them, or remove the attribute: {limits}"
+        ),
+        (None, _) => format!(
+            "column {name:?} cannot be an attribute, because it has values of {found}: {limits}, \
+             all of one type"
+        ),
+    }))
+}

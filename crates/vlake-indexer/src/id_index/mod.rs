@@ -1,0 +1,100 @@
+//! Maintains the id index: `append` sorts the ids of new rows into a run, and `merge` keeps the number
+//! of runs logarithmic. See journal/id-index.md.
+
+mod append;
+mod merge;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
+use vlake_catalog::{FenceLease, IdRun, ObjectKind, Operation, RowPosition, RunObject, Snapshot};
+use vlake_core::Result;
+use vlake_storage::Upload;
+use vlake_table::{IdEntry, IdRunEncoder};
+
+use crate::context::{Backoff, Context};
+use crate::resources::Resources;
+pub use merge::verify_id_run;
+
+/// The entries that one job encodes.
+const JOB_ENTRY_COUNT: usize = 1 << 16;
+
+/// Appends go on during a long merge.
+pub async fn run_id_index(context: Arc<Context>) {
+    let appends =
+        repeat_work(&context, "id_append", |head| append::append_run(&context, head).boxed());
+    let merges =
+        repeat_work(&context, "id_merge", |head| merge::merge_runs(&context, head).boxed());
+    future::join(appends, merges).await;
+}
+
+/// `work` returns whether it found something to do.
+async fn repeat_work<'a>(
+    context: &Context,
+    name: &'static str,
+    work: impl Fn(Snapshot) -> BoxFuture<'a, Result<bool>>,
+) {
+    let (mut backoff, mut changes) = (Backoff::new(context, name), context.watch_changes());
+    loop {
+        let outcome = match context.get_head() {
+            Ok(head) if context.is_leader() => work(head).await,
+            _ => Ok(false),
+        };
+        let is_idle = matches!(outcome, Ok(false));
+        backoff.record_outcome(outcome.map(drop)).await;
+        if is_idle {
+            changes.wait_for_change().await;
+        }
+    }
+}
+
+/// Writes one run and commits it.
+struct RunWriter {
+    resources: Arc<Resources>,
+    encoder: IdRunEncoder,
+    upload: Upload,
+    _lease: FenceLease,
+}
+
+impl RunWriter {
+    fn new(context: &Context, resources: &Arc<Resources>) -> Result<Self> {
+        let head = context.get_head()?;
+        let path = head.create_staged_path(ObjectKind::IdRun);
+        Ok(Self {
+            resources: resources.clone(),
+            encoder: IdRunEncoder::new(context.node.options.id_run_fan_out),
+            upload: resources.create_upload(&resources.store, &path),
+            _lease: context.table.hold_fence(&head),
+        })
+    }
+
+    /// `produce` is CPU work, and returns the next entries in ascending order.
+    async fn write_entries(
+        mut self,
+        produce: impl FnOnce() -> Vec<IdEntry> + Send + 'static,
+    ) -> Result<Self> {
+        let mut encoder = self.encoder;
+        let encode = move || {
+            produce().into_iter().for_each(|entry| encoder.push(entry));
+            encoder
+        };
+        self.encoder = self.resources.compute(encode).await;
+        self.upload.write(self.encoder.take_output()).await?;
+        Ok(self)
+    }
+
+    async fn commit(mut self, context: &Context, positions: Range<RowPosition>) -> Result<()> {
+        let (summary, tail) = self.encoder.finish();
+        let object = RunObject {
+            path: self.upload.get_path().into(),
+            size_bytes: summary.size_bytes,
+            directory_size_bytes: summary.root_size_bytes,
+        };
+        self.upload.write(tail).await?;
+        self.upload.finish().await?;
+        let run = IdRun { object, positions, entry_count: summary.entry_count, keys: summary.keys };
+        context.commit(Operation::AddIdRun { run }).await
+    }
+}

@@ -1,0 +1,86 @@
+//! Describes the types of columns in JSON, so that a client can restore them from the JSON of their
+//! values. docs/api.md specifies the descriptions.
+
+use parquet::basic::{ConvertedType, Type as PhysicalType};
+use parquet::schema::types::SchemaDescriptor;
+use serde_json::{Value, json};
+use vlake_catalog::ArrowType;
+use vlake_filter::AttributeType;
+
+use crate::schema::{LeafType, Node, Shape, TimeUnit};
+
+/// Keeps the catalog's summary of the columns small.
+const MAX_DESCRIPTION_SIZE_BYTES: usize = 4 << 10;
+
+pub(super) fn describe_column(node: &Node, descriptor: &SchemaDescriptor) -> ArrowType {
+    let text = describe_node(node, descriptor).map(|description| description.to_string());
+    let text = text.filter(|text| text.len() <= MAX_DESCRIPTION_SIZE_BYTES);
+    text.map_or(ArrowType::Unknown, |text| ArrowType::Described(text.into()))
+}
+
+/// The type that holds all values of an attribute.
+pub(super) fn describe_attribute(value_type: AttributeType, time_zone: Option<&str>) -> String {
+    let description = match value_type {
+        AttributeType::Boolean => json!("bool"),
+        AttributeType::Integer => json!("int64"),
+        AttributeType::Float32 | AttributeType::Float64 => json!("float64"),
+        AttributeType::Date => json!("date32"),
+        AttributeType::Timestamp => json!({"timestamp": "us", "zone": time_zone}),
+        AttributeType::String => json!("string"),
+        AttributeType::StringList => json!({"list": "string"}),
+    };
+    description.to_string()
+}
+
+/// Arrow libraries call the offset of UTC by that name.
+pub(super) fn name_zone(leaf_type: LeafType) -> Option<String> {
+    let LeafType::Timestamp { zone: Some(zone), .. } = leaf_type else { return None };
+    Some(zone.to_string().replace("+00:00", "UTC"))
+}
+
+fn describe_node(node: &Node, descriptor: &SchemaDescriptor) -> Option<Value> {
+    let describe = |node| describe_node(node, descriptor);
+    let leaf_type = match &node.shape {
+        Shape::Leaf(leaf_type) => *leaf_type,
+        Shape::List(element) => return Some(json!({"list": describe(element)?})),
+        Shape::Struct(fields) => {
+            let fields = fields.iter().map(|(name, field)| Some(json!([name, describe(field)?])));
+            return Some(json!({"struct": fields.collect::<Option<Vec<_>>>()?}));
+        }
+        Shape::Map(entry) => {
+            return Some(json!({"map": [describe(&entry[0])?, describe(&entry[1])?]}));
+        }
+        Shape::Variant(..) => return None,
+    };
+    let column = descriptor.column(node.leaves.start);
+    Some(match leaf_type {
+        LeafType::Null => json!("null"),
+        LeafType::Boolean => json!("bool"),
+        LeafType::Integer { is_signed } => {
+            let bit_count = match (column.converted_type(), column.physical_type()) {
+                (ConvertedType::INT_8 | ConvertedType::UINT_8, _) => 8,
+                (ConvertedType::INT_16 | ConvertedType::UINT_16, _) => 16,
+                (_, PhysicalType::INT32) => 32,
+                (_, PhysicalType::INT64) => 64,
+                _ => return None,
+            };
+            json!(format!("{}int{bit_count}", if is_signed { "" } else { "u" }))
+        }
+        LeafType::Float16 => json!("float16"),
+        LeafType::Float32 => json!("float32"),
+        LeafType::Float64 => json!("float64"),
+        LeafType::Decimal { scale, .. } => json!({"decimal": [column.type_precision(), scale]}),
+        LeafType::String | LeafType::Uuid => json!("string"),
+        LeafType::Binary => json!("binary"),
+        LeafType::Date => json!("date32"),
+        LeafType::Time(unit) => json!({"time": unit.get_name()}),
+        LeafType::Duration(unit) => json!({"duration": unit.get_name()}),
+        LeafType::Timestamp { unit, .. } => {
+            // Spark writes INT96, in microseconds and beyond the range of 64-bit nanoseconds.
+            let is_int96 = column.physical_type() == PhysicalType::INT96;
+            let unit = if is_int96 { TimeUnit::MICROSECOND } else { unit };
+            json!({"timestamp": unit.get_name(), "zone": name_zone(leaf_type)})
+        }
+        LeafType::Json | LeafType::Interval | LeafType::PlainBytes => return None,
+    })
+}

@@ -1,0 +1,92 @@
+//! The partition columns of a file, each of which has one value in all its rows.
+
+use vlake_catalog::PartitionValue;
+use vlake_filter::{AttributeType, Value, encode_float};
+
+use super::convert::{convert_string, convert_value};
+use crate::dataset::{Partition, parse_partitions};
+use crate::schema::{LeafType, TimeUnit, get_utc_zone};
+
+#[derive(Clone)]
+pub(crate) enum Constant {
+    /// The type that a lake table declares, and the PLAIN value.
+    Typed(AttributeType, LeafType, Vec<u8>),
+    /// The text of a Hive directory, and whether it is a canonical integer.
+    Text(String, bool),
+}
+
+/// Each name with its value, which is `None` for null. `values` are the file's `partition_values`.
+pub(crate) fn list_constants(
+    path: &str,
+    values: Option<&[(String, PartitionValue)]>,
+) -> Vec<(String, Option<Constant>)> {
+    let convert_partition = |partition: Partition| {
+        let is_integer = !partition.is_text();
+        (partition.name, partition.value.map(|text| Constant::Text(text, is_integer)))
+    };
+    match values {
+        Some(values) => values.iter().map(|(name, it)| (name.clone(), Constant::new(it))).collect(),
+        None => parse_partitions(path).into_iter().map(convert_partition).collect(),
+    }
+}
+
+impl Constant {
+    fn new(value: &PartitionValue) -> Option<Self> {
+        use AttributeType as Type;
+        let (value_type, leaf_type, plain): (_, _, &[u8]) = match value {
+            PartitionValue::Null => return None,
+            PartitionValue::Bool(value) => (Type::Boolean, LeafType::Boolean, &[(*value).into()]),
+            PartitionValue::Int(value) => {
+                (Type::Integer, LeafType::Integer { is_signed: true }, &value.to_le_bytes())
+            }
+            PartitionValue::Float(value) => {
+                (Type::Float64, LeafType::Float64, &value.to_le_bytes())
+            }
+            PartitionValue::String(text) => (Type::String, LeafType::String, text.as_bytes()),
+            PartitionValue::Date(day) => (Type::Date, LeafType::Date, &day.to_le_bytes()),
+            PartitionValue::Timestamp(microseconds, is_utc) => {
+                let (unit, zone) = (TimeUnit::MICROSECOND, is_utc.then(get_utc_zone));
+                (Type::Timestamp, LeafType::Timestamp { unit, zone }, &microseconds.to_le_bytes())
+            }
+        };
+        Some(Self::Typed(value_type, leaf_type, plain.to_vec()))
+    }
+
+    pub(super) fn find_natural_type(&self) -> AttributeType {
+        match self {
+            Self::Typed(value_type, ..) => *value_type,
+            Self::Text(_, true) => AttributeType::Integer,
+            Self::Text(text, _) if convert_string(text, AttributeType::Date).is_some() => {
+                AttributeType::Date
+            }
+            Self::Text(..) => AttributeType::String,
+        }
+    }
+
+    /// A path does not record the type of a partition, so its text converts to every type that parses it.
+    pub(super) fn convert<'a>(
+        &'a self,
+        target: AttributeType,
+        buffer: &'a mut String,
+    ) -> Option<Value<'a>> {
+        let text = match self {
+            Self::Typed(_, leaf_type, plain) => {
+                return convert_value(*leaf_type, plain, target, buffer);
+            }
+            Self::Text(text, _) => text,
+        };
+        Some(Value::Number(match target {
+            AttributeType::Boolean => text.to_ascii_lowercase().parse::<bool>().ok()?.into(),
+            AttributeType::Integer => text.parse::<i64>().ok()?.into(),
+            AttributeType::Float32 | AttributeType::Float64 => encode_float(text.parse().ok()?),
+            _ => return convert_string(text, target),
+        }))
+    }
+
+    pub(super) fn get_size_bytes(&self) -> usize {
+        match self {
+            Self::Typed(.., plain) => plain.len(),
+            Self::Text(text, _) => text.len(),
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Converts Parquet values to attribute values.
+
+use vlake_catalog::MAX_ATTRIBUTE_VALUE_SIZE_BYTES;
+use vlake_filter::{AttributeType, NANOS_PER_DAY, Value, encode_float, parse_timestamp};
+
+use crate::ids::format_uuid;
+use crate::schema::{LeafType, Node, Shape, decode_number};
+
+const DATE_TEXT_SIZE_BYTES: usize = "2024-01-31".len();
+
+/// The attribute type that a column has by its declaration, and the type of its only leaf.
+pub(super) fn find_natural_type(node: &Node) -> Option<(AttributeType, LeafType)> {
+    match &node.shape {
+        Shape::Leaf(leaf_type) => {
+            let value_type = match leaf_type {
+                LeafType::Boolean => AttributeType::Boolean,
+                LeafType::Integer { .. } => AttributeType::Integer,
+                LeafType::Float16 | LeafType::Float32 => AttributeType::Float32,
+                LeafType::Float64 => AttributeType::Float64,
+                LeafType::String | LeafType::Uuid => AttributeType::String,
+                LeafType::Date => AttributeType::Date,
+                LeafType::Timestamp { .. } => AttributeType::Timestamp,
+                _ => return None,
+            };
+            Some((value_type, *leaf_type))
+        }
+        Shape::List(element) => match element.shape {
+            Shape::Leaf(leaf_type @ (LeafType::String | LeafType::Uuid | LeafType::Null)) => {
+                Some((AttributeType::StringList, leaf_type))
+            }
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// Returns `None` if the PLAIN `value` does not convert without loss. A UUID's text goes to `buffer`.
+#[inline]
+pub(super) fn convert_value<'a>(
+    leaf_type: LeafType,
+    value: &'a [u8],
+    target: AttributeType,
+    buffer: &'a mut String,
+) -> Option<Value<'a>> {
+    use AttributeType::*;
+    let number = match (leaf_type, target) {
+        (LeafType::String, _) => return convert_string(str::from_utf8(value).ok()?, target),
+        (LeafType::Uuid, String) => {
+            *buffer = format_uuid(value.try_into().ok()?);
+            return Some(Value::String(buffer));
+        }
+        (LeafType::Boolean, Boolean) => (value != [0]).into(),
+        (LeafType::Integer { .. }, _) if value.len() <= size_of::<u64>() => {
+            convert_integer(decode_number(leaf_type, value), target)?
+        }
+        (LeafType::Float16 | LeafType::Float32 | LeafType::Float64, _) => {
+            let float = match *value {
+                [low, high] => half::f16::from_le_bytes([low, high]).to_f64(),
+                [a, b, c, d] => f32::from_le_bytes([a, b, c, d]).into(),
+                _ => f64::from_le_bytes(value.try_into().ok()?),
+            };
+            match target {
+                Float32 | Float64 => encode_float(float),
+                // pandas turns an integer column with missing values into floats.
+                Integer if float.is_nan() => return Some(Value::Null),
+                Integer if is_exact_integer(float) => (float as i64).into(),
+                _ => return None,
+            }
+        }
+        (LeafType::Date, Date) => decode_number(leaf_type, value),
+        (LeafType::Date, Timestamp) => decode_number(leaf_type, value) * NANOS_PER_DAY,
+        (LeafType::Timestamp { .. }, Timestamp) => decode_number(leaf_type, value),
+        (LeafType::Timestamp { zone: None, .. }, Date) => {
+            let nanos = decode_number(leaf_type, value);
+            (nanos % NANOS_PER_DAY == 0).then_some(nanos / NANOS_PER_DAY)?
+        }
+        _ => return None,
+    };
+    Some(Value::Number(number))
+}
+
+/// Beyond 2^53, a float may be the rounded form of another integer.
+fn is_exact_integer(float: f64) -> bool {
+    float.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64 && float == (float as i64) as f64
+}
+
+fn convert_integer(integer: i128, target: AttributeType) -> Option<i128> {
+    match target {
+        AttributeType::Integer => Some(integer),
+        _ if target.is_float() => {
+            let float = i64::try_from(integer).ok()? as f64;
+            is_exact_integer(float).then(|| encode_float(float))
+        }
+        _ => None,
+    }
+}
+
+/// JSON rows have no other form for dates and timestamps.
+pub(super) fn convert_string(text: &str, target: AttributeType) -> Option<Value<'_>> {
+    match target {
+        AttributeType::String if text.len() <= MAX_ATTRIBUTE_VALUE_SIZE_BYTES => {
+            Some(Value::String(text))
+        }
+        AttributeType::Date if text.len() == DATE_TEXT_SIZE_BYTES => {
+            Some(Value::Number(parse_timestamp(text)? / NANOS_PER_DAY))
+        }
+        AttributeType::Timestamp => parse_timestamp(text).map(Value::Number),
+        _ => None,
+    }
+}

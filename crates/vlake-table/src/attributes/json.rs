@@ -1,0 +1,72 @@
+//! The JSON text of attribute values, which is that of the same values in a data file.
+
+use arrow_array::timezone::Tz;
+use vlake_catalog::{ArrowType, Column};
+use vlake_core::Result;
+use vlake_filter::{Attribute, AttributeType, TypeSet, Value, decode_float};
+
+use super::arrow_type::describe_attribute;
+use crate::schema::{format_date, format_timestamp, parse_zone, write_float, write_serialized};
+
+/// Above the text of any number, date or timestamp.
+const MAX_NUMBER_TEXT_SIZE_BYTES: usize = 64;
+
+pub(crate) struct AttributeWriter {
+    pub attribute: Attribute,
+    zone: Option<Tz>,
+}
+
+impl AttributeWriter {
+    pub fn new(attribute: Attribute, column: Option<&Column>) -> Self {
+        Self { attribute, zone: column.and_then(|it| it.time_zone.as_deref()).map(parse_zone) }
+    }
+
+    /// The description of the files' type if they agree with the attribute's, and else a wider one.
+    pub fn describe_type(&self, column: Option<&Column>) -> Option<String> {
+        let value_type = self.attribute.value_type?;
+        Some(match column {
+            Some(Column { arrow_type: ArrowType::Described(text), natural_types, .. })
+                if *natural_types == TypeSet::from_iter([value_type]) =>
+            {
+                text.to_string()
+            }
+            _ => describe_attribute(value_type, column.and_then(|it| it.time_zone.as_deref())),
+        })
+    }
+
+    /// An upper bound on what [`Self::write_value`] appends.
+    pub fn estimate_size_bytes(value: Value<'_>) -> usize {
+        let measure = |text: &str| "null,".len() + "\\u0000".len() * text.len();
+        match value {
+            Value::Null | Value::Number(_) => MAX_NUMBER_TEXT_SIZE_BYTES,
+            Value::String(text) => measure(text),
+            Value::List(list) => {
+                list.iterate_elements().fold(2, |sum, it| sum + measure(it.unwrap_or_default()))
+            }
+        }
+    }
+
+    pub fn write_value(&self, value: Value<'_>, output: &mut Vec<u8>) -> Result<()> {
+        let number = match value {
+            Value::Null => return write_serialized(&(), output),
+            Value::String(text) => return write_serialized(text, output),
+            Value::List(list) => {
+                return write_serialized(&list.iterate_elements().collect::<Vec<_>>(), output);
+            }
+            Value::Number(number) => number,
+        };
+        let float = decode_float(number);
+        match self.attribute.value_type {
+            Some(AttributeType::Boolean) => write_serialized(&(number != 0), output),
+            Some(AttributeType::Float32) if f64::from(float as f32) == float => {
+                write_float(float as f32, output)
+            }
+            Some(AttributeType::Float32 | AttributeType::Float64) => write_float(float, output),
+            Some(AttributeType::Date) => write_serialized(&format_date(number), output),
+            Some(AttributeType::Timestamp) => {
+                write_serialized(&format_timestamp(number, self.zone), output)
+            }
+            _ => write_serialized(&number, output),
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! Finds what the catalog records about each column of a file, from the values that validation decodes.
+
+use std::collections::BTreeMap;
+
+use parquet::schema::types::SchemaDescriptor;
+use serde::{Deserialize, Serialize};
+use vlake_catalog::{ArrowType, Column, DataFile, MAX_ATTRIBUTE_VALUE_SIZE_BYTES};
+use vlake_core::Result;
+use vlake_filter::{AttributeType, TypeSet};
+
+use super::arrow_type::{describe_attribute, describe_column, name_zone};
+use super::constant::{Constant, list_constants};
+use super::convert::{convert_value, find_natural_type};
+use crate::page::{Dictionary, Page, PageHeader, PageKind};
+use crate::schema::{FileSchema, Leaf, LeafType, Shape};
+
+/// What a decoded value takes besides its text: its entry, and its share of a column builder.
+const VALUE_OVERHEAD_BYTES: usize = 32;
+/// A short page with a long value would overstate the size of the other rows.
+const MIN_PAGE_ROW_COUNT: usize = 256;
+
+/// Sums over the columns of a file that can be attributes, from which reads estimate their memory.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AttributeSizes {
+    /// The mean size of a decoded row, in each column's page where that is largest.
+    pub row_size_bytes: usize,
+    /// Each column's largest dictionary page and data page, as stored and as opened.
+    pub page_memory_bytes: usize,
+}
+
+pub(crate) struct FileSurvey {
+    /// In the order of the schema, each as if it had values that convert to no type.
+    columns: Vec<Column>,
+    /// By leaf index, for the columns that are one leaf or a list of strings.
+    leaves: BTreeMap<usize, LeafSurvey>,
+}
+
+struct LeafSurvey {
+    column_index: usize,
+    leaf: Leaf,
+    /// Those to which all values so far convert.
+    types: Vec<AttributeType>,
+    has_values: bool,
+    list_size_bytes: usize,
+    sizes: AttributeSizes,
+    dictionary_memory_bytes: usize,
+}
+
+impl FileSurvey {
+    pub fn new(schema: &FileSchema, descriptor: &SchemaDescriptor) -> Self {
+        let (mut columns, mut leaves) = (Vec::new(), BTreeMap::new());
+        for (column_index, (name, node)) in schema.columns.iter().enumerate() {
+            let natural = find_natural_type(node);
+            columns.push(Column {
+                natural_types: natural.iter().map(|&(value_type, _)| value_type).collect(),
+                convertible_types: TypeSet::NONE,
+                time_zone: natural.and_then(|(_, leaf_type)| name_zone(leaf_type)).map(Into::into),
+                arrow_type: describe_column(node, descriptor),
+                ..Column::new(name.as_str().into())
+            });
+            let types = match (natural, &node.shape) {
+                (Some((AttributeType::StringList, _)), _) => vec![AttributeType::StringList],
+                (_, Shape::Leaf(_)) => AttributeType::ALL.into(),
+                _ => continue,
+            };
+            let survey = LeafSurvey {
+                column_index,
+                leaf: schema.leaves[node.leaves.start],
+                types,
+                has_values: false,
+                list_size_bytes: 0,
+                sizes: AttributeSizes::default(),
+                dictionary_memory_bytes: 0,
+            };
+            leaves.insert(node.leaves.start, survey);
+        }
+        let create_index_column = |name: &str| Column {
+            convertible_types: TypeSet::from_iter([AttributeType::Integer]),
+            ..create_typed_column(name, AttributeType::Integer, None)
+        };
+        columns.extend(schema.range_indexes.iter().map(|index| create_index_column(&index.name)));
+        Self { columns, leaves }
+    }
+
+    /// For a file whose pages are not read: takes each column to convert to its declared type only.
+    pub fn assume_declared_types(mut self) -> Self {
+        for survey in self.leaves.values_mut() {
+            let natural_types = self.columns[survey.column_index].natural_types;
+            survey.types.retain(|&value_type| natural_types.contains(value_type));
+            survey.has_values =
+                !matches!(survey.leaf.leaf_type, LeafType::Null) || survey.is_list();
+        }
+        self
+    }
+
+    /// `page` has passed validation. `memory_bytes` is what it takes as stored and as opened.
+    pub fn add_page(
+        &mut self,
+        leaf_index: usize,
+        (header, page): (&PageHeader, &Page),
+        dictionary: Option<&Dictionary>,
+        memory_bytes: usize,
+    ) -> Result<()> {
+        let Some(survey) = self.leaves.get_mut(&leaf_index) else { return Ok(()) };
+        if header.kind == PageKind::Dictionary {
+            survey.dictionary_memory_bytes = survey.dictionary_memory_bytes.max(memory_bytes);
+        } else if header.has_rows() && !survey.types.is_empty() {
+            let size_bytes = survey.add_values(page, dictionary)?;
+            let row_count = page.count_rows()?.0.max(MIN_PAGE_ROW_COUNT);
+            let sizes = &mut survey.sizes;
+            sizes.row_size_bytes = sizes.row_size_bytes.max(size_bytes.div_ceil(row_count));
+            sizes.page_memory_bytes = sizes.page_memory_bytes.max(memory_bytes);
+        }
+        Ok(())
+    }
+
+    /// Returns the file's columns, with its partition columns.
+    pub fn finish(mut self, file: &DataFile) -> (Vec<Column>, AttributeSizes) {
+        let mut sizes = AttributeSizes::default();
+        for survey in self.leaves.into_values() {
+            let column = &mut self.columns[survey.column_index];
+            column.convertible_types = survey.types.iter().copied().collect();
+            if !survey.has_values {
+                *column = Column::new(column.name.clone());
+            } else if !survey.types.is_empty() {
+                sizes.row_size_bytes += survey.sizes.row_size_bytes;
+                sizes.page_memory_bytes +=
+                    survey.sizes.page_memory_bytes + survey.dictionary_memory_bytes;
+            }
+        }
+        for (name, constant) in list_constants(&file.path, file.partition_values.as_deref()) {
+            if self.columns.iter().any(|column| *column.name == name) {
+                continue;
+            }
+            let Some(constant) = constant else {
+                self.columns.push(Column::new(name.into()));
+                continue;
+            };
+            sizes.row_size_bytes += VALUE_OVERHEAD_BYTES + constant.get_size_bytes();
+            let is_convertible =
+                |&it: &AttributeType| constant.convert(it, &mut String::new()).is_some();
+            let zone = match constant {
+                Constant::Typed(_, leaf_type, _) => name_zone(leaf_type),
+                Constant::Text(..) => None,
+            };
+            self.columns.push(Column {
+                is_text_partition: matches!(constant, Constant::Text(_, false)),
+                convertible_types: AttributeType::ALL.into_iter().filter(is_convertible).collect(),
+                ..create_typed_column(&name, constant.find_natural_type(), zone.as_deref())
+            });
+        }
+        (self.columns, sizes)
+    }
+
+    /// Leaves out a column whose pages validation checks in another way.
+    pub fn skip_leaf(&mut self, leaf_index: usize) {
+        self.leaves.remove(&leaf_index);
+    }
+}
+
+fn create_typed_column(name: &str, value_type: AttributeType, zone: Option<&str>) -> Column {
+    Column {
+        time_zone: zone.map(Into::into),
+        natural_types: TypeSet::from_iter([value_type]),
+        arrow_type: ArrowType::Described(describe_attribute(value_type, zone).into()),
+        ..Column::new(name.into())
+    }
+}
+
+impl LeafSurvey {
+    fn is_list(&self) -> bool {
+        self.leaf.levels.repetition > 0
+    }
+
+    /// Returns the decoded size of the page.
+    fn add_values(&mut self, page: &Page, dictionary: Option<&Dictionary>) -> Result<usize> {
+        let Leaf { leaf_type, format, levels } = self.leaf;
+        let (value_count, is_list) = (page.count_values()?, self.is_list());
+        // An empty list is a value too.
+        self.has_values |= value_count > 0 || is_list;
+        let mut size_bytes = page.entry_count * VALUE_OVERHEAD_BYTES;
+        let mut entries = if is_list { Some(page.decode_levels()?) } else { None };
+        let mut buffer = String::new();
+        page.visit_values(format, value_count, dictionary, |value, count| {
+            size_bytes += count * value.len();
+            match &mut entries {
+                Some(entries) => (0..count).for_each(|_| {
+                    self.measure_list(entries, levels.definition, value.len());
+                }),
+                None => self
+                    .types
+                    .retain(|&it| convert_value(leaf_type, value, it, &mut buffer).is_some()),
+            }
+            Ok(())
+        })?;
+        entries.iter_mut().for_each(|entries| self.measure_list(entries, levels.definition, 0));
+        Ok(size_bytes)
+    }
+
+    /// Passes the entries up to the next that has a value, which has `value_size_bytes`.
+    fn measure_list(
+        &mut self,
+        entries: &mut impl Iterator<Item = (u8, u8)>,
+        max_definition: u8,
+        value_size_bytes: usize,
+    ) {
+        for (repetition, definition) in entries {
+            let has_value = definition == max_definition;
+            let earlier_bytes = if repetition == 0 { 0 } else { self.list_size_bytes };
+            self.list_size_bytes = earlier_bytes + 1 + if has_value { value_size_bytes } else { 0 };
+            if self.list_size_bytes > MAX_ATTRIBUTE_VALUE_SIZE_BYTES {
+                self.types.clear();
+            }
+            if has_value {
+                return;
+            }
+        }
+    }
+}

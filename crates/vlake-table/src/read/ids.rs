@@ -1,0 +1,90 @@
+//! Reads of ids without their vectors.
+
+use std::ops::Range;
+
+use vlake_catalog::{DataFile, RowPosition};
+use vlake_core::{FileId, Result, RowId};
+
+use super::Reader;
+use super::window::{ColumnWindow, FetchPlan, PageCache};
+use crate::ids::Ids;
+use crate::layout::FileLayout;
+use crate::{IdEntry, compute_id_key};
+
+/// A piece is longer where its end would cut a compressed page.
+const PIECE_ROW_COUNT: u32 = 1 << 16;
+
+impl Reader {
+    /// Divides the rows of `file` into pieces for [`Self::read_id_entries`], always in the same way.
+    pub fn split_id_rows(&self, file: &DataFile) -> Result<Vec<Range<u32>>> {
+        let (mut pieces, mut start) = (Vec::new(), 0);
+        if file.row_count > PIECE_ROW_COUNT {
+            let ids = &self.open_file(file)?.layout.ids;
+            while file.row_count - start > PIECE_ROW_COUNT {
+                let end = ids.find_split_row(start + PIECE_ROW_COUNT).min(file.row_count);
+                pieces.push(std::mem::replace(&mut start, end)..end);
+            }
+        }
+        pieces.extend(Some(start..file.row_count).filter(|rows| !rows.is_empty()));
+        Ok(pieces)
+    }
+
+    /// The buffers and the result of [`Self::read_id_entries`].
+    pub fn estimate_id_read_memory_bytes(file: &DataFile, rows: &Range<u32>) -> usize {
+        // The read itself reports a damaged layout.
+        let Ok(layout) = FileLayout::decode(file) else { return 0 };
+        layout.ids.estimate_memory_bytes(&layout.positions.locate_range(rows))
+            + (2 * layout.blocks.max_size_bytes).min(file.size_bytes) as usize
+            + layout.estimate_id_size_bytes(rows)
+            + rows.len() * (size_of::<IdEntry>() + size_of::<i64>())
+    }
+
+    /// The entries of `rows`, ascending.
+    pub async fn read_id_entries(
+        &self,
+        file_id: FileId,
+        file: &DataFile,
+        rows: Range<u32>,
+    ) -> Result<Vec<IdEntry>> {
+        let first_row = rows.start;
+        let create_entries = move |ids: Ids| {
+            let create_entry = |index| IdEntry {
+                key: compute_id_key(ids.get(index)),
+                position: RowPosition { file_id, row: first_row + index as u32 },
+            };
+            let mut entries: Vec<_> = (0..ids.len()).map(create_entry).collect();
+            entries.sort_unstable();
+            entries
+        };
+        self.map_ids(file, rows, create_entries).await
+    }
+
+    /// The id of each of `rows`. It reads all pages between them.
+    pub async fn read_ids(&self, file: &DataFile, rows: Vec<u32>) -> Result<Vec<RowId>> {
+        let (Some(&first), Some(&last)) = (rows.iter().min(), rows.iter().max()) else {
+            return Ok(Vec::new());
+        };
+        let select =
+            move |ids: Ids| rows.iter().map(|row| ids.get((row - first) as usize).into()).collect();
+        self.map_ids(file, first..last.wrapping_add(1), select).await
+    }
+
+    async fn map_ids<T: Send + 'static>(
+        &self,
+        file: &DataFile,
+        rows: Range<u32>,
+        map: impl FnOnce(Ids) -> T + Send + 'static,
+    ) -> Result<T> {
+        let file = self.open_file(file)?;
+        file.check_rows(&rows)?;
+        let (column, positions) = (&file.layout.ids, file.layout.positions.locate_range(&rows));
+        let (mut plan, mut cache) = (FetchPlan::default(), PageCache::new());
+        plan.add_column(column, &positions, &cache);
+        let mut fetched = plan.fetch_ranges(&file).await?.into_iter();
+        let window = ColumnWindow::assemble(column, &positions, &plan, &mut fetched, &mut cache);
+        let decode = move || {
+            window.read_ids(&file.layout, &rows).map(map).map_err(|error| file.add_context(error))
+        };
+        self.environment.get_compute().run(self.priority, decode).await
+    }
+}
