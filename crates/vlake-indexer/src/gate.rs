@@ -86,6 +86,7 @@ impl IndexGate {
         table: &Table,
         receipt: Receipt,
         is_deferred: bool,
+        arrived_at: Instant,
     ) -> Result<Receipt> {
         if receipt.row_count == 0 {
             return Ok(receipt);
@@ -110,11 +111,13 @@ impl IndexGate {
             let is_bulk = write.is_deferred || self.is_bulk(&seen, write.row_count);
             let (started_at, timeout) =
                 (Instant::now(), extend_timeout(PENDING_TIMEOUT, &seen, write.row_count));
+            // A commit that was slow, as after a lost forward, leaves less time to wait.
+            let release_at = started_at.min(arrived_at + ROOM_TIMEOUT) + timeout;
             tokio::select! {
                 biased;
                 head = wait_for_head(table, &seen, is_visible) => drop(head?),
                 () = self.wait_for_stall(&seen, is_bulk) => release_write(table, &seen, write).await?,
-                () = sleep(timeout), if !is_bulk => release_write(table, &seen, write).await?,
+                () = tokio::time::sleep_until(release_at), if !is_bulk => release_write(table, &seen, write).await?,
             }
             if !is_bulk {
                 let is_late = started_at.elapsed() > timeout.mul_f64(TARGET_TIMEOUT_SHARE);

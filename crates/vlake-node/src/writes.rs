@@ -73,7 +73,7 @@ impl Node {
         write: Write,
         options: impl Into<WriteOptions>,
     ) -> Result<WriteResponse> {
-        let options = options.into();
+        let (options, arrived_at) = (options.into(), tokio::time::Instant::now());
         if options.is_dry_run {
             let (_, head) = self.open_snapshot(table, None).await?;
             let row_count =
@@ -92,7 +92,8 @@ impl Node {
         let table = run_call("opening the table", catalog.open_table(table)).await?;
         let gate: &dyn WriteGate = if is_deferred { &DeferringGate } else { index_gate };
         let receipt = writer.write_through_gate(&table, write, options, gate).await?;
-        let receipt = index_gate.wait_for_acknowledgement(&table, receipt, is_deferred).await?;
+        let receipt =
+            index_gate.wait_for_acknowledgement(&table, receipt, is_deferred, arrived_at).await?;
         Ok(WriteResponse { snapshot: receipt.snapshot, row_count: receipt.row_count })
     }
 
