@@ -21,7 +21,7 @@ const FILE_PAGE_SIZE: usize = 1024;
 const PIECE_CONCURRENCY: usize = 32;
 /// What a job holds for each piece besides its bytes: the file's record, its layout and a stream.
 const PIECE_OVERHEAD_BYTES: usize = 2 << 10;
-/// The text of an id is decoded, and then copied to the output.
+/// The text of an id or an attribute value is decoded, and then copied to the output.
 const ID_COPY_COUNT: usize = 2;
 /// Jobs are small enough that this many fit in memory at once.
 const MIN_JOB_COUNT: usize = 6;
@@ -212,8 +212,10 @@ pub struct BatchSizes {
     pub row_count: usize,
     /// For each row, during the call.
     pub scratch_row_size_bytes: usize,
-    /// For each row, without the text of its id.
+    /// For each row, without the text of its id and its attribute values.
     pub output_row_size_bytes: usize,
+    /// Whether the batches have the values of the table's attributes.
+    pub has_attributes: bool,
 }
 
 /// Consecutive rows of one file.
@@ -239,8 +241,10 @@ pub fn map_batches<T: Send + 'static>(
     sizes: BatchSizes,
     process: impl Fn(&[FileRows]) -> T + Send + Sync + 'static,
 ) -> Result<Outputs<T>> {
-    let settings = context.get_head()?.get_settings().clone();
-    let reader = Reader::new(resources.environment.clone(), resources.store.clone(), &settings);
+    let head = context.get_head()?;
+    let (settings, attributes) = (head.get_settings(), head.get_attributes());
+    let reader = Reader::new(resources.environment.clone(), resources.store.clone(), settings)
+        .with_attributes(if sizes.has_attributes { attributes } else { &[] });
     let vector_size_bytes = settings.dimension * size_of::<f32>();
     let capacity_bytes = resources.memory.get_row_job_size_bytes();
     let max_job_size_bytes = capacity_bytes / MIN_JOB_COUNT;
@@ -276,7 +280,8 @@ pub fn map_batches<T: Send + 'static>(
                 reader.stream_rows(&file.record, rows, batch_row_count * vector_size_bytes)?;
             let size_bytes = PIECE_OVERHEAD_BYTES
                 + stream.estimate_memory_bytes()
-                + ID_COPY_COUNT * stream.estimate_id_size_bytes()
+                + ID_COPY_COUNT
+                    * (stream.estimate_id_size_bytes() + stream.estimate_attribute_size_bytes())
                 + row_count * sizes.output_row_size_bytes;
             Ok(Piece { file: file.clone(), stream, row_count, size_bytes })
         }))

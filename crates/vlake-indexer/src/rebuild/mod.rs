@@ -179,7 +179,9 @@ impl Rebuild {
             context.wait_until(|| context.is_leader()).await;
             permit = context.node.local_builds.clone().acquire_owned().await.ok();
         }
-        let memory_size_bytes = plan.spill_size_bytes.filter(|_| !plan.is_shared);
+        // The plan does not know the size of attribute values.
+        let memory_size_bytes =
+            plan.spill_size_bytes.filter(|_| !plan.is_shared && head.get_attributes().is_empty());
         let spills = SpillStore::new(context.node.clone(), memory_size_bytes).await;
         Ok(Arc::new(Self {
             context: context.clone(),

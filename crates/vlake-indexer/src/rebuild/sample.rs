@@ -122,6 +122,7 @@ impl Rebuild {
             row_count: BATCH_SIZE_BYTES.div_ceil(*point_size_bytes),
             scratch_row_size_bytes: 0,
             output_row_size_bytes: (kept_share * *point_size_bytes as f64) as usize,
+            has_attributes: false,
         };
         let mut jobs = map_batches(
             &self.context,

@@ -47,10 +47,11 @@ pub async fn encode_rows(
     let buffer_size_bytes = resources.memory.get_buffer_size_bytes();
     let mut remaining_row_count = range.row_count as usize;
     let head = context.get_head()?;
-    let has_string_ids = head.get_settings().id_type == IdType::String;
+    let has_variable_size =
+        head.get_settings().id_type == IdType::String || !head.get_attributes().is_empty();
     // A buffer must never grow, because it would take up to three times its size while it moves.
     let create_buffer = |row_count: usize| {
-        let size_bytes = if has_string_ids { usize::MAX } else { row_count * entry_size_bytes };
+        let size_bytes = if has_variable_size { usize::MAX } else { row_count * entry_size_bytes };
         Entries::with_capacity(size_bytes.min(buffer_size_bytes))
     };
     let write_run = |buffer| write_buffer(context, resources, model, buffer, create_path());
@@ -64,6 +65,7 @@ pub async fn encode_rows(
         row_count: model.get_batch_row_count(),
         scratch_row_size_bytes: model.get_encoding_size_bytes(),
         output_row_size_bytes: entry_size_bytes + size_of::<usize>(),
+        has_attributes: true,
     };
     let mut jobs =
         map_batches(context, resources, range, deletes, Subsample::ALL_ROWS, sizes, encode)?;
@@ -97,8 +99,9 @@ fn encode_batch(
 ) -> EncodedBatch {
     let mut hidden_rows = DeletionVectors::new();
     let mut rows = Vec::with_capacity(batch.iter().map(|(_, rows)| rows.get_rows().len()).sum());
-    let mut size_bytes = 0;
-    for (file, (row, id, vector)) in iterate_rows(batch) {
+    let (values, offsets) = encode_attributes(batch);
+    let mut size_bytes = values.len() + offsets.len() * size_of::<u32>();
+    for (index, (file, (row, id, vector))) in iterate_rows(batch).enumerate() {
         if file.deleted_rows.contains(row) {
             continue;
         }
@@ -106,7 +109,9 @@ fn encode_batch(
             hidden_rows.entry(file.id).or_default().insert(row);
             continue;
         }
-        rows.push(SourceRow { id, file_id: file.id, row, vector, attributes: &[] });
+        let attributes =
+            offsets.get(index..index + 2).map_or(&[][..], |span| &values[span[0]..span[1]]);
+        rows.push(SourceRow { id, file_id: file.id, row, vector, attributes });
         size_bytes += model.get_entry_size_bytes();
         if let RowIdRef::String(text) = id {
             size_bytes += text.len();
@@ -119,6 +124,24 @@ fn encode_batch(
     let squared_error_sum = model.encode_rows(&rows, &mut entries);
     let outlying_clusters = model.find_outlying_clusters(&entries);
     EncodedBatch { entries, hidden_rows, squared_error_sum, outlying_clusters }
+}
+
+/// Returns the encoded values of all rows, and the offset of each row's and of their end. A row of a file
+/// without attribute values has no bytes, and a batch of such files has no offsets.
+fn encode_attributes(batch: &[FileRows]) -> (Vec<u8>, Vec<usize>) {
+    let (mut values, mut offsets) = (Vec::new(), Vec::new());
+    if batch.iter().any(|(_, rows)| rows.get_attributes().has_columns()) {
+        offsets.push(0);
+        for (_, rows) in batch {
+            for row in 0..rows.get_rows().len() {
+                if rows.get_attributes().has_columns() {
+                    rows.get_attributes().encode_row(row, &mut values);
+                }
+                offsets.push(values.len());
+            }
+        }
+    }
+    (values, offsets)
 }
 
 async fn write_buffer(
