@@ -9,6 +9,7 @@ mod get;
 mod id;
 mod list;
 mod operations;
+mod purge;
 mod search;
 mod table;
 mod vector;
@@ -20,6 +21,7 @@ pub use get::{GetRequest, GetResponse, Row};
 pub use operations::{
     BackupRequest, BackupResponse, ClusterStatus, Faults, LatencyProfile, NodeStatus, StoreLatency,
 };
+pub use purge::{PurgePhase, PurgeRequest, PurgeResponse, PurgeStatus, UnpurgedFile};
 pub use search::{
     BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse, SearchResult,
     SearchStats,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use vlake_core::{FileId, Result, RowId, RowIdRef, SnapshotId};
 
 use crate::objects::Objects;
+use crate::paths::Scope;
 use crate::state::State;
 use crate::{BacklogLimits, BuildFailure, PendingWrites, TableSettings, WriteRoute, files};
 use crate::{Build, ColumnSet, DataFile, DeletionVectors, Generation, ObjectKind, ObjectRef};
@@ -267,6 +268,14 @@ impl Snapshot {
             files::get_deletion_vectors(self.get_objects(), state, file_ids.clone()).await?;
         state.removals.add_rows_to(&mut vectors, file_ids);
         Ok(vectors)
+    }
+
+    /// The snapshot under which this table has staged `path`, or the id of its build. `None` for a
+    /// registered file.
+    pub fn find_staging_snapshot(&self, path: &str) -> Option<SnapshotId> {
+        let (Scope::Staged(id) | Scope::Build(id) | Scope::Scratch(id)) =
+            self.get_state().get_namespace().parse_scope(path)?;
+        Some(id)
     }
 
     /// A new path for an object that an operation will add. It carries this snapshot's id, and the

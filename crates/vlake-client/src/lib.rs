@@ -184,6 +184,22 @@ impl Client {
         self.connection.fetch_json(self.create_post(table, "gc")).await
     }
 
+    /// Rewrites the data files without their deleted rows, with one request for each part, and passes
+    /// the report so far to `observe` after each. [`Self::get_purge_status`] follows the later steps.
+    pub async fn purge_table(&self, table: &str, observe: impl Fn(&PurgeResponse)) -> Result<PurgeResponse> {
+        let mut report = PurgeResponse { next_cursor: Some("start".into()), ..Default::default() };
+        while let cursor @ Some(_) = report.next_cursor.take() {
+            let request = self.create_post(table, "purge").query(&PurgeRequest { cursor, wait: false });
+            report.add_part(self.connection.fetch_json(request).await?);
+            observe(&report);
+        }
+        Ok(report)
+    }
+
+    pub async fn get_purge_status(&self, table: &str) -> Result<PurgeStatus> {
+        self.connection.fetch_json(self.create_get(&["v1", "tables", table, "purge"])).await
+    }
+
     /// Checks every object that a retained snapshot references, with one request for each part.
     pub async fn verify_table(&self, table: &str) -> Result<VerifyResponse> {
         self.verify_table_with_progress(table, |_| ()).await

@@ -48,6 +48,11 @@ impl ModelCache {
         self.entries.lock().retain(|entry| entry.table_uuid != table_uuid);
     }
 
+    /// Drops the table's model unless it is `current`. A replaced one may derive from purged rows.
+    pub fn remove_replaced_model(&self, table_uuid: u128, current: &ObjectRef) {
+        self.entries.lock().retain(|entry| entry.table_uuid != table_uuid || entry.object == *current);
+    }
+
     /// 0 if the table's model is not cached.
     pub fn get_model_size_bytes(&self, table_uuid: u128) -> u64 {
         let entries = self.entries.lock();

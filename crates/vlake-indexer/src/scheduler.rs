@@ -130,6 +130,9 @@ async fn count_held_memory(context: Arc<Context>) {
     let mut changes = context.watch_changes();
     loop {
         let size_bytes = context.get_head().map_or(0, |head| {
+            if let Some(current) = head.get_generation() {
+                context.node.models.remove_replaced_model(head.get_uuid(), &current.model);
+            }
             let model_size_bytes =
                 head.get_generation().map_or(0, |current| current.model.size_bytes);
             // A rebuild adds a model of up to twice the size.

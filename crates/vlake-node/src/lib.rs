@@ -10,6 +10,7 @@ mod hints;
 mod index_role;
 mod maintenance;
 mod options;
+mod purge;
 mod sample;
 mod search;
 mod tables;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio_util::sync::DropGuard;
 use vlake_api::{BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse};
 use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, MeasuredRecall, Snapshot};
-use vlake_cluster::Cluster;
+use vlake_cluster::{Address, Cluster};
 use vlake_core::{Deadline, Environment, Result};
 use vlake_storage::{DiskCache, Store};
 
@@ -16,7 +16,7 @@ use crate::admission::Resources;
 use crate::cache::hints::{self, Change};
 use crate::cache::{Cache, MemoryUsage, Need, measure_memory};
 use crate::fan_out::Peers;
-use crate::recall::{RecallMonitor, request_calibration, request_live_queries};
+use crate::recall::{RecallMonitor, request_calibration, request_eviction, request_live_queries};
 use crate::search::{self, Searcher};
 
 /// Cheap to clone. Its background tasks end when the last clone is dropped.
@@ -127,6 +127,12 @@ impl QueryEngine {
     /// Returns up to `max_count` of the table's queries that the query nodes have sampled.
     pub async fn list_live_queries(&self, seen: &Snapshot, max_count: usize) -> Vec<Arc<[f32]>> {
         request_live_queries(&self.searcher.peers, seen, max_count).await
+    }
+
+    /// Has all nodes evict what they hold from before the purge of `head`, which GC has completed.
+    /// Returns those that have not done so yet.
+    pub async fn evict_purged_rows(&self, head: &Snapshot) -> Vec<Address> {
+        request_eviction(&self.searcher.peers, head).await
     }
 
     /// Has a query node find the `search_effort` of a generation, best after

@@ -13,6 +13,7 @@ from vlake._errors import (
 from vlake._table import (
     BackupResult,
     ClassRecall,
+    PurgeResult,
     RebuildFailure,
     RebuildProgress,
     RecallStatus,
@@ -26,6 +27,7 @@ __all__ = [
     "ClassRecall",
     "Connection",
     "InvalidArgumentError",
+    "PurgeResult",
     "RebuildFailure",
     "RebuildProgress",
     "RecallStatus",

@@ -34,6 +34,16 @@ class WriteResult:
 
 
 @dataclass(frozen=True)
+class PurgeResult:
+    """`registered_files` maps each file that its owner must rewrite to its deleted row count."""
+
+    snapshot: int
+    rewritten_file_count: int
+    erased_row_count: int
+    registered_files: dict[str, int]
+
+
+@dataclass(frozen=True)
 class BackupResult:
     """The copy has `snapshot`. The counts are of what it lacked before the call."""
 
@@ -295,6 +305,31 @@ class Table:
         body = encode_json({"retention_seconds": retention_seconds})
         return parse_status(self._transport.write(self._path, body, method="PATCH"))
 
+    def purge(self, *, wait: bool = False, timeout: float | None = None) -> PurgeResult:
+        """Erase the deleted rows from the data files that vlake wrote, the index and the caches.
+
+        With `wait`, return when the old objects are gone, which takes a rebuild and the table's
+        retention, and raise like `wait_until_indexed`.
+        """
+        parts = [self._transport.write(f"{self._path}/purge?cursor=start")]
+        while cursor := parts[-1]["next_cursor"]:
+            parts.append(self._transport.write(f"{self._path}/purge?cursor={cursor}"))
+        snapshot = parts[-1]["snapshot"]
+        if wait:
+            self._poll_status(
+                lambda _: self._transport.read(f"{self._path}/purge")["phase"] == "done",
+                snapshot,
+                timeout,
+                "purged",
+            )
+        files = (file for part in parts for file in part["registered_files"])
+        return PurgeResult(
+            snapshot,
+            sum(part["rewritten_file_count"] for part in parts),
+            sum(part["erased_row_count"] for part in parts),
+            {file["path"]: file["deleted_row_count"] for file in files},
+        )
+
     def request_rebuild(self, *, wait: bool = False, timeout: float | None = None) -> None:
         """Request an index generation with new centroids. The indexer also does so by itself.
 
@@ -318,13 +353,20 @@ class Table:
             # A small table gets no index unless one is requested.
             self.request_rebuild()
         return self._poll_status(
-            lambda status: status.file_count - status.uncovered_file_count >= file_count,
+            lambda status: (
+                status.file_count - status.uncovered_file_count
+                >= min(file_count, status.file_count)
+            ),
             status.snapshot,
             timeout,
         )
 
     def _poll_status(
-        self, is_done: Callable[[TableStatus], bool], start_snapshot: int, timeout: float | None
+        self,
+        is_done: Callable[[TableStatus], bool],
+        start_snapshot: int,
+        timeout: float | None,
+        goal: str = "indexed",
     ) -> TableStatus:
         """Ignore a failure of a rebuild that was recorded up to `start_snapshot`."""
         start_time = time.monotonic()
@@ -336,8 +378,8 @@ class Table:
             elapsed_seconds = time.monotonic() - start_time
             if timeout is not None and elapsed_seconds > timeout:
                 raise TimeoutError(
-                    f"table {self.name!r} has {status.uncovered_file_count} uncovered files after "
-                    f"{timeout} s"
+                    f"table {self.name!r} is not {goal} after {timeout} s, and has "
+                    f"{status.uncovered_file_count} uncovered files"
                 )
             time.sleep(min(0.01 + elapsed_seconds / 10, _MAX_POLL_INTERVAL_SECONDS))
         return status

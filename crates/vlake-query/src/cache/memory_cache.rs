@@ -33,7 +33,7 @@ pub(crate) enum Item {
     /// The entry at this position among a delta's entries of the cluster.
     Entry(ClusterId, usize),
     /// The vector of this row of a data file.
-    Vector(vlake_core::FileId, u32),
+    Vector(FileId, u32),
 }
 
 pub(crate) type Key = (ObjectKey, Item);
@@ -84,6 +84,10 @@ impl MemoryCache {
 
     pub fn insert<T: Any + Send + Sync>(&self, key: Key, value: Arc<T>, size_bytes: u64) {
         self.0.insert(key, CacheEntry { value, size_bytes, read_count: 0 });
+    }
+
+    pub fn retain_objects(&self, is_kept: impl Fn(&ObjectKey) -> bool) {
+        self.0.retain(|(object, _), _| is_kept(object));
     }
 
     /// For a caller that loads many keys with one read. Returns the function that inserts the value

@@ -6,6 +6,7 @@
 
 mod budgets;
 mod disk_segment;
+mod eviction;
 pub(crate) mod hints;
 mod index_view;
 mod loader;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -50,6 +50,8 @@ pub(crate) struct TableState {
     is_repair_in_progress: AtomicBool,
     /// Whether the table was searched since the last plan.
     is_used: AtomicBool,
+    /// The snapshot of the latest purge whose rows this node no longer holds.
+    pub evicted_purge: AtomicU64,
 }
 
 #[derive(Default)]
@@ -73,6 +75,7 @@ impl TableState {
             shard_owners: ShardOwners::default(),
             is_repair_in_progress: AtomicBool::new(false),
             is_used: AtomicBool::new(false),
+            evicted_purge: AtomicU64::new(0),
         }
     }
 
@@ -184,6 +187,13 @@ impl TableState {
         let view = Arc::new(View { uncovered_files: OnceCell::new(), ..View::clone(&head) });
         retained.views.insert(view.snapshot.get_id(), (view.clone(), Instant::now()));
         self.head.store(Some(view));
+    }
+
+    /// Removes the views of the snapshots that have expired in `head`, and the pushed files.
+    pub(super) fn take_expired_views(&self, head: &Snapshot) -> impl Send + use<> {
+        let mut retained = self.retained.lock();
+        let kept_views = retained.views.split_off(&head.get_oldest_snapshot());
+        (std::mem::replace(&mut retained.views, kept_views), std::mem::take(&mut retained.pushed_files))
     }
 
     /// Drops the views that have gone unused, and the pending changes that were published or can

@@ -3,6 +3,7 @@
 //! - `calibration` finds a generation's search effort from its stored ground truth: before it is
 //!   published, at intervals while the table changes, and when the monitor finds recall too low.
 //! - `monitor` measures live queries, which `samples` keeps.
+//! - `purge` drops those queries, and the cached objects, after a purge.
 //! - `effort` tries efforts until each class of queries passes.
 //! - `evaluator` runs the searches of all these, and `brute_force` scans data files for them.
 
@@ -11,6 +12,7 @@ mod calibration;
 mod effort;
 mod evaluator;
 mod monitor;
+mod purge;
 mod samples;
 
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use tokio::time::sleep;
 use vlake_storage::{Store, StoreClass};
 
 pub(crate) use self::calibration::request_calibration;
+pub(crate) use self::purge::request_eviction;
 use self::samples::Samples;
 pub(crate) use self::samples::request_live_queries;
 use crate::admission::Context;
@@ -47,7 +50,9 @@ impl RecallMonitor {
         let monitor = Arc::new(Self { searcher, samples, sample_added, calibration_permits });
         calibration::register_service(&monitor);
         samples::register_service(&monitor);
+        purge::register_service(&monitor);
         let resources = &monitor.searcher.resources;
+        resources.spawn_background(monitor.clone().run_evictions());
         if resources.options.monitor_cpu_share > 0.0 {
             resources.spawn_background(monitor.clone().run_sampler());
             resources.spawn_background(monitor.clone().run_monitor());

@@ -8,6 +8,7 @@ use futures::future;
 use tokio::time::sleep;
 use vlake_catalog::Snapshot;
 use vlake_cluster::{Role, Service};
+use vlake_core::SnapshotId;
 use vlake_table::{TestQuery, validate_vector};
 
 use super::RecallMonitor;
@@ -22,9 +23,17 @@ fn create_key(snapshot: &Snapshot) -> TableKey {
     (snapshot.get_table_name().to_owned(), snapshot.get_uuid())
 }
 
+/// The snapshot that published the index of the table's latest purge. A rebuild stores the queries that
+/// it gets, so it gets none from before that.
+type PurgeEpoch = Option<SnapshotId>;
+
+fn get_purge_epoch(snapshot: &Snapshot) -> PurgeEpoch {
+    snapshot.get_purge()?.indexed_snapshot
+}
+
 /// Takes a table, and the most queries to return.
-const LIST_QUERIES: Service<(TableKey, usize), Vec<Arc<[f32]>>> =
-    Service::new("query.list_queries.v1");
+const LIST_QUERIES: Service<(TableKey, PurgeEpoch, usize), Vec<Arc<[f32]>>> =
+    Service::new("query.list_queries.v2");
 /// A rebuild asks this many query nodes for their live queries, and waits this long.
 const ASKED_NODE_COUNT: usize = 4;
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,6 +51,8 @@ pub(super) struct TableSamples {
     /// Oldest first. The monitor has not taken the last `unmeasured_count`.
     recent_queries: VecDeque<Arc<[f32]>>,
     unmeasured_count: usize,
+    /// That of `recent_queries`.
+    purge_epoch: PurgeEpoch,
     /// With their recalls, oldest first.
     pub measured_queries: VecDeque<(TestQuery, f64)>,
     /// The measurements since the monitor's last decision.
@@ -67,6 +78,10 @@ impl TableSamples {
 impl Samples {
     pub fn get_table_samples(&mut self, snapshot: &Snapshot) -> &mut TableSamples {
         self.0.entry(create_key(snapshot)).or_default()
+    }
+
+    pub fn remove_table(&mut self, snapshot: &Snapshot) {
+        self.0.remove(&create_key(snapshot));
     }
 
     pub fn list_measured_queries(&self, snapshot: &Snapshot) -> Vec<TestQuery> {
@@ -96,6 +111,10 @@ impl Samples {
     fn add_query(&mut self, table: &Arc<TableState>, snapshot: &Snapshot, vector: Arc<[f32]>) {
         let samples = self.get_table_samples(snapshot);
         samples.table = Arc::downgrade(table);
+        if samples.purge_epoch != get_purge_epoch(snapshot) {
+            samples.purge_epoch = get_purge_epoch(snapshot);
+            samples.recent_queries.clear();
+        }
         samples.recent_queries.push_back(vector);
         samples.unmeasured_count += 1;
         if samples.recent_queries.len() > MAX_RECENT_QUERY_COUNT {
@@ -135,7 +154,7 @@ pub(crate) async fn request_live_queries(
     let (members, uuid) = (peers.cluster.get_view(), snapshot.get_uuid());
     let (owners, request) = (
         members.select_owners(Role::Query, uuid as u64, ASKED_NODE_COUNT),
-        (create_key(snapshot), max_count),
+        (create_key(snapshot), get_purge_epoch(snapshot), max_count),
     );
     let mut calls = Vec::new();
     for owner in owners {
@@ -147,9 +166,10 @@ pub(crate) async fn request_live_queries(
 }
 
 pub(super) fn register_service(monitor: &Arc<RecallMonitor>) {
-    let list_queries = |monitor: Arc<RecallMonitor>, (key, max_count)| async move {
+    let list_queries = |monitor: Arc<RecallMonitor>, (key, purge_epoch, max_count)| async move {
         let samples = monitor.samples.lock();
-        let recent = samples.0.get(&key).into_iter().flat_map(|it| &it.recent_queries);
+        let recent = samples.0.get(&key).filter(|samples| samples.purge_epoch == purge_epoch);
+        let recent = recent.into_iter().flat_map(|samples| &samples.recent_queries);
         Ok(recent.rev().take(max_count).cloned().collect())
     };
     monitor.searcher.peers.register_handler(&LIST_QUERIES, monitor, list_queries);

@@ -32,11 +32,14 @@ pub(super) fn write_chunk<T: DataType>(
 }
 
 /// The entries of one leaf for the rows of a piece.
-pub(super) trait LeafBuffer {
+pub(super) trait LeafBuffer: Send {
     fn start_chunk(&mut self, pages: Box<dyn PageReader>);
 
     /// Returns the size of the rows' values and nulls.
     fn read_rows(&mut self, row_count: usize) -> ParquetResult<usize>;
+
+    /// Reads rows without keeping them.
+    fn discard_rows(&mut self, row_count: usize) -> ParquetResult<()>;
 
     /// Empties the buffer.
     fn write_chunk(
@@ -120,6 +123,15 @@ impl<T: DataType> LeafBuffer for TypedBuffer<T> {
         let value_sizes =
             values[values.len() - value_count..].iter().map(|value| value.as_bytes().len().max(1));
         Ok(value_sizes.sum::<usize>() + entry_count - value_count)
+    }
+
+    fn discard_rows(&mut self, row_count: usize) -> ParquetResult<()> {
+        let lengths = [self.values.len(), self.definitions.len(), self.repetitions.len()];
+        self.read_rows(row_count)?;
+        self.values.truncate(lengths[0]);
+        self.definitions.truncate(lengths[1]);
+        self.repetitions.truncate(lengths[2]);
+        Ok(())
     }
 
     fn write_chunk(

@@ -15,6 +15,7 @@ mod leaf_buffer;
 mod parquet;
 mod prepare;
 mod replacement;
+mod rewrite;
 mod split;
 mod validate;
 mod vector_chunk;
@@ -42,6 +43,7 @@ use gate::OpenGate;
 pub use gate::{CommitPermit, WriteGate};
 pub use input::{RowCounts, convert_rows, validate_rows};
 use prepare::{PreparedRows, PreparedWrite};
+pub use rewrite::PurgedFile;
 pub use split::{ConstantColumn, ParquetSplitter};
 
 /// A write that is fenced this often is slower than the staging grace period.

@@ -1,8 +1,9 @@
-//! Splits a Parquet file into smaller ones, and adds the columns that it does not store.
+//! Splits a Parquet file into smaller ones, leaves out rows, and adds the columns that it does not store.
 //!
 //! Levels and physical values are copied under the same schema. So every type keeps its value, also
 //! those that a conversion to Arrow would change or refuse.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use arrow_schema::{DataType as ArrowType, Field, Schema};
@@ -54,6 +55,8 @@ pub struct ParquetSplitter<R: ChunkReader> {
     /// Those of the current row group that are not read yet.
     unread_row_count: usize,
     next_position: u64,
+    /// Ascending.
+    omitted_positions: VecDeque<u32>,
 }
 
 impl<R: ChunkReader + 'static> ParquetSplitter<R> {
@@ -66,6 +69,12 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
         size_bytes: usize,
     ) -> Result<Self> {
         catch_decoder_panic(|| Self::open(rules, file, constants, size_bytes))
+    }
+
+    /// Leaves out the rows at `positions`, which ascend. Call it before the first piece.
+    pub(super) fn omit_rows(self, positions: Vec<u32>) -> Self {
+        let omitted_positions = positions.into();
+        Self { omitted_positions, unchanged_content: None, next_row_group: 0, ..self }
     }
 
     fn open(
@@ -120,12 +129,13 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
             added_columns,
             unread_row_count: 0,
             next_position: 0,
+            omitted_positions: VecDeque::new(),
         })
     }
 
-    /// Fills the buffers, and returns their row count.
-    fn read_rows(&mut self) -> ParquetResult<usize> {
-        let (mut row_count, mut size_bytes, mut step_row_count) = (0, 0, 1);
+    /// Fills the buffers, and returns the positions of their rows.
+    fn read_rows(&mut self) -> ParquetResult<Vec<u64>> {
+        let (mut positions, mut size_bytes, mut step_row_count) = (Vec::new(), 0, 1);
         while size_bytes < self.size_bytes {
             if self.unread_row_count == 0 {
                 if self.next_row_group == self.reader.num_row_groups() {
@@ -141,25 +151,33 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
                 }
                 continue;
             }
-            let count = self.unread_row_count.min(step_row_count);
+            let omitted_position = self.omitted_positions.front().map_or(u64::MAX, |it| (*it).into());
+            if omitted_position == self.next_position {
+                self.buffers.iter_mut().try_for_each(|buffer| buffer.discard_rows(1))?;
+                self.omitted_positions.pop_front();
+                self.unread_row_count -= 1;
+                self.next_position += 1;
+                continue;
+            }
+            let kept_count = (omitted_position - self.next_position) as usize;
+            let count = self.unread_row_count.min(step_row_count).min(kept_count);
             let step_bytes = self.buffers.iter_mut().map(|buffer| buffer.read_rows(count));
             let step_bytes = step_bytes.sum::<ParquetResult<usize>>()?.max(count);
             self.unread_row_count -= count;
-            (row_count, size_bytes) = (row_count + count, size_bytes + step_bytes);
+            size_bytes += step_bytes;
+            positions.extend((self.next_position..).take(count));
+            self.next_position += count as u64;
             let fitting_row_count =
                 self.size_bytes.saturating_sub(size_bytes) / (step_bytes / count);
             step_row_count = fitting_row_count.clamp(1, MAX_STEP_ROW_COUNT.min(2 * count));
         }
-        Ok(row_count)
+        Ok(positions)
     }
 
     fn encode_piece(&mut self) -> ParquetResult<Option<(u64, Bytes)>> {
-        let row_count = self.read_rows()?;
-        if row_count == 0 {
-            return Ok(None);
-        }
-        let positions = self.next_position..self.next_position + row_count as u64;
-        self.next_position = positions.end;
+        let positions = self.read_rows()?;
+        let Some(&first_position) = positions.first() else { return Ok(None) };
+        let (row_count, positions) = (positions.len(), positions.iter().copied());
         let root = self.output_schema.root_schema_ptr();
         let mut file = SerializedFileWriter::new(Vec::new(), root, self.properties.clone())?;
         let mut row_group = file.next_row_group()?;
@@ -185,7 +203,7 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
             }?;
         }
         row_group.close()?;
-        Ok(Some((positions.start, file.into_inner()?.into())))
+        Ok(Some((first_position, file.into_inner()?.into())))
     }
 }
 

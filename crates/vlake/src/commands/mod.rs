@@ -7,6 +7,7 @@ mod delete;
 mod ingest;
 mod maintenance;
 mod output;
+mod purge;
 mod recall;
 mod search;
 mod status;
@@ -31,10 +32,12 @@ pub enum ClientCommand {
     DropTable(Invocation<tables::DropTable>),
     /// Append or upsert the rows of Parquet, .npy or JSON Lines files
     Ingest(Invocation<ingest::Ingest>),
-    /// Register Parquet files that are already in the store, without copying them
+    /// Register Parquet files that are already in the store, without copying them, or remove files
     AddFiles(Invocation<add_files::AddFiles>),
     /// Delete rows by id
     Delete(Invocation<delete::Delete>),
+    /// Erase the deleted rows from the data files, the index and the caches
+    Purge(Invocation<purge::Purge>),
     /// Find the nearest rows to one or more vectors
     Search(Invocation<search::Search>),
     /// Show the nodes, and each table's index coverage and rebuild progress
@@ -66,6 +69,7 @@ impl ClientCommand {
             Self::Ingest(invocation) => invocation.run().await,
             Self::AddFiles(invocation) => invocation.run().await,
             Self::Delete(invocation) => invocation.run().await,
+            Self::Purge(invocation) => invocation.run().await,
             Self::Search(invocation) => invocation.run().await,
             Self::Status(invocation) => invocation.run().await,
             Self::Snapshots(invocation) => invocation.run().await,

@@ -80,6 +80,10 @@ impl Planner {
         self.knows_all_tables.store(is_complete, Ordering::Relaxed);
     }
 
+    pub fn knows_all_tables(&self) -> bool {
+        self.knows_all_tables.load(Ordering::Relaxed)
+    }
+
     async fn wait_for_backlog(&self, is_done: impl Fn(&FxHashMap<usize, Need>) -> bool) {
         self.request_plan();
         let (requested, mut backlogs) = (*self.requested.borrow(), self.backlog.subscribe());
@@ -172,7 +176,7 @@ pub(super) async fn run_planner(cache: Arc<Cache>) {
 /// that were in use at the previous call.
 fn remove_superseded_objects(cache: &Cache, cached_objects: &mut Option<FxHashSet<ObjectKey>>) {
     let Some(disk) = &cache.loader.disk else { return };
-    if !cache.planner.knows_all_tables.load(Ordering::Relaxed) {
+    if !cache.planner.knows_all_tables() {
         return;
     }
     let objects: FxHashSet<_> = cache.shards.list_keys().into_iter().map(|(key, _)| key).collect();

@@ -69,6 +69,7 @@ pub fn create_router(services: Arc<Services>) -> Router {
         .routes(routes!(search_batch))
         .routes(routes!(request_rebuild))
         .routes(routes!(collect_garbage))
+        .routes(routes!(purge_table, get_purge_status))
         .routes(routes!(verify_table))
         .routes(routes!(back_up_table))
         .routes(routes!(list_snapshots))
@@ -97,6 +98,7 @@ async fn check_and_label_route(path: MatchedPath, request: Request, next: Next) 
     let route = path.as_str();
     let call = route.rsplit('/').next().unwrap_or_default();
     let takes_query = !route.starts_with("/v1/")
+        || (call, request.method()) == ("purge", &Method::POST)
         || ["files", "snapshots", "sample", "append", "upsert", "verify"].contains(&call);
     let mut response = if !query.is_empty() && !takes_query {
         let message =
@@ -335,6 +337,29 @@ async fn collect_garbage(
     _: EmptyBody,
 ) -> ApiResult<Json<GcResponse>> {
     Ok(Json(services.node.collect_garbage(&table).await?))
+}
+
+/// Rewrites the data files without their deleted rows, and begins to erase those rows everywhere else.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/purge", params(TablePath, PurgeRequest),
+    responses((status = 200, description = "OK", body = PurgeResponse), Errors),
+)]
+async fn purge_table(
+    services: Context,
+    TableName(table): TableName,
+    Parameters(request): Parameters<PurgeRequest>,
+    _: EmptyBody,
+) -> ApiResult<Json<PurgeResponse>> {
+    Ok(Json(services.node.purge_table(&table, request).await?))
+}
+
+/// Reports what the table's latest purge waits for.
+#[utoipa::path(
+    get, path = "/v1/tables/{table}/purge", params(TablePath),
+    responses((status = 200, description = "OK", body = PurgeStatus), Errors),
+)]
+async fn get_purge_status(services: Context, TableName(table): TableName) -> ApiResult<Json<PurgeStatus>> {
+    Ok(Json(services.node.get_purge_status(&table).await?))
 }
 
 /// Checks the table's stored objects.

@@ -1,0 +1,172 @@
+//! Erases deleted rows.
+//!
+//! The call rewrites the data files, in parts, and then records the purge. Background work does the
+//! rest: a rebuild, the expiry of the earlier snapshots, and the eviction from the caches. See
+//! journal/purge.md.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::sleep;
+use vlake_api::{PurgePhase, PurgeRequest, PurgeResponse, PurgeStatus, UnpurgedFile};
+use vlake_catalog::{DataFile, Operation, Purge, Snapshot, Table};
+use vlake_cluster::get_api_address;
+use vlake_core::{Error, ErrorKind, FileId, Result, SnapshotId};
+use vlake_table::PurgedFile;
+
+use crate::files::{READ_CONCURRENCY, read_deletion_vector};
+use crate::{Node, Shared};
+
+/// A part ends with the file that reaches one of these limits. It is one commit.
+const PART_FILE_COUNT: usize = 1024;
+const PART_SIZE_BYTES: u64 = 256 << 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy)]
+struct Cursor {
+    /// The purge erases the rows that are deleted in this snapshot.
+    snapshot: SnapshotId,
+    /// The end of that snapshot's files.
+    file_id_end: FileId,
+    next_file_id: FileId,
+}
+
+impl Cursor {
+    fn parse(text: &str) -> Result<Self> {
+        let mut fields = text.splitn(3, '-');
+        let mut parse_fields = || {
+            let snapshot = fields.next()?.parse().ok()?;
+            let (file_id_end, next_file_id) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+            Some(Self { snapshot, file_id_end, next_file_id })
+        };
+        parse_fields().ok_or_else(|| {
+            Error::invalid_argument(format!("cursor {text:?} is neither \"start\" nor a next_cursor"))
+        })
+    }
+
+    fn format(self) -> String {
+        format!("{}-{}-{}", self.snapshot, self.file_id_end, self.next_file_id)
+    }
+
+    /// A later file can hold such rows too, if another purge copied it before the snapshot.
+    fn may_have_deleted_rows(self, head: &Snapshot, file_id: FileId, file: &DataFile) -> bool {
+        file_id < self.file_id_end
+            || head.find_staging_snapshot(&file.path).is_some_and(|seen| seen < self.snapshot)
+    }
+}
+
+impl Node {
+    pub async fn purge_table(&self, name: &str, request: PurgeRequest) -> Result<PurgeResponse> {
+        let mut cursor = match request.cursor.as_deref() {
+            None | Some("start") => self.start_purge(name).await?,
+            Some(text) => Cursor::parse(text)?,
+        };
+        let mut response = PurgeResponse::default();
+        loop {
+            let (table, head) = self.open_snapshot(name, None).await?;
+            if !(head.get_created_snapshot()..=head.get_id()).contains(&cursor.snapshot) {
+                let message = format!("table {name:?} was dropped during the purge");
+                return Err(Error::new(ErrorKind::TableNotFound, message));
+            }
+            match Box::pin(self.purge_part(&table, &head, cursor)).await {
+                Ok((part, next_cursor)) => {
+                    response.add_part(PurgeResponse { next_cursor: next_cursor.map(Cursor::format), ..part });
+                    let Some(next_cursor) = next_cursor else { break };
+                    if request.cursor.is_some() {
+                        return Ok(response);
+                    }
+                    cursor = next_cursor;
+                }
+                Err(error) => match table.explain_read_error(&head, error).await {
+                    error if error.kind() == ErrorKind::Conflict => drop(self.flush_writes(name).await?),
+                    error if matches!(error.kind(), ErrorKind::Fenced | ErrorKind::SnapshotExpired) => {}
+                    error => return Err(error),
+                },
+            }
+        }
+        response.snapshot = self.commit_operation(name, Operation::RequestPurge, None).await?.1.snapshot;
+        while request.wait && self.get_purge_status(name).await?.phase != PurgePhase::Done {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(response)
+    }
+
+    pub async fn get_purge_status(&self, name: &str) -> Result<PurgeStatus> {
+        let (_, head) = self.open_snapshot(name, None).await?;
+        let mut waiting_nodes = Vec::new();
+        let phase = match head.get_purge() {
+            None => PurgePhase::None,
+            Some(Purge { indexed_snapshot: None, .. }) => PurgePhase::Rebuild,
+            Some(Purge { is_collected: false, .. }) => PurgePhase::Retention,
+            Some(_) => {
+                let addresses = self.shared.query_engine.evict_purged_rows(&head).await;
+                waiting_nodes.extend(addresses.iter().map(|it| get_api_address(it).to_owned()));
+                if waiting_nodes.is_empty() { PurgePhase::Done } else { PurgePhase::Caches }
+            }
+        };
+        Ok(PurgeStatus { snapshot: head.get_purge().map(|it| it.snapshot), phase, waiting_nodes })
+    }
+
+    /// Pending files can have deleted rows, and only visible ones can be replaced.
+    async fn start_purge(&self, name: &str) -> Result<Cursor> {
+        let (table, head) = self.open_snapshot(name, None).await?;
+        self.shared.index_gate.flush_writes(&table, &head).await?;
+        // A released write has new file ids.
+        let file_id_end = table.get_cached_head()?.get_next_file_id();
+        Ok(Cursor { snapshot: head.get_id(), file_id_end, next_file_id: 0 })
+    }
+
+    /// Also returns the cursor of the next part.
+    async fn purge_part(
+        &self,
+        table: &Table,
+        head: &Snapshot,
+        cursor: Cursor,
+    ) -> Result<(PurgeResponse, Option<Cursor>)> {
+        let mut next_file_id = head.get_next_file_id();
+        let file_ids = cursor.next_file_id.min(next_file_id)..next_file_id;
+        let mut files = head.get_visible_files(file_ids, PART_FILE_COUNT + 1).await?;
+        next_file_id = files.get(PART_FILE_COUNT).map_or(next_file_id, |(file_id, _)| *file_id);
+        files.retain(|(id, file)| *id < next_file_id && cursor.may_have_deleted_rows(head, *id, file));
+        let files = stream::iter(files).map(|(id, record)| self.inspect_file(head, id, record));
+        let mut files = files.buffered(READ_CONCURRENCY).boxed();
+
+        let mut part = PurgeResponse { snapshot: head.get_id(), ..PurgeResponse::default() };
+        let (mut purged_files, mut size_bytes) = (Vec::new(), 0);
+        while let Some(file) = files.try_next().await? {
+            if size_bytes >= PART_SIZE_BYTES {
+                next_file_id = file.id;
+                break;
+            }
+            let (path, deleted_row_count) = (&file.record.path, file.deleted_rows.len());
+            if head.find_staging_snapshot(path).is_none() {
+                let file = UnpurgedFile { path: path.to_string(), deleted_row_count };
+                part.registered_files.extend((deleted_row_count > 0).then_some(file));
+            } else if deleted_row_count > 0 || file.record.skipped_row_count > 0 {
+                size_bytes += file.record.size_bytes;
+                part.rewritten_file_count += 1;
+                part.erased_row_count += deleted_row_count;
+                purged_files.push(file);
+            }
+        }
+        drop(files);
+        if !purged_files.is_empty() {
+            let Shared { writer, index_gate, .. } = &*self.shared;
+            let receipt = writer.rewrite_files(table, head, purged_files, index_gate).await?;
+            part.snapshot = index_gate.wait_for_acknowledgement(table, receipt, false).await?.snapshot;
+        }
+        let is_last = next_file_id == head.get_next_file_id();
+        Ok((part, (!is_last).then_some(Cursor { next_file_id, ..cursor })))
+    }
+
+    async fn inspect_file(&self, head: &Snapshot, id: FileId, record: DataFile) -> Result<PurgedFile> {
+        let deleted_rows = match self.find_deleted_rows(head, id, &record).await {
+            // A registered file that its owner has deleted or rewritten must not stop the purge.
+            Err(error) if error.is_damage() && head.find_staging_snapshot(&record.path).is_none() => {
+                read_deletion_vector(head, id).await?
+            }
+            deleted_rows => deleted_rows?,
+        };
+        Ok(PurgedFile { id, record, deleted_rows })
+    }
+}

@@ -1,0 +1,116 @@
+//! Replaces data files by copies without their deleted rows. Only a purge does this.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use roaring::RoaringBitmap;
+use vlake_catalog::{DataFile, ObjectKind, Receipt, Replacement, Snapshot, Table};
+use vlake_core::{Deadline, Error, ErrorKind, FileId, MemoryBudget, Priority, Result};
+
+use super::prepare::{PreparedWrite, remove_known_columns};
+use super::replacement::ReplacementPlan;
+use super::validate::{MemoryShare, Validation};
+use super::{ParquetSplitter, WriteGate, Writer};
+use crate::errors::add_file_context;
+use crate::read::{OpenFile, Source};
+use crate::{InputRules, RowPositions};
+
+/// A larger file becomes several copies, which bounds the memory of its decoded values.
+const MAX_COPY_SIZE_BYTES: usize = 32 << 20;
+/// A copy is held as values with their levels, as a column chunk and as a file.
+const COPY_MEMORY_FACTOR: usize = 6;
+/// The copies of one file take at most one part in this many of the memory for writes.
+const MEMORY_DIVISOR: usize = 4;
+const CONCURRENT_FILE_COUNT: usize = 8;
+
+/// A file, with all of its rows that a snapshot has deleted.
+pub struct PurgedFile {
+    pub id: FileId,
+    pub record: DataFile,
+    pub deleted_rows: RoaringBitmap,
+}
+
+impl Writer {
+    /// Replaces `files` of `head` in one commit. Rows that are deleted meanwhile stay deleted. Fails
+    /// with `Conflict` if another write has replaced one of them, and with `Fenced`.
+    pub async fn rewrite_files(
+        &self,
+        table: &Table,
+        head: &Snapshot,
+        files: Vec<PurgedFile>,
+        gate: &dyn WriteGate,
+    ) -> Result<Receipt> {
+        let _lease = table.hold_fence(head);
+        let copies = stream::iter(0..files.len()).map(|index| self.copy_file(head, &files[index]));
+        let copies = copies.buffered(CONCURRENT_FILE_COUNT).try_concat().await?;
+        let (removed_files, deleted_rows): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            files.into_iter().map(|it| ((it.id, it.record), (it.id, it.deleted_rows))).unzip();
+        let mut plan = ReplacementPlan::new(copies, false, removed_files, Replacement::default());
+        plan.set_checked_snapshot(head, deleted_rows);
+        let (operation, prepared) = (plan.create_operation(), PreparedWrite::Replacement(plan));
+        let permit = loop {
+            match gate.admit_commit(table, head, prepared.count_rows()).await {
+                Err(error) if error.kind() == ErrorKind::Overloaded => {}
+                permit => break permit?,
+            }
+        };
+        let write = (operation, prepared);
+        Box::pin(self.commit_write(table, head.clone(), write, None, permit, Deadline::NONE)).await
+    }
+
+    /// The copies are staged under `head`, whose deleted rows they lack.
+    async fn copy_file(&self, head: &Snapshot, file: &PurgedFile) -> Result<Vec<DataFile>> {
+        let PurgedFile { record, deleted_rows, .. } = file;
+        if deleted_rows.len() == u64::from(record.row_count) {
+            return Ok(Vec::new());
+        }
+        let capacity_bytes = self.memory_budget.get_capacity_bytes();
+        let copy_size_bytes = MAX_COPY_SIZE_BYTES.min(capacity_bytes / MEMORY_DIVISOR / COPY_MEMORY_FACTOR);
+        let memory_bytes = record.size_bytes as usize + COPY_MEMORY_FACTOR * copy_size_bytes;
+        let _memory = self.memory_budget.reserve(memory_bytes).await;
+
+        let (settings, options) = (head.get_settings().clone(), self.options.clone());
+        let rules = Arc::new(InputRules { settings, options, skips_null_vectors: false, first_row: 0 });
+        let positions = RowPositions::from_file(record)?.list_hidden_positions(deleted_rows);
+        let open_file = OpenFile::new(record, Source::Store(self.store.clone()))?;
+        let content = open_file.fetch_range(0..record.size_bytes).await?;
+        let splitter_rules = rules.clone();
+        let open = move || {
+            let splitter = ParquetSplitter::new(&splitter_rules, content.verify()?, &[], copy_size_bytes)?;
+            Ok(splitter.omit_rows(positions))
+        };
+        let compute = self.environment.get_compute();
+        let add_path = |error| add_file_context(error, &record.path);
+        let mut splitter = compute.run(Priority::Background, open).await.map_err(add_path)?;
+        let mut copies = Vec::new();
+        loop {
+            let piece;
+            (piece, splitter) = compute.run(Priority::Background, move || (splitter.next(), splitter)).await;
+            let Some((_, content)) = piece.transpose().map_err(add_path)? else { break };
+            copies.push(self.stage_copy(head, &rules, content).await.map_err(add_path)?);
+        }
+        let row_count: u64 = copies.iter().map(|copy| u64::from(copy.row_count)).sum();
+        if row_count + deleted_rows.len() != u64::from(record.row_count) {
+            return Err(add_path(Error::internal(format!("its copies have {row_count} rows"))));
+        }
+        Ok(copies)
+    }
+
+    async fn stage_copy(&self, head: &Snapshot, rules: &InputRules, content: Bytes) -> Result<DataFile> {
+        let path = head.create_staged_path(ObjectKind::DataFile);
+        let validation = Validation {
+            compute: self.environment.get_compute(),
+            priority: Priority::Background,
+            rules,
+            source: Source::Memory(content.clone()),
+            file: DataFile { path, size_bytes: content.len() as u64, ..DataFile::default() },
+        };
+        // The caller's reservation covers this, and a second one could wait for the first.
+        let budget = MemoryBudget::new(self.memory_budget.get_capacity_bytes());
+        let file = validation.run(&mut MemoryShare::new(&budget)).await?;
+        self.store.put(&file.path, content).await?;
+        Ok(remove_known_columns(file, &mut head.get_columns().clone()))
+    }
+}
