@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
-use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Result, SnapshotId};
 use vlake_storage::{PutOutcome, Store, Upload, split_source_path};
 
+use crate::files::find_file_ids;
 use crate::log::Log;
 use crate::objects::REQUEST_CONCURRENCY;
 use crate::reachability::{Extent, Reachability};
 use crate::state::ObjectUse;
-use crate::{Catalog, CatalogOptions, Snapshot, Table};
+use crate::{Catalog, CatalogOptions, Snapshot, Table, is_managed_path};
 
 /// A larger object is copied in parts of this size.
 const PART_SIZE_BYTES: u64 = 8 << 20;
@@ -20,6 +21,7 @@ const PART_SIZE_BYTES: u64 = 8 << 20;
 const BUFFERED_PART_COUNT: u64 = 3;
 /// A round starts again if GC deletes an object under it. Each has less to copy than the last.
 const MAX_ROUND_COUNT: usize = 16;
+const FILE_PAGE_SIZE: FileId = 4096;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct BackupReport {
@@ -43,7 +45,7 @@ struct Backup<'a> {
 }
 
 impl Table {
-    /// Never replaces an object of `destination`. Files in read-only sources are not copied.
+    /// Replaces an object of `destination` only if its path was registered again. Files in read-only sources are not copied.
     pub async fn back_up(
         &self,
         destination: Arc<dyn Store>,
@@ -68,6 +70,11 @@ impl Table {
             copied_head.as_ref().map_or(0, |it| it.get_state().file_chunks.len());
 
         let mut report = BackupReport::default();
+        if let Some(copied_head) =
+            copied_head.as_ref().filter(|_| !head.get_removed_files().is_empty())
+        {
+            backup.delete_outdated_files(copied_head, &head).await?;
+        }
         for round in 1.. {
             let Err(error) = backup.copy_objects(&head, copied_chunk_count, &mut report).await
             else {
@@ -88,7 +95,13 @@ impl Table {
         }
         backup.copy_entries(copied_id, head.get_id(), &mut report).await?;
         // This also shows that the copy opens.
-        let swept_fence = copied_head.map_or(head.get_fence(), |it| it.get_fence());
+        let swept_fence = copied_head.map_or(head.get_fence(), |copied| {
+            // The log records the deletions of the source's GC, so the copy must find them by listing.
+            let has_garbage = copied.get_removed_files() != head.get_removed_files()
+                || !copied.get_state().removals.list_garbage(SnapshotId::MAX).is_empty()
+                || copied.get_purge() != head.get_purge();
+            if has_garbage { 0 } else { copied.get_fence() }
+        });
         copy.sweep_with_retries(copy.get_fresh_head().await?, swept_fence).await?;
         Ok(BackupReport { snapshot: head.get_id(), ..report })
     }
@@ -115,6 +128,30 @@ impl Backup<'_> {
              to another table, or a node has committed to the copy. Back up to a new location",
             self.source.table
         ))
+    }
+
+    /// Deletes the copies of registered files whose path `head` has with other content.
+    async fn delete_outdated_files(&self, copied_head: &Snapshot, head: &Snapshot) -> Result<()> {
+        let new_ids = copied_head.get_next_file_id()..head.get_next_file_id();
+        for start in new_ids.clone().step_by(FILE_PAGE_SIZE as usize) {
+            let mut files = head
+                .get_files(start..new_ids.end.min(start.saturating_add(FILE_PAGE_SIZE)))
+                .await?;
+            files.retain(|file| {
+                !is_managed_path(&file.path) && split_source_path(&file.path).is_none()
+            });
+            let paths = Vec::from_iter(files.iter().map(|file| file.path.to_string()));
+            let old_ids =
+                find_file_ids(&self.destination.objects, copied_head.get_state(), &paths).await?;
+            for (file, old_id) in files.iter().zip(old_ids) {
+                if let Some(old_id) = old_id
+                    && copied_head.get_file(old_id).await?.layout != file.layout
+                {
+                    self.destination.objects.store.delete(&file.path).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn copy_objects(

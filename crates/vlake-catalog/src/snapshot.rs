@@ -263,11 +263,18 @@ impl Snapshot {
     /// The deleted rows of `file_ids` whose numbers are known. [`Self::is_hidden`] may no longer report
     /// them, so every reader of covered data files applies both. Reads nothing for uncovered files.
     pub async fn get_deletion_vectors(&self, file_ids: Range<FileId>) -> Result<DeletionVectors> {
-        let state = self.get_state();
-        let mut vectors =
-            files::get_deletion_vectors(self.get_objects(), state, file_ids.clone()).await?;
-        state.removals.add_rows_to(&mut vectors, file_ids);
+        let mut vectors = self.get_stored_deletion_vectors(file_ids.clone()).await?;
+        self.get_state().removals.add_rows_to(&mut vectors, file_ids);
         Ok(vectors)
+    }
+
+    /// Without the deletes by position that no run has applied yet. These retire like tombstones, so
+    /// a build that drops their rows must store them.
+    pub async fn get_stored_deletion_vectors(
+        &self,
+        file_ids: Range<FileId>,
+    ) -> Result<DeletionVectors> {
+        files::get_deletion_vectors(self.get_objects(), self.get_state(), file_ids).await
     }
 
     /// The snapshot under which this table has staged `path`, or the id of its build. `None` for a

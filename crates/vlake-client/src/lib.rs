@@ -186,10 +186,15 @@ impl Client {
 
     /// Rewrites the data files without their deleted rows, with one request for each part, and passes
     /// the report so far to `observe` after each. [`Self::get_purge_status`] follows the later steps.
-    pub async fn purge_table(&self, table: &str, observe: impl Fn(&PurgeResponse)) -> Result<PurgeResponse> {
+    pub async fn purge_table(
+        &self,
+        table: &str,
+        observe: impl Fn(&PurgeResponse),
+    ) -> Result<PurgeResponse> {
         let mut report = PurgeResponse { next_cursor: Some("start".into()), ..Default::default() };
         while let cursor @ Some(_) = report.next_cursor.take() {
-            let request = self.create_post(table, "purge").query(&PurgeRequest { cursor, wait: false });
+            let request =
+                self.create_post(table, "purge").query(&PurgeRequest { cursor, wait: false });
             report.add_part(self.connection.fetch_json(request).await?);
             observe(&report);
         }

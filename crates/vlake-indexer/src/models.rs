@@ -50,7 +50,9 @@ impl ModelCache {
 
     /// Drops the table's model unless it is `current`. A replaced one may derive from purged rows.
     pub fn remove_replaced_model(&self, table_uuid: u128, current: &ObjectRef) {
-        self.entries.lock().retain(|entry| entry.table_uuid != table_uuid || entry.object == *current);
+        self.entries
+            .lock()
+            .retain(|entry| entry.table_uuid != table_uuid || entry.object == *current);
     }
 
     /// 0 if the table's model is not cached.

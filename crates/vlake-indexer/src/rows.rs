@@ -159,7 +159,7 @@ async fn read_files(context: &Context, ids: Range<FileId>, deletes: Deletes) -> 
             let records = head.get_files(ids.clone()).await?;
             let mut vectors = match deletes {
                 Deletes::Ignore => DeletionVectors::new(),
-                Deletes::Apply => head.get_deletion_vectors(ids.clone()).await?,
+                Deletes::Apply => head.get_stored_deletion_vectors(ids.clone()).await?,
             };
             let create_file = |(id, record)| File {
                 id,

@@ -146,7 +146,10 @@ impl Node {
     }
 }
 
-pub(crate) async fn read_deletion_vector(snapshot: &Snapshot, file_id: FileId) -> Result<RoaringBitmap> {
+pub(crate) async fn read_deletion_vector(
+    snapshot: &Snapshot,
+    file_id: FileId,
+) -> Result<RoaringBitmap> {
     let mut deletion_vectors = snapshot.get_deletion_vectors(file_id..file_id + 1).await?;
     Ok(deletion_vectors.remove(&file_id).unwrap_or_default())
 }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use vlake_api::{PurgePhase, PurgeRequest, PurgeResponse, PurgeStatus, UnpurgedFile};
 use vlake_catalog::{DataFile, Operation, Purge, Snapshot, Table};
 use vlake_cluster::get_api_address;
@@ -36,11 +36,14 @@ impl Cursor {
         let mut fields = text.splitn(3, '-');
         let mut parse_fields = || {
             let snapshot = fields.next()?.parse().ok()?;
-            let (file_id_end, next_file_id) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+            let (file_id_end, next_file_id) =
+                (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
             Some(Self { snapshot, file_id_end, next_file_id })
         };
         parse_fields().ok_or_else(|| {
-            Error::invalid_argument(format!("cursor {text:?} is neither \"start\" nor a next_cursor"))
+            Error::invalid_argument(format!(
+                "cursor {text:?} is neither \"start\" nor a next_cursor"
+            ))
         })
     }
 
@@ -70,7 +73,10 @@ impl Node {
             }
             match Box::pin(self.purge_part(&table, &head, cursor)).await {
                 Ok((part, next_cursor)) => {
-                    response.add_part(PurgeResponse { next_cursor: next_cursor.map(Cursor::format), ..part });
+                    response.add_part(PurgeResponse {
+                        next_cursor: next_cursor.map(Cursor::format),
+                        ..part
+                    });
                     let Some(next_cursor) = next_cursor else { break };
                     if request.cursor.is_some() {
                         return Ok(response);
@@ -78,13 +84,20 @@ impl Node {
                     cursor = next_cursor;
                 }
                 Err(error) => match table.explain_read_error(&head, error).await {
-                    error if error.kind() == ErrorKind::Conflict => drop(self.flush_writes(name).await?),
-                    error if matches!(error.kind(), ErrorKind::Fenced | ErrorKind::SnapshotExpired) => {}
+                    error if error.kind() == ErrorKind::Conflict => {
+                        _ = self.flush_writes(name).await?
+                    }
+                    error
+                        if matches!(
+                            error.kind(),
+                            ErrorKind::Fenced | ErrorKind::SnapshotExpired
+                        ) => {}
                     error => return Err(error),
                 },
             }
         }
-        response.snapshot = self.commit_operation(name, Operation::RequestPurge, None).await?.1.snapshot;
+        response.snapshot =
+            self.commit_operation(name, Operation::RequestPurge, None).await?.1.snapshot;
         while request.wait && self.get_purge_status(name).await?.phase != PurgePhase::Done {
             sleep(POLL_INTERVAL).await;
         }
@@ -127,7 +140,9 @@ impl Node {
         let file_ids = cursor.next_file_id.min(next_file_id)..next_file_id;
         let mut files = head.get_visible_files(file_ids, PART_FILE_COUNT + 1).await?;
         next_file_id = files.get(PART_FILE_COUNT).map_or(next_file_id, |(file_id, _)| *file_id);
-        files.retain(|(id, file)| *id < next_file_id && cursor.may_have_deleted_rows(head, *id, file));
+        files.retain(|(id, file)| {
+            *id < next_file_id && cursor.may_have_deleted_rows(head, *id, file)
+        });
         let files = stream::iter(files).map(|(id, record)| self.inspect_file(head, id, record));
         let mut files = files.buffered(READ_CONCURRENCY).boxed();
 
@@ -153,16 +168,26 @@ impl Node {
         if !purged_files.is_empty() {
             let Shared { writer, index_gate, .. } = &*self.shared;
             let receipt = writer.rewrite_files(table, head, purged_files, index_gate).await?;
-            part.snapshot = index_gate.wait_for_acknowledgement(table, receipt, false).await?.snapshot;
+            part.snapshot = index_gate
+                .wait_for_acknowledgement(table, receipt, false, Instant::now())
+                .await?
+                .snapshot;
         }
         let is_last = next_file_id == head.get_next_file_id();
         Ok((part, (!is_last).then_some(Cursor { next_file_id, ..cursor })))
     }
 
-    async fn inspect_file(&self, head: &Snapshot, id: FileId, record: DataFile) -> Result<PurgedFile> {
+    async fn inspect_file(
+        &self,
+        head: &Snapshot,
+        id: FileId,
+        record: DataFile,
+    ) -> Result<PurgedFile> {
         let deleted_rows = match self.find_deleted_rows(head, id, &record).await {
             // A registered file that its owner has deleted or rewritten must not stop the purge.
-            Err(error) if error.is_damage() && head.find_staging_snapshot(&record.path).is_none() => {
+            Err(error)
+                if error.is_damage() && head.find_staging_snapshot(&record.path).is_none() =>
+            {
                 read_deletion_vector(head, id).await?
             }
             deleted_rows => deleted_rows?,

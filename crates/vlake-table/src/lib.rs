@@ -50,6 +50,6 @@ pub use scan::{
 pub use vlake_catalog::{PartitionValue, SourceChange};
 pub use vlake_core::RowFormat;
 pub use write::{
-    AddedFile, CommitPermit, ConstantColumn, FileChange, ParquetSplitter, PurgedFile, RowCounts, Write,
-    WriteGate, WriteObserver, WriteOptions, Writer, convert_rows, validate_rows,
+    AddedFile, CommitPermit, ConstantColumn, FileChange, ParquetSplitter, PurgedFile, RowCounts,
+    Write, WriteGate, WriteObserver, WriteOptions, Writer, convert_rows, validate_rows,
 };

@@ -193,7 +193,10 @@ impl TableState {
     pub(super) fn take_expired_views(&self, head: &Snapshot) -> impl Send + use<> {
         let mut retained = self.retained.lock();
         let kept_views = retained.views.split_off(&head.get_oldest_snapshot());
-        (std::mem::replace(&mut retained.views, kept_views), std::mem::take(&mut retained.pushed_files))
+        (
+            std::mem::replace(&mut retained.views, kept_views),
+            std::mem::take(&mut retained.pushed_files),
+        )
     }
 
     /// Drops the views that have gone unused, and the pending changes that were published or can

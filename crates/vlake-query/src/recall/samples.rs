@@ -31,9 +31,10 @@ fn get_purge_epoch(snapshot: &Snapshot) -> PurgeEpoch {
     snapshot.get_purge()?.indexed_snapshot
 }
 
-/// Takes a table, and the most queries to return.
-const LIST_QUERIES: Service<(TableKey, PurgeEpoch, usize), Vec<Arc<[f32]>>> =
-    Service::new("query.list_queries.v2");
+/// A table, and the most queries to return.
+type ListRequest = (TableKey, PurgeEpoch, usize);
+
+const LIST_QUERIES: Service<ListRequest, Vec<Arc<[f32]>>> = Service::new("query.list_queries.v2");
 /// A rebuild asks this many query nodes for their live queries, and waits this long.
 const ASKED_NODE_COUNT: usize = 4;
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);

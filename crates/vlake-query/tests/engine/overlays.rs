@@ -9,8 +9,9 @@ use vlake_api::SearchRequest;
 use vlake_cluster::Role;
 use vlake_node::NodeOptions;
 use vlake_storage::{DiskCache, Fault, Store};
+use vlake_table::FileChange;
 
-use crate::harness::{BASE_ROW_COUNT, K, TABLE, TestCluster, TestNode};
+use crate::harness::{BASE_ROW_COUNT, K, TABLE, TestCluster, TestNode, list_ids};
 
 const DELTA_ROW_COUNT: usize = 3000;
 const COMMIT_ROW_COUNT: usize = 100;
@@ -21,14 +22,18 @@ const SMALL_MEMORY_BYTES: usize = 280 << 10;
 async fn create_table(max_delta_count: usize) -> (TestCluster, TestNode) {
     let (mut cluster, indexer) = TestCluster::create_indexed().await;
     indexer.node.stop().await;
-    let configure = |options: &mut NodeOptions| {
+    let indexer =
+        cluster.start_node("other-indexer", Role::Index, keep_deltas(max_delta_count)).await;
+    (cluster, indexer)
+}
+
+fn keep_deltas(max_delta_count: usize) -> impl FnOnce(&mut NodeOptions) {
+    move |options| {
         options.indexer.fold_ratio = 10.0;
         options.indexer.max_delta_ratio = 10.0;
         options.indexer.min_rebuild_growth_factor = 10.0;
         options.indexer.max_delta_count = max_delta_count;
-    };
-    let indexer = cluster.start_node("other-indexer", Role::Index, configure).await;
-    (cluster, indexer)
+    }
 }
 
 async fn commit_delta(cluster: &mut TestCluster) {
@@ -231,7 +236,6 @@ async fn loaded_fold_follows_the_deltas_until_it_is_published() {
     let (mut cluster, _indexer) = create_table(100).await;
     let node = cluster.start_node("query", Role::Query, |_| {}).await;
     let head = cluster.get_head().await;
-    let get_overlay_bytes = || node.node.get_query_engine().get_memory_usage().overlay_bytes;
     // A copy of a base run stands in for the result of a fold.
     for (shard, base) in head.get_generation().unwrap().bases.iter().enumerate() {
         let path = format!("{}.copy", base.object.path);
@@ -242,7 +246,48 @@ async fn loaded_fold_follows_the_deltas_until_it_is_published() {
         cluster.writer.node.get_query_engine().warm_base(&head, shard, &base).await;
     }
     commit_delta(&mut cluster).await;
-    let both_bytes = get_overlay_bytes();
+    let both_bytes = get_overlay_bytes(&node);
     let other_node = cluster.start_node("other", Role::Query, |_| {}).await;
-    assert_eq!(both_bytes, 2 * other_node.node.get_query_engine().get_memory_usage().overlay_bytes);
+    assert_eq!(both_bytes, 2 * get_overlay_bytes(&other_node));
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlays_drop_an_unpublished_delta_whose_file_the_published_one_omits() {
+    let (mut cluster, indexer) = create_table(100).await;
+    commit_deltas(&mut cluster).await;
+    let node = start_small_node(&mut cluster, None).await;
+    // The index node stops after the query node has loaded its delta, and before the commit.
+    for node in [&indexer, &cluster.writer] {
+        node.store.set_fault_hook(|request| {
+            let content = String::from_utf8_lossy(request.content.map_or(&[], |it| it));
+            (request.path.contains("/log/") && content.contains(".delta")).then_some(Fault::Fail)
+        });
+    }
+    let (start, loaded_bytes) = (cluster.live_ids.len(), get_overlay_bytes(&node));
+    cluster.append_rows(start..start + 200).await;
+    sleep(Duration::from_secs(5)).await;
+    let head = cluster.get_head().await;
+    assert!(get_overlay_bytes(&node) > loaded_bytes && head.get_uncovered_row_count() == 200);
+    indexer.node.stop().await;
+    sleep(Duration::from_secs(60)).await;
+    cluster.writer.store.set_fault_hook(|_| None);
+
+    let path = head.get_file_path(head.get_covered_end()).await.unwrap();
+    let removal = FileChange::from_paths(Vec::new(), vec![path]);
+    cluster.writer.node.change_files(TABLE, removal, None).await.unwrap();
+    cluster.live_ids.retain(|id| *id < start as i64);
+    cluster.append_rows(start + 200..start + 400).await;
+    let _indexer = cluster.start_node("third-indexer", Role::Index, keep_deltas(100)).await;
+    let head = cluster.wait_until_covered().await;
+    assert!(!head.get_generation().unwrap().deltas.last().unwrap().omitted_files.is_empty());
+
+    // The small node reads each entry from the store, by its position in the delta.
+    for id in start + 200..start + 400 {
+        let results = node.search(&cluster.rows.row(id).to_vec()).await.results;
+        assert_eq!(list_ids(&results)[0], id as i64);
+    }
+}
+
+fn get_overlay_bytes(node: &TestNode) -> u64 {
+    node.node.get_query_engine().get_memory_usage().overlay_bytes
 }

@@ -67,18 +67,21 @@ impl Writer {
             return Ok(Vec::new());
         }
         let capacity_bytes = self.memory_budget.get_capacity_bytes();
-        let copy_size_bytes = MAX_COPY_SIZE_BYTES.min(capacity_bytes / MEMORY_DIVISOR / COPY_MEMORY_FACTOR);
+        let copy_size_bytes =
+            MAX_COPY_SIZE_BYTES.min(capacity_bytes / MEMORY_DIVISOR / COPY_MEMORY_FACTOR);
         let memory_bytes = record.size_bytes as usize + COPY_MEMORY_FACTOR * copy_size_bytes;
         let _memory = self.memory_budget.reserve(memory_bytes).await;
 
         let (settings, options) = (head.get_settings().clone(), self.options.clone());
-        let rules = Arc::new(InputRules { settings, options, skips_null_vectors: false, first_row: 0 });
+        let rules =
+            Arc::new(InputRules { settings, options, skips_null_vectors: false, first_row: 0 });
         let positions = RowPositions::from_file(record)?.list_hidden_positions(deleted_rows);
         let open_file = OpenFile::new(record, Source::Store(self.store.clone()))?;
         let content = open_file.fetch_range(0..record.size_bytes).await?;
         let splitter_rules = rules.clone();
         let open = move || {
-            let splitter = ParquetSplitter::new(&splitter_rules, content.verify()?, &[], copy_size_bytes)?;
+            let splitter =
+                ParquetSplitter::new(&splitter_rules, content.verify()?, &[], copy_size_bytes)?;
             Ok(splitter.omit_rows(positions))
         };
         let compute = self.environment.get_compute();
@@ -87,7 +90,8 @@ impl Writer {
         let mut copies = Vec::new();
         loop {
             let piece;
-            (piece, splitter) = compute.run(Priority::Background, move || (splitter.next(), splitter)).await;
+            (piece, splitter) =
+                compute.run(Priority::Background, move || (splitter.next(), splitter)).await;
             let Some((_, content)) = piece.transpose().map_err(add_path)? else { break };
             copies.push(self.stage_copy(head, &rules, content).await.map_err(add_path)?);
         }
@@ -98,7 +102,12 @@ impl Writer {
         Ok(copies)
     }
 
-    async fn stage_copy(&self, head: &Snapshot, rules: &InputRules, content: Bytes) -> Result<DataFile> {
+    async fn stage_copy(
+        &self,
+        head: &Snapshot,
+        rules: &InputRules,
+        content: Bytes,
+    ) -> Result<DataFile> {
         let path = head.create_staged_path(ObjectKind::DataFile);
         let validation = Validation {
             compute: self.environment.get_compute(),

@@ -151,7 +151,8 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
                 }
                 continue;
             }
-            let omitted_position = self.omitted_positions.front().map_or(u64::MAX, |it| (*it).into());
+            let omitted_position =
+                self.omitted_positions.front().map_or(u64::MAX, |it| (*it).into());
             if omitted_position == self.next_position {
                 self.buffers.iter_mut().try_for_each(|buffer| buffer.discard_rows(1))?;
                 self.omitted_positions.pop_front();

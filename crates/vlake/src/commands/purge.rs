@@ -39,7 +39,12 @@ impl Command for Purge {
 }
 
 impl Purge {
-    async fn wait_until_done(&self, client: &Client, snapshot: u64, bar: &ProgressBar) -> Result<()> {
+    async fn wait_until_done(
+        &self,
+        client: &Client,
+        snapshot: u64,
+        bar: &ProgressBar,
+    ) -> Result<()> {
         loop {
             let purge = client.get_purge_status(&self.table).await?;
             let table = client.get_table_status(&self.table).await?;
@@ -50,27 +55,40 @@ impl Purge {
                 PurgePhase::Done => return Ok(()),
                 PurgePhase::None => bail!("table {} was dropped during the purge", self.table),
                 PurgePhase::Rebuild => format_rebuild(&table),
-                PurgePhase::Retention => format!("waiting for the retention of {} s", table.retention_seconds),
+                PurgePhase::Retention => {
+                    format!("waiting for the retention of {} s", table.retention_seconds)
+                }
                 PurgePhase::Caches => format!("waiting for {}", purge.waiting_nodes.join(", ")),
             });
             let progress = table.rebuild.filter(|_| purge.phase == PurgePhase::Rebuild);
             bar.set_position(progress.map_or(100, |rebuild| (rebuild.progress * 100.0) as u64));
-            ensure!(client.has_index_node().await?, "the purge waits until a node has the index role");
+            ensure!(
+                client.has_index_node().await?,
+                "the purge waits until a node has the index role"
+            );
             sleep(POLL_INTERVAL).await;
         }
     }
 
     fn format_report(&self, report: &PurgeResponse) -> String {
         let PurgeResponse { rewritten_file_count, erased_row_count, registered_files, .. } = report;
-        let mut lines = vec![format!("rewrote {rewritten_file_count} files without {erased_row_count} deleted rows")];
+        let mut lines = vec![format!(
+            "rewrote {rewritten_file_count} files without {erased_row_count} deleted rows"
+        )];
         lines.push(match self.wait {
             true => "the old objects are deleted, and evicted from all caches".to_owned(),
-            false => "the old objects are deleted after a rebuild and the table's retention".to_owned(),
+            false => {
+                "the old objects are deleted after a rebuild and the table's retention".to_owned()
+            }
         });
         if !registered_files.is_empty() {
             lines.push("these registered files still hold deleted rows, and their owner must rewrite them:".to_owned());
         }
-        lines.extend(registered_files.iter().map(|file| format!("{} ({} deleted rows)", file.path, file.deleted_row_count)));
+        lines.extend(
+            registered_files
+                .iter()
+                .map(|file| format!("{} ({} deleted rows)", file.path, file.deleted_row_count)),
+        );
         lines.join("\n")
     }
 }

@@ -11,6 +11,8 @@ mod lifecycle;
 mod live_checks;
 #[cfg(target_os = "linux")]
 mod memory;
+mod purge;
 mod recall;
+mod removal;
 mod security;
 mod support;

@@ -95,7 +95,7 @@ impl IndexView {
                 self.loader.record_progress(context.priority);
             }
             if group.is_last {
-                overlays.file_ids.end = group.delta.file_ids.end;
+                overlays.complete_delta(&group.delta);
             }
         }
         Ok(overlays)

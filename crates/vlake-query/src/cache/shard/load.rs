@@ -22,8 +22,13 @@ use crate::cache::loader::{get_directory_range, get_range_size};
 use crate::cache::{IndexView, Item};
 
 impl IndexView {
-    /// Returns the shard with its directory. If its overlays do not reach the view's `covered_end`,
-    /// they are not resident, and [`Self::load_cluster_overlay`] replaces them.
+    /// Whether `overlays` have the entries of the view's deltas.
+    pub fn is_covered_by(&self, overlays: &Overlays) -> bool {
+        overlays.file_ids.end >= self.covered_end && !overlays.contradicts(&self.generation.deltas)
+    }
+
+    /// Returns the shard with its directory. If its overlays do not cover the view, they are
+    /// not resident, and [`Self::load_cluster_overlay`] replaces them.
     pub async fn load_shard(
         self: &Arc<Self>,
         context: &Context<'_>,
@@ -44,12 +49,16 @@ impl IndexView {
         shard: Arc<Shard>,
         deltas: &[DeltaRun],
     ) -> Result<Arc<Shard>> {
-        let deltas = select_continuation(deltas, shard.overlays.file_ids.end);
+        let mut overlays = shard.overlays.clone();
+        if overlays.contradicts(deltas) {
+            overlays = Arc::new(overlays.create_empty());
+        }
+        let deltas = select_continuation(deltas, overlays.file_ids.end);
         if deltas.is_empty() || !shard.has_resident_overlays {
             return Ok(shard);
         }
         let item = Item::Extension(None, shard.overlays.file_ids.start, list_paths(&deltas));
-        let (view, overlays) = (self.clone(), Overlays::clone(&shard.overlays));
+        let (view, overlays) = (self.clone(), Overlays::clone(&overlays));
         let deltas: Vec<_> = deltas.into_iter().cloned().collect();
         let load = self.loader.loads.run(context, (shard.key.clone(), item), 0, move |context| {
             async move {
@@ -64,7 +73,8 @@ impl IndexView {
                 );
                 view.slots[index].update(|shard| {
                     if shard.has_resident_overlays
-                        && shard.overlays.file_ids.end < overlays.file_ids.end
+                        && (shard.overlays.file_ids.end < overlays.file_ids.end
+                            || shard.overlays.contradicts(&deltas))
                     {
                         shard.overlays = overlays.clone();
                     }
@@ -137,7 +147,8 @@ impl IndexView {
         let base = &self.generation.bases[index];
         let base_key = self.create_key(&base.object.path);
         let cache_key = (base_key.clone(), Item::Overlays(clusters.clone(), base.file_id_end));
-        let mut overlays = match sections.get::<Overlays>(&cache_key) {
+        let cached = sections.get::<Overlays>(&cache_key);
+        let mut overlays = match cached.filter(|it| !it.contradicts(&self.generation.deltas)) {
             Some(overlays) if overlays.file_ids.end >= self.covered_end => return Ok(overlays),
             Some(overlays) => Overlays::clone(&overlays),
             None => {

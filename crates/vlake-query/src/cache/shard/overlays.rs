@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use vlake_catalog::{DeltaRun, FileSet};
 use vlake_core::{FileId, Result};
 use vlake_index::{ClusterId, Entries, Entry, Model, Overlay, OverlayAttributes};
 
@@ -12,10 +13,12 @@ use super::entry_log::{EntryLog, FullPages};
 /// memory.
 ///
 /// Deltas never apply deletes, so the content does not depend on which runs it was read from. A
-/// merge therefore leaves it valid, and so does a delta that is never published.
+/// merge therefore leaves it valid, and so does a delta that is never published, unless the published
+/// one omits other files.
 #[derive(Clone)]
 pub(crate) struct Overlays {
     pub file_ids: Range<FileId>,
+    omitted_files: FileSet,
     pub entries: EntryLog,
     pub attributes: OverlayAttributes,
     clusters: Range<ClusterId>,
@@ -32,6 +35,7 @@ impl Overlays {
     ) -> Self {
         Self {
             file_ids: file_id_start..file_id_start,
+            omitted_files: FileSet::default(),
             entries,
             attributes: OverlayAttributes::new(false),
             clusters,
@@ -42,6 +46,23 @@ impl Overlays {
 
     pub(super) fn create_empty(&self) -> Self {
         Self::new(self.get_clusters(), self.file_ids.start, self.entries.create_empty())
+    }
+
+    /// Whether one of `deltas` has other entries for a file that is here.
+    pub(in crate::cache) fn contradicts(&self, deltas: &[DeltaRun]) -> bool {
+        deltas.iter().any(|DeltaRun { file_ids, omitted_files, .. }| {
+            !(omitted_files.is_empty() && self.omitted_files.is_empty())
+                && omitted_files.intersect(&self.file_ids) != self.omitted_files.intersect(file_ids)
+        })
+    }
+
+    /// Records that all blocks of `delta` are appended.
+    pub(super) fn complete_delta(&mut self, delta: &DeltaRun) {
+        if !delta.omitted_files.is_empty() {
+            let omitted_files = delta.omitted_files.intersect(&(self.file_ids.end..FileId::MAX));
+            self.omitted_files = self.omitted_files.join(omitted_files.iterate_ranges());
+        }
+        self.file_ids.end = delta.file_ids.end;
     }
 
     #[inline]

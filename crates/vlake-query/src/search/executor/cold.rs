@@ -240,7 +240,7 @@ impl Executor {
                 let (shard, scan, refine) = (shard.clone(), None, None);
                 ProbedSegment { probe_index, shard, segment_index, scan, refine, is_refine_on_disk }
             }));
-            match (probe.is_new, shard.overlays.file_ids.end >= index.covered_end) {
+            match (probe.is_new, index.is_covered_by(&shard.overlays)) {
                 (true, true) if shard.overlays.get(probe.cluster).is_none() => {}
                 (true, true) => overlays.push((probe_index, shard.overlays.clone())),
                 (true, false) => incomplete_overlays.push(probe_index),

@@ -110,10 +110,10 @@ impl Executor {
 
     /// Resident overlays have no column of ids.
     fn has_usable_overlays(&self, shard: &Shard, attribute_ids: &[AttributeId]) -> bool {
-        let file_ids = &shard.overlays.file_ids;
-        let usable_end =
-            if attribute_ids.contains(&ID_ATTRIBUTE) { file_ids.start } else { file_ids.end };
-        usable_end >= self.index.covered_end
+        match attribute_ids.contains(&ID_ATTRIBUTE) {
+            true => shard.overlays.file_ids.start >= self.index.covered_end,
+            false => self.index.is_covered_by(&shard.overlays),
+        }
     }
 
     fn match_overlays(&self, round: &Round, overlays: &Overlays, matches: &mut Matches) {

@@ -78,7 +78,7 @@ impl Executor {
         resolved[index].get().or_else(|| {
             let shard = self.index.slots[index].get()?;
             let is_usable = (shard.scans.is_some() || shard.heads.is_some())
-                && shard.overlays.file_ids.end >= self.index.covered_end;
+                && self.index.is_covered_by(&shard.overlays);
             is_usable.then(|| resolved[index].get_or_init(|| shard))
         })
     }

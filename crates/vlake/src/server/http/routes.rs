@@ -358,7 +358,10 @@ async fn purge_table(
     get, path = "/v1/tables/{table}/purge", params(TablePath),
     responses((status = 200, description = "OK", body = PurgeStatus), Errors),
 )]
-async fn get_purge_status(services: Context, TableName(table): TableName) -> ApiResult<Json<PurgeStatus>> {
+async fn get_purge_status(
+    services: Context,
+    TableName(table): TableName,
+) -> ApiResult<Json<PurgeStatus>> {
     Ok(Json(services.node.get_purge_status(&table).await?))
 }
 

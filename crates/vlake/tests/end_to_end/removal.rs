@@ -1,0 +1,155 @@
+//! Files that leave a table: compactions, and the recovery from a lost file.
+
+use std::fs;
+use std::ops::Range;
+
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+const DIMENSION: usize = 8;
+
+fn write_export(server: &Server, name: &str, vectors: &[Vec<f32>], ids: Range<usize>) {
+    let rows = create_rows(ids.start as i64, &vectors[ids]);
+    server.write_file(&format!("store/lake/{name}.parquet"), encode_parquet(&rows));
+}
+
+fn delete_export(server: &Server, name: &str) {
+    fs::remove_file(server.get_directory().join(format!("store/lake/{name}.parquet"))).unwrap();
+}
+
+fn change_files(server: &Server, paths: &[&str], remove: &[&str]) -> Reply {
+    let format_paths =
+        |names: &[&str]| Vec::from_iter(names.iter().map(|name| format!("lake/{name}.parquet")));
+    let request = json!({"paths": format_paths(paths), "remove": format_paths(remove)});
+    server.post("/v1/tables/t/files", request)
+}
+
+fn delete_ids(server: &Server, ids: &[i64]) {
+    server.post("/v1/tables/t/delete", json!({"ids": ids})).expect_status(200);
+}
+
+#[track_caller]
+fn assert_ids(server: &Server, expected: impl Iterator<Item = i64>) {
+    let expected: Vec<i64> = expected.collect();
+    for is_exact in [false, true] {
+        let ids =
+            server.search_ids(json!({"vector": vec![0; DIMENSION], "k": 1000, "exact": is_exact}));
+        let mut ids: Vec<i64> = ids.iter().filter_map(Value::as_i64).collect();
+        ids.sort();
+        assert_eq!(ids, expected, "exact is {is_exact}");
+    }
+}
+
+/// Returns a node whose table has the ids 0..100 in `a`, and 100..200 in `b`.
+fn create_table() -> (Server, Vec<Vec<f32>>) {
+    let (server, vectors) = (Server::start(&[]), generate_vectors(3, 300, DIMENSION));
+    server.create_table(DIMENSION);
+    write_export(&server, "a", &vectors, 0..100);
+    write_export(&server, "b", &vectors, 100..200);
+    change_files(&server, &["a", "b"], &[]).expect_status(200);
+    (server, vectors)
+}
+
+#[test]
+fn compaction_keeps_deleted_and_replaced_rows_deleted() {
+    let (server, vectors) = create_table();
+    delete_ids(&server, &[5, 150]);
+    server.build_index();
+    assert_eq!(server.get_status()["tombstone_count"], 0);
+    delete_ids(&server, &[6, 250]);
+    let row = json!({"id": 7, "vector": vectors[299]});
+    let before = server.post("/v1/tables/t/upsert", json!({"rows": [row]})).expect_status(200);
+
+    // It also has new rows, and an earlier delete of the id 250 does not concern them.
+    write_export(&server, "c", &vectors, 0..260);
+    let line = "add-files t lake/c.parquet --remove lake/a.parquet --remove ./lake/b.parquet";
+    let summary = server.run_json_command(line);
+    assert_eq!([&summary["row_count"], &summary["removed_file_count"]], [260, 2]);
+    let pinned = json!({"vector": vectors[0], "k": 1000, "snapshot": before["snapshot"]});
+    assert_eq!(server.search_ids(pinned).len(), 197);
+    delete_export(&server, "a");
+    delete_export(&server, "b");
+    for _ in 0..2 {
+        assert_ids(&server, (0..260).filter(|id| ![5, 6, 150].contains(id)));
+        assert_eq!(server.search_ids(json!({"vector": vectors[299], "k": 1})), [7]);
+        let files = server.run_json_command("files t");
+        assert_eq!(files["files"][1]["deleted_rows"], json!([5, 6, 7, 150]));
+        let status = server.get_status();
+        assert_eq!([&status["file_count"], &status["row_count"]], [2, 261]);
+        server.run_json_command("verify t");
+        server.build_index();
+    }
+}
+
+#[test]
+fn id_that_was_deleted_and_added_again_keeps_its_new_row() {
+    let (server, vectors) = create_table();
+    delete_ids(&server, &[99]);
+    let new_row = create_rows(99, &vectors[299..]);
+    server.write_file("store/lake/c.parquet", encode_parquet(&new_row));
+    change_files(&server, &["c"], &[]).expect_status(200);
+
+    server.write_file("store/lake/d.parquet", encode_parquet(&new_row));
+    write_export(&server, "e", &vectors, 0..100);
+    change_files(&server, &["d", "e"], &["a", "c"]).expect_status(200);
+    assert_ids(&server, 0..200);
+    assert_eq!(server.search_ids(json!({"vector": vectors[299], "k": 1})), [99]);
+}
+
+#[test]
+fn table_recovers_from_a_lost_file() {
+    let (server, vectors) = create_table();
+    delete_ids(&server, &[5]);
+    server.build_index();
+    delete_ids(&server, &[6, 106]);
+    delete_export(&server, "a");
+    delete_export(&server, "b");
+    let files = server.run_json_command("files t");
+    assert!(files["files"][0]["problem"].as_str().unwrap().contains("lake/a.parquet"));
+    expect_failure(server.run_command("rebuild t --wait"), 1, &["lake/"]);
+
+    // Only the file itself tells the id of the row whose tombstone is retired.
+    write_export(&server, "reexported", &vectors, 0..101);
+    change_files(&server, &["reexported"], &["a"]).expect_error(
+        400,
+        "invalid_argument",
+        "exact copy",
+    );
+    write_export(&server, "restored", &vectors, 0..100);
+    change_files(&server, &["restored"], &["a"]).expect_status(200);
+    write_export(&server, "half", &vectors, 100..150);
+    change_files(&server, &["half"], &["b"]).expect_status(200);
+    server.build_index();
+    assert_ids(&server, (0..150).filter(|id| ![5, 6, 106].contains(id)));
+    assert_eq!(server.get_status()["rebuild_error"], Value::Null);
+
+    delete_export(&server, "half");
+    server.run_json_command("add-files t --remove lake/half.parquet");
+    server.run_json_command("verify t");
+    change_files(&server, &[], &["restored"]).expect_status(200);
+    server.build_index();
+    assert_ids(&server, 0..0);
+}
+
+#[test]
+fn path_can_be_registered_again_with_other_content() {
+    let (server, vectors) = create_table();
+    assert_ids(&server, 0..200);
+    let backup = format!("backup t --to {}", server.get_directory().join("backup").display());
+    server.run_json_command(&backup);
+    write_export(&server, "a", &vectors, 200..300);
+    change_files(&server, &["a"], &[]).expect_error(400, "invalid_argument", "already registered");
+    change_files(&server, &["a"], &["a"]).expect_status(200);
+    assert_ids(&server, 100..300);
+    server.run_json_command(&backup);
+    let read_export = |store| fs::read(server.get_directory().join(store).join("lake/a.parquet"));
+    assert_eq!(read_export("backup").unwrap(), read_export("store").unwrap());
+
+    change_files(&server, &[], &["b"]).expect_status(200);
+    change_files(&server, &[], &["b"]).expect_error(400, "invalid_argument", "not a file of table");
+    change_files(&server, &["absent"], &["a"]).expect_error(400, "invalid_argument", "absent");
+    assert_ids(&server, 200..300);
+    change_files(&server, &["b"], &[]).expect_status(200);
+    assert_ids(&server, 100..300);
+}
