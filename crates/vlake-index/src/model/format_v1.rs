@@ -74,6 +74,7 @@ impl Model {
                 typical_norm,
                 rotation,
                 scan_space,
+                tails: Default::default(),
             },
             options: IndexOptions { cluster_row_count, cell_row_count, precision: 0 },
             root,

@@ -4,6 +4,7 @@ mod encode;
 mod format_v1;
 mod query_axes;
 mod scan_space;
+mod tails;
 mod transform;
 mod tree;
 

@@ -8,6 +8,7 @@ use vlake_core::{MAX_DIMENSION, Metric};
 use vlake_vector::{DIMENSION_ALIGNMENT, Rotation, ScanCodec, compute_dot_f64, vectorize};
 
 use super::scan_space::{MAX_SAMPLE_ROW_COUNT, ScanSpace};
+use super::tails::{Tails, compute_shares};
 
 /// The greatest length at which a cosine query is searched.
 pub(crate) const MAX_STRETCH: f32 = 4.0;
@@ -24,6 +25,7 @@ pub struct Transform {
     pub(super) typical_norm: f64,
     pub(super) rotation: Rotation,
     pub(crate) scan_space: ScanSpace,
+    pub(super) tails: Tails,
 }
 
 /// Converts a query's scores to distances.
@@ -72,7 +74,15 @@ impl Transform {
         let typical_norm =
             find_median(rows.map(|row| compute_dot_f64(row, row).sqrt()).collect()).unwrap_or(1.0);
         let scan_space = ScanSpace::new(point_dimension, precision > 0, seed);
-        let mut transform = Self { metric, center, scale, typical_norm, rotation, scan_space };
+        let center_row = |row| compute_shares(row, get_normalization(metric, row), &center);
+        let tails = Tails::measure(
+            take_evenly(sample, dimension, MAX_SAMPLE_ROW_COUNT).map(center_row),
+            take_evenly(sample, dimension, MEDIAN_SAMPLE_ROW_COUNT)
+                .map(|row| compute_query_shares(metric, &center, row)),
+            dimension,
+        );
+        let mut transform =
+            Self { metric, center, scale, typical_norm, rotation, scan_space, tails };
         if precision == 0 {
             let rows = take_evenly(sample, dimension, MAX_SAMPLE_ROW_COUNT);
             let points = transform.apply_to_rows(rows);
@@ -100,6 +110,7 @@ impl Transform {
         (1..=MAX_DIMENSION).contains(&dimension)
             && self.rotation.has_dimension(dimension)
             && self.scan_space.is_consistent(dimension)
+            && self.tails.has_dimension(self.get_dimension())
     }
 
     pub fn get_dimension(&self) -> usize {
@@ -190,6 +201,11 @@ impl Transform {
         }
     }
 
+    /// From 0 to 1, how much `query` lies on dimensions that few rows use; see [`super::tails`].
+    pub(crate) fn compute_rarity(&self, query: &[f32]) -> f32 {
+        self.tails.compute_rarity(&compute_query_shares(self.metric, &self.center, query))
+    }
+
     pub(crate) fn get_scan_codec(&self) -> ScanCodec {
         self.scan_space.get_codec()
     }
@@ -200,6 +216,11 @@ fn get_normalization(metric: Metric, vector: &[f32]) -> f64 {
         Metric::Cosine => 1.0 / compute_dot_f64(vector, vector).sqrt().max(f64::MIN_POSITIVE),
         Metric::L2 | Metric::Dot => 1.0,
     }
+}
+
+fn compute_query_shares(metric: Metric, center: &[f32], query: &[f32]) -> Vec<f32> {
+    let center = if metric == Metric::Dot { &[] } else { center };
+    compute_shares(query, get_normalization(metric, query), center)
 }
 
 fn take_evenly(

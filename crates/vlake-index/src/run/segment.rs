@@ -1,6 +1,7 @@
 //! Builds a segment from entries: groups them into cells and derives their scan codes.
 
 use bytes::Bytes;
+use vlake_core::Metric;
 use vlake_vector::{ScaledCode, compute_squared_distance, get_sort_key, vectorize};
 
 use super::cells::CellEncoder;
@@ -75,12 +76,12 @@ impl Segment {
         let entries = rows.iter().map(|row| row.entry).zip(kept_details.iter().copied());
         let (refine, attribute_table) = RefineSection::encode(layout, entries);
         let values = rows.iter().map(|row| row.entry).collect();
-        let scan = encode_cells(&mut encoder, &rows);
+        let scan = encode_cells(&mut encoder, &rows, model.transform.metric == Metric::Dot);
         Self { cluster, row_count, scan, refine, attribute_table, values }
     }
 }
 
-fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>]) -> Bytes {
+fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>], is_dot: bool) -> Bytes {
     let dimension = encoder.codec.get_dimension();
     let (mut centroid_blocks, mut blocks, mut cells) = (Vec::new(), Vec::new(), Vec::new());
     let mut mean = vec![0.0; dimension];
@@ -99,14 +100,24 @@ fn encode_cells(encoder: &mut CellEncoder<'_>, rows: &[Row<'_>]) -> Bytes {
             },
         );
         let centroid_error = encoder.begin_cell(&mut centroid_blocks, cells.len(), &mean);
-        let mut squared_norm_sum = 0.0;
-        for (index, row) in cell_rows.iter().enumerate() {
-            squared_norm_sum += encoder.push_row(&mut blocks, index, &row.entry, row.coordinates);
-        }
-        let radius = (weight * squared_norm_sum - centroid_error).max(0.0).sqrt();
+        let squared_distances = cell_rows.iter().enumerate().map(|(index, row)| {
+            encoder.push_row(&mut blocks, index, &row.entry, row.coordinates) - centroid_error
+        });
+        let radius = compute_radius(squared_distances, is_dot);
         cells.push(Cell { radius, row_count });
     }
     ScanSection::encode(centroid_blocks, &cells, &blocks)
+}
+
+/// The root mean square of the distances of a cell's rows from their mean. Under dot it is the sixth root
+/// of their mean sixth power: the farthest rows are then the best results, and no score derives from it.
+fn compute_radius(squared_distances: impl ExactSizeIterator<Item = f32>, is_dot: bool) -> f32 {
+    let (count, values) = (squared_distances.len() as f64, squared_distances.map(f64::from));
+    let squared_radius = match is_dot {
+        true => (values.map(|value| value.powi(3)).sum::<f64>() / count).cbrt(),
+        false => values.sum::<f64>() / count,
+    };
+    squared_radius.max(0.0).sqrt() as f32
 }
 
 /// Whether each of `rows` is too near to its neighbors for records with `record_kind` to order them.

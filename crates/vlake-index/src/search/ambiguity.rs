@@ -3,15 +3,16 @@
 use super::parameters::ByNovelty;
 use super::query::Query;
 use super::round::{Candidate, Sample};
+use super::stop_rule::StopRule;
 
 /// A row is rescored up to this many deviations of the codes' errors below the k-th.
 pub(super) const CODE_DEVIATION_COUNT: f32 = 4.0;
 /// Codes may cost this much recall before a query is rescored. The scores of a novel query are always
 /// close together, and most such queries must not wait for the store.
-const MAX_CODE_RECALL_LOSS: ByNovelty = ByNovelty(0.022, 0.04);
-/// The same for the near-duplicates that one search has found. It exceeds the loss from a pair of them,
-/// which ordinary tables have too often.
-const MAX_GROUP_RECALL_LOSS: f32 = 0.055;
+const MAX_CODE_RECALL_LOSS: ByNovelty = ByNovelty(0.022, 0.03);
+/// The same for the rows that one search has found. It exceeds the loss from a pair of them, which
+/// ordinary tables have too often.
+const MAX_GROUP_RECALL_LOSS: ByNovelty = ByNovelty(0.055, 0.07);
 /// A normal distribution function is near the logistic one of this times its argument.
 const LOGISTIC_SLOPE: f32 = 1.7;
 
@@ -21,9 +22,10 @@ pub(super) fn is_ambiguous(
     query: &Query<'_>,
     samples: &[Sample],
     candidates: &[Candidate],
-    k: usize,
+    rule: &StopRule<'_>,
     novelty: f32,
 ) -> bool {
+    let k = rule.k;
     let Some((results, others)) = candidates.split_at_checked(k).filter(|it| !it.1.is_empty())
     else {
         return false;
@@ -31,9 +33,9 @@ pub(super) fn is_ambiguous(
     let (scale, last_score) = (query.distance_scale, results[k - 1].score);
     let tie_limit = query.model.transform.metric.compute_tie_limit(scale.get_distance(last_score));
     let tie_width = (last_score - scale.get_score(tie_limit)) as f32;
-    estimate_density_loss(query, &samples[k / 2..], tie_width)
-        > MAX_CODE_RECALL_LOSS.interpolate(novelty) * k as f32
-        || estimate_group_loss(results, others, tie_width) > MAX_GROUP_RECALL_LOSS * k as f32
+    let get_limit = |loss: ByNovelty| loss.interpolate(novelty) * k as f32 / rule.get_strictness();
+    estimate_density_loss(query, &samples[k / 2..], tie_width) > get_limit(MAX_CODE_RECALL_LOSS)
+        || estimate_group_loss(results, others, tie_width) > get_limit(MAX_GROUP_RECALL_LOSS)
 }
 
 /// Drops the `candidates` beyond the best `k` that no error of the codes could bring among them.
@@ -56,24 +58,23 @@ fn estimate_density_loss(query: &Query<'_>, samples: &[Sample], tie_width: f32) 
     0.4 * deviation_sum / (first.key - last.key).max(f32::MIN_POSITIVE)
 }
 
-/// The expected number of `results` with fine codes that belong behind such a row of `others`. A small
+/// The expected number of `results` that belong behind a row of `others`. A small
 /// group hardly changes the density, but can hold most of the results.
 fn estimate_group_loss(results: &[Candidate], others: &[Candidate], tie_width: f32) -> f32 {
-    let is_fine = |row: &&Candidate| row.is_fine;
     let compute_swap_probability = |result: &Candidate, other: &Candidate| {
         let deviation = result.deviation.hypot(other.deviation);
         1.0 / (1.0 + (LOGISTIC_SLOPE * (result.key - other.key + tie_width) / deviation).exp())
     };
     let count_exits = |result: &Candidate| {
-        let other = others.iter().filter(is_fine).find(|other| other.key != result.key);
+        let other = others.iter().find(|other| other.key != result.key);
         Some(compute_swap_probability(result, other?))
     };
     let count_entries = |other: &Candidate| {
-        let result = results.iter().filter(is_fine).rfind(|result| result.key != other.key);
+        let result = results.iter().rfind(|result| result.key != other.key);
         Some(compute_swap_probability(result?, other))
     };
-    let exit_count: f32 = results.iter().filter(is_fine).filter_map(count_exits).sum();
-    let entry_count: f32 = others.iter().filter(is_fine).filter_map(count_entries).sum();
+    let exit_count: f32 = results.iter().filter_map(count_exits).sum();
+    let entry_count: f32 = others.iter().filter_map(count_entries).sum();
     // A swap needs one of each. For a group in random order, this mean is exact.
     2.0 * exit_count * entry_count / (exit_count + entry_count).max(f32::MIN_POSITIVE)
 }

@@ -12,9 +12,9 @@ use crate::run::get_centroid_share;
 const OUTSIDE_ERROR_WEIGHT: f32 = 0.2;
 /// That lowers a code's variance by at most this share.
 const MAX_DISCOUNT_SHARE: f32 = 0.4;
-/// Multiplies the rounding error of the tables. It covers the rounding of the cluster's score, and data
-/// along one line, where all queries and cells meet the same few table entries.
-const ROUNDING_ERROR_FACTOR: f32 = 2.0;
+/// Multiplies the rounding error of the tables, and covers that of the cluster's score. Where rounding
+/// dominates, all rows of a cluster get one draw of the error, so the bound must hardly ever fail.
+const ROUNDING_ERROR_FACTOR: f32 = 4.0;
 /// A row's norm outside the scan space is at most this times its factor and the square root of the
 /// scan dimension.
 const MAX_OUTSIDE_NORM_RATIO: f32 = 0.4;
@@ -62,7 +62,10 @@ pub(super) struct ScanErrors {
     row_rounding_variance: f32,
     /// For a row that equals its cell's mean.
     cell_rounding_variance: f32,
+    /// The norm of a vector is this times its factor.
+    norm_ratio: f32,
     norms: QueryNorms,
+    rarity: f32,
     typical_outside_share: f32,
     outlier_weight: f32,
 }
@@ -81,6 +84,7 @@ impl ScanErrors {
         space: &ScanSpace,
         [cell_tables, row_tables]: [&LookupTables; 2],
         norms: QueryNorms,
+        rarity: f32,
     ) -> Self {
         let codec = space.get_codec();
         let cell_weight = get_centroid_share(codec) / codec.get_relative_error();
@@ -91,7 +95,9 @@ impl ScanErrors {
             cell_rounding_variance: compute_variance(
                 cell_weight * cell_tables.get_rounding_error(),
             ),
+            norm_ratio: codec.compute_norm_ratio(),
             norms,
+            rarity,
             typical_outside_share: space.get_outside_share(),
             outlier_weight: MAX_OUTSIDE_NORM_RATIO * (codec.get_dimension() as f32).sqrt(),
         }
@@ -101,14 +107,14 @@ impl ScanErrors {
     ///
     /// Codes say nothing about the score outside the scan space. An outlier gets its Cauchy-Schwarz bound.
     /// Any other row gets that times the share of the scores' variance that lies there, beyond the share
-    /// for which the row's factor allows.
+    /// for which the row's factor allows, or times the query's rarity.
     #[inline(always)]
     pub fn compute_margins(&self, deviation_count: f32, squared_distance: f32) -> Margins<'_> {
         let squared_distance = self.norms.reduce_distance(squared_distance);
         let (outside, share) =
             (self.norms.outside_squared_norm.min(squared_distance), self.typical_outside_share);
         let variance = outside * share + (squared_distance - outside) * (1.0 - share);
-        let excess_share = (outside * share / variance - share).max(0.0);
+        let excess_share = (outside * share / variance - share).max(self.rarity);
         let outlier_margin = self.outlier_weight * outside.sqrt();
         Margins {
             errors: self,
@@ -116,6 +122,14 @@ impl ScanErrors {
             discounted_squared_norm: (1.0 - OUTSIDE_ERROR_WEIGHT) * outside,
             outside_margins: [excess_share * outlier_margin, outlier_margin],
         }
+    }
+
+    /// The standard deviation of the error in the score of a cell whose mean is `mean_norm` from the cluster's
+    /// centroid. `squared_distance` is the query's from that centroid.
+    pub fn compute_cell_deviation(&self, squared_distance: f32, mean_norm: f32) -> f32 {
+        let variance = self.code_variance
+            * (self.norms.reduce_distance(squared_distance) + self.cell_rounding_variance);
+        mean_norm / self.norm_ratio * variance.sqrt()
     }
 
     /// The share of a row's squared residual that all rows of its cell have: what the cell's code misses

@@ -17,6 +17,9 @@ const MIN_STEP: f32 = 1.11;
 const MAX_STEP: f32 = 2.0;
 /// If no effort reaches the target, a higher one is not worth a smaller gain in recall than this.
 const MIN_RECALL_GAIN: f64 = 0.005;
+/// A class's standard error is the square root of the miss rate times the overlap. This power of the overlap, as
+/// an effort, keeps that about constant.
+const OVERLAP_EXPONENT: f64 = 2.0 / 3.0;
 
 /// `while let Some(effort) = calibration.get_trial_effort() { calibration.record_trial(...) }`.
 /// `T` is what the caller has measured in a trial.
@@ -48,6 +51,16 @@ impl<T> Calibration<T> {
     /// Rules out efforts below the first trial's. Call it before that trial is recorded.
     pub fn keep_initial_effort(&mut self) {
         self.min_effort = self.trial_effort.unwrap_or(MIN_EFFORT);
+    }
+
+    /// Rules out efforts that are too low for queries of which any two have the share `overlap` of their
+    /// neighbors in common. Call it before the first trial.
+    ///
+    /// If a few rows answer all queries, as under dot with a large offset, each missed row costs a class of
+    /// queries much of its recall. A sample cannot show that this is rare enough, however large it is.
+    pub fn allow_for_overlap(&mut self, overlap: f64) {
+        self.min_effort = self.min_effort.max(MAX_EFFORT * overlap.powf(OVERLAP_EXPONENT) as f32);
+        self.trial_effort = self.trial_effort.map(|effort| effort.max(self.min_effort));
     }
 
     pub fn get_trial_effort(&self) -> Option<f32> {

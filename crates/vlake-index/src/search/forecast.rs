@@ -64,6 +64,16 @@ impl CellMoments {
         self.sums = std::array::from_fn(|index| self.sums[index].wrapping_add(other.sums[index]));
     }
 
+    /// The standard deviation of the mean scores of the cells of `cluster`.
+    pub fn compute_lift_deviation(&self, query: &Query<'_>, cluster: Node) -> f32 {
+        let [_, lift, _, lift_square, ..] = self.compute_means();
+        cluster.radius * get_lift_scale(query, cluster) * (lift_square - lift * lift).sqrt()
+    }
+
+    fn compute_means(&self) -> [f32; 6] {
+        self.sums.map(|sum| sum as f32 / self.sums[0] as f32)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.sums[0] == 0
     }
@@ -90,8 +100,7 @@ impl Forecast {
         if moments.is_empty() {
             return None;
         }
-        let [_, lift, width, lift_square, product, width_square] =
-            moments.sums.map(|sum| sum as f32 / moments.sums[0] as f32);
+        let [_, lift, width, lift_square, product, width_square] = moments.compute_means();
         let lift_variance = lift_square - lift * lift;
         let (covariance, width_variance) = (product - lift * width, width_square - width * width);
         let (cluster_count, bonus) = (clusters.len(), ranking.bonus);

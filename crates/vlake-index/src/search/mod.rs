@@ -11,6 +11,7 @@ mod bound;
 mod buffers;
 mod cached_cells;
 mod calibration;
+mod cell_ranks;
 mod filtered_scan;
 mod forecast;
 mod frontier;

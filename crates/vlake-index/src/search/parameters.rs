@@ -82,7 +82,7 @@ pub struct StopParameters {
 
 impl StopParameters {
     /// An effort means the same only under one version. Raise it with each new fit.
-    pub const VERSION: u32 = 2;
+    pub const VERSION: u32 = 3;
 
     /// For the recall monitor's reference search. This bound prunes only rows that hardly any error of
     /// the scan codes could bring into the result.
@@ -92,25 +92,25 @@ impl StopParameters {
         branch: LevelRule {
             initial: ByNovelty(8.0, 31.0),
             size_exponent: ByNovelty(0.1, 0.1),
-            multiplier: ByNovelty(8.0, 39.0),
+            multiplier: ByNovelty(7.5, 39.0),
             effort_exponent: 0.5,
             flatness_exponent: 0.2,
         },
         cluster: LevelRule {
             initial: ByNovelty(10.0, 29.2),
             size_exponent: ByNovelty(0.175, 0.3),
-            multiplier: ByNovelty(15.0, 13.1),
+            multiplier: ByNovelty(12.5, 13.1),
             effort_exponent: 0.55,
             flatness_exponent: 0.65,
         },
         cell: LevelRule {
             initial: ByNovelty(90.0, 95.0),
             size_exponent: ByNovelty(0.182, 0.35),
-            multiplier: ByNovelty(26.0, 30.0),
+            multiplier: ByNovelty(18.0, 30.0),
             effort_exponent: 1.0,
             flatness_exponent: 0.59,
         },
-        rank_exponent: ByNovelty(0.7, 0.85),
+        rank_exponent: ByNovelty(0.8, 0.85),
         bonus_factor: 1.755,
         deviation_count: ByNovelty(2.3, 1.85),
         deviation_count_per_doubling: 0.2,

@@ -12,11 +12,12 @@ use vlake_vector::get_sort_key;
 use super::ambiguity::{is_ambiguous, retain_ambiguous};
 use super::bound::{compute_hidden_deviation_count, widen_failed_bound};
 use super::calibration::PROMISED_K;
+use super::cell_ranks::CellRanks;
 use super::forecast::{CellMoments, Forecast};
 use super::matches::{RoundFilter, RowOptions};
 use super::parameters::StopParameters;
 use super::query::Query;
-use super::ranking::{Node, Ranking, count_mean_greater};
+use super::ranking::{Node, Ranking};
 use super::round::{
     Candidate, CellMask, Probe, Round, RoundResult, Sample, WorkCounts, concatenate,
     select_candidates,
@@ -32,8 +33,8 @@ const MIN_SAMPLE_COUNT: usize = 48;
 const NEGLIGIBLE_GROWTH: f32 = 0.12;
 /// A round reports this many to twice as many of its cells, from which ranks are estimated.
 const SAMPLED_CELL_COUNT: f32 = 128.0;
-/// The number of rows whose rank is predicted.
-const FORECAST_ROW_COUNT: usize = 12;
+/// A round that a check of the cells requires scans this times the required number, which grows with it.
+const REQUIRED_CELL_FACTOR: f32 = 1.5;
 /// However wrong the forecast is, a shard scans no more cells than the whole search still lacks, or
 /// than this share of the target.
 const MIN_SHARD_SHARE: f32 = 0.3;
@@ -196,7 +197,7 @@ impl<'a> Search<'a> {
         let samples = &self.samples[..self.get_sample_count().min(self.samples.len())];
         // Deleted neighbors make any query look novel.
         let novelty = if self.hidden_keys.len() < self.rule.k { self.rule.novelty } else { 0.0 };
-        let is_ambiguous = is_ambiguous(query, samples, &self.candidates, self.rule.k, novelty);
+        let is_ambiguous = is_ambiguous(query, samples, &self.candidates, &self.rule, novelty);
         if is_ambiguous {
             retain_ambiguous(&mut self.candidates, self.rule.k);
         }
@@ -315,18 +316,21 @@ impl<'a> Search<'a> {
         let opened_nodes = clusters.get_visited_nodes();
 
         let rows: Vec<_> = samples.iter().filter_map(|row| Some((row.key, row.cell?))).collect();
-        let ranking = self.rule.measure_ranking(&rows, threshold);
+        let ranking = self.rule.measure_cell_ranking(query, &rows, threshold);
         let cells_per_cluster = self.work.opened_cell_count as f32 / opened_nodes.len() as f32;
         let create_forecast = |nodes: &[u32]| {
             let nodes = nodes.iter().map(|&node| clusters.get_node(node));
             Forecast::new(query, &self.moments, cells_per_cluster, &ranking, nodes)
         };
-        let mean_rank = self.estimate_mean_rank(&ranking, &rows, create_forecast(&new_nodes));
-        let target_count = self.rule.compute_target(&self.rule.parameters.cell, mean_rank);
+        let ranks = CellRanks::new(ranking, &self.sampled_cells, create_forecast(&new_nodes));
+        let mean_rank = ranks.estimate_mean_rank(&rows, 0.0);
+        let required_count = ranks.count_required_cells(query, clusters, &self.moments, samples);
+        let target_count = (self.rule.compute_target(&self.rule.parameters.cell, mean_rank))
+            .max(REQUIRED_CELL_FACTOR * required_count);
 
         let scanned_count = self.work.scanned_cell_count as f32;
-        let needs_cells =
-            target_count > (1.0 + min_growth) * scanned_count && self.count_unscanned_cells() > 0;
+        let needs_cells = required_count.max(target_count / (1.0 + min_growth)) > scanned_count
+            && self.count_unscanned_cells() > 0;
         let needs_clusters = !outlying_nodes.is_empty()
             || new_nodes.len() as f32 > min_growth * opened_nodes.len() as f32;
         if !needs_cells && !needs_clusters {
@@ -341,35 +345,6 @@ impl<'a> Search<'a> {
         self.requested_cell_count = requested_count;
         let max_cell_count = (target_count - scanned_count).max(MIN_SHARD_SHARE * target_count);
         Some(self.create_round(query, &new_nodes, ranking, min_priority, max_cell_count))
-    }
-
-    /// The mean rank of the cells of `rows`, among the scanned cells and those that `forecast` predicts.
-    fn estimate_mean_rank(
-        &self,
-        ranking: &Ranking,
-        rows: &[(f32, Node)],
-        forecast: Option<Forecast>,
-    ) -> f32 {
-        let mut row_priorities = ranking.list_priorities(rows.iter().copied());
-        if row_priorities.is_empty() {
-            return 0.0;
-        }
-        let mut mean_rank = 1.0;
-        for (weight, cells) in &self.sampled_cells {
-            let priorities: Vec<_> =
-                cells.iter().map(|&cell| ranking.compute_priority(cell)).collect();
-            mean_rank += weight * count_mean_greater(&priorities, &row_priorities);
-        }
-        if let Some(forecast) = forecast {
-            // The median of each group of rows with similar priorities stands for the group.
-            row_priorities.sort_unstable_by(f32::total_cmp);
-            for group in row_priorities.chunks(row_priorities.len().div_ceil(FORECAST_ROW_COUNT)) {
-                let priority = group[group.len() / 2].midpoint(group[(group.len() - 1) / 2]);
-                let share = group.len() as f32 / row_priorities.len() as f32;
-                mean_rank += share * forecast.count_cells_above(priority);
-            }
-        }
-        mean_rank
     }
 
     /// The round opens the clusters of all earlier rounds again, and `new_nodes`.

@@ -54,6 +54,8 @@ pub struct Query<'a> {
     pub(super) half_squared_norm: Option<f32>,
     pub(super) distance_scale: DistanceScale,
     pub(super) stretch: f32,
+    /// See [`crate::Transform::compute_rarity`].
+    pub(super) rarity: f32,
     pub(super) vector: Vec<f32>,
     pub(super) cell_tables: LookupTables,
     pub(super) row_tables: LookupTables,
@@ -85,6 +87,7 @@ impl<'a> Query<'a> {
         let cell_tables = space.get_codec().create_tables(&coordinates);
         space.rotate_to_row_axes(&mut coordinates);
         let row_tables = space.get_codec().create_tables(&coordinates);
+        let rarity = model.transform.compute_rarity(vector);
         Self {
             model,
             half_squared_norm: (model.transform.metric != Metric::Dot)
@@ -92,8 +95,9 @@ impl<'a> Query<'a> {
             point,
             distance_scale,
             stretch,
+            rarity,
             vector: vector.to_vec(),
-            errors: ScanErrors::new(space, [&cell_tables, &row_tables], norms),
+            errors: ScanErrors::new(space, [&cell_tables, &row_tables], norms, rarity),
             cell_tables,
             row_tables,
         }
@@ -132,9 +136,11 @@ impl<'a> Query<'a> {
         self.half_squared_norm.map_or(1.0, |_| (-2.0 * score).max(0.0))
     }
 
-    /// The standard deviation of the error in `score` from a code with the step `code_step`.
+    /// The standard deviation of the error in `score` from a code with the step `code_step`. That
+    /// includes the rounding of `f32` arithmetic, except for a stored vector, whose step is zero.
     #[inline]
     pub(super) fn compute_code_deviation(&self, code_step: f32, score: f32) -> f32 {
-        code_step * (self.get_squared_error_scale(score) / 12.0).sqrt()
+        let rounding = if code_step > 0.0 { f32::EPSILON * score.abs() } else { 0.0 };
+        code_step * (self.get_squared_error_scale(score) / 12.0).sqrt() + rounding
     }
 }

@@ -274,7 +274,6 @@ impl<'a> Refiner<'a> {
                 score,
                 max_key,
                 deviation: compute_deviation(code_step),
-                is_fine,
                 id: entry.id.into(),
                 file_id,
                 row: entry.row,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId};
 use vlake_vector::get_sort_key;
 
+use super::calibration::PROMISED_K;
 use super::forecast::CellMoments;
 use super::matches::RoundFilter;
 use super::ranking::{Node, Ranking};
@@ -170,8 +171,6 @@ pub(super) struct Candidate {
     pub max_key: f32,
     /// The standard deviation of the error in `score`.
     pub deviation: f32,
-    /// Whether the row has a fine code.
-    pub is_fine: bool,
     pub id: RowId,
     pub file_id: FileId,
     pub row: u32,
@@ -213,6 +212,17 @@ pub(super) fn select_candidates(
     });
     candidates.truncate(count + MAX_AMBIGUOUS_ROW_COUNT);
     threshold
+}
+
+/// The share of the pairs of the best `samples` that are in one cell. Such rows share the errors of the
+/// codes, so a search finds or misses them together.
+pub(super) fn measure_concentration(samples: &[Sample]) -> f32 {
+    let results = &samples[..samples.len().min(PROMISED_K)];
+    let count_partners = |(index, row): (usize, &Sample)| {
+        results[..index].iter().filter(|other| row.cell.is_some() && other.cell == row.cell).count()
+    };
+    let pair_count: usize = results.iter().enumerate().map(count_partners).sum();
+    pair_count as f32 / (PROMISED_K * (PROMISED_K - 1) / 2) as f32
 }
 
 /// Copies the shorter list, so the order of the two is arbitrary.

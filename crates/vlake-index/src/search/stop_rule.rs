@@ -12,7 +12,7 @@ use super::frontier::Frontier;
 use super::parameters::{ByNovelty, LevelRule, StopParameters};
 use super::query::Query;
 use super::ranking::{Node, Ranking};
-use super::round::Sample;
+use super::round::{Sample, measure_concentration};
 
 /// A cell counts with at least this share of its cluster's radius, or every query near a cell of
 /// duplicates would be novel.
@@ -25,14 +25,25 @@ const TYPICAL_CELL_RADIUS_RATIO: f32 = 0.85;
 const DRIFT_START: f32 = 0.9;
 const DRIFT_END: f32 = 1.15;
 
-/// A cell's score says little about its outliers. Drift therefore rises up to this over
-/// this range of their share of the best rows. See journal/scan-bound.md.
+/// A node's score says little about its outliers. Drift therefore rises up to this with the query's
+/// rarity, and over this range of their share of the best rows. See journal/scan-bound.md.
 const MAX_OUTLIER_DRIFT: f32 = 2.0;
 const OUTLIER_START: f32 = 0.1;
 const OUTLIER_END: f32 = 0.5;
 
 /// The share of the rows that a search misses falls as the effort to the power of minus one over this.
 const HIDDEN_EXPONENT: f32 = 0.75;
+
+/// The best rows lie at least this many deviations above their cells' means, if the rows vary alike in all
+/// directions. A lower bonus comes from cells that are narrower than the errors of their scores.
+const MIN_BONUS_DEVIATION_COUNT: f32 = 4.0;
+
+/// Only a table on which the cells or the codes fail needs more than this effort. Beyond it, each doubling
+/// halves the loss that the codes may cause, and adds this many deviations to the bound.
+const MAX_USUAL_EFFORT: f32 = 2.0;
+const STRICT_DEVIATION_COUNT: f32 = 0.3;
+/// The bound gets this many more deviations if all results are in one cell.
+const CONCENTRATED_DEVIATION_COUNT: f32 = 1.0;
 
 pub(super) struct StopRule<'a> {
     pub parameters: &'a StopParameters,
@@ -43,9 +54,11 @@ pub(super) struct StopRule<'a> {
     /// Multiplies all targets. It grows while the search has fewer than `k` live rows.
     pub shortage_factor: f32,
     is_dot: bool,
+    has_projection: bool,
     cluster_count: f32,
     flatness: f32,
     drift: f32,
+    concentration: f32,
     /// The number of deleted rows that are nearer than the k-th, per k.
     hidden_ratio: f32,
 }
@@ -59,9 +72,11 @@ impl<'a> StopRule<'a> {
             novelty: 0.0,
             shortage_factor: 1.0,
             is_dot: query.is_dot(),
+            has_projection: query.model.transform.scan_space.get_outside_share() > 0.0,
             cluster_count: query.model.get_cluster_count() as f32,
             flatness: 1.0,
             drift: 0.0,
+            concentration: 0.0,
             hidden_ratio: 0.0,
         }
     }
@@ -99,9 +114,9 @@ impl<'a> StopRule<'a> {
         self.flatness = self.compute_flatness(best_samples, excess_sum);
         let outlier_count = best_samples.iter().filter(|sample| sample.is_outlier).count();
         let outlier_share = outlier_count as f32 / best_samples.len() as f32;
-        let outlier_drift =
-            MAX_OUTLIER_DRIFT * compute_ramp(outlier_share, OUTLIER_START, OUTLIER_END);
-        self.drift = compute_drift(spreads.get_ratio()).max(outlier_drift);
+        let rarity = compute_ramp(outlier_share, OUTLIER_START, OUTLIER_END).max(query.rarity);
+        self.drift = compute_drift(spreads.get_ratio()).max(MAX_OUTLIER_DRIFT * rarity);
+        self.concentration = measure_concentration(best_samples);
         self.hidden_ratio = hidden_count as f32 / self.k as f32;
     }
 
@@ -119,8 +134,30 @@ impl<'a> StopRule<'a> {
 
     /// The width of the next round's bound, in standard deviations.
     pub fn get_deviation_count(&self) -> f32 {
-        self.interpolate(self.parameters.deviation_count)
+        // Only outside a projection does the bound overstate the error of a novel query.
+        let novelty = if self.has_projection { self.novelty } else { 0.0 };
+        self.parameters.deviation_count.interpolate(novelty)
             + self.parameters.deviation_count_per_doubling * self.effort.log2().max(0.0)
+            + STRICT_DEVIATION_COUNT * self.get_strictness().log2()
+            + CONCENTRATED_DEVIATION_COUNT * self.concentration
+    }
+
+    /// By this factor, the codes may lose fewer results than on a usual table.
+    pub fn get_strictness(&self) -> f32 {
+        (self.effort / MAX_USUAL_EFFORT).max(1.0)
+    }
+
+    /// As [`Self::measure_ranking`], for rows with their cells.
+    pub fn measure_cell_ranking(
+        &self,
+        query: &Query<'_>,
+        best_rows: &[(f32, Node)],
+        threshold: f32,
+    ) -> Ranking {
+        let dimension = query.model.transform.get_scan_codec().get_dimension() as f32;
+        let variance = best_rows.last().map_or(0.0, |row| query.get_squared_error_scale(row.0));
+        self.measure_ranking(best_rows, threshold)
+            .with_min_bonus(MIN_BONUS_DEVIATION_COUNT * (variance / dimension).sqrt())
     }
 
     /// `best_rows` are scores with their nodes, best first. `threshold` is that of [`Ranking`].

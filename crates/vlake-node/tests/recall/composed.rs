@@ -83,9 +83,28 @@ async fn check_distributions(cases: impl IntoIterator<Item = (u64, Distribution)
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
+async fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
+    check_distributions(seeds.into_iter().map(|seed| (seed, Distribution::draw(seed)))).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn random_distributions() {
-    check_distributions(get_seeds().map(|seed| (seed, Distribution::draw(seed)))).await;
+    check_seeds(get_seeds()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rare_rows_that_their_cells_or_the_scan_space_hide() {
+    check_seeds([609, 844, 854]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn few_rows_that_answer_all_queries() {
+    check_seeds([826, 873]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn scores_that_rounding_or_the_codes_cannot_order() {
+    check_seeds([610, 2198, 2246, 2810]).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use vlake_catalog::{ClassRecall, MeasuredRecall, QueryClass};
 use vlake_cluster::Role;
 use vlake_core::Result;
-use vlake_index::{Calibration, StopParameters};
+use vlake_index::{Calibration, PROMISED_K, StopParameters};
 use vlake_table::TestQuery;
 
 use super::evaluator::{Evaluator, MIN_CLASS_SIZE, list_classes};
@@ -31,9 +31,10 @@ impl Evaluator<'_> {
         self.retain_indexed_rows(&mut queries).await?;
         let scanned_ends = queries.iter().filter(|query| query.is_stored_row);
         let file_id_end = scanned_ends.map(TestQuery::get_file_id_end).max().unwrap_or(0);
+        let (stored, live): (Vec<_>, _) = queries.into_iter().partition(|it| it.is_stored_row);
         let mut calibration = Calibration::new(initial_effort);
+        calibration.allow_for_overlap(TestQuery::measure_overlap(&stored, PROMISED_K));
         let first_effort = calibration.get_trial_effort().expect("a calibration has a first trial");
-        let (stored, live) = queries.into_iter().partition(|query| query.is_stored_row);
         let (mut queries, mut recalls) = self.select_queries(stored, first_effort).await?;
         let (live_queries, live_recalls) = self.select_queries(live, first_effort).await?;
         queries.extend(live_queries);

@@ -3,7 +3,7 @@
 
 mod scan;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -81,6 +81,24 @@ impl TestQuery {
         let near_count = self.neighbors.partition_point(|row| row.distance <= self.radius);
         let has_all_rows = self.file_id_end > 0 && self.radius == f64::INFINITY;
         has_all_rows || near_count >= self.get_result_count(k)
+    }
+
+    /// The mean share of their `k` nearest rows that two of `queries` have in common. Rows that all tie
+    /// do not count, because any others are as good.
+    pub fn measure_overlap(queries: &[Self], k: usize) -> f64 {
+        let (mut counts, mut common_count) = (BTreeMap::<_, usize>::new(), 0);
+        for query in queries {
+            let nearest = &query.neighbors[..k.min(query.neighbors.len())];
+            if nearest.first().map(|row| row.distance) != nearest.last().map(|row| row.distance) {
+                for row in nearest {
+                    let count = counts.entry((row.file_id, row.row)).or_default();
+                    common_count += *count;
+                    *count += 1;
+                }
+            }
+        }
+        let pair_count = queries.len() * queries.len().saturating_sub(1) / 2;
+        common_count as f64 / (k * pair_count).max(1) as f64
     }
 
     /// Records rows with their exact distances.

@@ -1,0 +1,105 @@
+//! Recognizes queries that lie on dimensions which few rows use.
+//!
+//! A centroid and a radius describe rows with normal tails. The results of such a query are the few
+//! rows in a heavy tail, and neither their cells nor the scan space show them. A search can miss them
+//! without any sign of it, so the model has to tell. See journal/self-checks.md.
+
+use serde::{Deserialize, Serialize};
+use vlake_vector::compute_dot;
+
+/// Rarity rises from 0 to 1 over this range of a query's kurtosis, relative to that of most rows.
+const MIN_KURTOSIS_RATIO: f32 = 1.5;
+const MAX_KURTOSIS_RATIO: f32 = 2.5;
+/// This share of the rows count as usual queries, for which calibration allows.
+const USUAL_ROW_SHARE: f32 = 0.75;
+
+/// Statistics of each of the table's dimensions. Vectors are given as *shares*: the part of their
+/// squared norm that each dimension has. Format version 1 has no statistics, and no query is rare.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Tails {
+    mean_shares: Vec<f32>,
+    /// The mean share among the rows that use the dimension, over the kurtosis of a usual query.
+    tail_shares: Vec<f32>,
+}
+
+impl Tails {
+    /// `rows` are the shares of centered rows, and `queries` those of some rows as queries.
+    pub fn measure(
+        rows: impl ExactSizeIterator<Item = Vec<f32>>,
+        queries: impl Iterator<Item = Vec<f32>>,
+        dimension: usize,
+    ) -> Self {
+        let (row_count, mut sums) = (rows.len() as f32, vec![(0.0, 0.0); dimension]);
+        for row in rows {
+            for ((sum, squared_sum), share) in sums.iter_mut().zip(row) {
+                (*sum, *squared_sum) = (*sum + share, *squared_sum + share * share);
+            }
+        }
+        let compute_shares = |(sum, squared_sum): (f32, f32)| {
+            (sum / row_count, squared_sum / sum.max(f32::MIN_POSITIVE))
+        };
+        let (mean_shares, tail_shares) = sums.into_iter().map(compute_shares).unzip();
+        let mut tails = Self { mean_shares, tail_shares };
+        let mut kurtoses: Vec<f32> = queries.map(|query| tails.compute_kurtosis(&query)).collect();
+        kurtoses.sort_unstable_by(f32::total_cmp);
+        let usual_kurtosis = kurtoses[(USUAL_ROW_SHARE * kurtoses.len() as f32) as usize].max(1.0);
+        tails.tail_shares.iter_mut().for_each(|share| *share /= usual_kurtosis);
+        tails
+    }
+
+    pub fn has_dimension(&self, dimension: usize) -> bool {
+        self.tail_shares.len() == self.mean_shares.len()
+            && [0, dimension].contains(&self.mean_shares.len())
+    }
+
+    /// From 0 for a query like the rows, or on dimensions that all rows use, to 1.
+    pub fn compute_rarity(&self, query: &[f32]) -> f32 {
+        let excess = self.compute_kurtosis(query) - MIN_KURTOSIS_RATIO;
+        (excess / (MAX_KURTOSIS_RATIO - MIN_KURTOSIS_RATIO)).clamp(0.0, 1.0)
+    }
+
+    /// The mean kurtosis of the dimensions, each weighted by its part in the variance of the scores.
+    fn compute_kurtosis(&self, query: &[f32]) -> f32 {
+        let query = &query[..self.mean_shares.len()];
+        compute_dot(query, &self.tail_shares)
+            / compute_dot(query, &self.mean_shares).max(f32::MIN_POSITIVE)
+    }
+}
+
+/// The shares of `vector * factor - center`. An empty `center` is the origin.
+pub(super) fn compute_shares(vector: &[f32], factor: f64, center: &[f32]) -> Vec<f32> {
+    let mut values: Vec<f64> = vector.iter().map(|&value| f64::from(value) * factor).collect();
+    values.iter_mut().zip(center).for_each(|(value, &center)| *value -= f64::from(center));
+    let squared_norm: f64 = values.iter().map(|value| value * value).sum();
+    let weight = squared_norm.max(f64::MIN_POSITIVE).recip();
+    values.iter().map(|value| (value * value * weight) as f32).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every row uses the first dimension, and one in `stride` also each of the others.
+    fn measure_tails(stride: usize, dimension: usize) -> Tails {
+        let create_row = |index: usize| {
+            let is_used = |axis: usize| axis == 0 || (index + axis).is_multiple_of(stride);
+            let row: Vec<f32> = (0..dimension).map(|axis| f32::from(is_used(axis))).collect();
+            compute_shares(&row, 1.0, &[])
+        };
+        Tails::measure((0..1000).map(create_row), (0..100).map(create_row), dimension)
+    }
+
+    #[test]
+    fn only_a_query_on_dimensions_that_few_rows_use_is_rare() {
+        assert_eq!(measure_tails(50, 2).compute_rarity(&[0.1, 0.9]), 1.0);
+        assert_eq!(measure_tails(50, 2).compute_rarity(&[0.99, 0.01]), 0.0);
+        assert_eq!(measure_tails(1, 2).compute_rarity(&[0.1, 0.9]), 0.0);
+        assert_eq!(Tails::default().compute_rarity(&[0.1, 0.9]), 0.0);
+    }
+
+    #[test]
+    fn query_like_the_rows_of_a_sparse_table_is_not_rare() {
+        let query: Vec<f32> = (0..200).map(|axis| f32::from(axis % 20 == 0) / 10.0).collect();
+        assert_eq!(measure_tails(20, 200).compute_rarity(&query), 0.0);
+    }
+}
