@@ -11,6 +11,7 @@ import contextlib
 import json
 import os
 import re
+import select
 import shlex
 import shutil
 import signal
@@ -113,9 +114,9 @@ class Host:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             pid = int(path.read_text())
             path.unlink()
-            os.kill(pid, signal.SIGKILL)
-            while Path(f"/proc/{pid}/exe").exists():
-                time.sleep(POLL_SECONDS)
+            process = os.pidfd_open(pid)
+            signal.pidfd_send_signal(process, signal.SIGKILL)
+            select.select([process], [], [])
 
     def run_program(self, name: str, program: str, *words: object) -> None:
         with (self.output / f"{name}.json").open("w") as output:
