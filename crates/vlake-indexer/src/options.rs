@@ -70,8 +70,9 @@ pub struct IndexerOptions {
     pub max_drift_factor: f64,
     /// Imbalance: the mean size of a row's cluster, over the target size.
     pub max_imbalance_factor: f64,
-    /// A build starts again if a bulk load grows the table by `rebuild_growth_factor` before the
-    /// build has assigned its rows, but only this long after the generation's first build began.
+    /// A build starts again if a bulk load grows the table by this factor before the build has
+    /// assigned its rows, but only for `max_restart_duration` after the generation's first build began.
+    pub restart_growth_factor: f64,
     pub max_restart_duration: Duration,
     /// Limits the rows a second that this node rebuilds, and so their traffic to the store. Off by
     /// default, because it delays every rebuild and the store limiter already yields to a congested store.
@@ -135,7 +136,7 @@ impl Default for IndexerOptions {
             max_uncovered_value_count: 16 << 20,
             bulk_stall_timeout: Duration::from_secs(30),
             max_delta_ratio: 0.25,
-            min_bulk_size_bytes: 256 << 20,
+            min_bulk_size_bytes: 64 << 20,
             delta_warm_timeout: Duration::from_millis(500),
             base_warm_timeout: Duration::from_secs(120),
             fold_ratio: 0.08,
@@ -149,6 +150,7 @@ impl Default for IndexerOptions {
             min_rebuild_growth_factor: 1.2,
             max_drift_factor: 1.3,
             max_imbalance_factor: 4.0,
+            restart_growth_factor: 1.2,
             max_restart_duration: Duration::from_secs(10 * 60),
             max_rebuild_row_rate: None,
             claim_timeout: Duration::from_secs(5),

@@ -29,11 +29,11 @@ pub async fn request_repair(table: &Table, model_path: &str) -> Result<()> {
     Ok(())
 }
 
-/// Whether `build` would be replaced as soon as it is published, and no index serves the new rows
+/// Whether the clusters of `build` would be too large from the start, and no index serves the new rows
 /// meanwhile. A build that the current generation's deltas keep up with is never outgrown.
 pub(super) fn is_outgrown(options: &IndexerOptions, head: &Snapshot, build: &Build) -> bool {
     let row_count = FilePrefix::from_all_files(head).row_count;
-    row_count as f64 >= options.rebuild_growth_factor * build.row_count as f64
+    row_count as f64 >= options.restart_growth_factor * build.row_count as f64
         && (head.get_pending_writes().get_deferred_row_count() > 0
             || has_bulk_backlog(options, head))
 }

@@ -54,10 +54,8 @@ async fn first_build_starts_again_when_the_table_outgrows_it() {
 async fn files_that_arrive_before_the_finish_step_go_into_the_base_runs() {
     let mut harness = Harness::new(2).await;
     harness.append(1000).await;
-    let _nodes = [
-        harness.start_node(create_slow_options()).await,
-        harness.start_node(create_slow_options()).await,
-    ];
+    let options = IndexerOptions { restart_growth_factor: 2.0, ..create_slow_options() };
+    let _nodes = [harness.start_node(options.clone()).await, harness.start_node(options).await];
     wait_for_phase(&harness, Phase::Train).await;
     harness.append_files(9, 100).await;
     harness.delete(950..1050).await;
