@@ -82,3 +82,13 @@ a load average of 30 to 55. Searches kept 115% of their peak of 2,906 a second w
 the overload and none later, and none was refused at 70% through 6 rebuilds. Appends kept only 35% of their peak of 176 a second, and
 recovered at once. The first refusal of most seconds came from the index's gate, after the write had been decoded and stored. The table grew throughout,
 so the run does not tell wasted work from a falling capacity. The benchmark now measures the peak again afterwards.
+
+## Reads that overlap
+
+Each read had added 100 ms to a search's own work, so 40 concurrent reads of a rescoring made its deadline 4 s. Tracking the longest chain
+of dependent reads would be exact, but a congested store serializes the reads, and the deadline would grow with the congestion. A read now
+counts as a sixteenth of 100 ms, plus the share of 100 ms that its buffers take of the node's read budget. The second term lets a search
+finish on a node whose memory holds one read at a time.
+
+A search that reached its deadline got 429 only if others were waiting for the store at that instant. Under rescoring through a full link,
+3 of 4,000 got 503. It now gets 429 if any read has had to queue during its life.

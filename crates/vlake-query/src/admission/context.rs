@@ -16,6 +16,8 @@ use super::stages::StageTimer;
 /// read from S3, and the rate of one such read. Streamed vectors have 4 bytes a component.
 const TIME_PER_READ: Duration = Duration::from_millis(100);
 const READ_BYTES_PER_SECOND: f64 = 64e6;
+/// A search without competition keeps about this many reads in flight, if their buffers fit.
+const OVERLAPPING_READ_COUNT: u32 = 16;
 
 /// One query's, or one background task's, access to the node's resources.
 pub(crate) struct Context<'a> {
@@ -64,7 +66,7 @@ impl<'a> Context<'a> {
     /// Drops `work` at the deadline.
     pub async fn run_until_deadline<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let result = self.timer.wait_for(work).await;
-        result.unwrap_or_else(|| Err(self.resources.create_timeout_error()))
+        result.unwrap_or_else(|| Err(self.resources.create_timeout_error(self.started_at)))
     }
 
     /// Waits behind the work that has started on this node.
@@ -99,19 +101,28 @@ impl<'a> Context<'a> {
 
     /// The bytes are reserved until the result is dropped.
     pub async fn reserve_read_buffers(&self, size_bytes: usize) -> Result<impl Sized + use<>> {
-        self.queue_read(self.resources.read_budget.reserve(self.priority, size_bytes)).await
+        let reserve = self.resources.read_budget.reserve(self.priority, size_bytes);
+        self.queue_read(size_bytes, reserve).await
     }
 
-    /// Runs `reserve`, which waits for what one read needs, in turn with the reads of other queries.
-    pub async fn queue_read<T>(&self, reserve: impl Future<Output = T>) -> Result<T> {
+    /// Runs `reserve`, which waits for what a read with buffers of `size_bytes` needs, in turn with the
+    /// reads of other queries.
+    pub async fn queue_read<T>(
+        &self,
+        size_bytes: usize,
+        reserve: impl Future<Output = T>,
+    ) -> Result<T> {
         let budget = &self.resources.read_budget;
+        // Reads that fill the budget cannot overlap.
+        let budget_share = size_bytes as f64 / budget.get_capacity_bytes().max(1) as f64;
+        self.timer.add_work(TIME_PER_READ.mul_f64(budget_share.min(1.0)));
         budget.queue_read(&self.read_turn, self.priority, self.may_shed, reserve).await
     }
 
     /// Counts store reads that the query waited for, on this node or another.
     pub fn count_reads(&self, read_count: u64) {
         self.read_count.fetch_add(read_count, Ordering::Relaxed);
-        self.timer.add_work(TIME_PER_READ.mul_f64(read_count as f64));
+        self.timer.add_work(TIME_PER_READ.mul_f64(read_count as f64) / OVERLAPPING_READ_COUNT);
     }
 
     pub fn get_read_count(&self) -> u64 {
@@ -142,5 +153,28 @@ impl<'a> Context<'a> {
     /// The CPU time of a background context's pool jobs, on this node and on its peers.
     pub fn get_cpu_time(&self) -> Duration {
         Duration::from_nanos(self.cpu_nanos.load(Ordering::Relaxed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vlake_core::Environment;
+
+    use super::*;
+    use crate::QueryOptions;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_reads_that_cannot_overlap_extend_the_deadline() {
+        let (resources, _guard) =
+            Resources::start(Environment::for_test(0), QueryOptions::default());
+        let capacity_bytes = resources.read_budget.get_capacity_bytes();
+        for (size_bytes, expected_seconds) in [(1 << 10, 2), (capacity_bytes, 21)] {
+            let context = Context::for_search(&resources, Deadline::start_call(), true);
+            for _ in 0..200 {
+                drop(context.reserve_read_buffers(size_bytes).await.unwrap());
+                context.count_reads(1);
+            }
+            assert_eq!(context.get_deadline().get_remaining_time().as_secs(), expected_seconds);
+        }
     }
 }

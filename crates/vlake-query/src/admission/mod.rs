@@ -9,6 +9,7 @@ mod stages;
 
 use std::sync::Arc;
 
+use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use vlake_core::{Deadline, Environment, Error, Resource};
 
@@ -52,10 +53,10 @@ impl Resources {
     }
 
     /// The error of a search that has missed its deadline: 429 if a resource is short, and else 503.
-    fn create_timeout_error(&self) -> Error {
+    fn create_timeout_error(&self, started_at: Instant) -> Error {
         const MESSAGE: &str = "search did not complete before its deadline";
         let shortages = [
-            (Resource::Store, self.read_budget.has_backlog()),
+            (Resource::Store, self.read_budget.has_backlog_since(started_at)),
             (Resource::Peers, self.admission.are_peers_overloaded()),
             (Resource::Cpu, !self.admission.cpu_queue.is_empty()),
         ];

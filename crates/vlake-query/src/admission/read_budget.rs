@@ -1,8 +1,11 @@
 //! The memory for the buffers of cold reads, and the queue of the searches that need them.
 
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 use vlake_core::{
     Backlog, MemoryBudget, Priority, Reservation, Resource, Result, StandingDelay, StartQueue,
 };
@@ -24,6 +27,8 @@ pub(crate) struct ReadBudget {
     background_share: MemoryBudget,
     background_turn: Mutex<()>,
     waiting_searches: Backlog,
+    /// The end of the latest wait of a read.
+    queued_at: parking_lot::Mutex<Option<Instant>>,
     new_searches: StartQueue,
 }
 
@@ -36,6 +41,7 @@ impl ReadBudget {
             background_share: MemoryBudget::new(half_bytes),
             background_turn: Mutex::default(),
             waiting_searches: Backlog::new(MAX_WAITING_SEARCH_COUNT),
+            queued_at: None.into(),
             new_searches: StartQueue::new(
                 Resource::Store,
                 1,
@@ -48,8 +54,9 @@ impl ReadBudget {
         self.total.get_capacity_bytes()
     }
 
-    pub fn has_backlog(&self) -> bool {
-        self.waiting_searches.is_full()
+    /// Whether searches wait for their reads, or a read has had to queue since `time`.
+    pub fn has_backlog_since(&self, time: Instant) -> bool {
+        self.waiting_searches.is_full() || *self.queued_at.lock() >= Some(time)
     }
 
     /// Runs `reserve` with one read at a time in the queue for each `turn`, so that queries take turns
@@ -75,12 +82,18 @@ impl ReadBudget {
             self.new_searches.wait_for_turn(true, self.waiting_searches.wait_for_room()).await?;
             *has_started = true;
         }
-        Ok(self.waiting_searches.count_work(reserve).await)
+        Ok(self.count_backlog(reserve).await)
     }
 
     /// Counts a started search's `wait` for the store, so that new searches wait behind it.
     pub async fn count_backlog<T>(&self, wait: impl Future<Output = T>) -> T {
-        self.waiting_searches.count_work(wait).await
+        let mut wait = pin!(self.waiting_searches.count_work(wait));
+        if let Poll::Ready(output) = futures::poll!(&mut wait) {
+            return output;
+        }
+        let output = wait.await;
+        *self.queued_at.lock() = Some(Instant::now());
+        output
     }
 
     /// The bytes are reserved until the result is dropped.
@@ -99,7 +112,7 @@ mod tests {
     use std::time::Duration;
 
     use futures::future;
-    use tokio::time::{Instant, sleep};
+    use tokio::time::sleep;
 
     use super::*;
 

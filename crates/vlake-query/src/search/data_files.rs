@@ -28,7 +28,7 @@ async fn reserve_read<'a>(
         let buffers = context.resources.read_budget.reserve(context.priority, size_bytes).await;
         (buffers, view.loader.reserve_store_capacity(context.priority, size_bytes).await)
     };
-    context.queue_read(reserve).await
+    context.queue_read(size_bytes, reserve).await
 }
 
 /// Replaces the distances of `neighbors` by exact ones, and sorts them again. The rows' vectors are
