@@ -44,3 +44,33 @@ committer timing out, which lets writes pass, or MinIO itself.
 A large upload first counted as 16 MiB, which is the whole initial limit. Three uploads of 1.2 s to an idle simulated store then ran one
 after another and took 3.6 s, which failed `long_uploads_to_an_idle_store_are_not_refused`. An upload now counts as at most one part of
 8 MiB, and the unchanged test passes. The runs above were not repeated with this value.
+
+## Twelve nodes on one slow link
+
+Admitted appends still reached their deadline. These runs are from an idle machine of 8 cores: one MinIO server behind the proxy, bodies of
+1.07 MB that store 1.35 MB, 50 clients for each node, 15 s. A link of 200 Mbit/s carries 18.5 such appends a second, or 19.8 MB/s of bodies.
+Each step adds one change, and each cell is one run. From the fourth step on, the clients start within a second and not at once, because
+the load generator's own delay had counted as latency.
+
+| Step | Nodes | Mbit/s | Accepted, MB/s | Their p50, s | 503s |
+| --- | --- | --- | --- | --- | --- |
+| Release 0.1.0, in which 72 accepted appends took over 3 s | 12 | 200 | 18.1 | 2.15 | 0 |
+| Before | 12 | 200 | 17.1; 16.1; 16.5 | 1.85; 1.83; 1.82 | 0; 3; 0 |
+| The node's queue comes first, and both queues share one budget of time | 12 | 200 | 16.7; 16.2; 16.0 | 1.62; 1.62; 1.61 | 0; 1; 2 |
+| A write that the window has not admitted is refused if its own node's link is full | 12 | 200 | 17.5; 17.2; 17.9 | 1.61; 1.63; 1.60 | 0; 1; 1 |
+| | 24 | 200 | 14.5 | 2.33 | 2 |
+| A late upload over a full link halves the window | 12 | 200 | 17.7; 17.2 | 1.61; 1.61 | 0; 0 |
+| | 24 | 200 | 14.8 | 2.31 | 3 |
+| | 12 | 100 | 5.3 | 2.08 | 28 |
+| No growth while an excess drains, and later hedges of uploads (measured only together) | 12 | 200 | 17.7 | 1.64 | 0 |
+| | 24 | 200 | 16.6 | 2.09 | 0 |
+| | 12 | 100 | 8.7 | 1.97 | 0 |
+
+- **The log put is a weak signal.** A link that is shared fairly delays it by one chunk for each connection, 80 ms, while each upload takes
+  over a second. The window grew until it admitted everything. A late upload alone would let a paused writer throttle the cluster, so it
+  counts only with the writer's report of a full link.
+- **A fast put undid each decrease**, because the window grew from the bytes in flight, which were still those of the old limit.
+- **A node had no idle latency before its first burst.** It assumed 40 ms, where MinIO takes 2 ms, and so did not see the queue. It now
+  takes eight samples when it starts. That moved the random latencies of the throttling test, which then wasted 10.2% of its requests against a
+  limit of 10%. Background work had yielded only at a tenth, which cannot keep the waste below a tenth. It now yields at 8%.
+- **Hedges finished the collapse at 100 Mbit/s.** Uploads were assumed to move at 1 MB/s or more. Sixteen of them got less, so all were sent twice.

@@ -157,6 +157,7 @@ impl Log {
     /// all the same, now or later: only a search of the log for its keys tells.
     pub async fn put(&self, entry: &Entry) -> Result<bool> {
         let path = self.get_path(entry.snapshot);
+        self.objects.store.expect_put_if_absent(&self.get_path(entry.snapshot + 1));
         let put = self.objects.store.put_if_absent(&path, ENTRY_FORMAT.encode(entry));
         Ok(self.run_request(&path, put).await? == PutOutcome::Created)
     }

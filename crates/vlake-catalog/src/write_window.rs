@@ -1,7 +1,8 @@
 //! The bytes that all nodes together may be staging for one table. No I/O.
 //!
 //! Uploads and log entries share the store's queues, so the duration of a log put measures those
-//! queues. The limit follows AIMD on it. See journal/write-admission-by-the-committer.md.
+//! queues. The limit follows AIMD on it, and on the uploads' own duration, because a link that is shared
+//! fairly between connections delays a small put far less than an upload. See journal/write-admission-by-the-committer.md.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,6 +12,9 @@ use tokio::time::Instant;
 
 /// The store is congested if a put takes this much longer than one without load.
 pub(crate) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// An upload over a full link shows congestion if it takes this long, plus its size at this rate.
+const MAX_UPLOAD_DELAY: Duration = Duration::from_millis(500);
+const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 8e6;
 /// How long a congestion is remembered.
 const HISTORY_DURATION: Duration = Duration::from_secs(10);
 const INITIAL_LIMIT_BYTES: u64 = 16 << 20;
@@ -25,9 +29,18 @@ pub(crate) type PermitId = u64;
 /// two go in their order of arrival.
 type QueuePosition = (u32, Instant, PermitId);
 
+struct Upload {
+    size_bytes: u64,
+    admitted_at: Instant,
+}
+
+fn count_bytes(size_bytes: u64) -> u64 {
+    size_bytes.clamp(1, MAX_COUNTED_SIZE_BYTES)
+}
+
 pub(crate) struct WriteWindow {
     limit_bytes: u64,
-    admitted: BTreeMap<PermitId, u64>,
+    admitted: BTreeMap<PermitId, Upload>,
     admitted_bytes: u64,
     queue: BTreeMap<QueuePosition, (u64, oneshot::Sender<()>)>,
     /// The end and the size of each upload of the last [`MAX_QUEUE_DELAY`].
@@ -52,23 +65,33 @@ impl WriteWindow {
 
     /// The receiver completes when the write is admitted. Dropping it leaves the queue.
     pub fn request_permit(&mut self, id: PermitId, size_bytes: u64) -> oneshot::Receiver<()> {
-        let (size_bytes, now) = (size_bytes.clamp(1, MAX_COUNTED_SIZE_BYTES), Instant::now());
         if self.admitted.is_empty() && !self.is_congested() {
             self.limit_bytes = INITIAL_LIMIT_BYTES;
         }
         let (sender, receiver) = oneshot::channel();
-        self.queue.insert((size_bytes.ilog2(), now, id), (size_bytes, sender));
+        self.queue
+            .insert((count_bytes(size_bytes).ilog2(), Instant::now(), id), (size_bytes, sender));
         self.admit_waiting_writes();
         receiver
     }
 
-    /// Also cancels a request that still waits.
-    pub fn release_permit(&mut self, id: PermitId) {
+    /// Also cancels a request that still waits. `is_link_full` is the writer's measurement, without which
+    /// a late upload may be that of a slow or paused writer.
+    pub fn release_permit(&mut self, id: PermitId, is_link_full: bool) {
         match self.admitted.remove(&id) {
-            Some(size_bytes) => {
-                self.admitted_bytes -= size_bytes;
+            Some(Upload { size_bytes, admitted_at }) => {
+                let transfer_time =
+                    Duration::from_secs_f64(size_bytes as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
+                // An upload that began before the last decrease says nothing about the new limit.
+                if is_link_full
+                    && admitted_at.elapsed() > MAX_UPLOAD_DELAY + transfer_time
+                    && self.congested_at < Some(admitted_at)
+                {
+                    self.record_congestion();
+                }
+                self.admitted_bytes -= count_bytes(size_bytes);
                 self.forget_old_completions();
-                self.completions.push_back((Instant::now(), size_bytes));
+                self.completions.push_back((Instant::now(), count_bytes(size_bytes)));
                 self.admit_waiting_writes();
             }
             None => self.queue.retain(|(_, _, other), _| *other != id),
@@ -111,7 +134,10 @@ impl WriteWindow {
         if duration < self.base_put_duration || was_unloaded && self.is_unloaded() {
             self.base_put_duration = duration;
         }
-        if duration < self.get_put_duration_limit() && !self.queue.is_empty() {
+        // What was admitted under a higher limit must drain first. One upload may always exceed it.
+        let sizes = self.admitted.values().map(|upload| count_bytes(upload.size_bytes));
+        let has_excess = self.admitted_bytes >= self.limit_bytes + sizes.max().unwrap_or(0);
+        if duration < self.get_put_duration_limit() && !self.queue.is_empty() && !has_excess {
             let used_bytes = self.limit_bytes.max(self.admitted_bytes);
             self.limit_bytes = used_bytes + used_bytes / if self.is_congested() { 8 } else { 1 };
             self.admit_waiting_writes();
@@ -125,8 +151,9 @@ impl WriteWindow {
     /// Larger writes never take the minimum limit from a small one, which would otherwise wait for
     /// them to drain after each decrease.
     fn has_room(&self, size_bytes: u64) -> bool {
-        let smaller_sizes =
-            self.admitted.values().filter(|other| other.ilog2() <= size_bytes.ilog2());
+        let size_bytes = count_bytes(size_bytes);
+        let sizes = self.admitted.values().map(|upload| count_bytes(upload.size_bytes));
+        let smaller_sizes = sizes.filter(|other| other.ilog2() <= size_bytes.ilog2());
         self.admitted_bytes < self.limit_bytes
             || smaller_sizes.sum::<u64>() + size_bytes < MIN_LIMIT_BYTES
     }
@@ -139,8 +166,8 @@ impl WriteWindow {
             && let Some(((_, _, id), (size_bytes, sender))) = self.queue.pop_first()
         {
             if sender.send(()).is_ok() {
-                self.admitted.insert(id, size_bytes);
-                self.admitted_bytes += size_bytes;
+                self.admitted.insert(id, Upload { size_bytes, admitted_at: Instant::now() });
+                self.admitted_bytes += count_bytes(size_bytes);
             }
         }
     }

@@ -5,6 +5,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+/// The progress of a request body cannot be observed, so it gets its transfer time at this rate.
+pub(crate) const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 250e3;
+
 tokio::task_local! {
     static CURRENT: Progress;
 }

@@ -140,6 +140,10 @@ impl Store for SourcedStore {
         self.store.get_min_part_size_bytes()
     }
 
+    fn expect_put_if_absent(&self, path: &str) {
+        self.store.expect_put_if_absent(path);
+    }
+
     fn has_blocking_reads(&self) -> bool {
         self.store.has_blocking_reads()
     }

@@ -65,6 +65,10 @@ pub trait Store: Send + Sync + 'static {
     /// content.
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome>;
 
+    /// A hint that [`Store::put_if_absent`] of `path` will probably follow soon, for a store on which that
+    /// takes several requests.
+    fn expect_put_if_absent(&self, _path: &str) {}
+
     /// Starts a put in several parts. Callers use it through [`Upload`](crate::Upload).
     async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>>;
 
@@ -109,6 +113,12 @@ pub trait Store: Send + Sync + 'static {
     /// long and the store is congested.
     async fn admit_call(&self, _size_bytes: usize) -> Result<StorePermit> {
         Ok(StorePermit::default())
+    }
+
+    /// Whether requests meet a queue in the store or the network. That is measured only while some
+    /// [`StorePermit`] is held.
+    fn is_link_full(&self) -> bool {
+        false
     }
 
     /// Reads a whole object. Fails with `ObjectNotFound` if it is absent.

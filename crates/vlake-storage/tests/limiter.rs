@@ -127,7 +127,7 @@ async fn only_the_conditional_put_of_a_commit_is_not_hedged() {
         [(StoreClass::Commit, PutOutcome::Created), (StoreClass::Background, PutOutcome::Rejected)]
     {
         let fault = Mutex::new(Some(Fault::PauseAfter(sleep(10 * SECOND).boxed())));
-        fixture.set_hook(move |_| fault.lock().take());
+        fixture.set_hook(move |request| fault.lock().take_if(|_| !is_sample(request)));
         let (store, path) = (fixture.start_node().with_class(class), format!("{class:?}"));
         assert_eq!(store.put_if_absent(&path, Bytes::new()).await.unwrap(), expected);
     }

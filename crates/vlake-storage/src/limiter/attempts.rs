@@ -10,9 +10,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 use vlake_core::{ErrorKind, Result};
 
 use super::StoreClass;
-use super::latencies::SLOW_BYTES_PER_SECOND;
 use super::limits::{Limiter, Signal};
-use crate::progress::Progress;
+use crate::progress::{MIN_UPLOAD_BYTES_PER_SECOND, Progress};
 
 /// The first attempt is never cancelled, because it may only be slow. Further hedges replace older ones.
 const MAX_ATTEMPT_COUNT: usize = 3;
@@ -119,8 +118,9 @@ async fn repeat_request<T, F: Future<Output = Result<T>>>(
                     progress.get_latest_time().is_none_or(|time| time + hedge_delay <= now);
                 // An upload shows no progress, and its copy would add to a full link.
                 let may_be_uploading = matches!(shape.direction, Direction::Write)
-                    && now < started_at + shape.get_transfer_time(SLOW_BYTES_PER_SECOND)
-                    && limiter.is_link_full(class);
+                    && now < started_at + shape.get_transfer_time(MIN_UPLOAD_BYTES_PER_SECOND)
+                    && class != StoreClass::Commit
+                    && limiter.is_link_full();
                 if shape.is_hedged
                     && !may_be_uploading
                     && is_silent

@@ -76,7 +76,7 @@ const BACKGROUND: ClassParameters = ClassParameters {
     initial_limit: 16 * MIB,
     max_limit: 512 * MIB,
     target_delay: Duration::from_millis(20),
-    max_congested_share: 0.1,
+    max_congested_share: 0.08,
     drift: Duration::from_micros(200),
     yields_to_late_reads: false,
     retry_timeout: Duration::from_secs(300),

@@ -19,7 +19,7 @@ const SMOOTHING_DIVISOR: u32 = 8;
 const INITIAL_LATENCY: Duration = Duration::from_millis(60);
 /// The bounds on the delay grow by the transfer time at these rates.
 const FAST_BYTES_PER_SECOND: f64 = 32e6;
-pub const SLOW_BYTES_PER_SECOND: f64 = 1e6;
+const SLOW_BYTES_PER_SECOND: f64 = 1e6;
 /// Requests are similar if they have one direction, and their sizes are within a factor of 4.
 const SMALLEST_GROUP_SIZE_BYTES: u64 = 64 << 10;
 const GROUP_COUNT: usize = 6;

@@ -22,6 +22,7 @@ pub(super) const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// No such object exists.
 const SAMPLE_PATH: &str = "_cluster/latency-sample";
 const INITIAL_IDLE_LATENCY: Duration = Duration::from_millis(40);
+const INITIAL_SAMPLE_COUNT: usize = 8;
 /// Most samples of an idle store are within this factor of its fastest one.
 const LATENCY_SPREAD: u32 = 5;
 /// A queue changes slowly, and the latency of a slow store varies from one sample to the next. So this
@@ -92,7 +93,7 @@ struct ClassState {
     slow_start_limit: u64,
     is_falling: bool,
     decreased_at: Option<Instant>,
-    /// Also before the first sample. Commits cause no samples.
+    /// Also before the first sample.
     is_sample_late: bool,
     /// Includes the tickets that wait.
     ticket_count: usize,
@@ -123,7 +124,7 @@ impl ClassState {
             idle_latency: INITIAL_IDLE_LATENCY,
             is_falling: false,
             decreased_at: None,
-            is_sample_late: class != StoreClass::Commit,
+            is_sample_late: true,
             ticket_count: 0,
             released_at: Instant::now(),
             interval: IntervalCounts::default(),
@@ -234,9 +235,10 @@ impl Limiter {
             || state.decreased_at.is_some_and(|time| time.elapsed() < CONGESTION_DURATION)
     }
 
-    /// Whether the latest sample has met a queue. A lost response makes a request late, but no sample.
-    pub fn is_link_full(&self, class: StoreClass) -> bool {
-        self.state.lock().classes[class as usize].is_sample_late
+    /// Whether the latest sample has met a queue, by the least target delay of all classes. A lost
+    /// response makes a request late, but no sample.
+    pub fn is_link_full(&self) -> bool {
+        self.state.lock().classes[StoreClass::Background as usize].is_sample_late
     }
 
     /// `None` if the request's duration is no signal.
@@ -269,6 +271,10 @@ impl Limiter {
 
     /// Updates the limits while there is work. Never returns.
     pub async fn run_controller(self: Arc<Self>, store: Arc<dyn Store>) {
+        // Otherwise the first samples would be those of a burst, whose queue would pass for the idle latency.
+        for _ in 0..INITIAL_SAMPLE_COUNT {
+            self.take_sample(&*store).await;
+        }
         loop {
             self.has_work.notified().await;
             // What commits met before this work began is outdated.
@@ -281,23 +287,26 @@ impl Limiter {
                     self.update_limits([Duration::ZERO; 2]);
                     break;
                 }
-                let max_latency =
-                    self.state.lock().classes.iter().map(ClassState::get_max_latency).max();
-                let sample =
-                    timeout(max_latency.expect("there are classes"), store.head(SAMPLE_PATH));
-                if let Ok(Ok(_)) = sample.await {
-                    for ClassState { idle_latency, .. } in &mut self.state.lock().classes {
-                        // Smoothed, so that one very fast sample does not make the usual ones late.
-                        let excess =
-                            idle_latency.saturating_sub(LATENCY_SPREAD * started_at.elapsed());
-                        *idle_latency -= excess / 4;
-                    }
-                }
-                let latency = started_at.elapsed();
+                let latency = self.take_sample(&*store).await;
                 self.update_limits([std::mem::replace(&mut previous_latency, latency), latency]);
                 sleep_until(started_at + UPDATE_INTERVAL).await;
             }
         }
+    }
+
+    /// Returns the latency of a small request, which may lower the idle latency.
+    async fn take_sample(&self, store: &dyn Store) -> Duration {
+        let started_at = Instant::now();
+        let max_latency = self.state.lock().classes.iter().map(ClassState::get_max_latency).max();
+        let sample = timeout(max_latency.expect("there are classes"), store.head(SAMPLE_PATH));
+        if let Ok(Ok(_)) = sample.await {
+            for ClassState { idle_latency, .. } in &mut self.state.lock().classes {
+                // Smoothed, so that one very fast sample does not make the usual ones late.
+                let excess = idle_latency.saturating_sub(LATENCY_SPREAD * started_at.elapsed());
+                *idle_latency -= excess / 4;
+            }
+        }
+        started_at.elapsed()
     }
 
     /// `sample_latencies` are the last two. One late sample may be chance, and only stops the growth.

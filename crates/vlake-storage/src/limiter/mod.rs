@@ -200,6 +200,10 @@ impl Store for LimitedStore {
         self.inner.get_min_part_size_bytes()
     }
 
+    fn expect_put_if_absent(&self, path: &str) {
+        self.inner.expect_put_if_absent(path);
+    }
+
     fn has_blocking_reads(&self) -> bool {
         self.inner.has_blocking_reads()
     }
@@ -270,6 +274,10 @@ impl Store for LimitedStore {
             }
             wait_time = UPDATE_INTERVAL;
         }
+    }
+
+    fn is_link_full(&self) -> bool {
+        self.limiter.is_link_full()
     }
 }
 

@@ -15,13 +15,11 @@ use tokio::time::timeout;
 
 use super::key_locks::{KeyLockDetection, add_condition};
 use super::listing::{Page, PageRequest};
-use crate::progress::Progress;
+use crate::progress::{MIN_UPLOAD_BYTES_PER_SECOND, Progress};
 
 /// A limit on silence, not on the whole request, so that a large read can finish. A request is
 /// hedged long before this.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The progress of a request body cannot be observed, so it gets its transfer time at this rate.
-const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 250e3;
 
 #[derive(Debug)]
 pub struct Connector;

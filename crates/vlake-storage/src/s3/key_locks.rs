@@ -5,12 +5,15 @@
 //! is cut off blocks that key for 30 s. A listing takes no lock, and the completion of a multipart
 //! upload takes it only after the whole request has arrived. See journal/key-locks.md.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::client::{HttpRequest, HttpResponse};
 use object_store::list::PaginatedListOptions;
 use object_store::{GetOptions, ObjectStore};
+use parking_lot::Mutex;
 use vlake_core::Result;
 
 use super::errors::convert_error;
@@ -21,6 +24,12 @@ use crate::{Multipart, ObjectMetadata, Part, PutOutcome};
 
 /// No object has this path.
 const DETECTION_PATH: &str = "_checks/server";
+
+/// A prepared upload that no put has used is aborted after this time.
+const PREPARED_UPLOAD_LIFETIME: Duration = Duration::from_secs(30);
+
+/// By path, the multipart uploads that were started before their put.
+pub type PreparedUploads = Arc<Mutex<BTreeMap<String, S3Multipart>>>;
 
 tokio::task_local! {
     /// `object_store` has no parameter for the condition of a completion.
@@ -80,12 +89,28 @@ impl S3Store {
         Ok(object.map(|object| describe_object(path, object.size, object.last_modified)))
     }
 
+    /// Takes the first of its three requests off the path of a later put. An open upload holds no lock.
+    pub(super) fn prepare_upload(&self, path: &str) {
+        let (store, path) = (self.clone(), path.to_owned());
+        tokio::runtime::Handle::current().spawn(async move {
+            if let Ok(upload) = S3Multipart::start(store.clone(), &path).await {
+                store.prepared_uploads.lock().insert(path.clone(), upload);
+                tokio::time::sleep(PREPARED_UPLOAD_LIFETIME).await;
+                store.prepared_uploads.lock().remove(&path);
+            }
+        });
+    }
+
     pub(super) async fn put_if_absent_by_multipart(
         &self,
         path: &str,
         content: Bytes,
     ) -> Result<PutOutcome> {
-        let upload = S3Multipart::start(self.clone(), path).await?;
+        let prepared_upload = self.prepared_uploads.lock().remove(path);
+        let upload = match prepared_upload {
+            Some(upload) => upload,
+            None => S3Multipart::start(self.clone(), path).await?,
+        };
         upload.put_part(Part { index: 0, offset: 0, content }).await?;
         let complete = IS_CONDITIONAL.scope((), async move { upload.complete_if_absent().await });
         self.run_to_completion(complete).await

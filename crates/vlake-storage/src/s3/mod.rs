@@ -27,7 +27,7 @@ use vlake_core::{Error, Result};
 
 use self::credentials::BackgroundCredentials;
 use self::errors::{convert_error, get_status, ignore_absence};
-use self::key_locks::KeyLockDetection;
+use self::key_locks::{KeyLockDetection, PreparedUploads};
 use self::listing::{Page, read_page};
 use self::multipart::S3Multipart;
 pub use self::options::S3Options;
@@ -45,6 +45,7 @@ pub struct S3Store {
     /// Empty, or ends with a slash.
     key_prefix: Arc<str>,
     key_locks: KeyLockDetection,
+    prepared_uploads: PreparedUploads,
     /// Such a bucket lists its keys in any order, and cannot start after one.
     is_directory_bucket: bool,
 }
@@ -73,6 +74,7 @@ impl S3Store {
             client,
             key_prefix: key_prefix.into(),
             key_locks: KeyLockDetection::default(),
+            prepared_uploads: PreparedUploads::default(),
             is_directory_bucket,
         })
     }
@@ -184,6 +186,12 @@ impl Store for S3Store {
                 Ok(PutOutcome::Rejected)
             }
             Err(error) => Err(convert_error(path, error)),
+        }
+    }
+
+    fn expect_put_if_absent(&self, path: &str) {
+        if self.key_locks.has_key_locks() {
+            self.prepare_upload(path);
         }
     }
 
