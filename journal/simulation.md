@@ -170,3 +170,20 @@ these needs less than a forged checksum or a bug in a writer, but the endless se
 `damage_to_any_object_gives_a_cold_node_an_error_or_the_right_answer` changed in two ways, and kept its assertions. It repeats its upsert
 until no checkpoint follows, because a cold node otherwise never reads the change object. It damages index objects last, because their
 damage causes a commit whose checkpoint would hide the other listed objects.
+
+## Deferred writes
+
+Three runs in ten now send some attempts of their appends and registrations with `defer`, and flush. Extending a scripted test from queued
+to bulk writes found one wrong answer: a bulk append that was repeated with `defer=true` returned before it took effect, and a later delete
+missed its 400 rows.
+
+## Second reading of changed tests
+
+| Test | Finding |
+| --- | --- |
+| The index's delete loop | It had stopped testing the default precision, which finds 969 of 1,000 where release 0.1.0 found at least 985, because [fewer searches are rescored](code-precision.md). Both precisions are now tested: 985 with fine codes, and 963 at the default, which is 985 less the loss that the rescoring rule permits. |
+| `reads_of_entries_from_the_store...` | The reads grow 3.03 times, so the first limit of 3 no longer holds. It is now 3.5 in place of 4. A read for each delta would give 15. |
+| `models_of_many_tables...`, `nodes_with_room_for_less...` | Less memory restores their precondition and makes their assertions harder. |
+| The calibration's timeout | An observer that fails at once did not test a calibration that hangs. `generation_is_published_although_its_calibration_gets_no_answer` now does, with real nodes. |
+| The damage test | It keeps every assertion and damages the same objects. |
+| The history check on MinIO | The proxy adds five faults and removes none. |

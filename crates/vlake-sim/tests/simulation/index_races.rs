@@ -3,7 +3,7 @@
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use vlake_catalog::{CatalogOptions, Operation, Snapshot};
-use vlake_sim::{Config, CrashMode, Simulation, StoreCondition, TABLE, Write};
+use vlake_sim::{Config, CrashMode, Machine, Simulation, StoreCondition, TABLE, Write};
 use vlake_storage::{LatencyProfile, Request};
 
 use crate::support::*;
@@ -41,6 +41,35 @@ fn indexer_that_pauses_across_the_fence_and_a_gc_round_is_fenced() {
         indexer.resume();
         simulation.wait_for_log(&format!("{path} was staged under a snapshot below fence")).await
     });
+}
+
+#[test]
+fn generation_is_published_although_its_calibration_gets_no_answer() {
+    for is_paused in [true, false] {
+        run_scenario(remove_second_indexer, async |simulation| {
+            let reads_ground_truth = |machine: &Machine, request: Request<'_>| {
+                machine.index < 2 && request.path.ends_with(".ground-truth")
+            };
+            let (trap, _hold) = hold_request(simulation, reads_ground_truth);
+            simulation.request_rebuild().await;
+            let (calibrator, _) = trap.wait_for_hit().await?;
+            let other = simulation.get_machine(1 - calibrator.index);
+            calibrator.pause();
+            match is_paused {
+                true => other.pause(),
+                false => other.set_store_condition(StoreCondition::Unreachable),
+            }
+            let previous_effort =
+                simulation.read_head().await?.get_generation().unwrap().search_effort;
+            let head = wait_for_generation(simulation, 2).await?;
+            let generation = head.get_generation().unwrap();
+            assert_eq!(
+                (generation.search_effort, &generation.calibration.recall),
+                (previous_effort, &None)
+            );
+            Ok(())
+        });
+    }
 }
 
 #[test]
