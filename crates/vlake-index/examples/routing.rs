@@ -12,14 +12,16 @@
 #[path = "fit_stop_rule/index.rs"]
 mod index;
 
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Result;
+use bytes::Bytes;
 use clap::Parser;
 use rayon::prelude::*;
 use vlake_core::{Metric, RowId};
 use vlake_index::{IndexOptions, Model, PROMISED_K, Query, Search, StopParameters};
-use vlake_workload::{Dataset, GroundTruth, QueryClass, Vectors};
+use vlake_workload::{GroundTruth, QueryClass, Vectors};
 
 use crate::index::{Index, encode_rows, open_dataset, train_model, vary_parameters};
 
@@ -35,6 +37,9 @@ struct Arguments {
     table: String,
     #[arg(long, default_value_t = IndexOptions::default().cluster_row_count)]
     cluster_rows: usize,
+    /// A file that keeps the trained model for the next run with the same table.
+    #[arg(long)]
+    model: Option<PathBuf>,
     /// The queries of each class.
     #[arg(long, default_value_t = 1000)]
     queries: usize,
@@ -60,12 +65,22 @@ fn main() -> Result<()> {
     }
 
     let options = IndexOptions { cluster_row_count: arguments.cluster_rows, ..Default::default() };
-    let start = Instant::now();
-    let model = train_model(&rows, dataset.get_dimension(), &live_queries, &options);
-    let (seconds, thread_count) = (start.elapsed().as_secs_f64(), rayon::current_num_threads());
-    println!("{} clusters: {seconds:.1} s on {thread_count} threads", model.get_cluster_count());
-    let model = report_size(model)?;
-    report_assignment(&model, &dataset);
+    let bytes = match &arguments.model {
+        Some(path) if path.exists() => std::fs::read(path)?.into(),
+        _ => {
+            let start = Instant::now();
+            let model = train_model(&rows, dataset.get_dimension(), &live_queries, &options);
+            let (seconds, count) = (start.elapsed().as_secs_f64(), rayon::current_num_threads());
+            println!("trained in {seconds:.1} s on {count} threads");
+            let bytes = model.encode();
+            arguments.model.iter().try_for_each(|path| std::fs::write(path, &bytes))?;
+            bytes
+        }
+    };
+    let model = load_model(bytes)?;
+    let row_count = rayon::current_num_threads() * ASSIGNED_ROW_COUNTS[0];
+    let new_rows = dataset.read_queries(QueryClass::InDistribution, row_count);
+    report_assignment(&model, &new_rows);
 
     let index = Index::build(&rows, model);
     for class in classes {
@@ -74,7 +89,7 @@ fn main() -> Result<()> {
             continue;
         }
         let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, PROMISED_K, |_, _| true);
-        println!("{class:?}\n  effort recall centroids clusters routing_us p99_us search_us");
+        println!("{class:?}\n  effort recall   coded  scored clusters routing_us p99_us search_us");
         for change in [&String::new()].into_iter().chain(&arguments.vary) {
             let fitted = serde_json::to_value(StopParameters::FITTED)?;
             let parameters = serde_json::from_value(vary_parameters(fitted, change)?)?;
@@ -87,28 +102,21 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-/// Returns the model as a node loads it.
-fn report_size(model: Model) -> Result<Model> {
-    let start = Instant::now();
-    let bytes = model.encode();
-    let encode_seconds = start.elapsed().as_secs_f64();
-    drop(model);
+fn load_model(bytes: Bytes) -> Result<Model> {
     let start = Instant::now();
     let model = Model::decode(&bytes)?;
-    let decode_seconds = start.elapsed().as_secs_f64();
+    let (seconds, cluster_count) = (start.elapsed().as_secs_f64(), model.get_cluster_count());
     let [memory, stored] = [model.get_size_bytes(), bytes.len()].map(|size| size as f64 / 1e6);
     println!(
-        "{memory:.1} MB of RAM, {stored:.1} MB stored, \
-         {encode_seconds:.2} s to encode, {decode_seconds:.2} s to decode"
+        "{cluster_count} clusters: {memory:.1} MB of RAM, {stored:.1} MB stored, \
+         decoded in {seconds:.2} s"
     );
     Ok(model)
 }
 
 /// Every thread encodes rows of its own that the model was not trained on.
-fn report_assignment(model: &Model, dataset: &Dataset) {
+fn report_assignment(model: &Model, rows: &Vectors) {
     let thread_count = rayon::current_num_threads();
-    let rows =
-        dataset.read_queries(QueryClass::InDistribution, thread_count * ASSIGNED_ROW_COUNTS[0]);
     let values = rows.as_slice().expect("rows are contiguous");
     for row_count in ASSIGNED_ROW_COUNTS {
         let measure = |values: &[f32]| {
@@ -148,22 +156,24 @@ fn measure_searches(
             owner_seconds += round_start.elapsed().as_secs_f64();
         }
         let microseconds = 1e6 * start.elapsed().as_secs_f64();
-        let centroid_count = search.get_scored_centroid_count() as f64;
+        let [scored_count, coded_count] = search.count_centroids().map(|count| count as f64);
         let cluster_count = search.get_probed_cluster_count() as f64;
         let ids = search.finish(&mut query).into_iter().filter_map(|neighbor| match neighbor.id {
             RowId::Int64(id) => Some(id),
             _ => None,
         });
         let recall = truth.compute_recall(query_index, ids);
-        [recall, centroid_count, cluster_count, microseconds - 1e6 * owner_seconds, microseconds]
+        let routing = microseconds - 1e6 * owner_seconds;
+        [routing, microseconds, recall, coded_count, scored_count, cluster_count]
     };
     let mut searches: Vec<_> = (0..queries.nrows()).into_par_iter().map(measure).collect();
-    searches.sort_by(|left, right| left[3].total_cmp(&right[3]));
-    let p99 = searches[searches.len() * 99 / 100][3];
-    let sums = searches.iter().copied().fold([0.0; 5], add_arrays);
-    let [recall, centroids, clusters, routing, total] = sums.map(|sum| sum / searches.len() as f64);
+    searches.sort_by(|left, right| left[0].total_cmp(&right[0]));
+    let p99 = searches[searches.len() * 99 / 100][0];
+    let sums = searches.iter().copied().fold([0.0; 6], add_arrays);
+    let [routing, total, recall, coded, scored, clusters] =
+        sums.map(|sum| sum / searches.len() as f64);
     format!(
-        "{recall:>6.4} {centroids:>9.0} {clusters:>8.0} {routing:>10.1} {p99:>6.0} {total:>9.0}"
+        "{recall:>6.4} {coded:>7.0} {scored:>7.0} {clusters:>8.0} {routing:>10.1} {p99:>6.0} {total:>9.0}"
     )
 }
 

@@ -1,5 +1,7 @@
 //! Row-major matrices.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -95,20 +97,23 @@ impl CodeMatrix {
         ScaledCode { scale: self.scales[row], code }
     }
 
-    /// Starts to load what [`Self::multiply`] reads first.
-    pub fn prefetch(&self) {
-        prefetch(bytemuck::cast_slice(&self.codes[..self.codes.len().min(PREFETCH_SIZE_BYTES)]));
-        prefetch(bytemuck::cast_slice(&self.scales));
+    /// Starts to load what [`Self::multiply`] reads first of `rows`.
+    #[inline]
+    pub fn prefetch(&self, rows: Range<usize>) {
+        let size_bytes = PREFETCH_SIZE_BYTES.min(rows.len() * self.dimension);
+        prefetch(bytemuck::cast_slice(&self.codes[rows.start * self.dimension..][..size_bytes]));
+        prefetch(bytemuck::cast_slice(&self.scales[rows]));
     }
 
-    /// Writes the dot product of `query` with each row.
-    pub fn multiply(&self, query: &QuantizedQuery, products: &mut [f32]) {
-        query.multiply_rows(&self.codes, bytemuck::cast_slice_mut(products));
+    /// Writes the dot product of `query` with the rows from `first_row` on.
+    pub fn multiply(&self, query: &QuantizedQuery, first_row: usize, products: &mut [f32]) {
+        let codes = &self.codes[first_row * self.dimension..][..products.len() * self.dimension];
+        query.multiply_rows(codes, bytemuck::cast_slice_mut(products));
         let query_scale = query.get_scale();
         vectorize(
             #[inline(always)]
             || {
-                for (product, scale) in products.iter_mut().zip(&self.scales) {
+                for (product, scale) in products.iter_mut().zip(&self.scales[first_row..]) {
                     *product = product.to_bits() as i32 as f32 * query_scale * scale;
                 }
             },

@@ -180,7 +180,7 @@ pub fn train_model(
             let points = codes.iter().map(|code| code.decode()).collect::<Vec<_>>().concat();
             let cluster_count = (codes.len() as f64 * clusters_per_point).round() as usize;
             match &model {
-                Some(model) => model.get_branches()[index].refine(&points, 1),
+                Some(model) => model.get_branches()[index].refine(&transform, &points, 1),
                 None => Branch::train(&transform, &points, cluster_count.max(1), 1),
             }
         };

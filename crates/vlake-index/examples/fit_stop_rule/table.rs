@@ -12,6 +12,8 @@ use crate::index::{Index, open_dataset, train_model};
 const OWNER_COUNT: u32 = 8;
 /// What calibration aims at.
 pub const TARGET_RECALL: f64 = 0.967;
+/// A centroid's scan code counts as this share of its 8-bit form.
+const CODED_CENTROID_COST: f64 = 0.1;
 const TRUE_NEIGHBOR_COUNT: usize = 210;
 
 /// The rows that a class deletes before the search that is measured.
@@ -230,7 +232,8 @@ impl Table {
             search.add_result(result.expect("all sections are resident"));
         }
         measurement.extra_round_count = f64::max(round_count - 2.0, 0.0);
-        measurement.centroid_count = search.get_scored_centroid_count() as f64;
+        let [scored_count, coded_count] = search.count_centroids();
+        measurement.centroid_count = scored_count as f64 + CODED_CENTROID_COST * coded_count as f64;
         measurement.scanned_row_count = search.get_work().scanned_row_count as f64;
         measurement.refined_row_count = search.get_work().refined_row_count as f64;
         let neighbors = search.finish(&mut query);

@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Model;
 use crate::run::{Detail, DetailKind};
+use crate::search::find_nearest_clusters;
 use crate::{ClusterId, Entries, Entry};
 
 /// A row is assigned to the nearest cluster of this many nearest branches. See
@@ -16,6 +17,10 @@ const BEAM_WIDTH: usize = 6;
 const BATCH_SIZE_BYTES: usize = 256 << 10;
 /// With this many rows for each branch, the rows that visit a branch fill most lanes of a panel.
 const MIN_BRANCH_ROW_COUNT: usize = 4;
+
+/// Up to this size of a branch's centroids, a batch is compared with all of them, which takes less time
+/// than preparing each row's lookup tables. See journal/routing.md.
+const MAX_COMPARED_BRANCH_SIZE_BYTES: usize = 320 << 10;
 
 /// A row of a data file.
 #[derive(Clone, Copy)]
@@ -32,12 +37,21 @@ impl Model {
     /// The number of rows for which [`Self::encode_rows`] is fastest.
     pub fn get_batch_row_count(&self) -> usize {
         let point_size_bytes = self.transform.get_point_dimension() * size_of::<f32>();
-        (BATCH_SIZE_BYTES / point_size_bytes).max(MIN_BRANCH_ROW_COUNT * self.branches.len())
+        let branch_count = if self.has_large_branches() { 0 } else { self.branches.len() };
+        (BATCH_SIZE_BYTES / point_size_bytes).max(MIN_BRANCH_ROW_COUNT * branch_count)
+    }
+
+    fn has_large_branches(&self) -> bool {
+        let size_bytes = self.get_cluster_count() * self.transform.get_point_dimension();
+        size_bytes / self.branches.len() > MAX_COMPARED_BRANCH_SIZE_BYTES
     }
 
     /// The memory that [`Self::encode_rows`] needs for each row, besides its entry.
     pub fn get_encoding_size_bytes(&self) -> usize {
-        self.transform.get_point_dimension() * (size_of::<f32>() + 2) + 32 * BEAM_WIDTH
+        let scan_dimension = self.transform.get_scan_codec().get_dimension();
+        self.transform.get_point_dimension() * (size_of::<f32>() + 2)
+            + usize::from(self.has_large_branches()) * scan_dimension * size_of::<f32>()
+            + 32 * BEAM_WIDTH
     }
 
     /// Assigns each of `rows` to a cluster and appends its entry. Returns the sum of the squared
@@ -102,10 +116,13 @@ impl Model {
     fn assign_clusters(&self, points: &[f32]) -> Vec<ClusterId> {
         let dimension = self.transform.get_point_dimension();
         let codes = CodeMatrix::quantize(points, dimension);
+        if self.has_large_branches() {
+            return find_nearest_clusters(self, points, &codes);
+        }
         let mut panels = Panels::new(dimension);
         (0..codes.get_row_count()).for_each(|row| panels.push(codes.get_row(row)));
         let mut beams: Vec<[Match; BEAM_WIDTH]> = Vec::new();
-        self.root.find_nearest(&panels, &mut beams);
+        self.root.centroids.find_nearest(&panels, &mut beams);
 
         let mut nearest = vec![(f32::NEG_INFINITY, 0); beams.len()];
         let mut matches = Vec::new();
@@ -114,7 +131,7 @@ impl Model {
             let branch = visits[0].0 as usize;
             panels.clear();
             visits.iter().for_each(|&(_, row)| panels.push(codes.get_row(row as usize)));
-            self.branches[branch].clusters.find_nearest(&panels, &mut matches);
+            self.branches[branch].clusters.centroids.find_nearest(&panels, &mut matches);
             for (&(_, row), &[Match { index, score }]) in visits.iter().zip(&matches) {
                 let (current, candidate) =
                     (nearest[row as usize], (score, self.cluster_ids[branch][index as usize]));

@@ -5,7 +5,7 @@ use vlake_core::Metric;
 use vlake_vector::{CodeMatrix, DIMENSION_ALIGNMENT, Rotation};
 
 use super::scan_space::{Projection, RETAINED_VARIANCE};
-use super::{Centroids, IndexOptions, ScanSpace};
+use super::{Centroids, IndexOptions, Level, ScanSpace};
 use crate::ClusterId;
 
 #[derive(Deserialize)]
@@ -60,7 +60,8 @@ impl Model {
                 super::Branch {
                     center,
                     radius,
-                    clusters,
+                    groups: None,
+                    clusters: Level::from_centroids(clusters),
                     keeps_vectors,
                     point_count,
                     squared_error_sum,
@@ -77,7 +78,7 @@ impl Model {
                 tails: Default::default(),
             },
             options: IndexOptions { cluster_row_count, cell_row_count, precision: 0 },
-            root,
+            root: Level::from_centroids(root),
             branches: self.branches.into_iter().map(upgrade_branch).collect(),
             cluster_ids,
             locations,

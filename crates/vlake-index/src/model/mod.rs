@@ -2,6 +2,7 @@
 
 mod encode;
 mod format_v1;
+mod level;
 mod query_axes;
 mod scan_space;
 mod tails;
@@ -17,9 +18,10 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
-use vlake_vector::ScaledCode;
+use vlake_vector::{CodeMatrix, ScaledCode};
 
 pub use self::encode::SourceRow;
+pub(crate) use self::level::Level;
 pub(crate) use self::scan_space::ScanSpace;
 pub use self::transform::Transform;
 pub(crate) use self::transform::{DistanceScale, MAX_STRETCH};
@@ -36,6 +38,8 @@ pub const MAX_PRECISION: u8 = 2;
 /// Up to this dimension, each row has a short code: at most 48 bytes, which make rescoring rare around
 /// deleted rows. See journal/code-precision.md.
 const MAX_SHORT_CODE_DIMENSION: usize = 192;
+/// Centroids of a smaller total size are scored faster without scan codes. See journal/routing.md.
+const MIN_CODED_SIZE_BYTES: usize = 1536 << 10;
 const MAX_SEGMENT_ROW_COUNT: usize = 16_384;
 const MAX_SEGMENT_ENTRY_BYTES: usize = 16 << 20;
 
@@ -74,7 +78,7 @@ pub enum ShardMap {
 pub struct Model {
     pub(crate) transform: Transform,
     pub(crate) options: IndexOptions,
-    pub(crate) root: Centroids,
+    pub(crate) root: Level,
     pub(crate) branches: Vec<Branch>,
     /// For each branch, the ids of its clusters.
     pub(crate) cluster_ids: Vec<Vec<ClusterId>>,
@@ -90,7 +94,7 @@ impl Model {
     /// The model has at most one shard a cluster.
     pub fn new(
         transform: Transform,
-        branches: Vec<Branch>,
+        mut branches: Vec<Branch>,
         options: IndexOptions,
         shard_count: usize,
         shard_map: ShardMap,
@@ -98,6 +102,15 @@ impl Model {
         let centers: Vec<f32> =
             branches.iter().flat_map(|branch| &branch.center).copied().collect();
         let root = Centroids::new(&centers, branches.iter().map(|branch| branch.radius).collect());
+        let dimension = transform.get_point_dimension();
+        let origin = CodeMatrix::quantize(&vec![0.0; dimension], dimension);
+        let mut root = Level::new(&transform.scan_space, root, &origin, &[branches.len()]);
+        let cluster_count: usize = branches.iter().map(Branch::get_cluster_count).sum();
+        if cluster_count * dimension < MIN_CODED_SIZE_BYTES {
+            let levels =
+                branches.iter_mut().flat_map(|it| it.groups.iter_mut().chain([&mut it.clusters]));
+            levels.chain([&mut root]).for_each(Level::remove_codes);
+        }
         let mut cluster_ids: Vec<_> =
             branches.iter().map(|branch| vec![0; branch.get_cluster_count()]).collect();
         let mut locations: Vec<(u32, u32)> = (0..)
@@ -137,17 +150,15 @@ impl Model {
     }
 
     fn is_consistent(&self) -> bool {
-        let dimension = self.transform.get_point_dimension();
         let is_branch_valid = |(index, (branch, ids)): (u32, (&Branch, &Vec<ClusterId>))| {
             let is_located = |(child, id): (u32, &ClusterId)| {
                 self.locations.get(*id as usize) == Some(&(index, child))
             };
-            branch.clusters.has_shape(ids.len(), dimension)
-                && branch.keeps_vectors.len() == ids.len()
-                && (0..).zip(ids).all(is_located)
+            branch.has_shape(ids.len(), &self.transform) && (0..).zip(ids).all(is_located)
         };
         self.transform.is_consistent()
-            && self.root.has_shape(self.branches.len(), dimension)
+            && self.root.has_shape(1, &self.transform)
+            && self.root.centroids.len() == self.branches.len()
             && self.cluster_ids.len() == self.branches.len()
             && (0..).zip(self.branches.iter().zip(&self.cluster_ids)).all(is_branch_valid)
             && self.cluster_ids.iter().map(Vec::len).sum::<usize>() == self.locations.len()
@@ -167,10 +178,11 @@ impl Model {
 
     /// Approximately.
     pub fn get_size_bytes(&self) -> usize {
-        let row_count = self.get_cluster_count()
-            + 5 * self.branches.len()
-            + self.transform.get_scan_codec().get_dimension();
-        row_count * (self.transform.get_point_dimension() + 24)
+        let axis_count = self.transform.get_scan_codec().get_dimension();
+        self.branches.iter().map(Branch::get_size_bytes).sum::<usize>()
+            + self.root.get_size_bytes()
+            + self.get_cluster_count() * size_of::<(ClusterId, u32, u32)>()
+            + axis_count * (self.transform.get_point_dimension() + 24)
     }
 
     pub fn get_branches(&self) -> &[Branch] {
@@ -241,11 +253,11 @@ impl Model {
 
     pub(crate) fn get_radius(&self, cluster: ClusterId) -> f32 {
         let (branch, child) = self.locations[cluster as usize];
-        self.branches[branch as usize].clusters.radii[child as usize]
+        self.branches[branch as usize].clusters.centroids.radii[child as usize]
     }
 
     pub(crate) fn get_centroid(&self, cluster: ClusterId) -> ScaledCode<'_> {
         let (branch, child) = self.locations[cluster as usize];
-        self.branches[branch as usize].clusters.codes.get_row(child as usize)
+        self.branches[branch as usize].clusters.centroids.codes.get_row(child as usize)
     }
 }

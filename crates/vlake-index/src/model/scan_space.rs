@@ -177,7 +177,7 @@ impl ScanSpace {
     pub fn project(&self, point: &[f32]) -> Vec<f32> {
         let Some(Projection { axes, .. }) = &self.projection else { return point.to_vec() };
         let mut coordinates = vec![0.0; self.dimension];
-        axes.multiply(&QuantizedQuery::new(point), &mut coordinates);
+        axes.multiply(&QuantizedQuery::new(point), 0, &mut coordinates);
         coordinates
     }
 

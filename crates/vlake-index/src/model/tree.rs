@@ -1,4 +1,7 @@
-//! The centroid tree: the root's children are branches, and a branch's children are clusters.
+//! The centroid tree. The root's children are branches. A small branch's children are its clusters, and
+//! a large one's are *groups* of its clusters.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use vlake_vector::{
@@ -6,10 +9,14 @@ use vlake_vector::{
     get_sort_key, prefetch, refine_kmeans, train_kmeans, vectorize,
 };
 
-use super::Transform;
+use super::{Level, ScanSpace, Transform};
 
 const KMEANS_ITERATION_COUNT: usize = 10;
 const REFINEMENT_ITERATION_COUNT: usize = 2;
+/// The target size of a group. See journal/routing.md.
+const GROUP_CLUSTER_COUNT: usize = 48;
+/// A search would open nearly all groups of a branch with fewer.
+const MIN_GROUP_COUNT: usize = 4;
 /// Fine codes cannot order rows that are nearer to each other than this share of their distance from the
 /// centroid, which is about 100 times such a code's error. See journal/code-precision.md.
 const MIN_RESOLVED_DISTANCE_RATIO: f32 = 4e-3;
@@ -17,12 +24,12 @@ const MIN_RESOLVED_DISTANCE_RATIO: f32 = 4e-3;
 /// rescore rarer ones from the data files.
 const MIN_UNRESOLVED_SHARE: f32 = 0.25;
 
-/// The children of one tree node. A centroid is defined as its 8-bit form.
+/// Some nodes of the tree. A centroid is defined as its 8-bit form.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Centroids {
     pub codes: CodeMatrix,
-    half_squared_norms: Vec<f32>,
-    /// The root mean square distance of each child's training points from its centroid.
+    pub half_squared_norms: Vec<f32>,
+    /// The root mean square distance of each node's training points from its centroid.
     pub radii: Vec<f32>,
 }
 
@@ -57,29 +64,34 @@ impl Centroids {
         points.find_nearest(&self.codes, &self.half_squared_norms, matches);
     }
 
-    /// Starts to load what a search reads of the centroids.
-    pub fn prefetch(&self) {
-        self.codes.prefetch();
-        prefetch(bytemuck::cast_slice(&self.half_squared_norms));
-        prefetch(bytemuck::cast_slice(&self.radii));
+    pub(super) fn get_size_bytes(&self) -> usize {
+        self.codes.get_size_bytes() + 2 * size_of_val(&*self.radii)
     }
 
-    /// Appends each centroid's score. `half_squared_norm` is the query's, or `None` under dot.
+    /// Starts to load what [`Self::append_scores`] reads first.
+    #[inline]
+    pub fn prefetch(&self, nodes: Range<usize>) {
+        self.codes.prefetch(nodes.clone());
+        prefetch(bytemuck::cast_slice(&self.half_squared_norms[nodes]));
+    }
+
+    /// Appends the score of each of `nodes`. `half_squared_norm` is the query's, or `None` under dot.
     pub fn append_scores(
         &self,
+        nodes: Range<usize>,
         query: &QuantizedQuery,
         half_squared_norm: Option<f32>,
         scores: &mut Vec<f32>,
     ) {
         let start = scores.len();
-        scores.resize(start + self.len(), 0.0);
-        self.codes.multiply(query, &mut scores[start..]);
+        scores.resize(start + nodes.len(), 0.0);
+        self.codes.multiply(query, nodes.start, &mut scores[start..]);
         let Some(query_term) = half_squared_norm else { return };
         vectorize(
             #[inline(always)]
             || {
                 for (score, centroid_term) in
-                    scores[start..].iter_mut().zip(&self.half_squared_norms)
+                    scores[start..].iter_mut().zip(&self.half_squared_norms[nodes])
                 {
                     *score -= centroid_term + query_term;
                 }
@@ -94,7 +106,8 @@ impl Centroids {
 pub struct Branch {
     pub(super) center: Vec<f32>,
     pub(super) radius: f32,
-    pub(crate) clusters: Centroids,
+    pub(crate) groups: Option<Level>,
+    pub(crate) clusters: Level,
     /// For each cluster, whether its entries have the rows' vectors in place of fine codes.
     pub(super) keeps_vectors: Vec<bool>,
     pub(super) point_count: usize,
@@ -108,21 +121,23 @@ impl Branch {
         let dimension = transform.get_point_dimension();
         let clustering =
             train_kmeans(points, dimension, cluster_count, KMEANS_ITERATION_COUNT, seed);
-        Self::new(points, dimension, &clustering)
+        Self::new(transform, points, clustering, seed)
     }
 
     /// Moves the centroids of the clusters to fit `points`, of which there is at least one.
-    pub fn refine(&self, points: &[f32], seed: u64) -> Self {
-        let (dimension, codes) = (self.center.len(), &self.clusters.codes);
+    pub fn refine(&self, transform: &Transform, points: &[f32], seed: u64) -> Self {
+        let (dimension, codes) = (self.center.len(), &self.clusters.centroids.codes);
         let centroids = (0..self.get_cluster_count()).flat_map(|row| codes.get_row(row).decode());
         let clustering =
             refine_kmeans(points, dimension, centroids.collect(), REFINEMENT_ITERATION_COUNT, seed);
-        Self::new(points, dimension, &clustering)
+        Self::new(transform, points, clustering, seed)
     }
 
-    fn new(points: &[f32], dimension: usize, clustering: &Clustering) -> Self {
+    fn new(transform: &Transform, points: &[f32], mut clustering: Clustering, seed: u64) -> Self {
+        let (dimension, space) = (transform.get_point_dimension(), &transform.scan_space);
         let point_count = points.len() / dimension;
         let center = compute_mean(points, dimension);
+        let group_sizes = sort_clusters_by_group(space, &mut clustering, &center, seed);
         let mut errors = vec![(0.0, 0.0); clustering.centroids.len() / dimension];
         let mut branch_error = 0.0;
         for (point, &cluster) in points.chunks_exact(dimension).zip(&clustering.assignments) {
@@ -138,11 +153,18 @@ impl Branch {
             .map(|(sum, count)| sum / count * (count + 1.0) / f64::max(count - 1.0, 1.0));
         let radii = variances.clone().map(|variance| variance.sqrt() as f32).collect();
         let clusters = Centroids::new(&clustering.centroids, radii);
+        let center_code = CodeMatrix::quantize(&center, dimension);
+        let groups = (group_sizes.len() > 1).then(|| {
+            let groups = merge_clusters(&clusters, &group_sizes);
+            Level::new(space, groups, &center_code, &[group_sizes.len()])
+        });
+        let parents = groups.as_ref().map_or(&center_code, |groups| &groups.centroids.codes);
         Self {
             center,
             radius: (branch_error / point_count as f64).sqrt() as f32,
             keeps_vectors: mark_unresolved_clusters(points, &clustering.assignments, &clusters),
-            clusters,
+            clusters: Level::new(space, clusters, parents, &group_sizes),
+            groups,
             point_count,
             squared_error_sum: variances
                 .zip(&errors)
@@ -152,8 +174,67 @@ impl Branch {
     }
 
     pub fn get_cluster_count(&self) -> usize {
-        self.clusters.len()
+        self.clusters.centroids.len()
     }
+
+    pub(super) fn has_shape(&self, cluster_count: usize, transform: &Transform) -> bool {
+        let family_count = self.groups.as_ref().map_or(1, |groups| groups.centroids.len());
+        self.groups.as_ref().is_none_or(|groups| groups.has_shape(1, transform))
+            && self.clusters.has_shape(family_count, transform)
+            && [self.get_cluster_count(), self.keeps_vectors.len()] == [cluster_count; 2]
+    }
+
+    pub(super) fn get_size_bytes(&self) -> usize {
+        self.groups.iter().chain([&self.clusters]).map(Level::get_size_bytes).sum::<usize>()
+            + size_of::<Self>()
+            + size_of_val(&*self.center)
+            + self.keeps_vectors.len()
+    }
+}
+
+/// Clusters the centroids, and renumbers them so that each group is consecutive. Returns the groups' sizes.
+fn sort_clusters_by_group(
+    space: &ScanSpace,
+    clustering: &mut Clustering,
+    center: &[f32],
+    seed: u64,
+) -> Vec<usize> {
+    let centroids: Vec<&[f32]> = clustering.centroids.chunks_exact(center.len()).collect();
+    let group_count = centroids.len() / GROUP_CLUSTER_COUNT;
+    if group_count < MIN_GROUP_COUNT {
+        return vec![centroids.len()];
+    }
+    // The weights of the query axes keep apart the clusters that a cross-modal query ranks differently.
+    let project_offset = |centroid: &&[f32]| {
+        space.project(&centroid.iter().zip(center).map(|(x, y)| x - y).collect::<Vec<_>>())
+    };
+    let offsets: Vec<f32> = centroids.iter().flat_map(project_offset).collect();
+    let dimension = space.get_codec().get_dimension();
+    let groups =
+        train_kmeans(&offsets, dimension, group_count, KMEANS_ITERATION_COUNT, seed).assignments;
+    let mut order: Vec<usize> = (0..centroids.len()).collect();
+    order.sort_by_key(|&cluster| groups[cluster]);
+    let mut new_indexes = vec![0; order.len()];
+    (0..).zip(&order).for_each(|(new_index, &cluster)| new_indexes[cluster] = new_index);
+    clustering.centroids = order.iter().flat_map(|&cluster| centroids[cluster]).copied().collect();
+    clustering.assignments.iter_mut().for_each(|cluster| *cluster = new_indexes[*cluster as usize]);
+    order.chunk_by(|&left, &right| groups[left] == groups[right]).map(<[_]>::len).collect()
+}
+
+/// Returns a node for each group of consecutive `clusters`.
+fn merge_clusters(clusters: &Centroids, group_sizes: &[usize]) -> Centroids {
+    let (mut centroids, mut radii, mut start) = (Vec::new(), Vec::new(), 0);
+    for &size in group_sizes {
+        let members: Vec<_> =
+            (start..start + size).map(|row| clusters.codes.get_row(row).decode()).collect();
+        let mean = compute_mean(&members.concat(), members[0].len());
+        let variances = (members.iter().zip(&clusters.radii[start..]))
+            .map(|(member, radius)| compute_squared_distance(member, &mean) + radius * radius);
+        radii.push((variances.sum::<f32>() / size as f32).sqrt());
+        centroids.extend(mean);
+        start += size;
+    }
+    Centroids::new(&centroids, radii)
 }
 
 /// Whether each of `clusters` has many `points` that fine codes cannot order. Copies need no order.

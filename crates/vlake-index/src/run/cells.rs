@@ -13,7 +13,7 @@
 //! rounding can lower its bound by more than a negligible share of the margin.
 
 use vlake_core::Metric;
-use vlake_vector::{Bf16, ScanCodec, compute_dot};
+use vlake_vector::{Bf16, CodeMatrix, ScaledCode, ScanCodec, compute_dot};
 
 use crate::model::ScanSpace;
 use crate::{ClusterId, Entry, Model};
@@ -49,8 +49,12 @@ pub(super) struct CellEncoder<'a> {
 
 impl<'a> CellEncoder<'a> {
     pub fn new(model: &'a Model, cluster: ClusterId) -> Self {
-        let space = &model.transform.scan_space;
-        let mut cluster_centroid = space.project(&model.get_centroid(cluster).decode());
+        let is_dot = model.transform.metric == Metric::Dot;
+        Self::from_centroid(&model.transform.scan_space, model.get_centroid(cluster), is_dot)
+    }
+
+    fn from_centroid(space: &'a ScanSpace, centroid: ScaledCode<'_>, is_dot: bool) -> Self {
+        let mut cluster_centroid = space.project(&centroid.decode());
         space.convert_to_query(&mut cluster_centroid);
         let mut cell_centroid = cluster_centroid.clone();
         space.rotate_to_row_axes(&mut cell_centroid);
@@ -59,7 +63,7 @@ impl<'a> CellEncoder<'a> {
             space,
             codec: space.get_codec(),
             cluster_centroid,
-            norm_weight: f32::from(model.transform.metric != Metric::Dot),
+            norm_weight: f32::from(!is_dot),
             cell_offset: zeros.clone(),
             cell_centroid,
             cell_bias: 0.0,
@@ -113,7 +117,18 @@ impl<'a> CellEncoder<'a> {
         entry: &Entry<'_>,
         coordinates: &[f32],
     ) -> f32 {
-        let entry_squared_norm = entry.residual.compute_squared_norm();
+        self.push_residual(blocks, row, entry.residual, entry.is_outlier, coordinates)
+    }
+
+    fn push_residual(
+        &mut self,
+        blocks: &mut Vec<u8>,
+        row: usize,
+        code: ScaledCode<'_>,
+        is_outlier: bool,
+        coordinates: &[f32],
+    ) -> f32 {
+        let entry_squared_norm = code.compute_squared_norm();
         let outside_squared_norm = self.space.measure_outside(entry_squared_norm, coordinates);
         let residual = &mut self.residual;
         for ((residual, value), offset) in
@@ -129,9 +144,27 @@ impl<'a> CellEncoder<'a> {
             let factor = fit_factor(residual, weighted_squared_norm, levels);
             let term = factor * compute_dot(&self.cell_centroid, levels) + squared_norm / 2.0;
             let offset = Bf16::round_up(self.cell_bias - self.norm_weight * term);
-            (Bf16::round(if entry.is_outlier { -factor } else { factor }), offset)
+            (Bf16::round(if is_outlier { -factor } else { factor }), offset)
         });
         squared_norm
+    }
+}
+
+/// Appends the scan codes of `points` relative to `centroid`, for Euclidean scores.
+pub(crate) fn encode_residuals<'a>(
+    space: &ScanSpace,
+    centroid: ScaledCode<'_>,
+    points: impl Iterator<Item = ScaledCode<'a>>,
+    blocks: &mut Vec<u8>,
+) {
+    let mut encoder = CellEncoder::from_centroid(space, centroid, false);
+    for (row, point) in points.enumerate() {
+        let mut residual = point.decode();
+        centroid.negate().add_to(&mut residual);
+        let coordinates = space.project(&residual);
+        let codes = CodeMatrix::quantize(&residual, residual.len());
+        let is_outlier = space.is_outlier(codes.get_row(0), &coordinates);
+        encoder.push_residual(blocks, row, codes.get_row(0), is_outlier, &coordinates);
     }
 }
 

@@ -20,7 +20,7 @@ use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 
 pub use self::block_directory::{BlockDirectory, BlockInfo};
 pub use self::blocks::BlockWriter;
-pub(crate) use self::cells::{MAX_CELL_ROW_COUNT, get_centroid_share};
+pub(crate) use self::cells::{MAX_CELL_ROW_COUNT, encode_residuals, get_centroid_share};
 pub(crate) use self::detail::{Detail, DetailKind};
 pub use self::directory::{ColumnInfo, GroupInfo, SegmentDirectory, SegmentInfo};
 pub use self::entry::{Entries, Entry};

@@ -1,7 +1,7 @@
 //! The scan bound: how far a row's score can lie above the estimate of its scan code, and the check
 //! that a finished search makes of it. journal/scan-bound.md has the measurements.
 
-use vlake_vector::LookupTables;
+use vlake_vector::{LookupTables, compute_dot};
 
 use super::round::Candidate;
 use crate::model::ScanSpace;
@@ -47,6 +47,14 @@ pub(super) struct QueryNorms {
 }
 
 impl QueryNorms {
+    /// Converts the `coordinates` of a point with `squared_norm` as a row to those as a query.
+    pub fn convert_to_query(space: &ScanSpace, squared_norm: f32, coordinates: &mut [f32]) -> Self {
+        let outside_squared_norm = space.measure_outside(squared_norm, coordinates);
+        space.convert_to_query(coordinates);
+        let scanned_squared_norm = compute_dot(coordinates, coordinates) + outside_squared_norm;
+        Self { squared_norm, scanned_squared_norm, outside_squared_norm }
+    }
+
     /// What remains of the query's `squared_distance` from a centroid after the division along the query
     /// axes. Most centroids lie near zero there, but those of a query's neighbors may not.
     #[inline]

@@ -7,6 +7,7 @@ use super::ranking::{Node, Ranking, count_mean_greater};
 /// A smaller relative change of the bonus is not worth new priorities.
 const MIN_BONUS_CHANGE: f32 = 0.15;
 
+#[derive(Default)]
 pub(super) struct Frontier {
     /// The score of each node's centroid.
     pub scores: Vec<f32>,
@@ -20,15 +21,18 @@ pub(super) struct Frontier {
 }
 
 impl Frontier {
-    pub fn with_capacity(node_count: usize) -> Self {
-        Self {
-            scores: Vec::with_capacity(node_count),
-            radii: Vec::with_capacity(node_count),
-            priorities: Vec::with_capacity(node_count),
-            ranking: None,
-            visited_masks: Vec::with_capacity(node_count / 64),
-            visited_nodes: Vec::with_capacity(node_count / 4),
-        }
+    pub fn clear(&mut self) {
+        self.scores.clear();
+        self.radii.clear();
+        self.ranking = None;
+        self.visited_masks.clear();
+        self.visited_nodes.clear();
+    }
+
+    /// For `node_count` more nodes.
+    pub fn reserve(&mut self, node_count: usize) {
+        self.scores.reserve(node_count);
+        self.radii.reserve(node_count);
     }
 
     pub fn get_node(&self, node: u32) -> Node {
@@ -51,13 +55,8 @@ impl Frontier {
         self.visited_nodes.len() == self.scores.len()
     }
 
-    /// Ranks all nodes, and returns the mean rank of the nodes of `best_rows`, counted from 1. That is
-    /// 0 without rows.
-    pub fn rank_nodes(
-        &mut self,
-        ranking: Ranking,
-        best_rows: impl Iterator<Item = (f32, Node)>,
-    ) -> f32 {
+    /// Computes the priorities of all nodes. Returns `ranking`, or the previous one if they are alike.
+    pub fn apply_ranking(&mut self, ranking: Ranking) -> Ranking {
         self.visited_masks.resize(self.scores.len().div_ceil(64), 0);
         self.ranking.take_if(|old| {
             (ranking.bonus - old.bonus).abs() > MIN_BONUS_CHANGE * old.bonus
@@ -76,7 +75,17 @@ impl Frontier {
                 }
             },
         );
-        let row_priorities = ranking.list_priorities(best_rows);
+        ranking
+    }
+
+    /// Ranks all nodes, and returns the mean rank of the nodes of `best_rows`, counted from 1. That is
+    /// 0 without rows.
+    pub fn rank_nodes(
+        &mut self,
+        ranking: Ranking,
+        best_rows: impl Iterator<Item = (f32, Node)>,
+    ) -> f32 {
+        let row_priorities = self.apply_ranking(ranking).list_priorities(best_rows);
         let Some(lowest) = row_priorities.iter().copied().reduce(f32::min) else { return 0.0 };
         let mut higher_priorities = Vec::with_capacity(64);
         visit_bits(select_greater(&self.priorities, lowest), |node| {
@@ -87,13 +96,37 @@ impl Frontier {
 
     /// The unvisited nodes among the best `target_count`, in increasing order.
     pub fn find_pending(&self, target_count: usize) -> Vec<u32> {
-        let mut pending = Vec::with_capacity(target_count.min(self.scores.len()));
-        let masks = select_largest(&self.priorities, target_count).zip(&self.visited_masks);
-        visit_bits(masks.map(|(best, visited)| best & !visited), |node| pending.push(node as u32));
-        pending
+        let masks = select_largest(&self.priorities, target_count);
+        self.list_unvisited(masks, target_count.min(self.scores.len()))
+    }
+
+    /// The unvisited nodes with more than `priority`, in increasing order, and their priorities.
+    pub fn list_pending_above(&self, priority: f32) -> (Vec<u32>, Vec<f32>) {
+        let nodes = self.list_unvisited(select_greater(&self.priorities, priority), 64);
+        let priorities = nodes.iter().map(|&node| self.get_priority(node)).collect();
+        (nodes, priorities)
+    }
+
+    /// The lowest priority of about the best `count` nodes.
+    pub fn find_lowest_priority(&self, count: usize) -> f32 {
+        let mut lowest = f32::INFINITY;
+        let masks = select_largest(&self.priorities, count);
+        visit_bits(masks, |node| {
+            let priority = self.priorities[node];
+            lowest = if priority < lowest { priority } else { lowest }
+        });
+        lowest
+    }
+
+    fn list_unvisited(&self, masks: impl Iterator<Item = u64>, expected_count: usize) -> Vec<u32> {
+        let mut nodes = Vec::with_capacity(expected_count);
+        let masks = masks.zip(&self.visited_masks).map(|(mask, visited)| mask & !visited);
+        visit_bits(masks, |node| nodes.push(node as u32));
+        nodes
     }
 
     pub fn mark_visited(&mut self, nodes: &[u32]) {
+        self.visited_masks.resize(self.scores.len().div_ceil(64), 0);
         nodes.iter().for_each(|node| self.visited_masks[*node as usize / 64] |= 1 << (node % 64));
         self.visited_nodes.extend_from_slice(nodes);
     }

@@ -7,11 +7,14 @@
 //! how the shards were split among nodes.
 
 mod ambiguity;
+mod assignment;
 mod bound;
 mod buffers;
 mod cached_cells;
 mod calibration;
 mod cell_ranks;
+mod children;
+mod descent;
 mod filtered_scan;
 mod forecast;
 mod frontier;
@@ -29,6 +32,7 @@ mod selection;
 mod stop_rule;
 mod stretch;
 
+pub(crate) use self::assignment::find_nearest_clusters;
 pub use self::calibration::{Calibration, PROMISED_K, TARGET_RECALL, Trial};
 pub use self::matches::{Matches, RoundFilter, RowOptions};
 pub use self::parameters::StopParameters;

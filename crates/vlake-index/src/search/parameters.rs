@@ -32,6 +32,10 @@ pub struct StopParameters {
     pub(super) branch: LevelRule,
     pub(super) cluster: LevelRule,
     pub(super) cell: LevelRule,
+    /// A search opens this many groups for each cluster that it visits.
+    pub(super) groups_per_cluster: ByNovelty,
+    /// The bound of a centroid's scan code lies this many standard deviations above its estimate.
+    pub(super) centroid_deviation_count: f32,
     /// Below 1, because rows that are hard to find are worth less effort each.
     pub(super) rank_exponent: ByNovelty,
     /// The rows at the end of a scan lie farther above their nodes' means than the best rows do.
@@ -86,7 +90,11 @@ impl StopParameters {
 
     /// For the recall monitor's reference search. This bound prunes only rows that hardly any error of
     /// the scan codes could bring into the result.
-    pub const REFERENCE: Self = Self { deviation_count: ByNovelty(16.0, 16.0), ..Self::FITTED };
+    pub const REFERENCE: Self = Self {
+        deviation_count: ByNovelty(16.0, 16.0),
+        centroid_deviation_count: 16.0,
+        ..Self::FITTED
+    };
 
     pub const FITTED: Self = Self {
         branch: LevelRule {
@@ -110,6 +118,8 @@ impl StopParameters {
             effort_exponent: 1.0,
             flatness_exponent: 0.59,
         },
+        groups_per_cluster: ByNovelty(2.0, 1.0),
+        centroid_deviation_count: 1.1,
         rank_exponent: ByNovelty(0.8, 0.85),
         bonus_factor: 1.755,
         deviation_count: ByNovelty(2.3, 1.85),

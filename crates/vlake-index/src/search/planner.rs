@@ -128,8 +128,10 @@ impl<'a> Search<'a> {
     pub fn plan_round(&mut self, query: &mut Query<'_>) -> Option<Round> {
         query.set_stretch(self.stretch);
         if self.round_count == 0 {
-            let mut clusters = self.router.find_pending_clusters(query, &self.rule, &[]);
-            if let Some(stretch) = choose_stretch(query.model, &self.router.clusters, &clusters) {
+            let mut clusters = self.router.find_seed_clusters(query, &self.rule);
+            if let Some(stretch) =
+                choose_stretch(query.model, self.router.get_clusters(), &clusters)
+            {
                 clusters = self.restart(query, stretch);
             }
             return Some(self.plan_seed_round(query, clusters));
@@ -175,11 +177,12 @@ impl<'a> Search<'a> {
     }
 
     pub fn get_probed_cluster_count(&self) -> usize {
-        self.router.clusters.get_visited_nodes().len()
+        self.router.get_clusters().get_visited_nodes().len()
     }
 
-    pub fn get_scored_centroid_count(&self) -> usize {
-        self.router.count_scored_centroids()
+    /// The centroids that were scored from their 8-bit form, and from their scan code.
+    pub fn count_centroids(&self) -> [usize; 2] {
+        self.router.count_centroids()
     }
 
     pub fn get_work(&self) -> WorkCounts {
@@ -243,7 +246,7 @@ impl<'a> Search<'a> {
         *self = Self { discarded_work: self.get_work(), min_deviation_count, ..search };
         // Only a query that is far from all rows is stretched.
         self.rule.novelty = f32::from(stretch != 1.0);
-        self.router.find_pending_clusters(query, &self.rule, &[])
+        self.router.find_seed_clusters(query, &self.rule)
     }
 
     fn get_sample_count(&self) -> usize {
@@ -276,7 +279,7 @@ impl<'a> Search<'a> {
     /// Keeps the best of `nodes` in the shards that have most of the best ones.
     fn plan_seed_round(&mut self, query: &Query<'_>, mut nodes: Vec<u32>) -> Round {
         let (router, rule, model) = (&self.router, &self.rule, query.model);
-        nodes.sort_by_key(|&node| Reverse(get_sort_key(router.clusters.get_priority(node))));
+        nodes.sort_by_key(|&node| Reverse(get_sort_key(router.get_clusters().get_priority(node))));
         let get_shard = |node: &u32| model.get_shard(router.get_cluster_id(model, *node));
         let node_shards: Vec<_> = nodes.iter().take(64).map(get_shard).collect();
         let mut shard_weights: Vec<(u32, f32)> = Vec::new();
@@ -305,14 +308,19 @@ impl<'a> Search<'a> {
             false => self.get_sample_count(),
         };
         let samples = &self.samples[..sample_count.min(self.samples.len())];
-        self.rule.measure_samples(query, &self.router.clusters, samples, self.hidden_keys.len());
+        self.rule.measure_samples(
+            query,
+            self.router.get_clusters(),
+            samples,
+            self.hidden_keys.len(),
+        );
         let threshold = self.candidates.get(self.rule.k - 1).map_or(f32::MIN, |last| last.key);
         let outlying_nodes =
-            self.router.find_outlying_nodes(query, &self.outlying_clusters, threshold);
+            self.router.find_outlying_nodes(query, &self.rule, &self.outlying_clusters, threshold);
         let mut new_nodes = self.router.find_pending_clusters(query, &self.rule, samples);
         new_nodes.retain(|node| !outlying_nodes.contains(node));
         new_nodes.extend(&outlying_nodes);
-        let clusters = &self.router.clusters;
+        let clusters = self.router.get_clusters();
         let opened_nodes = clusters.get_visited_nodes();
 
         let rows: Vec<_> = samples.iter().filter_map(|row| Some((row.key, row.cell?))).collect();
@@ -357,14 +365,14 @@ impl<'a> Search<'a> {
         max_shard_cell_count: f32,
     ) -> Round {
         let old_count = self.get_probed_cluster_count();
-        self.router.clusters.mark_visited(new_nodes);
+        self.router.mark_visited(new_nodes);
         let create_probe = |(index, &node): (usize, &u32)| Probe {
             cluster: self.router.get_cluster_id(query.model, node),
             node,
-            centroid: self.router.clusters.get_node(node),
+            centroid: self.router.get_clusters().get_node(node),
             is_new: index >= old_count,
         };
-        let nodes = self.router.clusters.get_visited_nodes().iter().enumerate();
+        let nodes = self.router.get_clusters().get_visited_nodes().iter().enumerate();
         let mut probes: Vec<_> = nodes.map(create_probe).collect();
         probes.sort_by_key(|probe| probe.cluster);
         self.scanned_masks.sort_unstable_by_key(CellMask::get_key);

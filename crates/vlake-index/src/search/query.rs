@@ -80,10 +80,7 @@ impl<'a> Query<'a> {
         }
         let (space, squared_norm) = (&model.transform.scan_space, compute_dot(&point, &point));
         let mut coordinates = space.project(&point);
-        let outside_squared_norm = space.measure_outside(squared_norm, &coordinates);
-        space.convert_to_query(&mut coordinates);
-        let scanned_squared_norm = compute_dot(&coordinates, &coordinates) + outside_squared_norm;
-        let norms = QueryNorms { squared_norm, scanned_squared_norm, outside_squared_norm };
+        let norms = QueryNorms::convert_to_query(space, squared_norm, &mut coordinates);
         let cell_tables = space.get_codec().create_tables(&coordinates);
         space.rotate_to_row_axes(&mut coordinates);
         let row_tables = space.get_codec().create_tables(&coordinates);

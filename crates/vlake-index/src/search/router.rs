@@ -1,61 +1,127 @@
-//! Finds a query's clusters in the centroid tree.
+//! Applies the stop rule to the centroid tree, to find a query's clusters.
 
 use vlake_core::OutlyingClusters;
 use vlake_vector::{QuantizedQuery, compute_dot};
 
+use super::children::{Children, Scorer, Target};
+use super::descent::Descent;
 use super::frontier::Frontier;
 use super::query::Query;
 use super::round::Sample;
 use super::stop_rule::StopRule;
 use crate::{ClusterId, Model};
 
+/// Newly scored nodes raise the ranks of the best rows, and so the target. Up to this share of it may
+/// come from the nodes that were rescored beyond the previous target.
+const SLACK_DIVISOR: usize = 6;
+/// The seed round keeps the clusters of few shards, so it chooses from this many times more.
+const SEED_CHOICE_FACTOR: f32 = 3.0;
+
 pub(super) struct Router {
     quantized_query: QuantizedQuery,
-    branches: Frontier,
-    /// The children of the visited branches.
-    pub clusters: Frontier,
-    /// Each visited branch, with the node of its first cluster, in that order.
-    opened_branches: Vec<(u32, u32)>,
+    descent: Descent,
 }
 
 impl Router {
     pub fn new(query: &Query<'_>) -> Self {
-        let (root, quantized_query) = (&query.model.root, QuantizedQuery::new(&query.point));
-        let mut branches = Frontier::with_capacity(root.len());
-        root.append_scores(&quantized_query, query.half_squared_norm, &mut branches.scores);
-        branches.radii.extend_from_slice(&root.radii);
-        let (clusters, opened_branches) = (Frontier::with_capacity(1024), Vec::with_capacity(64));
-        Self { quantized_query, branches, clusters, opened_branches }
+        Self { quantized_query: QuantizedQuery::new(&query.point), descent: Descent::new() }
     }
 
-    /// Opens the branches that `rule` asks for, and returns the nodes of the unvisited clusters that it
-    /// asks for. `samples` are sorted best first.
+    /// The scored clusters.
+    pub fn get_clusters(&self) -> &Frontier {
+        &self.descent.clusters.scored
+    }
+
+    pub fn mark_visited(&mut self, cluster_nodes: &[u32]) {
+        self.descent.clusters.scored.mark_visited(cluster_nodes);
+    }
+
+    /// Opens the branches and groups that `rule` asks for, and returns the nodes of the unvisited
+    /// clusters that it asks for. `samples` are sorted best first.
     pub fn find_pending_clusters(
         &mut self,
         query: &Query<'_>,
         rule: &StopRule<'_>,
         samples: &[Sample],
     ) -> Vec<u32> {
-        if !self.branches.is_exhausted() {
-            let get_branch = |node| self.branches.get_node(self.locate_cluster(node).0);
-            let rows: Vec<_> =
-                samples.iter().map(|row| (row.key, get_branch(row.cluster_node))).collect();
-            let pending = rule.find_pending(&rule.parameters.branch, &mut self.branches, &rows);
-            self.open_branches(query, &pending);
+        self.find_best_clusters(query, rule, samples, usize::MAX)
+    }
+
+    /// Starts the search, and returns the clusters that its seed round chooses from.
+    pub fn find_seed_clusters(&mut self, query: &Query<'_>, rule: &StopRule<'_>) -> Vec<u32> {
+        self.descent.start(&create_scorer(query, &self.quantized_query, rule));
+        let count = SEED_CHOICE_FACTOR * rule.interpolate(rule.parameters.seed_cluster_count);
+        self.find_best_clusters(query, rule, &[], count as usize)
+    }
+
+    /// Scores enough of the tree for the best `max_count` clusters, if the rule asks for more.
+    fn find_best_clusters(
+        &mut self,
+        query: &Query<'_>,
+        rule: &StopRule<'_>,
+        samples: &[Sample],
+        max_count: usize,
+    ) -> Vec<u32> {
+        let (descent, scorer) =
+            (&mut self.descent, create_scorer(query, &self.quantized_query, rule));
+        let [mut branch_rows, mut group_rows, mut rows] =
+            [(); 3].map(|()| Vec::with_capacity(samples.len()));
+        for &Sample { key, cluster_node, .. } in samples {
+            let (branch_node, group_node) = descent.get_ancestors(query.model, cluster_node);
+            branch_rows.push((key, descent.branches.scored.get_node(branch_node)));
+            group_rows.extend(group_node.map(|node| (key, descent.groups.scored.get_node(node))));
+            rows.push((key, descent.clusters.scored.get_node(cluster_node)));
         }
-        let rows: Vec<_> =
-            samples.iter().map(|row| (row.key, self.clusters.get_node(row.cluster_node))).collect();
-        rule.find_pending(&rule.parameters.cluster, &mut self.clusters, &rows)
+        // A radius from training may not describe the present rows, so no such node counts as narrow.
+        let [branch_ranking, group_ranking, ranking] =
+            [&branch_rows, &group_rows, &rows].map(|rows| rule.measure_ranking(rows, f32::MIN));
+        let compute_count = |level_rule, children: &mut Children, ranking, rows: &[_]| {
+            let mean_rank = children.scored.rank_nodes(ranking, rows.iter().copied());
+            rule.compute_target(level_rule, mean_rank).ceil() as usize
+        };
+        let is_covered =
+            |count: usize, scored_count: usize| count - count / SLACK_DIVISOR <= scored_count;
+
+        let mut scored_count = 0;
+        while !descent.branches.is_exhausted() {
+            let branches = &mut descent.branches;
+            let count =
+                compute_count(&rule.parameters.branch, branches, branch_ranking, &branch_rows);
+            if branches.coded.is_exhausted() || is_covered(count, scored_count) {
+                let nodes = branches.scored.find_pending(count);
+                descent.open_branches(&scorer, &nodes);
+                break;
+            }
+            scored_count = count;
+            branches.rescore_best(&scorer, Target { ranking: branch_ranking, count });
+        }
+
+        let mut scored_count = 0;
+        loop {
+            let count =
+                compute_count(&rule.parameters.cluster, &mut descent.clusters, ranking, &rows);
+            if descent.has_all_clusters() || is_covered(count.min(max_count), scored_count) {
+                return descent.clusters.scored.find_pending(count);
+            }
+            scored_count = count.min(max_count);
+            let group_count =
+                scored_count as f32 * rule.interpolate(rule.parameters.groups_per_cluster);
+            let groups = Target { ranking: group_ranking, count: group_count.ceil() as usize };
+            descent.score_best(&scorer, groups, Target { ranking, count: scored_count });
+        }
     }
 
     /// Returns the nodes of the unvisited `outlying_clusters` whose farthest row could score above
-    /// `threshold`, and opens their branches. The query is one under dot, and has a norm of 1.
+    /// `threshold`, and opens their ancestors. The query is one under dot, and has a norm of 1.
     pub fn find_outlying_nodes(
         &mut self,
         query: &Query<'_>,
+        rule: &StopRule<'_>,
         outlying_clusters: &OutlyingClusters,
         threshold: f32,
     ) -> Vec<u32> {
+        let (descent, scorer) =
+            (&mut self.descent, create_scorer(query, &self.quantized_query, rule));
         let (model, mut nodes) = (query.model, Vec::new());
         for (cluster, excess) in outlying_clusters.iter() {
             let Some(&(branch, child)) = model.locations.get(cluster as usize) else { continue };
@@ -63,50 +129,33 @@ impl Router {
             if score + model.get_radius(cluster) + excess <= threshold {
                 continue;
             }
-            if !self.branches.is_visited(branch) {
-                self.open_branches(query, &[branch]);
-            }
-            let first_node = self.opened_branches.iter().find(|opened| opened.0 == branch);
-            nodes.extend(
-                first_node
-                    .map(|opened| opened.1 + child)
-                    .filter(|&node| !self.clusters.is_visited(node)),
-            );
+            nodes.push(descent.score_cluster(&scorer, branch, child));
         }
+        nodes.retain(|&node| !descent.clusters.scored.is_visited(node));
         nodes
     }
 
     pub fn is_exhausted(&self) -> bool {
-        self.branches.is_exhausted() && self.clusters.is_exhausted()
+        let Descent { branches, groups, clusters } = &self.descent;
+        [branches, groups, clusters].into_iter().all(Children::is_exhausted)
     }
 
-    pub fn count_scored_centroids(&self) -> usize {
-        self.branches.scores.len() + self.clusters.scores.len()
+    /// The centroids that were scored from their 8-bit form, and from their scan code.
+    pub fn count_centroids(&self) -> [usize; 2] {
+        self.descent.count_centroids()
     }
 
     pub fn get_cluster_id(&self, model: &Model, node: u32) -> ClusterId {
-        let (branch, child) = self.locate_cluster(node);
-        model.cluster_ids[branch as usize][child as usize]
+        self.descent.get_cluster_id(model, node)
     }
+}
 
-    fn open_branches(&mut self, query: &Query<'_>, branches: &[u32]) {
-        self.branches.mark_visited(branches);
-        for (index, &branch) in branches.iter().enumerate() {
-            if let Some(&next) = branches.get(index + 1) {
-                query.model.branches[next as usize].clusters.prefetch();
-            }
-            self.opened_branches.push((branch, self.clusters.scores.len() as u32));
-            let centroids = &query.model.branches[branch as usize].clusters;
-            let scores = &mut self.clusters.scores;
-            centroids.append_scores(&self.quantized_query, query.half_squared_norm, scores);
-            self.clusters.radii.extend_from_slice(&centroids.radii);
-        }
-    }
-
-    /// Returns the branch of a node of the clusters, and its index among that branch's children.
-    fn locate_cluster(&self, node: u32) -> (u32, u32) {
-        let index = self.opened_branches.partition_point(|&(_, first_node)| first_node <= node);
-        let (branch, first_node) = self.opened_branches[index - 1];
-        (branch, node - first_node)
-    }
+fn create_scorer<'a>(
+    query: &'a Query<'a>,
+    quantized_query: &'a QuantizedQuery,
+    rule: &StopRule<'_>,
+) -> Scorer<'a> {
+    let deviation_count = rule.parameters.centroid_deviation_count;
+    let Query { model, half_squared_norm, row_tables: ref tables, ref errors, .. } = *query;
+    Scorer { model, quantized_query, half_squared_norm, tables, errors, deviation_count }
 }

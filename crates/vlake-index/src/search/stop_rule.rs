@@ -166,19 +166,6 @@ impl<'a> StopRule<'a> {
         Ranking::measure(best_rows.iter().copied(), self.is_dot, bonus_factor, threshold)
     }
 
-    /// Ranks the nodes of a level of the tree, and returns the unvisited ones within its target.
-    pub fn find_pending(
-        &self,
-        rule: &LevelRule,
-        frontier: &mut Frontier,
-        best_rows: &[(f32, Node)],
-    ) -> Vec<u32> {
-        // A radius from training may not describe the present rows, so no such node counts as narrow.
-        let ranking = self.measure_ranking(best_rows, f32::MIN);
-        let mean_rank = frontier.rank_nodes(ranking, best_rows.iter().copied());
-        frontier.find_pending(self.compute_target(rule, mean_rank).ceil() as usize)
-    }
-
     /// The number of nodes to visit at a level where the best rows' nodes have `mean_rank`.
     pub fn compute_target(&self, rule: &LevelRule, mean_rank: f32) -> f32 {
         let parameters = self.parameters;

@@ -34,24 +34,32 @@ pub fn train_model(metric: Metric, rows: &[f32], dimension: usize, shard_map: Sh
     train_model_with(metric, rows, dimension, shard_map, Training::default())
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Training<'a> {
     pub precision: u8,
     pub queries: &'a [f32],
+    pub branch_count: usize,
+    pub cluster_row_count: usize,
 }
 
-/// Six branches, so that routing does not open all of them at once.
+impl Default for Training<'_> {
+    /// Six branches, so that routing does not open all of them at once.
+    fn default() -> Self {
+        Self { precision: 0, queries: &[], branch_count: 6, cluster_row_count: 100 }
+    }
+}
+
 pub fn train_model_with(
     metric: Metric,
     rows: &[f32],
     dimension: usize,
     shard_map: ShardMap,
-    Training { precision, queries }: Training<'_>,
+    Training { precision, queries, branch_count, cluster_row_count }: Training<'_>,
 ) -> Model {
-    let options = IndexOptions { cluster_row_count: 100, cell_row_count: 25, precision };
+    let options = IndexOptions { cluster_row_count, cell_row_count: 25, precision };
     let transform = Transform::train(metric, dimension, rows, queries, precision, 1);
     let (points, point_dimension) = (transform.apply(rows), transform.get_point_dimension());
-    let clustering = train_kmeans(&points, point_dimension, 6, 5, 1);
+    let clustering = train_kmeans(&points, point_dimension, branch_count, 5, 1);
     let branches = (0..clustering.centroids.len() / point_dimension).map(|branch| {
         let assigned = points.chunks(point_dimension).zip(&clustering.assignments);
         let members: Vec<&[f32]> = assigned

@@ -73,7 +73,7 @@ fn segments_hold_every_entry_in_adjacent_aligned_ranges() {
 
 /// Damages `sealed` at random. With the old checksum the decoder must report corruption; with a
 /// matching one it may accept the bytes, but must not panic.
-fn check_decoder(sealed: &Bytes, decode: impl Fn(Bytes) -> Result<()>) {
+pub fn check_decoder(sealed: &Bytes, decode: impl Fn(Bytes) -> Result<()>) {
     decode(sealed.clone()).unwrap();
     let payload_size = sealed.len() - TRAILER_SIZE_BYTES;
     let (magic, version) =

@@ -3,4 +3,5 @@
 mod filters;
 mod fixture;
 mod formats;
+mod routing;
 mod search;

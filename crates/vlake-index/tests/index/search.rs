@@ -163,7 +163,7 @@ fn build_index(metric: Metric, rows: &[f32], dimension: usize, base_end: FileId)
     build_index_with(metric, rows, dimension, base_end, Training::default())
 }
 
-fn build_index_with(
+pub fn build_index_with(
     metric: Metric,
     rows: &[f32],
     dimension: usize,
@@ -315,7 +315,12 @@ fn only_rows_that_leave_the_scan_space_get_a_wide_bound() {
 }
 
 /// The share of the 10 nearest `rows` of `queries` that searches find, and the rows that they refine.
-fn measure_searches(index: &Index, metric: Metric, rows: &[f32], queries: &[f32]) -> (f64, usize) {
+pub fn measure_searches(
+    index: &Index,
+    metric: Metric,
+    rows: &[f32],
+    queries: &[f32],
+) -> (f64, usize) {
     let (dimension, refined_count, mut match_count) =
         (index.model.get_dimension(), Cell::new(0), 0);
     let is_hidden = |_| {

@@ -278,7 +278,7 @@ impl Rebuild {
         limit_copies(&mut points, tree.get_dimension(), 1 + 2 * cluster_point_count as usize);
         let seed = self.plan.parameters.seed.wrapping_add(index as u64);
         if let Some(model) = &tree.model {
-            return model.get_branches()[index].refine(&points, seed);
+            return model.get_branches()[index].refine(&tree.root.transform, &points, seed);
         }
         let point_count = points.len() / tree.get_dimension();
         let cluster_count = self.plan.compute_cluster_count(point_count * stride).min(point_count);
