@@ -11,6 +11,7 @@ mod list;
 mod operations;
 mod purge;
 mod search;
+mod sync;
 mod table;
 mod vector;
 mod write;
@@ -26,6 +27,7 @@ pub use search::{
     BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse, SearchResult,
     SearchStats,
 };
+pub use sync::{SourceStatus, SyncRequest, SyncResponse};
 pub use table::{
     ClassRecallStatus, CreateTableRequest, FileInfo, FileList, GcResponse, ListFilesRequest,
     ListSnapshotsRequest, ListStoreFilesRequest, RebuildError, RebuildProgress, RebuildResponse,

@@ -129,6 +129,8 @@ pub struct TableStatus {
     pub rebuild: Option<RebuildProgress>,
     /// The latest failure of a rebuild, until one is published. The index nodes keep trying.
     pub rebuild_error: Option<RebuildError>,
+    /// Null unless the table follows a Delta or an Iceberg table.
+    pub source: Option<crate::SourceStatus>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -72,7 +72,7 @@ pub use id_runs::{IdRun, RowPosition};
 pub use lease::FenceLease;
 pub use operation::{IdempotencyKey, Operation, Receipt};
 pub use options::CatalogOptions;
-pub use paths::{ObjectKind, is_managed_path};
+pub use paths::{ObjectKind, canonicalize_registered_path, is_managed_path};
 pub use pending::{BacklogLimits, FileSet, PendingWrite, PendingWrites, WriteRoute};
 pub use replacement::{CarriedDeletes, RemovedFile, Replacement, SourceChange, SourceVersion};
 pub use snapshot::Snapshot;

@@ -190,7 +190,7 @@ pub(crate) fn validate_table_name(name: &str) -> Result<()> {
 
 /// Removes empty and `.` segments, and rejects a path that contains `..`, or that GC of a present or
 /// future table could take for its own. The store rejects an absolute path that is in no source.
-pub(crate) fn canonicalize_registered_path(path: &str) -> Result<String> {
+pub fn canonicalize_registered_path(path: &str) -> Result<String> {
     let (source_root, rest) = split_source_path(path).unwrap_or(("", path));
     if rest.contains("://") {
         return Err(Error::invalid_argument(format!("path {path:?} is not relative to the store")));

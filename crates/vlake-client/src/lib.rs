@@ -238,6 +238,16 @@ impl Client {
             .await
     }
 
+    /// Returns when the version is visible.
+    pub async fn sync_table(&self, table: &str, request: &SyncRequest) -> Result<SyncResponse> {
+        self.connection.fetch_json(self.create_post(table, "sync").json(request)).await
+    }
+
+    pub async fn detach_source(&self, table: &str) -> Result<TableStatus> {
+        let segments = ["v1", "tables", table, "sync"];
+        self.connection.fetch_json(self.connection.create_request(Method::DELETE, &segments)).await
+    }
+
     pub async fn list_snapshots(
         &self,
         table: &str,

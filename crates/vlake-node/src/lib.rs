@@ -39,6 +39,7 @@ use crate::hints::CacheWarmer;
 use crate::index_role::{IndexRole, IndexServices};
 pub use crate::options::{MemoryPlan, NodeOptions, create_request_budget};
 use crate::search::SearchCounters;
+pub use crate::tables::describe_source;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -209,6 +210,16 @@ impl Node {
 
     pub fn get_query_engine(&self) -> &QueryEngine {
         &self.shared.query_engine
+    }
+
+    pub fn get_environment(&self) -> &Environment {
+        &self.shared.environment
+    }
+
+    /// The store and the memory budget for work that prepares a write.
+    pub fn get_write_resources(&self) -> (Arc<dyn Store>, MemoryBudget) {
+        let store = self.shared.limited_store.clone().with_class(StoreClass::Write);
+        (store, self.shared.write_budget.clone())
     }
 
     fn end_tasks(&self) {

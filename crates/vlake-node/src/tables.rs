@@ -142,6 +142,7 @@ impl Node {
             generation: generation.map(|generation| generation.number),
             index_size_bytes: generation.map_or(0, |generation| sum_object_sizes(generation)),
             recall: generation.and_then(|generation| describe_recall(&generation.calibration)),
+            source: head.get_source().map(describe_source),
             rebuild: self.describe_rebuild(head).await,
             rebuild_error: head.get_build_failure().map(|failure| RebuildError {
                 snapshot: failure.snapshot,
@@ -184,6 +185,10 @@ fn define_attributes(
 /// `content` tells a repeat of a request from another request with the same key.
 pub(crate) fn create_key(key: Option<String>, content: &str) -> Option<IdempotencyKey> {
     key.map(|key| IdempotencyKey { key, content_hash: xxh3_128(content.as_bytes()) })
+}
+
+pub fn describe_source(source: &vlake_catalog::SourceVersion) -> vlake_api::SourceStatus {
+    vlake_api::SourceStatus { location: source.location.clone(), version: source.version.clone() }
 }
 
 fn describe_recall(calibration: &Calibration) -> Option<RecallStatus> {

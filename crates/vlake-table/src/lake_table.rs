@@ -23,17 +23,20 @@ pub fn reject_metadata_file(path: &str) -> Result<()> {
             || manifest_number.is_some_and(|(_, number)| number.parse::<u32>().is_ok())
     };
     for (index, &[directory, name]) in segments.array_windows().enumerate() {
-        let table_format = match directory {
-            "_delta_log" => "a Delta Lake",
-            ".hoodie" => "a Hudi",
-            "metadata" if is_iceberg_file(name) => "an Iceberg",
+        let (table_format, remedy) = match directory {
+            "_delta_log" => ("a Delta Lake", "Follow it with vlake sync --delta"),
+            ".hoodie" => {
+                ("a Hudi", "Export the table's current rows to another directory, and use that")
+            }
+            "metadata" if is_iceberg_file(name) => {
+                ("an Iceberg", "Follow it with vlake sync --iceberg")
+            }
             _ => continue,
         };
         let root = if index == 0 { ".".to_owned() } else { segments[..index].join("/") };
         return Err(Error::invalid_argument(format!(
             "directory {root:?} is {table_format} table, as its {directory} directory shows. Its \
-             Parquet files can hold deleted and replaced rows, which searches would return. Export \
-             the table's current rows to another directory, and use that"
+             Parquet files can hold deleted and replaced rows, which searches would return. {remedy}"
         )));
     }
     Ok(())

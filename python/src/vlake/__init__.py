@@ -10,6 +10,7 @@ from vlake._errors import (
     UnavailableError,
     VlakeError,
 )
+from vlake._sync import SourceStatus, SyncResult
 from vlake._table import (
     BackupResult,
     ClassRecall,
@@ -32,6 +33,8 @@ __all__ = [
     "RebuildProgress",
     "RecallStatus",
     "SnapshotExpiredError",
+    "SourceStatus",
+    "SyncResult",
     "Table",
     "TableExistsError",
     "TableNotFoundError",

@@ -3,7 +3,7 @@
 import base64
 import os
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, fields
 from typing import Any, TypeVar
 from urllib.parse import quote
@@ -14,6 +14,7 @@ import pyarrow as pa
 
 from vlake._arrow import Rows, convert_results, convert_rows
 from vlake._errors import InvalidArgumentError, TooLargeError, VlakeError
+from vlake._sync import DeltaLocation, IcebergLocation, SourceStatus, SyncResult, sync_table
 from vlake._transport import Transport, encode_json
 from vlake._writes import TableWriter
 
@@ -113,6 +114,7 @@ class TableStatus:
     rebuild_error: RebuildFailure | None = None
     pending_row_count: int = 0
     recall: RecallStatus | None = None
+    source: SourceStatus | None = None
 
 
 _Record = TypeVar(
@@ -123,6 +125,8 @@ _Record = TypeVar(
     RebuildFailure,
     ClassRecall,
     RecallStatus,
+    SourceStatus,
+    SyncResult,
     TableStatus,
 )
 
@@ -141,7 +145,8 @@ def parse_status(response: dict[str, Any]) -> TableStatus:
     if recall := response.get("recall"):
         classes = [_parse_record(ClassRecall, item) for item in recall["classes"]]
         recall = _parse_record(RecallStatus, recall | {"classes": classes})
-    records = {"rebuild": rebuild, "rebuild_error": error, "recall": recall}
+    source = response.get("source") and _parse_record(SourceStatus, response["source"])
+    records = {"rebuild": rebuild, "rebuild_error": error, "recall": recall, "source": source}
     return _parse_record(TableStatus, response | records)
 
 
@@ -234,8 +239,44 @@ class Table:
         to = os.fspath(to)
         request = {"to": to if ":/" in to else os.path.abspath(os.path.expanduser(to))}
         return _parse_record(
-            BackupResult, self._transport.write(f"{self._path}/backup", encode_json(request))
+            BackupResult, self._transport.run_job(f"{self._path}/backup", encode_json(request))
         )
+
+    def sync(
+        self,
+        *,
+        delta: DeltaLocation | None = None,
+        iceberg: IcebergLocation | None = None,
+        skip_null_vectors: bool = False,
+    ) -> SyncResult:
+        """Make the table equal to the newest version of a lake table, in one commit.
+
+        `delta` is a directory. `iceberg` is a metadata file, the directory of a table without a
+        catalog, or a PyIceberg table, which is refreshed. Locations are relative to the store, or
+        lie in a source. From then on the table refuses other writes, until `detach_source`.
+        """
+        response = sync_table(self._transport, self._path, delta, iceberg, skip_null_vectors)
+        source = _parse_record(SourceStatus, response["source"])
+        return _parse_record(SyncResult, response | {"source": source})
+
+    def follow(
+        self,
+        *,
+        delta: DeltaLocation | None = None,
+        iceberg: IcebergLocation | None = None,
+        skip_null_vectors: bool = False,
+        interval_seconds: float = 1.0,
+    ) -> Iterator[SyncResult]:
+        """Call `sync` for as long as the result is iterated, and yield each new version."""
+        while True:
+            result = self.sync(delta=delta, iceberg=iceberg, skip_null_vectors=skip_null_vectors)
+            if result.is_changed:
+                yield result
+            time.sleep(interval_seconds)
+
+    def detach_source(self) -> TableStatus:
+        """Stop following a lake table. The table keeps its rows, and accepts writes again."""
+        return parse_status(self._transport.write(f"{self._path}/sync", method="DELETE"))
 
     def delete(
         self, ids: Iterable[int] | Iterable[str], *, idempotency_key: str | None = None

@@ -109,6 +109,17 @@ class Transport:
             method, path, body, {"Content-Type": content_type, "Idempotency-Key": key}
         )
 
+    def run_job(self, path: str, body: bytes) -> Any:
+        """Send a call that goes on in the node after a timeout, and for which a repeat waits."""
+        while True:
+            try:
+                return self.write(path, body)
+            except UnavailableError as error:
+                if not isinstance(error.__cause__, TimeoutError):
+                    raise
+            # This fails if the timeouts were those of nodes that are gone.
+            self.read("/v1/cluster")
+
     def _call(self, method: str, path: str, body: Any, headers: dict[str, str]) -> Any:
         if self._is_closed:
             raise VlakeError("the connection is closed")
@@ -133,19 +144,18 @@ class Transport:
                 except (ssl.SSLCertVerificationError, http.client.InvalidURL) as error:
                     raise VlakeError(f"{node.url}: {error}") from error
                 except (OSError, http.client.HTTPException) as error:
-                    failure = f"{node.url}: {error}"
+                    failure: Exception = error
                 else:
                     if status < 300:
                         return _parse_json(content) if content else None
-                    response_error = _parse_error(status, content)
+                    failure = _parse_error(status, content)
                     if status not in _RETRYABLE_STATUSES:
-                        raise response_error
-                    failure = f"{node.url}: {response_error}"
+                        raise failure
                 node.avoided_until = time.monotonic() + _AVOIDANCE_SECONDS
             if time.monotonic() + backoff_seconds > deadline:
                 raise UnavailableError(
-                    f"no node answered within {self._retry_timeout} s: {failure}"
-                )
+                    f"no node answered within {self._retry_timeout} s: {node.url}: {failure}"
+                ) from failure
             time.sleep(backoff_seconds * random.SystemRandom().uniform(0.5, 1.0))
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
 

@@ -1,5 +1,6 @@
 //! What `ingest` and `add-files` share: concurrent commits, which a large load defers to one rebuild.
 
+use std::convert::Infallible;
 use std::num::NonZero;
 use std::pin::pin;
 use std::time::Duration;
@@ -108,21 +109,21 @@ pub async fn flush_writes(client: &Client, table: &str) -> Result<u64> {
             }
         }
     };
-    let show_progress = async {
-        let bar = create_progress_bar("index", 100);
-        loop {
-            sleep(POLL_INTERVAL).await;
-            let status = client.get_table_status(table).await?;
-            bar.set_position(status.rebuild.as_ref().map_or(0.0, |it| it.progress * 100.0) as u64);
-            bar.set_message(format!(
-                "{} rows pending; {}",
-                status.pending_row_count,
-                format_rebuild(&status)
-            ));
-        }
-    };
     tokio::select! {
         snapshot = flush => snapshot,
-        failure = show_progress => failure,
+        Err(error) = show_index_progress(client, table) => Err(error),
+    }
+}
+
+/// Shows the table's pending rows and its rebuild, until the node stops answering.
+pub async fn show_index_progress(client: &Client, table: &str) -> Result<Infallible> {
+    sleep(POLL_INTERVAL).await;
+    let bar = create_progress_bar("index", 100);
+    loop {
+        let status = client.get_table_status(table).await?;
+        bar.set_position(status.rebuild.as_ref().map_or(0.0, |it| it.progress * 100.0) as u64);
+        let (row_count, rebuild) = (status.pending_row_count, format_rebuild(&status));
+        bar.set_message(format!("{row_count} rows pending; {rebuild}"));
+        sleep(POLL_INTERVAL).await;
     }
 }

@@ -9,8 +9,10 @@ mod maintenance;
 mod output;
 mod purge;
 mod recall;
+mod rest_catalog;
 mod search;
 mod status;
+mod sync;
 mod tables;
 
 use std::path::PathBuf;
@@ -34,6 +36,8 @@ pub enum ClientCommand {
     Ingest(Invocation<ingest::Ingest>),
     /// Register Parquet files that are already in the store, without copying them, or remove files
     AddFiles(Invocation<add_files::AddFiles>),
+    /// Make a table equal to the newest version of a Delta or an Iceberg table
+    Sync(Invocation<sync::Sync>),
     /// Delete rows by id
     Delete(Invocation<delete::Delete>),
     /// Erase the deleted rows from the data files, the index and the caches
@@ -68,6 +72,7 @@ impl ClientCommand {
             Self::DropTable(invocation) => invocation.run().await,
             Self::Ingest(invocation) => invocation.run().await,
             Self::AddFiles(invocation) => invocation.run().await,
+            Self::Sync(invocation) => invocation.run().await,
             Self::Delete(invocation) => invocation.run().await,
             Self::Purge(invocation) => invocation.run().await,
             Self::Search(invocation) => invocation.run().await,

@@ -8,7 +8,7 @@ use clap::Args;
 use futures::future::try_join_all;
 use indicatif::HumanDuration;
 use serde_json::json;
-use vlake_client::{Client, RecallStatus, TableStatus};
+use vlake_client::{Client, RecallStatus, SourceStatus, TableStatus};
 
 use super::Command;
 use super::output::{Output, format_table};
@@ -67,6 +67,7 @@ fn format_details(table: &TableStatus) -> String {
         ("vectors", format!("{} ({} dimensions, {metric})", table.vector_column, table.dimension)),
         ("ids", format!("{} ({id_type})", table.id_column)),
         ("attributes", format_attributes(table)),
+        ("source", table.source.as_ref().map_or("none".to_owned(), format_source)),
         ("snapshots", format!("{} to {}", table.oldest_snapshot, table.snapshot)),
         ("retention", format!("{} s", table.retention_seconds)),
         ("stored", format!("{} rows in {} files", table.row_count, table.file_count)),
@@ -99,6 +100,10 @@ fn format_coverage(table: &TableStatus) -> String {
     let covered_row_count = table.row_count - table.uncovered_row_count;
     let permille = (covered_row_count * 1000).checked_div(table.row_count).unwrap_or(1000);
     format!("{:.1}%", permille as f64 / 10.0)
+}
+
+fn format_source(source: &SourceStatus) -> String {
+    format!("version {} of {}", source.version, source.location)
 }
 
 fn format_generation(table: &TableStatus) -> String {

@@ -29,6 +29,7 @@ use vlake_storage::{
     DiskCache, InstrumentedStore, LimitedStore, MemoryStore, S3Options, Store, StoreClass,
     add_sources, check_put_if_absent, open_store,
 };
+use vlake_sync::{StoreLocation, Synchronizer};
 
 pub use self::arguments::{NodeArguments, ServeArguments};
 use self::backup::BackupDestinations;
@@ -179,7 +180,8 @@ async fn start_services(
     };
     let reserved_locations = arguments.sources.iter().chain([&arguments.store]).cloned().collect();
     let backup_destinations = BackupDestinations { reserved_locations, s3_options };
-    Ok(Services { node, backup_destinations, compute, injector, metrics })
+    let synchronizer = Synchronizer::new(node.clone(), StoreLocation::new(&arguments.store)?);
+    Ok(Services { node, backup_destinations, synchronizer, compute, injector, metrics })
 }
 
 async fn announce_readiness(node: Node, url: String) {

@@ -40,6 +40,7 @@ use super::injection::Injector;
 pub struct Services {
     pub node: Node,
     pub backup_destinations: super::backup::BackupDestinations,
+    pub synchronizer: vlake_sync::Synchronizer,
     pub compute: Compute,
     pub injector: Injector,
     pub metrics: PrometheusHandle,

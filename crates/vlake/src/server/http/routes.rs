@@ -64,6 +64,7 @@ pub fn create_router(services: Arc<Services>) -> Router {
         .routes(routes!(upsert))
         .routes(routes!(add_files, list_files))
         .routes(routes!(flush_writes))
+        .routes(routes!(sync_table, detach_source))
         .routes(routes!(delete))
         .routes(routes!(search))
         .routes(routes!(search_batch))
@@ -377,6 +378,33 @@ async fn verify_table(
     _: EmptyBody,
 ) -> ApiResult<Json<VerifyResponse>> {
     Ok(Json(services.node.verify_part(&table, request).await?))
+}
+
+/// Makes the table equal to the newest version of a Delta or an Iceberg table, in one commit.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/sync", params(TablePath),
+    request_body = SyncRequest,
+    responses((status = 200, description = "OK", body = SyncResponse), Errors),
+)]
+async fn sync_table(
+    services: Context,
+    TableName(table): TableName,
+    JsonBody(request): JsonBody<SyncRequest>,
+) -> ApiResult<Json<SyncResponse>> {
+    Ok(Json(services.synchronizer.sync_table(&table, request).await?))
+}
+
+/// Ends the following of a Delta or an Iceberg table. The table keeps its rows, and accepts writes again.
+#[utoipa::path(
+    delete, path = "/v1/tables/{table}/sync", params(TablePath),
+    responses((status = 200, description = "OK", body = TableStatus), Errors),
+)]
+async fn detach_source(
+    services: Context,
+    TableName(table): TableName,
+    _: EmptyBody,
+) -> ApiResult<Json<TableStatus>> {
+    Ok(Json(services.synchronizer.detach_source(&table).await?))
 }
 
 /// Copies the table to another store, or what an earlier copy there lacks.

@@ -1,0 +1,70 @@
+//! Finds and parses a table's metadata file.
+
+use std::io::Read;
+
+use flate2::read::GzDecoder;
+use iceberg::spec::TableMetadata;
+use vlake_core::{Error, Result};
+
+use crate::locations::format_directory;
+use crate::reader::LakeReader;
+
+const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+/// The memory that parsing takes for each byte of JSON, and the JSON in each byte of gzip.
+const EXPANSION_FACTOR: usize = 8;
+const METADATA_SUFFIXES: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", ".metadata.json"];
+
+/// `location` is a metadata file, or the directory of a table that commits without a catalog.
+pub(super) fn read_metadata(reader: &LakeReader, location: &str) -> Result<TableMetadata> {
+    let location = match strip_metadata_suffix(location) {
+        Some(_) => location.to_owned(),
+        None => find_newest_metadata(reader, location)?,
+    };
+    let content = reader.read(&location, None)?;
+    let metadata = if content.starts_with(&GZIP_MAGIC) {
+        let max_size_bytes = content.len() * EXPANSION_FACTOR.pow(2);
+        reader.keep_memory(max_size_bytes)?;
+        serde_json::from_reader(std::io::BufReader::new(
+            GzDecoder::new(&*content).take(max_size_bytes as u64),
+        ))
+    } else {
+        reader.keep_memory(content.len() * EXPANSION_FACTOR)?;
+        serde_json::from_slice(&content)
+    };
+    metadata.map_err(|error| reader.convert_error(&format!("Iceberg metadata {location:?}"), error))
+}
+
+fn strip_metadata_suffix(name: &str) -> Option<&str> {
+    METADATA_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix))
+}
+
+/// Without a catalog, creating `vN.metadata.json` is the commit, and the version hint may lag. With one,
+/// the newest file may be that of a failed commit, so only a hint can name the current one.
+fn find_newest_metadata(reader: &LakeReader, table_location: &str) -> Result<String> {
+    let directory = format!("{}metadata", format_directory(table_location));
+    let (mut newest, mut has_hint) = (None, false);
+    for object in reader.list_names(&directory, "v")? {
+        let name = object?.path;
+        has_hint |= name == "version-hint.text";
+        let number = strip_metadata_suffix(&name).and_then(|stem| stem.strip_prefix('v'));
+        if let Some(number) = number.and_then(|number| number.parse::<u64>().ok()) {
+            newest = newest.max(Some((number, name)));
+        }
+    }
+    let name = match newest {
+        Some((_, name)) => name,
+        None if has_hint => {
+            let hint = reader.read(&format!("{directory}/version-hint.text"), None)?;
+            let hint = String::from_utf8_lossy(&hint).trim().to_owned();
+            if strip_metadata_suffix(&hint).is_some() { hint } else { hint + ".metadata.json" }
+        }
+        None => {
+            return Err(Error::invalid_argument(format!(
+                "iceberg {table_location:?} is neither a *.metadata.json file nor a directory with \
+                 metadata/vN.metadata.json or metadata/version-hint.text. If a catalog manages the table, \
+                 only it knows the current version: pass that metadata file, or the table of the catalog"
+            )));
+        }
+    };
+    Ok(format!("{directory}/{name}"))
+}

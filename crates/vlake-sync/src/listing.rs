@@ -1,0 +1,48 @@
+//! One version of a lake table, in a form that does not depend on its format.
+
+use std::collections::BTreeMap;
+
+use roaring::RoaringBitmap;
+use vlake_catalog::SourceVersion;
+use vlake_core::{Error, Result};
+use vlake_table::PartitionValue;
+
+use crate::iceberg::ColumnNames;
+
+/// The copies of a path that a sync holds at once: in the library, the listing and the commit.
+const PATH_COPY_COUNT: usize = 4;
+
+#[derive(Debug, Default)]
+pub(crate) struct SourceFile {
+    pub size_bytes: u64,
+    pub partition_values: Vec<(String, PartitionValue)>,
+    pub deleted_positions: RoaringBitmap,
+}
+
+pub(crate) struct Listing {
+    pub version: SourceVersion,
+    /// By absolute location, as the source writes it.
+    pub files: BTreeMap<String, SourceFile>,
+    /// With `Some`, `files` has only those that changed since the table's version, and these have left
+    /// unless `files` has them. With `None`, it has all files of the version.
+    pub removed_locations: Option<Vec<String>>,
+    /// For a format that identifies columns by number.
+    pub column_names: Option<ColumnNames>,
+}
+
+impl SourceFile {
+    /// Without the deleted positions.
+    pub fn estimate_size_bytes(&self, location: &str) -> usize {
+        let value_size_bytes = size_of::<(String, PartitionValue)>() + location.len();
+        PATH_COPY_COUNT * (size_of::<Self>() + location.len())
+            + self.partition_values.len() * value_size_bytes
+    }
+
+    pub fn delete_position(&mut self, position: impl TryInto<u32>) -> Result<()> {
+        let position = position.try_into().map_err(|_| {
+            Error::invalid_argument("a deleted position is negative or above 4294967295")
+        })?;
+        self.deleted_positions.insert(position);
+        Ok(())
+    }
+}

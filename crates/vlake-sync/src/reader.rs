@@ -1,0 +1,171 @@
+//! Blocking reads of a lake table's metadata, through the node's store and within its memory budget.
+//! The libraries of the formats run on a blocking thread, and reach no storage but this.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use vlake_catalog::canonicalize_registered_path;
+use vlake_core::{Error, ErrorKind, MemoryBudget, Reservation, Resource, Result};
+use vlake_storage::{ObjectMetadata, Store};
+
+use crate::StoreLocation;
+
+pub(crate) const CONCURRENT_READ_COUNT: usize = 16;
+/// Memory that is kept is reserved in steps of this size.
+const RESERVATION_STEP_BYTES: usize = 64 << 10;
+
+#[derive(Clone)]
+pub(crate) struct LakeReader {
+    store: Arc<dyn Store>,
+    pub store_location: StoreLocation,
+    runtime: Handle,
+    budget: MemoryBudget,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    kept_size_bytes: usize,
+    reservations: Vec<Reservation>,
+    /// The libraries lose the kind of an error, which tells the client whether to retry.
+    failure: Option<Error>,
+}
+
+impl LakeReader {
+    pub fn new(store: Arc<dyn Store>, store_location: StoreLocation, budget: MemoryBudget) -> Self {
+        Self { store, store_location, runtime: Handle::current(), budget, state: Arc::default() }
+    }
+
+    /// The path under which a table has the file at `location`.
+    pub fn resolve_path(&self, location: &str) -> Result<String> {
+        canonicalize_registered_path(&self.store_location.find_path(location)?)
+    }
+
+    pub fn head(&self, location: &str) -> Result<Option<ObjectMetadata>> {
+        self.block_on(self.store.head(&self.resolve_path(location)?))
+    }
+
+    /// Lists the objects below `directory` whose names come after `after`, with those names as paths.
+    pub fn list_names(
+        &self,
+        directory: &str,
+        after: &str,
+    ) -> Result<impl Iterator<Item = Result<ObjectMetadata>> + Send + use<>> {
+        let prefix = self.resolve_path(directory)?;
+        let objects = self.store.list_after(&prefix, Some(&format!("{prefix}/{after}")));
+        Ok(self.iterate(objects).map(move |object| {
+            object.map(|it| ObjectMetadata { path: it.path[prefix.len() + 1..].to_owned(), ..it })
+        }))
+    }
+
+    pub fn read(&self, location: &str, range: Option<Range<u64>>) -> Result<Bytes> {
+        self.block_on(self.fetch(location, range))
+    }
+
+    /// As [`Self::read`] for each of `requests`, in their order and several at a time.
+    pub fn read_ahead(
+        &self,
+        requests: Vec<(String, Option<Range<u64>>)>,
+    ) -> impl Iterator<Item = Result<Bytes>> + Send + use<> {
+        let size_bytes = |range: &Range<u64>| (range.end - range.start) as usize;
+        let largest_size_bytes = requests.iter().flat_map(|it| &it.1).map(size_bytes).max();
+        let affordable_count =
+            self.budget.get_capacity_bytes() / 4 / largest_size_bytes.unwrap_or(0).max(1);
+        let reader = self.clone();
+        let reads = stream::iter(requests).map(move |(location, range)| {
+            let reader = reader.clone();
+            async move { reader.fetch(&location, range).await }
+        });
+        self.iterate(reads.buffered(affordable_count.clamp(1, CONCURRENT_READ_COUNT)))
+    }
+
+    /// Never waits, because the caller holds other reservations.
+    pub fn reserve_memory(&self, size_bytes: usize) -> Result<Reservation> {
+        let needed_bytes = size_bytes.saturating_add(self.state.lock().kept_size_bytes);
+        let capacity_bytes = self.budget.get_capacity_bytes();
+        if needed_bytes > capacity_bytes / 2 {
+            let message = format!(
+                "the source's metadata needs over {needed_bytes} bytes of memory, which is more than \
+                 half of the node's {capacity_bytes} for writes; use a node with a larger --memory-limit"
+            );
+            return Err(Error::new(ErrorKind::TooLarge, message));
+        }
+        self.budget.try_reserve(size_bytes).ok_or_else(|| {
+            let message = "other writes hold the memory that the source's metadata needs";
+            Error::overloaded(Resource::Memory, message)
+        })
+    }
+
+    /// Reserves `size_bytes` until the last clone of this reader is dropped.
+    pub fn keep_memory(&self, size_bytes: usize) -> Result<()> {
+        let kept_size_bytes = self.state.lock().kept_size_bytes;
+        let [old_bytes, new_bytes] = [kept_size_bytes, kept_size_bytes + size_bytes]
+            .map(|size_bytes| size_bytes.next_multiple_of(RESERVATION_STEP_BYTES));
+        if new_bytes > old_bytes {
+            let reservation = self.reserve_memory(new_bytes - old_bytes)?;
+            self.state.lock().reservations.push(reservation);
+        }
+        self.state.lock().kept_size_bytes += size_bytes;
+        Ok(())
+    }
+
+    /// Remembers an error that is about to be handed to a library.
+    pub fn record_failure(&self, error: &Error) {
+        self.state.lock().failure = Some(error.clone());
+    }
+
+    /// Converts the error of a library that has read `subject`.
+    pub fn convert_error(&self, subject: &str, error: impl std::fmt::Display) -> Error {
+        let failure = self.state.lock().failure.take();
+        failure
+            .unwrap_or_else(|| Error::invalid_argument(format!("cannot read {subject}: {error}")))
+    }
+
+    /// The content stays reserved for as long as it is held.
+    pub async fn fetch(&self, location: &str, range: Option<Range<u64>>) -> Result<Bytes> {
+        let path = self.resolve_path(location)?;
+        let range = match range {
+            Some(range) => range,
+            None => match self.store.head(&path).await? {
+                Some(object) => 0..object.size_bytes,
+                None => {
+                    let message = format!("object {path:?} does not exist");
+                    return Err(Error::new(ErrorKind::ObjectNotFound, message));
+                }
+            },
+        };
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let _reservation = self.reserve_memory((range.end - range.start) as usize)?;
+        let content = self.store.get_range(&path, range).await?;
+        Ok(Bytes::from_owner(ReservedBytes { content, _reservation }))
+    }
+
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.runtime.block_on(future)
+    }
+
+    pub fn iterate<S: Stream + Send + 'static>(
+        &self,
+        items: S,
+    ) -> impl Iterator<Item = S::Item> + Send + use<S> {
+        let (runtime, mut items) = (self.runtime.clone(), items.boxed());
+        std::iter::from_fn(move || runtime.block_on(items.next()))
+    }
+}
+
+struct ReservedBytes {
+    content: Bytes,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for ReservedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.content
+    }
+}

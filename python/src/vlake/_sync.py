@@ -1,0 +1,74 @@
+"""Following a Delta or an Iceberg table."""
+
+import os
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from vlake._errors import InvalidArgumentError
+from vlake._transport import Transport, encode_json
+
+
+class CatalogTable(Protocol):
+    """A table of any catalog of PyIceberg."""
+
+    @property
+    def metadata_location(self) -> str:
+        """The metadata file of the version that was loaded last."""
+
+    def refresh(self) -> object:
+        """Load the current version."""
+
+
+DeltaLocation = str | os.PathLike[str]
+IcebergLocation = str | os.PathLike[str] | CatalogTable
+
+
+@dataclass(frozen=True)
+class SourceStatus:
+    """The lake table that a table follows. `version` is a Delta version or an Iceberg snapshot."""
+
+    location: str
+    version: str
+
+
+@dataclass(frozen=True)
+class SyncResult:
+    """`snapshot` is equal to `source`. `deleted_row_count` is of the files that stay."""
+
+    snapshot: int
+    source: SourceStatus
+    is_changed: bool
+    added_file_count: int
+    removed_file_count: int
+    deleted_row_count: int
+
+
+def sync_table(
+    transport: Transport,
+    table_path: str,
+    delta: DeltaLocation | None,
+    iceberg: IcebergLocation | None,
+    skip_null_vectors: bool,
+) -> Any:
+    """Return the response of the sync call."""
+
+    def send_request(**fields: object) -> Any:
+        request = fields | {"skip_null_vectors": skip_null_vectors}
+        return transport.run_job(f"{table_path}/sync", encode_json(request))
+
+    if iceberg is None or isinstance(iceberg, str | os.PathLike):
+        return send_request(delta=_format_location(delta), iceberg=_format_location(iceberg))
+    iceberg.refresh()
+    location, fields = iceberg.metadata_location, {"delta": _format_location(delta)}
+    try:
+        return send_request(**fields, iceberg=location, ignore_older=True)
+    except InvalidArgumentError:
+        # The files of a version may be deleted as soon as the catalog has a newer one.
+        iceberg.refresh()
+        if iceberg.metadata_location == location:
+            raise
+    return send_request(**fields, iceberg=iceberg.metadata_location, ignore_older=True)
+
+
+def _format_location(location: str | os.PathLike[str] | None) -> str | None:
+    return None if location is None else os.fspath(location)

@@ -1,0 +1,242 @@
+"""Tables that follow a Delta table, which `deltalake` writes."""
+
+import datetime
+import decimal
+import json
+import shutil
+
+import pyarrow as pa
+import pytest
+from deltalake import DeltaTable, QueryBuilder, write_deltalake
+from lake_support import (
+    S3_ENDPOINT,
+    S3_VARIABLES,
+    assert_equal_rows,
+    check_followed_steps,
+    create_rows,
+    run_lake,
+    search_rows,
+)
+from lake_writers import commit_delta_actions, set_delta_deletion_vectors
+
+import vlake
+
+DELETION_VECTORS = {"delta.enableDeletionVectors": "true"}
+
+
+@pytest.fixture(scope="module")
+def lake(tmp_path_factory):
+    with run_lake(tmp_path_factory.mktemp("store"), tmp_path_factory.mktemp("warehouse")) as lake:
+        yield lake
+
+
+def read_delta(directory, **options):
+    source = DeltaTable(directory, **options)
+    rows = QueryBuilder().register("source", source).execute("SELECT * FROM source").read_all()
+    return source.version(), pa.table(rows)
+
+
+def vacuum(source):
+    assert source.vacuum(0, dry_run=False, enforce_retention_duration=False)
+
+
+def create_tenant_rows(ids, **columns):
+    return create_rows(ids, tenant=lambda id: ["a b/%é", "07", None][id % 3], **columns)
+
+
+def test_every_answer_is_one_version_while_the_source_changes(lake):
+    directory = lake.warehouse / "every change é%"
+    write_deltalake(
+        directory,
+        create_tenant_rows(range(300)),
+        partition_by=["tenant"],
+        configuration=DELETION_VECTORS,
+    )
+
+    def append(ids, **columns):
+        rows = create_tenant_rows(ids, **columns)
+        write_deltalake(directory, rows, mode="append", schema_mode="merge")
+
+    def merge(rows):
+        merger = DeltaTable(directory).merge(rows, "t.id = s.id", "s", "t", merge_schema=True)
+        merger.when_matched_update_all().when_not_matched_insert_all().execute()
+
+    steps = [
+        lambda: None,
+        lambda: append(range(300, 400)),
+        lambda: set_delta_deletion_vectors(directory, range(0, 400, 7)),
+        lambda: set_delta_deletion_vectors(directory, {*range(0, 400, 7), 1, 301}, is_inline=True),
+        # Version 2 has fewer deleted rows in the same files.
+        lambda: DeltaTable(directory).restore(2),
+        lambda: DeltaTable(directory).delete("id >= 350"),
+        lambda: DeltaTable(directory).update({"title": "'new'"}, predicate="id < 20"),
+        lambda: merge(create_tenant_rows([0, 2, 500], title=lambda id: "merged")),
+        lambda: append(range(600, 650), year=lambda id: id % 5),
+        lambda: DeltaTable(directory).create_checkpoint(),
+        lambda: DeltaTable(directory).optimize.compact(),
+        lambda: DeltaTable(directory).restore(1),
+        lambda: vacuum(DeltaTable(directory)),
+        lambda: write_deltalake(directory, create_tenant_rows(range(700, 800)), mode="overwrite"),
+        lambda: DeltaTable(directory).delete(),
+    ]
+    table = lake.create_table("changes")
+    arguments = ["--delta", directory]
+    check_followed_steps(lake, table, arguments, steps, lambda: read_delta(directory))
+
+
+def test_sync_reports_its_change_and_a_repeat_commits_nothing(lake):
+    directory, table = lake.store / "in/store", lake.create_table("repeat")
+    write_deltalake(directory, create_rows(range(50)), configuration=DELETION_VECTORS)
+    first = table.sync(delta="in/store")
+    assert first == vlake.SyncResult(
+        first.snapshot, vlake.SourceStatus("in/store", "0"), True, 1, 0, 0
+    )
+    for location in ["in/store/", directory, directory.as_uri()]:
+        repeat = lake.run_command("sync", table.name, "--delta", location)
+        assert json.loads(repeat.stdout)["is_changed"] is False
+    set_delta_deletion_vectors(directory, [3, 4])
+    second = next(table.follow(delta=directory))
+    assert (second.added_file_count, second.removed_file_count, second.deleted_row_count) == (
+        0,
+        0,
+        2,
+    )
+    assert len(search_rows(table, snapshot=first.snapshot)) == 50
+    assert_equal_rows(table, read_delta(directory)[1])
+
+
+def test_sync_catches_up_after_a_vacuum_and_a_cleanup_of_the_log(lake):
+    directory, table = lake.warehouse / "late", lake.create_table("late")
+    configuration = {"delta.logRetentionDuration": "interval 0 seconds"}
+    write_deltalake(directory, create_rows(range(100)), configuration=configuration)
+    write_deltalake(directory, create_rows(range(100, 200)), mode="append")
+    table.sync(delta=directory)
+    table.wait_until_indexed()
+    source = DeltaTable(directory)
+    source.delete("id = 5")
+    vacuum(source)
+    source.create_checkpoint()
+    source.cleanup_metadata()
+    assert not (directory / f"_delta_log/{1:020}.json").exists()
+    result = table.sync(delta=directory)
+    assert (result.added_file_count, result.removed_file_count) == (1, 1)
+    table.request_rebuild(wait=True)
+    assert_equal_rows(table, read_delta(directory)[1])
+    assert lake.run_command("verify", table.name).returncode == 0
+
+
+def test_source_that_was_created_again_replaces_the_rows(lake):
+    directory, table = lake.warehouse / "again", lake.create_table("again")
+    for ids in [range(10), range(20, 25)]:
+        shutil.rmtree(directory, ignore_errors=True)
+        write_deltalake(directory, create_rows(ids))
+        assert table.sync(delta=directory).source.version == "0"
+        assert_equal_rows(table, create_rows(ids))
+
+
+def test_partition_columns_keep_their_types(lake):
+    directory, table = lake.warehouse / "types", lake.create_table("types")
+    moment = datetime.datetime(2027, 1, 2, 3, 4, 5)
+    values = {
+        "text": ("12", "12"),
+        "number": (-7, -7),
+        "ratio": (0.5, 0.5),
+        "flag": (True, True),
+        "day": (moment.date(), "2027-01-02"),
+        "local": (moment, "2027-01-02T03:04:05"),
+        "instant": (moment.replace(tzinfo=datetime.timezone.utc), "2027-01-02T03:04:05Z"),
+        "price": (decimal.Decimal("12.50"), "12.50"),
+    }
+    rows = create_rows([1], **{name: lambda _, v=value: v for name, (value, _) in values.items()})
+    write_deltalake(directory, rows, partition_by=list(values))
+    table.sync(delta=directory)
+    expected = {name: value for name, (_, value) in values.items()}
+    assert search_rows(table, list(values)) == [{"id": 1} | expected]
+
+
+def test_null_vectors_are_refused_or_skipped_and_deletes_keep_their_positions(lake):
+    directory, table = lake.warehouse / "nulls", lake.create_table("nulls")
+    rows = create_rows(range(6))
+    vectors = pa.array([None, None, *rows["vector"].to_pylist()[2:]], rows["vector"].type)
+    write_deltalake(
+        directory, rows.set_column(1, "vector", vectors), configuration=DELETION_VECTORS
+    )
+    with pytest.raises(vlake.InvalidArgumentError, match="null"):
+        table.sync(delta=directory)
+    assert table.get_status().source is None
+    for deleted_ids, expected_ids in [([1, 3], [2, 4, 5]), ([1, 3, 5], [2, 4])]:
+        set_delta_deletion_vectors(directory, deleted_ids)
+        table.sync(delta=directory, skip_null_vectors=True)
+        assert_equal_rows(table, create_rows(expected_ids))
+
+
+def test_following_table_refuses_other_writes_until_it_is_detached(lake):
+    directory, table = lake.warehouse / "owned", lake.create_table("owned")
+    write_deltalake(directory, create_rows(range(5)))
+    with pytest.raises(vlake.InvalidArgumentError, match="vlake sync --delta"):
+        table.add_files(directory)
+    table.sync(delta=directory)
+    for write in [lambda: table.append(create_rows([9])), lambda: table.delete([1])]:
+        with pytest.raises(vlake.InvalidArgumentError, match="owned"):
+            write()
+    assert table.detach_source().source is None
+    table.append(create_rows([9]))
+    with pytest.raises(vlake.InvalidArgumentError, match="rows that were appended"):
+        table.sync(delta=directory)
+    assert_equal_rows(table, create_rows([*range(5), 9]))
+
+
+def test_unsupported_and_damaged_sources_are_refused_with_their_cause(lake, tmp_path):
+    table = lake.create_table("refusals")
+
+    def assert_refused(directory, cause):
+        result = lake.run_command("sync", table.name, "--delta", directory)
+        assert (result.returncode, cause in result.stderr) == (1, True), result.stderr
+
+    def create_source(name, **options):
+        write_deltalake(lake.warehouse / name, create_rows(range(5)), **options)
+        return lake.warehouse / name
+
+    assert_refused("absent", "no file in _delta_log")
+    assert_refused("gs://bucket/table", "neither in a directory nor on S3")
+    write_deltalake(tmp_path, create_rows(range(5)))
+    assert_refused(tmp_path, "below no --source")
+    mapped = create_source("mapped", configuration={"delta.columnMapping.mode": "name"})
+    assert_refused(mapped, "column mapping")
+    protocol = {"minReaderVersion": 3, "minWriterVersion": 7}
+    protocol |= {"readerFeatures": ["futureFeature"], "writerFeatures": ["futureFeature"]}
+    commit_delta_actions(directory := create_source("future"), [{"protocol": protocol}])
+    assert_refused(directory, "futureFeature")
+    (file := next(create_source("lost").glob("*.parquet"))).unlink()
+    assert_refused(file.parent, file.name)
+    directory = create_source("damaged", configuration=DELETION_VECTORS)
+    set_delta_deletion_vectors(directory, [1])
+    vector_file = next(directory.glob("*.bin"))
+    vector_file.write_bytes(vector_file.read_bytes()[:-1] + b"?")
+    assert_refused(directory, "checksum")
+    write_deltalake(lake.store / table.name, create_rows(range(5)))
+    assert_refused(table.name, "a vacuum would delete them")
+    assert table.get_status().file_count == 0
+
+
+@pytest.mark.skipif(S3_ENDPOINT is None, reason="needs .ci/with-minio")
+@pytest.mark.parametrize("name", ["store/in side", "warehouse/out side"])
+def test_source_on_minio_is_followed(name, monkeypatch):
+    for variable, value in S3_VARIABLES.items():
+        monkeypatch.setenv(variable, value)
+    location, options = f"s3://lake/delta/{name}", S3_VARIABLES | {"AWS_ALLOW_HTTP": "true"}
+    with run_lake("s3://lake/delta/store", "s3://lake/delta/warehouse") as lake:
+        table = lake.create_table(name.split("/")[0] + "_table")
+        for ids in [range(30), range(30, 60)]:
+            write_deltalake(
+                location,
+                create_tenant_rows(ids),
+                mode="append",
+                partition_by=["tenant"],
+                storage_options=options,
+            )
+            source = DeltaTable(location, storage_options=options)
+            source.create_checkpoint()
+            source.delete(f"id = {ids[0]}")
+            table.sync(delta=location)
+            assert_equal_rows(table, read_delta(location, storage_options=options)[1])
