@@ -24,7 +24,7 @@ const OVERLAY_ROW_STRIDE: u32 = 25;
 
 pub struct Index {
     pub model: Model,
-    clusters: Vec<(Segments, Overlay, Entries)>,
+    pub clusters: Vec<(Segments, Overlay, Entries)>,
 }
 
 type Segments = Vec<(ScanSection, RefineSection)>;

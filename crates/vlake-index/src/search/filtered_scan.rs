@@ -1,21 +1,47 @@
 //! Limits the cells, blocks and hits of a round to those with matching rows, and reads the attribute
 //! values of its results.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use bytes::Bytes;
 use vlake_core::ReadMode;
 use vlake_filter::encode_row;
-use vlake_vector::{BLOCK_ROW_COUNT, ScanJob};
+use vlake_vector::{BLOCK_ROW_COUNT, ScanJob, select_largest, visit_bits};
 
-use super::matches::{OVERLAY_ORDINAL, RoundFilter};
+use super::matches::read_bits;
 use super::query::{Part, Refine, Rows};
 use super::refine::Source;
+use super::round_filter::{OVERLAY_ORDINAL, RoundFilter};
 use crate::ScanSection;
 use crate::attribute::WORD_ROW_COUNT;
 use crate::run::MAX_CELL_ROW_COUNT;
 
+/// See [`RoundFilter::measure_best_cells`].
+pub(super) const BEST_CELL_COUNT: usize = 4;
+
 impl RoundFilter {
+    /// The share of matching rows in the [`BEST_CELL_COUNT`] cells with the highest priorities.
+    pub(super) fn measure_best_cells(
+        &self,
+        probe_index: usize,
+        scan: &ScanSection,
+        priorities: &[f32],
+    ) -> f32 {
+        let (words, mut match_count, mut row_count) =
+            (self.get_words(probe_index, scan.ordinal), 0, 0);
+        visit_bits(
+            select_largest(&priorities[..scan.get_radii().len()], BEST_CELL_COUNT),
+            |cell| {
+                let (start, end) = (scan.get_start(cell).0, scan.get_start(cell + 1).0);
+                let count_matches = |row| read_bits(words, row..end).count_ones();
+                match_count += (start..end).step_by(WORD_ROW_COUNT).map(count_matches).sum::<u32>();
+                row_count += end - start;
+            },
+        );
+        match_count as f32 / row_count.max(1) as f32
+    }
+
     /// Gives each cell without a match a priority of minus infinity.
     pub(super) fn exclude_cells(
         &self,
@@ -24,15 +50,18 @@ impl RoundFilter {
         priorities: &mut [f32],
     ) {
         let words = self.get_words(probe_index, scan.ordinal);
-        let (cell_count, mut cell) = (scan.get_radii().len(), 0);
-        while let Some(row) = find_next_bit(words, scan.get_start(cell).0) {
-            while cell < cell_count && scan.get_start(cell + 1).0 <= row {
-                priorities[cell] = f32::NEG_INFINITY;
-                cell += 1;
+        let get_row = |&[low, high, ..]: &[u8; 4]| usize::from(u16::from_le_bytes([low, high]));
+        for (priority, [start, end]) in priorities.iter_mut().zip(scan.get_starts().array_windows())
+        {
+            let (start, end) = (get_row(start), get_row(end));
+            let mut bits = read_bits(words, start..end);
+            if end - start > WORD_ROW_COUNT {
+                (start..end)
+                    .step_by(WORD_ROW_COUNT)
+                    .for_each(|row| bits |= read_bits(words, row..end));
             }
-            cell += 1;
+            *priority = select_unpredictable(bits == 0, f32::NEG_INFINITY, *priority);
         }
-        priorities[cell..].fill(f32::NEG_INFINITY);
     }
 
     /// Splits `job`, which has the `rows` of `part`, into its runs of blocks with matches.
@@ -45,20 +74,19 @@ impl RoundFilter {
         block_size_bytes: usize,
         visit_job: &mut impl FnMut(ScanJob<'a>),
     ) {
-        let (words, first_row) = (self.get_part_words(part), rows.start as usize);
-        let words = &words[..words.len().min((rows.end as usize).div_ceil(WORD_ROW_COUNT))];
-        let find_block = |first_block: usize| {
-            let row = find_next_bit(words, first_row + first_block * BLOCK_ROW_COUNT);
-            row.filter(|&row| row < rows.end as usize)
-                .map(|row| (row - first_row) / BLOCK_ROW_COUNT)
-        };
-        let mut next_block = find_block(0);
-        while let Some(start) = next_block {
-            let mut end = start;
-            while next_block == Some(end) {
-                end += 1;
-                next_block = find_block(end);
-            }
+        const WORD_BLOCK_COUNT: usize = WORD_ROW_COUNT / BLOCK_ROW_COUNT;
+        let (words, mut block_mask) = (self.get_part_words(part), 0u64);
+        for (index, row) in rows.clone().step_by(WORD_ROW_COUNT).enumerate() {
+            let blocks: [u16; WORD_BLOCK_COUNT] =
+                bytemuck::cast(read_bits(words, row as usize..rows.end as usize));
+            let mask: u64 =
+                (0..).zip(blocks).map(|(block, bits)| u64::from(bits != 0) << block).sum();
+            block_mask |= mask << (index * WORD_BLOCK_COUNT);
+        }
+        while block_mask != 0 {
+            let start = block_mask.trailing_zeros() as usize;
+            let end = start + (block_mask >> start).trailing_ones() as usize;
+            block_mask &= u64::MAX.unbounded_shl(end as u32);
             visit_job(ScanJob {
                 blocks: &job.blocks[start * block_size_bytes..end * block_size_bytes],
                 first_index: job.first_index + (start * BLOCK_ROW_COUNT) as u32,
@@ -84,18 +112,6 @@ impl RoundFilter {
             Rows::Overlay { .. } => self.get_words(part.probe_index, OVERLAY_ORDINAL),
         }
     }
-}
-
-/// The first set bit from `start` on.
-#[inline]
-fn find_next_bit(words: &[u64], start: usize) -> Option<usize> {
-    let mut index = start / WORD_ROW_COUNT;
-    let mut word = words.get(index)? & u64::MAX << (start % WORD_ROW_COUNT);
-    while word == 0 {
-        index += 1;
-        word = *words.get(index)?;
-    }
-    Some(index * WORD_ROW_COUNT + word.trailing_zeros() as usize)
 }
 
 impl Part<'_> {

@@ -5,82 +5,52 @@
 //! top k or move a threshold.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use vlake_filter::Predicate;
-use vlake_vector::visit_bits;
+use vlake_vector::{vectorize, visit_bits};
 
 use super::round::{Round, RoundResult};
+use super::round_filter::{
+    ListedRow, MAX_LISTED_ROW_COUNT, MatchCount, MatchReport, OVERLAY_ORDINAL, RoundFilter,
+};
 use crate::attribute::{Condition, WORD_ROW_COUNT, add_span};
 use crate::{AttributeGroup, ClusterId, OverlayAttributes, SegmentInfo};
 
-/// Stands for an overlay where a segment has its position in the cluster.
-pub(super) const OVERLAY_ORDINAL: u32 = u32::MAX;
-
-/// Which rows a search may return, and what it returns of them.
-#[derive(Clone, Debug, Default)]
-pub struct RowOptions {
-    pub filter: Option<Arc<Predicate>>,
-    /// Whether the results get [`vlake_core::Neighbor::attributes`].
-    pub returns_attributes: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RoundFilter {
-    pub predicate: Arc<Predicate>,
-    /// Whether the round only lists the clusters with matches. Each probe then stands for its whole shard.
-    pub is_listing: bool,
-    #[serde(skip)]
-    matches: Option<Arc<Matches>>,
-}
-
-/// Pass it each group that [`Round::reads_group`] selects and the overlays of each shard, in any order.
+/// Pass it the groups and the overlays that [`Round::matches_clusters`] selects, in any order, and then
+/// pass it to [`Round::apply_matches`].
 #[derive(Debug, Default)]
 pub struct Matches {
-    /// A bitmap for each of `parts`.
+    /// The bitmaps of `parts`.
     words: Vec<u64>,
-    /// Those with a match. The bitmaps of an overlay may be several.
+    /// Those with a match.
     parts: Vec<MatchedPart>,
     /// The first of `parts` for each probe, then their number.
     probe_starts: Vec<u32>,
+    pub(super) match_count: u64,
+}
+
+/// Consecutive rows of a segment or overlay.
+#[derive(Clone, Copy, Debug)]
+struct Span {
+    /// The first of them.
+    start: ListedRow,
+    row_count: u32,
 }
 
 #[derive(Clone, Debug)]
 struct MatchedPart {
-    cluster: ClusterId,
-    ordinal: u32,
-    /// The row of the segment or overlay that the first bit stands for.
-    first_row: u32,
+    span: Span,
+    match_count: u32,
+    /// Empty if a listing does not need the bitmap.
     words: Range<u32>,
 }
 
-/// A part's rows in a group.
-struct GroupPart {
-    cluster: ClusterId,
-    ordinal: u32,
-    first_row: u32,
-    rows: Range<usize>,
+impl MatchedPart {
+    fn get_key(&self) -> (ClusterId, u32) {
+        (self.span.start.cluster, self.span.start.ordinal)
+    }
 }
 
 impl RoundFilter {
-    pub(super) fn new(predicate: Arc<Predicate>, is_listing: bool) -> Self {
-        Self { predicate, is_listing, matches: None }
-    }
-
-    /// The conditions and comparisons of the predicate.
-    pub fn count_nodes(&self) -> usize {
-        fn count_leaves(predicate: &Predicate) -> usize {
-            match predicate {
-                Predicate::And(operands) | Predicate::Or(operands) => {
-                    operands.iter().map(count_leaves).sum()
-                }
-                _ => 1,
-            }
-        }
-        count_leaves(&self.predicate)
-    }
-
     /// The bitmap of the matching rows of a segment or overlay. It may end before the rows do.
     #[inline]
     pub(super) fn get_words(&self, probe_index: usize, ordinal: u32) -> &[u64] {
@@ -89,7 +59,7 @@ impl RoundFilter {
         let [start, end] =
             [probe_index, probe_index + 1].map(|index| matches.probe_starts[index] as usize);
         let parts = &matches.parts[start..end];
-        let part = parts.binary_search_by_key(&ordinal, |part| part.ordinal);
+        let part = parts.binary_search_by_key(&ordinal, |part| part.span.start.ordinal);
         part.map_or(&[], |index| matches.get_part_words(&parts[index]))
     }
 }
@@ -98,13 +68,13 @@ impl Matches {
     /// `group` has the rows of `segments`.
     pub fn add_group(&mut self, round: &Round, segments: &[SegmentInfo], group: &AttributeGroup) {
         let (mut is_probed, mut row_end) = (round.create_probe_test(false), 0);
-        let parts =
+        let spans =
             segments.iter().filter_map(|&SegmentInfo { cluster, ordinal, row_count, .. }| {
-                let rows = row_end..row_end + row_count as usize;
-                row_end = rows.end;
-                is_probed(cluster).then_some(GroupPart { cluster, ordinal, first_row: 0, rows })
+                let span = Span { start: ListedRow { cluster, ordinal, row: 0 }, row_count };
+                row_end += row_count as usize;
+                is_probed(cluster).then_some((row_end - row_count as usize, span))
             });
-        self.add_parts(round, group, parts);
+        self.add_spans(round, group, spans, |span| span.row_count);
     }
 
     /// `count_rows` returns how many rows of a cluster's overlay the snapshot covers.
@@ -116,19 +86,17 @@ impl Matches {
     ) {
         for group in attributes.get_groups() {
             let mut is_probed = round.create_probe_test(true);
-            let parts = group.spans.iter().filter(|span| is_probed(span.cluster)).map(|span| {
-                let (cluster, first_row, rows) =
-                    (span.cluster, span.first_overlay_row, span.get_rows());
-                let row_count =
-                    count_rows(cluster).saturating_sub(first_row as usize).min(rows.len());
-                GroupPart {
-                    cluster,
+            let spans = group.spans.iter().filter(|span| is_probed(span.cluster)).map(|span| {
+                let start = ListedRow {
+                    cluster: span.cluster,
                     ordinal: OVERLAY_ORDINAL,
-                    first_row,
-                    rows: rows.start..rows.start + row_count,
-                }
+                    row: span.first_overlay_row,
+                };
+                (span.get_rows().start, Span { start, row_count: span.get_rows().len() as u32 })
             });
-            self.add_parts(round, &group.columns, parts);
+            self.add_spans(round, &group.columns, spans, |Span { start, row_count }| {
+                (count_rows(start.cluster) as u32).saturating_sub(start.row).min(row_count)
+            });
         }
     }
 
@@ -141,37 +109,49 @@ impl Matches {
         }));
     }
 
-    fn add_parts(
+    /// Each of `spans` comes with its first row in `group`. `count_covered_rows` may shorten it, and is
+    /// called only if it has a match.
+    fn add_spans(
         &mut self,
         round: &Round,
         group: &AttributeGroup,
-        parts: impl Iterator<Item = GroupPart>,
+        spans: impl Iterator<Item = (usize, Span)>,
+        count_covered_rows: impl Fn(Span) -> u32,
     ) {
         let filter = round.filter.as_ref().expect("only a round with a filter has matches");
         let condition = Condition::new(&filter.predicate, group);
         if condition.max_match_count == 0 {
             return;
         }
-        let parts: Vec<_> = parts.filter(|part| !part.rows.is_empty()).collect();
-        let mut spans = Vec::new();
-        for GroupPart { rows, .. } in &parts {
-            add_span(&mut spans, rows.start / WORD_ROW_COUNT..rows.end.div_ceil(WORD_ROW_COUNT));
+        let (mut word_spans, mut listed_spans) =
+            (Vec::new(), Vec::with_capacity(spans.size_hint().1.unwrap_or(0)));
+        for (start, span) in spans {
+            let end = start + span.row_count as usize;
+            add_span(&mut word_spans, start / WORD_ROW_COUNT..end.div_ceil(WORD_ROW_COUNT));
+            listed_spans.push((start, span));
         }
         let mut group_words = vec![0; group.get_row_count().div_ceil(WORD_ROW_COUNT)];
-        condition.mark_rows(&spans, &mut group_words);
-        for GroupPart { cluster, ordinal, first_row, rows } in parts {
-            let start = self.words.len();
-            copy_bits(&group_words, rows, &mut self.words);
-            let word_count =
-                self.words[start..].iter().rposition(|&word| word != 0).map(|last| last + 1);
-            self.words.truncate(start + word_count.filter(|_| !filter.is_listing).unwrap_or(0));
-            let words = start as u32..self.words.len() as u32;
-            self.parts.extend(word_count.map(|_| MatchedPart {
-                cluster,
-                ordinal,
-                first_row,
-                words,
-            }));
+        condition.mark_rows(&word_spans, &mut group_words);
+        for (start, span) in listed_spans {
+            let mut rows = start..start + span.row_count as usize;
+            let mut match_count = count_bits(&group_words, &rows);
+            if match_count > 0 && count_covered_rows(span) < span.row_count {
+                rows.end = start + count_covered_rows(span) as usize;
+                match_count = count_bits(&group_words, &rows);
+            }
+            if match_count == 0 {
+                continue;
+            }
+            let first_word = self.words.len() as u32;
+            if !filter.is_listing || match_count <= MAX_LISTED_ROW_COUNT {
+                let starts = rows.clone().step_by(WORD_ROW_COUNT);
+                self.words.extend(starts.map(|row| read_bits(&group_words, row..rows.end)));
+            }
+            self.parts.push(MatchedPart {
+                span,
+                match_count,
+                words: first_word..self.words.len() as u32,
+            });
         }
     }
 
@@ -179,102 +159,118 @@ impl Matches {
         &self.words[part.words.start as usize..part.words.end as usize]
     }
 
-    /// Sorts the parts, and gives each overlay one bitmap that starts at its first row.
-    fn join_parts(&mut self) {
-        let mut parts = std::mem::take(&mut self.parts);
-        parts.sort_by_key(|part| (part.cluster, part.ordinal, part.first_row));
-        let mut joined = Vec::new();
-        for pieces in parts
-            .chunk_by(|left, right| (left.cluster, left.ordinal) == (right.cluster, right.ordinal))
-        {
-            if let [part @ MatchedPart { first_row: 0, .. }] = pieces {
-                self.parts.push(part.clone());
-                continue;
-            }
-            for piece in pieces {
-                visit_bits(self.get_part_words(piece).iter().copied(), |bit| {
-                    let row = piece.first_row as usize + bit;
-                    joined.resize(row / WORD_ROW_COUNT + 1, 0);
-                    joined[row / WORD_ROW_COUNT] |= 1 << (row % WORD_ROW_COUNT);
-                });
-            }
-            let start = self.words.len() as u32;
-            self.words.append(&mut joined);
-            self.parts.push(MatchedPart {
-                first_row: 0,
-                words: start..self.words.len() as u32,
-                ..pieces[0]
+    fn visit_rows(&self, parts: &[MatchedPart], mut visit_row: impl FnMut(ListedRow)) {
+        for part in parts {
+            let start = part.span.start;
+            visit_bits(self.get_part_words(part).iter().copied(), |bit| {
+                visit_row(ListedRow { row: start.row + bit as u32, ..start });
             });
         }
     }
+
+    /// Adds a part that starts at the first row of its segment or overlay. `rows` ascend, and are not empty.
+    fn add_rows(&mut self, rows: &[ListedRow]) {
+        let (first_word, last_row) = (self.words.len(), rows[rows.len() - 1].row);
+        self.words.resize(first_word + last_row as usize / WORD_ROW_COUNT + 1, 0);
+        for row in rows.iter().map(|it| it.row as usize) {
+            self.words[first_word + row / WORD_ROW_COUNT] |= 1 << (row % WORD_ROW_COUNT);
+        }
+        self.parts.push(MatchedPart {
+            span: Span { start: ListedRow { row: 0, ..rows[0] }, row_count: u32::MAX },
+            match_count: rows.len() as u32,
+            words: first_word as u32..self.words.len() as u32,
+        });
+    }
+
+    /// Gives each overlay one part. The parts are sorted.
+    fn join_parts(&mut self) {
+        let (parts, mut rows) = (std::mem::take(&mut self.parts), Vec::new());
+        for pieces in parts.chunk_by(|left, right| left.get_key() == right.get_key()) {
+            if pieces.len() == 1 && pieces[0].span.start.row == 0 {
+                self.parts.push(pieces[0].clone());
+            } else {
+                rows.clear();
+                self.visit_rows(pieces, |row| rows.push(row));
+                self.add_rows(&rows);
+            }
+        }
+    }
+
+    /// The parts are sorted.
+    fn create_report(&self, is_listing: bool) -> MatchReport {
+        let mut report = MatchReport::default();
+        for parts in self.parts.chunk_by(|left, right| left.get_key().0 == right.get_key().0) {
+            let (Span { start, row_count }, match_count) =
+                (parts[0].span, parts.iter().map(|it| it.match_count).sum());
+            // How an overlay is divided into spans depends on the node, so it must not count.
+            let base_share = f32::from(start.ordinal != OVERLAY_ORDINAL)
+                * parts[0].match_count as f32
+                / row_count as f32;
+            report.clusters.push(MatchCount { cluster: start.cluster, match_count, base_share });
+            if is_listing && match_count <= MAX_LISTED_ROW_COUNT {
+                self.visit_rows(parts, |row| report.listed_rows.push(row));
+            }
+        }
+        report
+    }
 }
 
-/// Appends the bits `rows` of `words` as whole words.
-fn copy_bits(words: &[u64], rows: Range<usize>, output: &mut Vec<u64>) {
-    let (words, shift) = (&words[rows.start / WORD_ROW_COUNT..], rows.start % WORD_ROW_COUNT);
-    let word_count = rows.len().div_ceil(WORD_ROW_COUNT);
-    let join = |low: u64, high: u64| low >> shift | high << 1 << (WORD_ROW_COUNT - 1 - shift);
-    output.extend(words[..word_count].array_windows().map(|&[low, high]| join(low, high)));
-    let last_word = join(words[word_count - 1], words.get(word_count).copied().unwrap_or(0));
-    output.push(last_word & u64::MAX >> (word_count * WORD_ROW_COUNT - rows.len()));
+/// The bits of the first 64 of `rows`, from the lowest. Those beyond `words` are zero.
+#[inline(always)]
+pub(super) fn read_bits(words: &[u64], rows: Range<usize>) -> u64 {
+    let get_word = |index: usize| u128::from(words.get(index).copied().unwrap_or(0));
+    let (index, shift) = (rows.start / WORD_ROW_COUNT, rows.start % WORD_ROW_COUNT);
+    let bits = ((get_word(index + 1) << WORD_ROW_COUNT | get_word(index)) >> shift) as u64;
+    bits & !u64::MAX.unbounded_shl((rows.end - rows.start) as u32)
+}
+
+/// The number of set bits among `rows`.
+fn count_bits(words: &[u64], rows: &Range<usize>) -> u32 {
+    if rows.is_empty() {
+        return 0;
+    }
+    let words = &words[rows.start / WORD_ROW_COUNT..rows.end.div_ceil(WORD_ROW_COUNT)];
+    let bits_before = words[0] & !(u64::MAX << (rows.start % WORD_ROW_COUNT));
+    let bits_after = words[words.len() - 1] & u64::MAX << 1 << ((rows.end - 1) % WORD_ROW_COUNT);
+    vectorize(
+        #[inline(always)]
+        || {
+            words.iter().map(|word| word.count_ones()).sum::<u32>()
+                - bits_before.count_ones()
+                - bits_after.count_ones()
+        },
+    )
 }
 
 impl Round {
-    pub fn is_listing(&self) -> bool {
-        self.filter.as_ref().is_some_and(|filter| filter.is_listing)
-    }
-
-    /// Returns `None` unless matches have been applied. A probe counts as the rows that opening it costs.
-    pub fn count_matches(&self) -> Option<u64> {
-        let words = &self.filter.as_ref()?.matches.as_ref()?.words;
-        let match_count: u64 = words.iter().map(|word| u64::from(word.count_ones())).sum();
-        Some(match_count + (self.probes.len() * WORD_ROW_COUNT) as u64)
-    }
-
-    /// Whether the round needs the matches of the attribute group of `segments`, which is in one of its shards.
-    pub fn reads_group(&self, segments: &[SegmentInfo]) -> bool {
-        let Some((first, last)) = segments.first().zip(segments.last()) else { return false };
-        let index = self.probes.partition_point(|probe| probe.cluster < first.cluster);
-        self.is_listing()
-            || self.probes.get(index).is_some_and(|probe| probe.cluster <= last.cluster)
-    }
-
-    /// Drops the probes for which nothing is left to scan, and returns the part of the result that lists the
-    /// clusters with matches. Merge it with the result of executing the round.
+    /// Drops the probes for which nothing is left to scan, and returns the part of the result that describes
+    /// the matches. Merge it with the result of executing the round.
     pub fn apply_matches(&mut self, mut matches: Matches) -> RoundResult {
-        matches.join_parts();
-        let mut matching_clusters: Vec<_> = matches.parts.iter().map(|part| part.cluster).collect();
-        matching_clusters.dedup();
-        if self.is_listing() {
-            self.probes.clear();
+        let filter = self.filter.as_mut().expect("only a round with a filter has matches");
+        let get_key = |row: &ListedRow| (row.cluster, row.ordinal);
+        for rows in filter.listed_rows.chunk_by(|left, right| get_key(left) == get_key(right)) {
+            // An owner drops the probes of a shard that it declines.
+            if self.probes.binary_search_by_key(&rows[0].cluster, |probe| probe.cluster).is_ok() {
+                matches.add_rows(rows);
+            }
+        }
+        matches.parts.sort_by_key(|part| (part.get_key(), part.span.start.row));
+        let report = matches.create_report(filter.is_listing);
+        matches.match_count = report.clusters.iter().map(|it| u64::from(it.match_count)).sum();
+        match filter.is_listing {
+            true => self.probes.clear(),
+            false => matches.join_parts(),
         }
         let (parts, mut end) = (&matches.parts, 0);
         matches.probe_starts.push(0);
         self.probes.retain(|probe| {
             let part_count =
-                parts[end..].iter().take_while(|part| part.cluster == probe.cluster).count();
+                parts[end..].iter().take_while(|part| part.get_key().0 == probe.cluster).count();
             end += part_count;
             matches.probe_starts.extend((part_count > 0).then_some(end as u32));
             part_count > 0
         });
-        self.filter.as_mut().expect("only a round with a filter has matches").matches =
-            Some(matches.into());
-        RoundResult { matching_clusters, ..RoundResult::default() }
-    }
-
-    /// Returns whether the round reads each of some ascending clusters.
-    fn create_probe_test(&self, is_overlay: bool) -> impl FnMut(ClusterId) -> bool {
-        let (mut probes, is_listing) = (&self.probes[..], self.is_listing());
-        move |cluster| {
-            if is_listing {
-                return true;
-            }
-            if probes.first().is_some_and(|probe| probe.cluster < cluster) {
-                probes = &probes[probes.partition_point(|probe| probe.cluster < cluster)..];
-            }
-            probes
-                .first()
-                .is_some_and(|probe| probe.cluster == cluster && (probe.is_new || !is_overlay))
-        }
+        filter.matches = Some(matches.into());
+        RoundResult { matches: report, ..RoundResult::default() }
     }
 }

@@ -13,7 +13,7 @@ use vlake_vector::{
 use super::buffers::{Buffers, borrow_buffers};
 use super::query::{Part, Query, Rows};
 use super::ranking::Node;
-use super::round::{CellMask, Probe, Round};
+use super::round::{CellMask, Probe, Round, RoundResult};
 use super::selection::{SelectedCell, SelectedWord, Selection};
 use crate::ScanSection;
 use crate::run::CellExtent;
@@ -91,7 +91,7 @@ impl Query<'_> {
                 buffers.clear_cells();
                 for segment in group {
                     loader.prefetch_next();
-                    self.score_cells(round, segment, buffers);
+                    self.score_cells(round, segment, buffers, &mut selection.result);
                 }
                 self.select_cells(round, group, buffers, selection);
             }
@@ -100,7 +100,13 @@ impl Query<'_> {
 
     /// Appends the scores and priorities of the cells of `segment` to `buffers`. The priority is minus
     /// infinity for the padding, and for a cell that the round must not scan.
-    fn score_cells(&self, round: &Round, segment: &OpenedSegment<'_>, buffers: &mut Buffers) {
+    fn score_cells(
+        &self,
+        round: &Round,
+        segment: &OpenedSegment<'_>,
+        buffers: &mut Buffers,
+        result: &mut RoundResult,
+    ) {
         let OpenedSegment { probe_index, probe, scan } = *segment;
         let (blocks, base_score) = (scan.get_centroid_blocks(), probe.centroid.score);
         let radii = scan.get_padded_radii();
@@ -130,6 +136,10 @@ impl Query<'_> {
             },
         );
         if let Some(filter) = &round.filter {
+            if round.measures_cells && scan.ordinal == 0 {
+                let share = filter.measure_best_cells(probe_index, scan, priorities.as_flattened());
+                result.matches.best_cell_shares.push((probe.cluster, share));
+            }
             filter.exclude_cells(probe_index, scan, priorities.as_flattened_mut());
         }
         if !probe.is_new {

@@ -27,8 +27,40 @@ pub(super) struct LevelRule {
     pub flatness_exponent: f32,
 }
 
+/// The constants of searches with a filter. The example `filters` measures them, and
+/// journal/filtered-search.md has its results.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct FilterRule {
+    /// A search lists the clusters with matches if a lower share of its seed round's clusters have one.
+    pub min_cluster_share: f32,
+    /// The first listing covers at least this many clusters and shards. The listings go on until that many
+    /// shards have matches.
+    pub listed_cluster_count: f32,
+    pub listed_shard_count: f32,
+    /// They also go on until they have this many clusters for each that the stop rule asks for, and this
+    /// multiple of the mean rank of the best rows' shards.
+    pub listed_clusters_per_probe: f32,
+    pub shard_rank_multiple: f32,
+    /// The round after the listings scans all matches up to the first number, and otherwise the second.
+    pub exhaustive_row_count: f32,
+    pub seed_row_count: f32,
+    /// Skew is 1 if the share of matches next to the query lies this far below that in the opened clusters,
+    /// relatively, and beyond this many standard deviations.
+    pub max_deficit: f32,
+    pub noise_deviation_count: f32,
+    /// At a skew of 1, each level visits at least this multiple of the mean rank. Every query of such a
+    /// filter is hard, so no easy ones make up for its misses.
+    pub rank_multiple: f32,
+    /// Sparsity rises from 0 to 1 over this range of the share of matches. A seed round then has too few rows
+    /// to predict the ranks.
+    pub sparse_range: (f32, f32),
+    /// [`StopParameters::min_growth`] at a skew or sparsity of 1.
+    pub min_growth: f32,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StopParameters {
+    pub(super) filter: FilterRule,
     pub(super) branch: LevelRule,
     pub(super) cluster: LevelRule,
     pub(super) cell: LevelRule,
@@ -97,6 +129,20 @@ impl StopParameters {
     };
 
     pub const FITTED: Self = Self {
+        filter: FilterRule {
+            min_cluster_share: 0.5,
+            listed_cluster_count: 4096.0,
+            listed_shard_count: 8.0,
+            listed_clusters_per_probe: 2.0,
+            shard_rank_multiple: 4.0,
+            exhaustive_row_count: 600.0,
+            seed_row_count: 200.0,
+            min_growth: 0.4,
+            rank_multiple: 11.0,
+            noise_deviation_count: 1.5,
+            max_deficit: 0.15,
+            sparse_range: (0.1, 0.003),
+        },
         branch: LevelRule {
             initial: ByNovelty(8.0, 31.0),
             size_exponent: ByNovelty(0.1, 0.1),

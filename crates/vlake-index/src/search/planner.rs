@@ -4,17 +4,20 @@
 //! and the inputs of the stop rule. The next round scans all that the rule then asks for, and a
 //! further one runs only if the rows of that round raise a target by much.
 
+mod filtered;
+
 use std::cmp::Reverse;
 
 use vlake_core::{Neighbor, OutlyingClusters};
 use vlake_vector::get_sort_key;
 
+use self::filtered::FilterState;
 use super::ambiguity::{is_ambiguous, retain_ambiguous};
 use super::bound::{compute_hidden_deviation_count, widen_failed_bound};
 use super::calibration::PROMISED_K;
 use super::cell_ranks::CellRanks;
 use super::forecast::{CellMoments, Forecast};
-use super::matches::{RoundFilter, RowOptions};
+use super::match_router::MatchRouter;
 use super::parameters::StopParameters;
 use super::query::Query;
 use super::ranking::{Node, Ranking};
@@ -22,7 +25,9 @@ use super::round::{
     Candidate, CellMask, Probe, Round, RoundResult, Sample, WorkCounts, concatenate,
     select_candidates,
 };
+use super::round_filter::RowOptions;
 use super::router::Router;
+use super::routes::Routes;
 use super::stop_rule::StopRule;
 use super::stretch::{MIN_STRETCHED_DISTANCE, choose_stretch};
 use crate::model::DistanceScale;
@@ -52,7 +57,7 @@ pub struct Search<'a> {
     rule: StopRule<'a>,
     stretch: f32,
     distance_scale: DistanceScale,
-    router: Router,
+    router: Routes,
     outlying_clusters: OutlyingClusters,
     /// The rounds that were planned since the start or the last restart.
     round_count: usize,
@@ -76,6 +81,7 @@ pub struct Search<'a> {
     /// The work before a restart.
     discarded_work: WorkCounts,
     options: RowOptions,
+    filter_state: FilterState,
 }
 
 impl Search<'static> {
@@ -97,7 +103,7 @@ impl<'a> Search<'a> {
             rule: StopRule::new(parameters, query, effort, k),
             stretch: query.stretch,
             distance_scale: query.distance_scale,
-            router: Router::new(query),
+            router: Routes::Tree(Router::new(query)),
             outlying_clusters: OutlyingClusters::default(),
             round_count: 0,
             candidates: Vec::new(),
@@ -112,6 +118,7 @@ impl<'a> Search<'a> {
             work: WorkCounts::default(),
             discarded_work: WorkCounts::default(),
             options: RowOptions::default(),
+            filter_state: FilterState::default(),
         }
     }
 
@@ -127,7 +134,11 @@ impl<'a> Search<'a> {
     /// Returns `None` when the search is complete.
     pub fn plan_round(&mut self, query: &mut Query<'_>) -> Option<Round> {
         query.set_stretch(self.stretch);
+        self.check_match_share(query);
         if self.round_count == 0 {
+            if let Some(round) = self.plan_listing_round(query, 0) {
+                return Some(round);
+            }
             let mut clusters = self.router.find_seed_clusters(query, &self.rule);
             if let Some(stretch) =
                 choose_stretch(query.model, self.router.get_clusters(), &clusters)
@@ -145,8 +156,7 @@ impl<'a> Search<'a> {
         }
         if self.candidates.len() >= self.rule.k {
             let is_seeded = self.round_count == 1;
-            let min_growth =
-                if is_seeded { NEGLIGIBLE_GROWTH } else { self.rule.parameters.min_growth };
+            let min_growth = if is_seeded { NEGLIGIBLE_GROWTH } else { self.rule.get_min_growth() };
             return self.check_bound(query).or_else(|| self.plan_wide_round(query, min_growth));
         }
         // Too few live rows so far: the rest of the index may hold more.
@@ -161,6 +171,9 @@ impl<'a> Search<'a> {
 
     /// Takes the merged result of all shards of the last round.
     pub fn add_result(&mut self, result: RoundResult) {
+        if self.options.filter.is_some() && self.add_matches(result.matches) {
+            return;
+        }
         self.work += result.work;
         self.moments.merge(result.moments);
         let weight =
@@ -239,11 +252,20 @@ impl<'a> Search<'a> {
     /// Routes the query again with the length `stretch`, and returns its first clusters.
     fn restart(&mut self, query: &mut Query<'_>, stretch: f32) -> Vec<u32> {
         query.set_stretch(stretch);
-        let search = Self::with_parameters(query, self.k, self.rule.effort, self.rule.parameters)
-            .with_outlying_clusters(self.outlying_clusters.clone())
-            .with_row_options(self.options.clone());
+        let mut search =
+            Self::with_parameters(query, self.k, self.rule.effort, self.rule.parameters)
+                .with_outlying_clusters(self.outlying_clusters.clone())
+                .with_row_options(self.options.clone());
+        if let Routes::Matches(router) = &mut self.router {
+            search.router = Routes::Matches(MatchRouter::new(std::mem::take(&mut router.listing)));
+        }
         let min_deviation_count = self.min_deviation_count;
-        *self = Self { discarded_work: self.get_work(), min_deviation_count, ..search };
+        *self = Self {
+            discarded_work: self.get_work(),
+            min_deviation_count,
+            filter_state: std::mem::take(&mut self.filter_state),
+            ..search
+        };
         // Only a query that is far from all rows is stretched.
         self.rule.novelty = f32::from(stretch != 1.0);
         self.router.find_seed_clusters(query, &self.rule)
@@ -278,6 +300,9 @@ impl<'a> Search<'a> {
 
     /// Keeps the best of `nodes` in the shards that have most of the best ones.
     fn plan_seed_round(&mut self, query: &Query<'_>, mut nodes: Vec<u32>) -> Round {
+        if let Some(round) = self.plan_matching_seed_round(query) {
+            return round;
+        }
         let (router, rule, model) = (&self.router, &self.rule, query.model);
         nodes.sort_by_key(|&node| Reverse(get_sort_key(router.get_clusters().get_priority(node))));
         let get_shard = |node: &u32| model.get_shard(router.get_cluster_id(model, *node));
@@ -314,6 +339,10 @@ impl<'a> Search<'a> {
             samples,
             self.hidden_keys.len(),
         );
+        if let Some(round) = self.plan_listing_round(query, sample_count) {
+            return Some(round);
+        }
+        let samples = &self.samples[..sample_count.min(self.samples.len())];
         let threshold = self.candidates.get(self.rule.k - 1).map_or(f32::MIN, |last| last.key);
         let outlying_nodes =
             self.router.find_outlying_nodes(query, &self.rule, &self.outlying_clusters, threshold);
@@ -371,9 +400,11 @@ impl<'a> Search<'a> {
             node,
             centroid: self.router.get_clusters().get_node(node),
             is_new: index >= old_count,
+            has_listed_rows: false,
         };
         let nodes = self.router.get_clusters().get_visited_nodes().iter().enumerate();
         let mut probes: Vec<_> = nodes.map(create_probe).collect();
+        let filter = self.create_round_filter(&mut probes);
         probes.sort_by_key(|probe| probe.cluster);
         self.scanned_masks.sort_unstable_by_key(CellMask::get_key);
         let mut deviation_count = self.rule.get_deviation_count();
@@ -398,7 +429,7 @@ impl<'a> Search<'a> {
             sample_count: self.get_sample_count(),
             deviation_count,
             best_keys: self.candidates.iter().take(self.rule.k).map(|row| row.key).collect(),
-            filter: self.options.filter.clone().map(|predicate| RoundFilter::new(predicate, false)),
+            filter,
             returns_attributes: self.options.returns_attributes,
         }
     }

@@ -12,8 +12,8 @@ use vlake_vector::get_sort_key;
 
 use super::calibration::PROMISED_K;
 use super::forecast::CellMoments;
-use super::matches::RoundFilter;
 use super::ranking::{Node, Ranking};
+use super::round_filter::{MatchReport, RoundFilter};
 use crate::{ClusterId, Model, ShardId};
 
 /// Bounds the candidates beyond [`Round::candidate_count`], and so the rows that are rescored.
@@ -59,6 +59,8 @@ pub struct Probe {
     pub(super) centroid: Node,
     /// Whether no earlier round has opened the cluster. Only then does the round scan its overlay.
     pub is_new: bool,
+    /// Whether the round's filter names all matches of the cluster.
+    pub(super) has_listed_rows: bool,
 }
 
 /// One bit for each of 64 consecutive cells of a segment.
@@ -85,7 +87,7 @@ impl Round {
             probes: probes.copied().collect(),
             scanned_masks: masks.copied().collect(),
             best_keys: self.best_keys.clone(),
-            filter: self.filter.clone(),
+            filter: self.filter.as_ref().map(|filter| filter.select(&is_selected)),
             ..*self
         }
     }
@@ -141,8 +143,7 @@ pub struct RoundResult {
     /// See [`Round::cell_sample_stride`].
     pub(super) sampled_cells: Vec<Node>,
     pub(super) moments: CellMoments,
-    /// Under a filter, the probed or listed clusters that have a match, live or not.
-    pub(super) matching_clusters: Vec<ClusterId>,
+    pub(super) matches: MatchReport,
     pub(super) work: WorkCounts,
 }
 
@@ -241,7 +242,7 @@ impl RoundResult {
         concatenate(&mut self.hidden_keys, other.hidden_keys);
         concatenate(&mut self.scanned_masks, other.scanned_masks);
         concatenate(&mut self.sampled_cells, other.sampled_cells);
-        concatenate(&mut self.matching_clusters, other.matching_clusters);
+        self.matches.merge(other.matches);
         self.moments.merge(other.moments);
         self.work += other.work;
     }

@@ -8,10 +8,10 @@ use vlake_vector::{BLOCK_ROW_COUNT, ScanJob, Scanner, get_sort_key, prefetch_lin
 
 use super::buffers::{Buffers, borrow_buffers};
 use super::cached_cells::scan_cached_cells;
-use super::matches::RoundFilter;
 use super::query::{MissingSections, Part, Query, Rows};
 use super::refine::{Refiner, Source};
 use super::round::{Round, RoundResult};
+use super::round_filter::RoundFilter;
 use super::selection::{SelectedCell, Selection};
 use crate::run::{MAX_CELL_ROW_COUNT, get_centroid_share};
 

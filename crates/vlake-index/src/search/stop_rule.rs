@@ -9,7 +9,7 @@
 
 use super::calibration::PROMISED_K;
 use super::frontier::Frontier;
-use super::parameters::{ByNovelty, LevelRule, StopParameters};
+use super::parameters::{ByNovelty, FilterRule, LevelRule, StopParameters};
 use super::query::Query;
 use super::ranking::{Node, Ranking};
 use super::round::{Sample, measure_concentration};
@@ -53,6 +53,10 @@ pub(super) struct StopRule<'a> {
     pub novelty: f32,
     /// Multiplies all targets. It grows while the search has fewer than `k` live rows.
     pub shortage_factor: f32,
+    /// From 0 to 1: how much rarer a filter's matches are next to the query than in the opened clusters.
+    skew: f32,
+    /// From 0 to 1: how rare they are in those.
+    sparsity: f32,
     is_dot: bool,
     has_projection: bool,
     cluster_count: f32,
@@ -71,6 +75,8 @@ impl<'a> StopRule<'a> {
             k: k.max(PROMISED_K),
             novelty: 0.0,
             shortage_factor: 1.0,
+            skew: 0.0,
+            sparsity: 0.0,
             is_dot: query.is_dot(),
             has_projection: query.model.transform.scan_space.get_outside_share() > 0.0,
             cluster_count: query.model.get_cluster_count() as f32,
@@ -118,6 +124,17 @@ impl<'a> StopRule<'a> {
         self.drift = compute_drift(spreads.get_ratio()).max(MAX_OUTLIER_DRIFT * rarity);
         self.concentration = measure_concentration(best_samples);
         self.hidden_ratio = hidden_count as f32 / self.k as f32;
+    }
+
+    /// A filter matches `share` of the rows of the opened clusters, and `near_share` of the
+    /// `near_row_count` rows that are nearest to the query.
+    pub fn measure_matches(&mut self, share: f32, near_share: f32, near_row_count: f32) {
+        let FilterRule { noise_deviation_count, max_deficit, sparse_range, .. } =
+            self.parameters.filter;
+        let deviation = (share * (1.0 - share) / near_row_count).sqrt();
+        let deficit = (share - near_share - noise_deviation_count * deviation) / share;
+        self.skew = compute_ramp(deficit, 0.0, max_deficit);
+        self.sparsity = compute_ramp(-share.ln(), -sparse_range.0.ln(), -sparse_range.1.ln());
     }
 
     /// `excess_sum` is how far the samples lie above the means of their clusters.
@@ -181,11 +198,19 @@ impl<'a> StopRule<'a> {
         let flatness_weight = 1.0 - (1.0 - parameters.novel_flatness_weight) * self.novelty;
         let hidden_factor =
             (1.0 + self.hidden_ratio / parameters.hidden_rows_per_effort).powf(HIDDEN_EXPONENT);
+        let ranked_count =
+            ranked_count.max(self.skew * parameters.filter.rank_multiple * mean_rank);
         ranked_count.max(initial_count)
             * (effort * hidden_factor).powf(rule.effort_exponent)
             * parameters.drift_factor.powf(self.drift)
             * self.flatness.powf(rule.flatness_exponent * flatness_weight)
             * self.shortage_factor
+    }
+
+    /// A round after the second runs only if a target exceeds the work so far by this share.
+    pub fn get_min_growth(&self) -> f32 {
+        ByNovelty(self.parameters.min_growth, self.parameters.filter.min_growth)
+            .interpolate(self.skew.max(self.sparsity))
     }
 
     pub fn interpolate(&self, values: ByNovelty) -> f32 {

@@ -22,7 +22,7 @@ pub fn find_matches(index: &Index, round: &Round, covered_end: FileId) -> Matche
     for (info, group) in index.directory.get_groups().iter().zip(&index.groups) {
         let segments = &index.directory.get_segments()[info.segments.clone()];
         if shards.contains(&index.model.get_shard(segments[0].cluster))
-            && round.reads_group(segments)
+            && round.matches_group(segments)
         {
             matches.add_group(round, segments, group);
         }

@@ -11,7 +11,7 @@ use super::Executor;
 use crate::admission::Context;
 use crate::cache::{Overlays, Shard, get_range_size};
 
-/// Evaluating one node of a filter for a row costs at most as much as scanning this many vector components.
+/// Evaluating one condition for a row costs at most as much as scanning this many vector components.
 const ROW_COST_VALUE_COUNT: u64 = 4;
 
 impl Executor {
@@ -61,14 +61,21 @@ impl Executor {
         Ok(result)
     }
 
+    /// The shards on which `round` evaluates its filter.
+    fn list_matched_shards(&self, round: &Round) -> impl Iterator<Item = ShardId> {
+        let is_matched =
+            |&shard: &ShardId| round.matches_clusters(self.model.get_shard_clusters(shard));
+        round.list_shards(&self.model).filter(is_matched)
+    }
+
     fn is_matched_inline(&self, context: &Context<'_>, round: &Round) -> bool {
         let (model, filter) = (&self.model, round.filter.as_ref());
         let part_count =
             if round.is_listing() { model.get_shard_count() } else { model.get_cluster_count() };
         let row_count =
             self.index.snapshot.get_row_count() * round.probes.len() as u64 / part_count as u64;
-        let node_count = filter.map_or(0, |filter| filter.count_nodes() as u64);
-        context.is_inline(ROW_COST_VALUE_COUNT * node_count * row_count)
+        let leaf_count = filter.map_or(0, |filter| filter.count_leaves() as u64);
+        context.is_inline(ROW_COST_VALUE_COUNT * leaf_count * row_count)
     }
 
     /// Runs `job` in the calling task if it is short.
@@ -89,7 +96,7 @@ impl Executor {
     fn find_resident_matches(&self, round: &Round) -> Option<Matches> {
         let (resolved, attribute_ids) = (self.index.resolved.load(), list_attribute_ids(round));
         let mut matches = Matches::default();
-        for shard in round.list_shards(&self.model) {
+        for shard in self.list_matched_shards(round) {
             let shard =
                 self.resolve_shard(&resolved, self.model.get_shard_clusters(shard).start)?;
             for group_index in list_groups(shard, round).ok()? {
@@ -135,7 +142,7 @@ impl Executor {
             let (groups, overlays) = future::try_join(groups, overlays).await?;
             Result::<_>::Ok(groups.into_iter().chain([overlays]))
         };
-        let shards: Vec<_> = round.list_shards(&self.model).map(match_shard).collect();
+        let shards: Vec<_> = self.list_matched_shards(round).map(match_shard).collect();
         let mut merged = Matches::default();
         future::try_join_all(shards)
             .await?
@@ -218,5 +225,5 @@ fn list_groups(shard: &Shard, round: &Round) -> Result<impl Iterator<Item = usiz
             shard.key.path
         )));
     }
-    Ok((0..group_count).filter(|&index| round.reads_group(shard.get_group_segments(index))))
+    Ok((0..group_count).filter(|&index| round.matches_group(shard.get_group_segments(index))))
 }

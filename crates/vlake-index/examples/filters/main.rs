@@ -1,0 +1,161 @@
+//! Measures the recall and the CPU time of filtered searches, against brute force and unfiltered ones.
+//!
+//! ```sh
+//! cargo run --release -p vlake-index --example filters -- 10000000x64:1
+//! ```
+//!
+//! Each class of filters is measured for stored-like and for cross-modal queries.
+
+#![allow(clippy::disallowed_methods)]
+
+#[path = "../fit_stop_rule/index.rs"]
+#[allow(dead_code)]
+mod index;
+
+mod classes;
+mod groups;
+mod truth;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Result;
+use clap::Parser;
+use vlake_core::RowId;
+use vlake_filter::Predicate;
+use vlake_index::{IndexOptions, PROMISED_K, Query, RowOptions, Search, StopParameters};
+use vlake_workload::QueryClass;
+
+use crate::classes::{CLASSES, Filter, Labels};
+use crate::groups::Groups;
+use crate::index::{Index, open_dataset, train_model, vary_parameters};
+use crate::truth::{compute_recall, find_neighbors};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+struct Arguments {
+    /// A directory with base.npy and queries.npy, or ROWSxDIMENSION:SEED.
+    table: String,
+    #[arg(long, default_value_t = IndexOptions::default().cluster_row_count)]
+    cluster_rows: usize,
+    /// The queries of each class.
+    #[arg(long, default_value_t = 200)]
+    queries: usize,
+    #[arg(long, default_value_t = 1.0)]
+    effort: f32,
+    /// Measures only the classes whose name contains this, and the unfiltered one.
+    #[arg(long, default_value = "")]
+    class: String,
+    /// Measures with some parameters of the stop rule changed, such as /filter/rank_multiple=4.
+    #[arg(long, num_args = 1.., default_value = "")]
+    vary: Vec<String>,
+}
+
+/// Sums over searches.
+#[derive(Default)]
+struct Work {
+    round_count: usize,
+    cluster_count: usize,
+    cell_count: u64,
+    refined_row_count: u64,
+}
+
+struct Table {
+    index: Index,
+    groups: Groups,
+    effort: f32,
+}
+
+impl Table {
+    fn search(
+        &self,
+        vector: &[f32],
+        filter: Option<Arc<Predicate>>,
+        parameters: &StopParameters,
+        work: &mut Work,
+    ) -> Vec<i64> {
+        let mut query = Query::new(&self.index.model, vector);
+        let mut search = Search::with_parameters(&query, PROMISED_K, self.effort, parameters)
+            .with_row_options(RowOptions { filter, returns_attributes: false });
+        while let Some(mut round) = search.plan_round(&mut query) {
+            let matches =
+                round.filter.is_some().then(|| self.groups.find_matches(&self.index, &round));
+            let mut result =
+                matches.map(|matches| round.apply_matches(matches)).unwrap_or_default();
+            let scanned = query.execute(&round, &self.index.list_parts(&round), &|_, _, _| false);
+            result.merge(scanned.expect("all sections are resident"));
+            search.add_result(result);
+            work.round_count += 1;
+            work.cluster_count += round.probes.len();
+        }
+        work.cell_count += search.get_work().scanned_cell_count;
+        work.refined_row_count += search.get_work().refined_row_count;
+        let get_number = |id| if let RowId::Int64(id) = id { id } else { -1 };
+        search.finish(&mut query).into_iter().map(|neighbor| get_number(neighbor.id)).collect()
+    }
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let (dataset, row_count) = open_dataset(&arguments.table)?;
+    let (rows, dimension) = (dataset.take_rows(row_count), dataset.get_dimension());
+    let options = IndexOptions { cluster_row_count: arguments.cluster_rows, ..Default::default() };
+    let index = Index::build(&rows, train_model(&rows, dimension, &[], &options));
+    let labels = Labels::compute(&rows);
+    let table = Table { groups: Groups::build(&index, &labels), index, effort: arguments.effort };
+
+    let mut cases = Vec::new();
+    for query_class in [QueryClass::InDistribution, QueryClass::CrossModal] {
+        let queries = dataset.read_queries(query_class, arguments.queries);
+        let classes =
+            CLASSES.iter().filter(|it| it.0.contains(&arguments.class) || it.0 == CLASSES[0].0);
+        let classes = Vec::from_iter(classes.filter(|_| queries.nrows() > 0));
+        let vectors = queries.as_slice().expect("rows are contiguous").chunks(dimension);
+        let mut filters = Vec::new();
+        for (_, class) in &classes {
+            filters.extend(
+                (0..).zip(vectors.clone()).map(|(seed, it)| labels.create_filter(*class, it, seed)),
+            );
+        }
+        let truth = find_neighbors(&rows, &labels, &queries, &filters);
+        for (index, (name, _)) in classes.into_iter().enumerate() {
+            let range = index * queries.nrows()..(index + 1) * queries.nrows();
+            let predicates = Vec::from_iter(filters[range.clone()].iter().map(Filter::bind));
+            cases.push((query_class, *name, queries.clone(), predicates, truth[range].to_vec()));
+        }
+    }
+    for change in &arguments.vary {
+        let parameters = vary_parameters(serde_json::to_value(StopParameters::FITTED)?, change)?;
+        let (parameters, mut unfiltered_micros) = (serde_json::from_value(parameters)?, 0.0);
+        println!("{change}\n{:32} recall     µs  ratio rounds clusters  cells refined", "class");
+        for (query_class, name, queries, predicates, truth) in &cases {
+            let (mut work, started_at, count) =
+                (Work::default(), Instant::now(), predicates.len() as f64);
+            let vectors = queries.as_slice().expect("rows are contiguous").chunks(dimension);
+            let search = |(vector, filter): (_, &Option<_>)| {
+                table.search(vector, filter.clone(), &parameters, &mut work)
+            };
+            let results: Vec<_> = vectors.zip(predicates).map(search).collect();
+            let micros = started_at.elapsed().as_secs_f64() * 1e6 / count;
+            if *name == CLASSES[0].0 {
+                unfiltered_micros = micros;
+            }
+            println!(
+                "{:32} {:6.3} {micros:6.0} {:6.1} {:6.1} {:8.0} {:6.0} {:7.0}",
+                format!(
+                    "{}{name}",
+                    if *query_class == QueryClass::CrossModal { "cross-modal " } else { "" }
+                ),
+                compute_recall(truth, &results),
+                micros / unfiltered_micros,
+                work.round_count as f64 / count,
+                work.cluster_count as f64 / count,
+                work.cell_count as f64 / count,
+                work.refined_row_count as f64 / count,
+            );
+        }
+    }
+    Ok(())
+}

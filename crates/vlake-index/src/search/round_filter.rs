@@ -1,0 +1,143 @@
+//! What a round with a filter asks of the owners, and what they answer about its matches.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vlake_filter::Predicate;
+
+use super::matches::Matches;
+use super::round::{Probe, Round};
+use crate::attribute::WORD_ROW_COUNT;
+use crate::{ClusterId, SegmentInfo};
+
+/// Stands for an overlay where a segment has its position in the cluster.
+pub(super) const OVERLAY_ORDINAL: u32 = u32::MAX;
+
+/// A listing names the rows of a cluster that has at most this many matches. Later rounds pass them on, and
+/// so need not evaluate the filter again.
+pub(super) const MAX_LISTED_ROW_COUNT: u32 = 8;
+
+/// Which rows a search may return, and what it returns of them.
+#[derive(Clone, Debug, Default)]
+pub struct RowOptions {
+    pub filter: Option<Arc<Predicate>>,
+    /// Whether the results get [`vlake_core::Neighbor::attributes`].
+    pub returns_attributes: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoundFilter {
+    pub predicate: Arc<Predicate>,
+    /// Whether the round only lists the clusters with matches. Each probe then stands for its whole shard.
+    pub(super) is_listing: bool,
+    /// All matches of the probes with [`Probe::has_listed_rows`].
+    pub(super) listed_rows: Vec<ListedRow>,
+    #[serde(skip)]
+    pub(super) matches: Option<Arc<Matches>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ListedRow {
+    pub cluster: ClusterId,
+    /// Of the segment, or [`OVERLAY_ORDINAL`].
+    pub ordinal: u32,
+    pub row: u32,
+}
+
+/// The matches of one cluster, live or not.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct MatchCount {
+    pub cluster: ClusterId,
+    pub match_count: u32,
+    /// The share of matching rows in the first segment that has any.
+    pub base_share: f32,
+}
+
+/// The part of a round's result that describes its matches.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct MatchReport {
+    /// The probed or listed clusters that have any.
+    pub clusters: Vec<MatchCount>,
+    /// Those of a cluster are adjacent.
+    pub listed_rows: Vec<ListedRow>,
+    /// With the moments of the cells: see [`RoundFilter::measure_best_cells`].
+    pub best_cell_shares: Vec<(ClusterId, f32)>,
+}
+
+impl MatchReport {
+    pub fn merge(&mut self, mut other: Self) {
+        self.clusters.append(&mut other.clusters);
+        self.listed_rows.append(&mut other.listed_rows);
+        self.best_cell_shares.append(&mut other.best_cell_shares);
+    }
+}
+
+impl RoundFilter {
+    pub(super) fn select(&self, is_selected: impl Fn(ClusterId) -> bool) -> Self {
+        let listed_rows =
+            self.listed_rows.iter().filter(|row| is_selected(row.cluster)).copied().collect();
+        Self {
+            predicate: self.predicate.clone(),
+            is_listing: self.is_listing,
+            listed_rows,
+            matches: None,
+        }
+    }
+
+    /// The conditions and comparisons of the predicate.
+    pub fn count_leaves(&self) -> usize {
+        fn count_leaves(predicate: &Predicate) -> usize {
+            match predicate {
+                Predicate::And(operands) | Predicate::Or(operands) => {
+                    operands.iter().map(count_leaves).sum()
+                }
+                _ => 1,
+            }
+        }
+        count_leaves(&self.predicate)
+    }
+}
+
+impl Round {
+    pub fn is_listing(&self) -> bool {
+        self.filter.as_ref().is_some_and(|filter| filter.is_listing)
+    }
+
+    /// Returns `None` unless matches have been applied. A probe counts as the rows that opening it costs.
+    pub fn count_matches(&self) -> Option<u64> {
+        let match_count = self.filter.as_ref()?.matches.as_ref()?.match_count;
+        Some(match_count + (self.probes.len() * WORD_ROW_COUNT) as u64)
+    }
+
+    /// Whether the round evaluates its filter on any of `clusters`, which are in one of its shards.
+    pub fn matches_clusters(&self, clusters: Range<ClusterId>) -> bool {
+        let probes =
+            &self.probes[self.probes.partition_point(|probe| probe.cluster < clusters.start)..];
+        let mut probes = probes.iter().take_while(|probe| probe.cluster < clusters.end);
+        self.is_listing() || probes.any(|probe| !probe.has_listed_rows)
+    }
+
+    /// [`Self::matches_clusters`] for the attribute group of `segments`.
+    pub fn matches_group(&self, segments: &[SegmentInfo]) -> bool {
+        let ends = segments.first().zip(segments.last());
+        ends.is_some_and(|(first, last)| {
+            self.is_listing() || self.matches_clusters(first.cluster..last.cluster + 1)
+        })
+    }
+
+    /// Returns whether the round evaluates its filter on the segments or overlays of each of some
+    /// ascending clusters.
+    pub(super) fn create_probe_test(&self, is_overlay: bool) -> impl FnMut(ClusterId) -> bool {
+        let (mut probes, is_listing) = (&self.probes[..], self.is_listing());
+        let is_matched =
+            move |probe: &Probe| !probe.has_listed_rows && (probe.is_new || !is_overlay);
+        move |cluster| {
+            if !is_listing && probes.first().is_some_and(|probe| probe.cluster < cluster) {
+                probes = &probes[probes.partition_point(|probe| probe.cluster < cluster)..];
+            }
+            is_listing
+                || probes.first().is_some_and(|probe| probe.cluster == cluster && is_matched(probe))
+        }
+    }
+}
