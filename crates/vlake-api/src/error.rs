@@ -26,6 +26,8 @@ pub enum ErrorCode {
     PermissionDenied,
     TableNotFound,
     SnapshotNotFound,
+    /// No live row has the `id` of a search.
+    RowNotFound,
     /// No call has this path.
     RouteNotFound,
     MethodNotAllowed,
@@ -48,7 +50,10 @@ impl ErrorCode {
             Self::InvalidArgument => 400,
             Self::Unauthenticated => 401,
             Self::PermissionDenied => 403,
-            Self::TableNotFound | Self::SnapshotNotFound | Self::RouteNotFound => 404,
+            Self::TableNotFound
+            | Self::SnapshotNotFound
+            | Self::RowNotFound
+            | Self::RouteNotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::TableExists | Self::IdempotencyKeyReused => 409,
             Self::SnapshotExpired => 410,
@@ -73,6 +78,7 @@ impl From<ErrorKind> for ErrorCode {
             ErrorKind::PermissionDenied => Self::PermissionDenied,
             ErrorKind::TableNotFound => Self::TableNotFound,
             ErrorKind::SnapshotNotFound => Self::SnapshotNotFound,
+            ErrorKind::RowNotFound => Self::RowNotFound,
             ErrorKind::TableExists => Self::TableExists,
             ErrorKind::IdempotencyKeyReused => Self::IdempotencyKeyReused,
             ErrorKind::SnapshotExpired => Self::SnapshotExpired,

@@ -37,6 +37,12 @@ impl GetRequest {
     pub fn new(ids: Vec<RowId>) -> Self {
         Self { ids, snapshot: None, columns: Vec::new(), include_vectors: true }
     }
+
+    /// The memory of one returned row and of its JSON, without its columns.
+    pub fn estimate_row_size_bytes(&self, dimension: usize) -> usize {
+        // A value takes 4 bytes, and up to 16 as text.
+        (1 << 10) + if self.include_vectors { 20 * dimension } else { 0 }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -55,7 +55,25 @@ impl Visitor<'_> for IdVisitor {
     }
 }
 
-/// The same for the ids of a delete.
+/// The same for an id that may be absent.
+pub mod optional {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(id: &Option<RowId>, serializer: S) -> Result<S::Ok, S::Error> {
+        id.as_ref().map(Id::from).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<RowId>, D::Error> {
+        Ok(Option::<WrappedId>::deserialize(deserializer)?.map(|id| id.0))
+    }
+}
+
+#[derive(Deserialize)]
+struct WrappedId(#[serde(deserialize_with = "deserialize")] RowId);
+
+/// The same for a list of ids.
 pub mod list {
     use super::*;
     use crate::MAX_DELETE_ID_COUNT;
@@ -66,10 +84,7 @@ pub mod list {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<RowId>, D::Error> {
-        #[derive(Deserialize)]
-        struct Element(#[serde(with = "super")] RowId);
-
-        let elements = deserialize_truncated::<MAX_DELETE_ID_COUNT, Element, _>(deserializer)?;
+        let elements = deserialize_truncated::<MAX_DELETE_ID_COUNT, WrappedId, _>(deserializer)?;
         Ok(elements.into_iter().map(|element| element.0).collect())
     }
 }

@@ -17,11 +17,20 @@ fn get_default_k() -> usize {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SearchRequest {
-    #[schema(value_type = EncodedVector)]
+    /// Required, unless `id` is given.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(value_type = EncodedVector, required = false)]
     pub vector: Vector,
+    /// Searches with the vector of the newest live row with this id, and leaves that row out.
+    #[serde(default, skip_serializing_if = "is_default", with = "crate::id::optional")]
+    #[schema(value_type = Option<Id>)]
+    pub id: Option<RowId>,
     /// The number of results, 1 to 1,000.
     #[serde(default = "get_default_k")]
     pub k: usize,
+    /// A SQL boolean expression over the attributes and the id, such as `year >= 2020`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub filter: Option<String>,
     /// By default, a snapshot that has every write that returned before the search was sent.
     #[serde(default, skip_serializing_if = "is_default")]
     pub snapshot: Option<u64>,
@@ -31,7 +40,7 @@ pub struct SearchRequest {
     /// Computes exact distances from the data files.
     #[serde(default, skip_serializing_if = "is_default")]
     pub rescore: bool,
-    /// Columns of the data files to return with each result.
+    /// Columns to return with each result. If all are attributes, no data file is read.
     #[serde(default, skip_serializing_if = "is_default")]
     #[serde(deserialize_with = "deserialize_truncated::<MAX_COLUMN_COUNT, _, _>")]
     pub columns: Vec<String>,
@@ -40,7 +49,20 @@ pub struct SearchRequest {
 impl SearchRequest {
     pub fn new(vector: impl Into<Vector>, k: usize) -> Self {
         let vector = vector.into();
-        Self { vector, k, snapshot: None, exact: false, rescore: false, columns: Vec::new() }
+        Self {
+            vector,
+            id: None,
+            k,
+            filter: None,
+            snapshot: None,
+            exact: false,
+            rescore: false,
+            columns: Vec::new(),
+        }
+    }
+
+    pub fn for_row(id: RowId, k: usize) -> Self {
+        Self { id: Some(id), ..Self::new(Vec::new(), k) }
     }
 }
 
@@ -53,6 +75,8 @@ pub struct BatchSearchRequest {
     pub vectors: Vec<Vector>,
     #[serde(default = "get_default_k")]
     pub k: usize,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub filter: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub snapshot: Option<u64>,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -73,7 +97,15 @@ impl BatchSearchRequest {
 
     pub fn new(vectors: impl IntoIterator<Item = impl Into<Vector>>, k: usize) -> Self {
         let vectors = vectors.into_iter().map(Into::into).collect();
-        Self { vectors, k, snapshot: None, exact: false, rescore: false, columns: Vec::new() }
+        Self {
+            vectors,
+            k,
+            filter: None,
+            snapshot: None,
+            exact: false,
+            rescore: false,
+            columns: Vec::new(),
+        }
     }
 }
 
@@ -84,6 +116,10 @@ pub struct SearchResponse {
     pub generation: Option<u64>,
     /// Nearest first.
     pub results: Vec<SearchResult>,
+    /// Describes the type of each of `columns` that has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub column_types: Option<ColumnValues>,
     pub stats: SearchStats,
 }
 
@@ -93,6 +129,9 @@ pub struct BatchSearchResponse {
     pub generation: Option<u64>,
     /// One list for each vector of the request, in its order.
     pub results: Vec<Vec<SearchResult>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub column_types: Option<ColumnValues>,
     /// Sums over the batch, except for `uncovered_file_count`.
     pub stats: SearchStats,
 }

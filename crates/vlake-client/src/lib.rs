@@ -176,6 +176,11 @@ impl Client {
         self.connection.fetch_json(self.create_post(table, "search-batch").json(request)).await
     }
 
+    /// The live rows with the request's ids.
+    pub async fn get_rows(&self, table: &str, request: &GetRequest) -> Result<GetResponse> {
+        self.connection.fetch_json(self.create_post(table, "get").json(request)).await
+    }
+
     pub async fn request_rebuild(&self, table: &str) -> Result<RebuildResponse> {
         self.connection.write(self.create_post(table, "rebuild"), None).await
     }

@@ -16,6 +16,8 @@ pub enum ErrorKind {
     TableNotFound,
     /// The snapshot is newer than the newest.
     SnapshotNotFound,
+    /// No live row has the id.
+    RowNotFound,
     TableExists,
     IdempotencyKeyReused,
     SnapshotExpired,

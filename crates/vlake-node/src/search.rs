@@ -5,14 +5,18 @@ use std::time::Duration;
 use metrics::{Counter, counter};
 use tokio::time::sleep;
 use vlake_api::{
-    BatchSearchRequest, BatchSearchResponse, MAX_K, SearchRequest, SearchResponse, SearchStats,
+    BatchSearchRequest, BatchSearchResponse, GetRequest, GetResponse, MAX_GET_ROW_COUNT, MAX_K,
+    SearchRequest, SearchResponse, SearchStats,
 };
 use vlake_core::{Deadline, Error, Reservation, Result};
+use vlake_filter::MAX_FILTER_SIZE_BYTES;
 
-use crate::{Node, Shared};
+use crate::{Node, Shared, run_call};
 
 /// An estimate for one result, with its candidates and its JSON. Its columns are reserved as they are read.
 const RESULT_SIZE_BYTES: usize = 1 << 10;
+/// Each byte of a filter can be a token, and the parser holds all tokens and the syntax tree.
+const FILTER_EXPANSION_FACTOR: usize = 128;
 /// Smaller searches never wait behind a large one. The limit on their number bounds their memory.
 const MIN_RESERVATION_BYTES: usize = 128 << 10;
 /// Leaves a search most of its time.
@@ -39,7 +43,8 @@ impl Node {
     }
 
     pub async fn search(&self, table: &str, request: SearchRequest) -> Result<SearchResponse> {
-        let (_reservation, deadline) = self.reserve_results(1, request.k, request.exact).await?;
+        let size_bytes = estimate_search_bytes(1, request.k, request.filter.as_deref());
+        let (_reservation, deadline) = self.reserve_results(size_bytes, request.exact).await?;
         let response = self.shared.query_engine.search(table, request, deadline).await?;
         self.shared.search_counters.record(1, &response.stats);
         Ok(response)
@@ -58,21 +63,30 @@ impl Node {
                 format!("vectors has more than the {max_count} elements that k {k}{columns} allow");
             return Err(Error::invalid_argument(message));
         }
-        let (_reservation, deadline) = self.reserve_results(vector_count, k, request.exact).await?;
+        let size_bytes = estimate_search_bytes(vector_count, k, request.filter.as_deref());
+        let (_reservation, deadline) = self.reserve_results(size_bytes, request.exact).await?;
         let response = self.shared.query_engine.search_batch(table, request, deadline).await?;
         self.shared.search_counters.record(response.results.len() as u64, &response.stats);
         Ok(response)
     }
 
+    pub async fn get_rows(&self, table: &str, request: GetRequest) -> Result<GetResponse> {
+        let handle = run_call("opening the table", self.shared.catalog.open_table(table)).await?;
+        // The query engine reports a table that is dropped.
+        let dimension = handle.get_cached_head().map_or(0, |head| head.get_settings().dimension);
+        let size_bytes =
+            request.ids.len().min(MAX_GET_ROW_COUNT) * request.estimate_row_size_bytes(dimension);
+        let (_reservation, deadline) = self.reserve_results(size_bytes, false).await?;
+        self.shared.query_engine.get_rows(table, request, deadline).await
+    }
+
     /// The first wait of a search, so it also returns the search's deadline.
     async fn reserve_results(
         &self,
-        vector_count: usize,
-        k: usize,
+        size_bytes: usize,
         is_exact: bool,
     ) -> Result<(Option<Reservation>, Deadline)> {
         let Shared { query_engine, result_budget, exact_result_budget, .. } = &*self.shared;
-        let size_bytes = vector_count * k.min(MAX_K) * RESULT_SIZE_BYTES;
         if size_bytes < MIN_RESERVATION_BYTES {
             return Ok((None, query_engine.start_call()));
         }
@@ -89,6 +103,11 @@ impl Node {
         );
         Ok((Some(reserve.await?), deadline))
     }
+}
+
+fn estimate_search_bytes(vector_count: usize, k: usize, filter: Option<&str>) -> usize {
+    let filter_size_bytes = filter.map_or(0, |filter| filter.len().min(MAX_FILTER_SIZE_BYTES));
+    vector_count * k.min(MAX_K) * RESULT_SIZE_BYTES + filter_size_bytes * FILTER_EXPANSION_FACTOR
 }
 
 pub(crate) struct SearchCounters {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio_util::sync::DropGuard;
-use vlake_api::{BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse};
+use vlake_api::{
+    BatchSearchRequest, BatchSearchResponse, GetRequest, GetResponse, SearchRequest, SearchResponse,
+};
 use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, MeasuredRecall, Snapshot};
 use vlake_cluster::{Address, Cluster};
 use vlake_core::{Deadline, Environment, Result};
@@ -76,6 +78,15 @@ impl QueryEngine {
         deadline: Deadline,
     ) -> Result<BatchSearchResponse> {
         search::search_batch(&self.searcher, table, request, deadline).await
+    }
+
+    pub async fn get_rows(
+        &self,
+        table: &str,
+        request: GetRequest,
+        deadline: Deadline,
+    ) -> Result<GetResponse> {
+        Box::pin(search::get_rows(&self.searcher, table, request, deadline)).await
     }
 
     /// Returns when this node has loaded its share of every table, as far as its memory allows.

@@ -87,7 +87,7 @@ impl Machine {
             self.record_search(
                 min_snapshot,
                 request,
-                SearchResponse { snapshot, generation, results, stats },
+                SearchResponse { snapshot, generation, results, column_types: None, stats },
             );
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! The ids of consecutive rows, without an allocation for each.
 
 use serde::{Deserialize, Serialize};
-use vlake_core::{Error, IdType, Result, RowIdRef};
+use vlake_core::{Error, IdType, Result, RowId, RowIdRef};
 
 use crate::page::{ByteReader, ValueType};
 
@@ -102,6 +102,20 @@ impl Ids {
         }
         Ok(())
     }
+}
+
+/// `parameter` is `ids` for a list, whose element the error then names.
+pub fn check_id_types(id_type: IdType, ids: &[RowId], parameter: &str) -> Result<()> {
+    let is_string = id_type == IdType::String;
+    let Some(index) = ids.iter().position(|id| matches!(id, RowId::String(_)) != is_string) else {
+        return Ok(());
+    };
+    let name = if parameter == "ids" { format!("ids[{index}]") } else { parameter.to_owned() };
+    Err(Error::invalid_argument(format!(
+        "{name} is {}, but the table's id_type is {}",
+        RowIdRef::from(&ids[index]),
+        if is_string { "string" } else { "int64" }
+    )))
 }
 
 /// The lowercase form of RFC 9562.

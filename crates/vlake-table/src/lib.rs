@@ -34,7 +34,7 @@ pub use ground_truth::{GroundTruth, NeighborScan, TestQuery};
 pub use id_run::{
     IdBranch, IdChild, IdEntry, IdLeaf, IdRunEncoder, IdRunSummary, compute_id_key, select_keys,
 };
-pub use ids::MAX_ID_SIZE_BYTES;
+pub use ids::{MAX_ID_SIZE_BYTES, check_id_types};
 pub use inspect::{InputRules, validate_vector};
 pub use lake_table::{
     MAX_METADATA_NAME_COUNT, METADATA_DIRECTORIES, reject_metadata_file, reject_table_files,
@@ -45,7 +45,7 @@ pub use read::{
     ColumnBudgets, ColumnRead, EncodedBatch, FileSearch, Reader, RowFilter, RowStream, VectorBatch,
 };
 pub use scan::{
-    DistanceFunction, ExactResult, ExactSearch, LoadedFile, Residency, merge_neighbors,
+    DistanceFunction, ExactResult, ExactSearch, LoadedFile, Residency, Selection, merge_neighbors,
 };
 pub use vlake_catalog::{PartitionValue, SourceChange};
 pub use vlake_core::RowFormat;

@@ -150,7 +150,8 @@ async fn receive_file(cache: Arc<Cache>, hint: FileHint) -> Result<()> {
     let slot = get_file_slot(&cache, head.snapshot.get_uuid(), &file);
     table.retain_pushed_file(slot.clone());
     let context = Context::new(&cache.resources, Priority::Foreground);
-    slot.load(&context, &head, &file, Some(content)).await
+    slot.load(&context, &head, &file, Some(content.clone())).await?;
+    slot.load_attributes(&context, &head, &file, Some(content)).await
 }
 
 async fn receive_change(cache: Arc<Cache>, (origin, change): (Origin, Change)) -> Result<()> {

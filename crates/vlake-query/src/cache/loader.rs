@@ -170,7 +170,7 @@ impl Loader {
     }
 
     /// Reads `range` from the store and decodes it.
-    pub(super) async fn read<T, Decode: Future<Output = Result<T>>>(
+    pub async fn read<T, Decode: Future<Output = Result<T>>>(
         &self,
         context: &Context<'_>,
         path: &str,

@@ -6,16 +6,19 @@
 
 use std::sync::Arc;
 
+use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
 use vlake_catalog::{DataFile, Snapshot};
 use vlake_cluster::Role;
 use vlake_core::{FileId, Priority, Reservation, Result};
+use vlake_filter::{Attribute, AttributeBatch};
 use vlake_table::{LoadedFile, Reader, Residency};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Cache;
+use super::budgets::Budgets;
 use super::loader::CONCURRENT_READ_COUNT;
 use super::table::View;
 use super::weak_map::ObjectKey;
@@ -23,11 +26,66 @@ use crate::admission::Context;
 use crate::fan_out::is_holder;
 
 #[derive(Default)]
-pub(crate) struct FileSlot(OnceCell<(LoadedFile, Reservation)>);
+pub(crate) struct FileSlot {
+    file: OnceCell<(LoadedFile, Reservation)>,
+    /// They are apart from the file, because the attributes of a table can change.
+    attributes: ArcSwapOption<FileAttributes>,
+    attribute_lock: tokio::sync::Mutex<()>,
+}
+
+struct FileAttributes {
+    attributes: Arc<[Attribute]>,
+    values: AttributeBatch,
+    _reservation: Reservation,
+}
 
 impl FileSlot {
     pub fn get(&self) -> Option<&LoadedFile> {
-        self.0.get().map(|(file, _)| file)
+        self.file.get().map(|(file, _)| file)
+    }
+
+    /// The values of the attributes of `snapshot`, if they are loaded.
+    pub fn get_attributes(&self, snapshot: &Snapshot) -> Option<AttributeBatch> {
+        let (loaded, required) = (self.attributes.load(), snapshot.get_attributes());
+        let Some(loaded) = &*loaded else {
+            return required.is_empty().then(AttributeBatch::default);
+        };
+        let is_loaded = |it: &Attribute| it.value_type.is_none() || loaded.attributes.contains(it);
+        (Arc::ptr_eq(&loaded.attributes, required) || required.iter().all(is_loaded))
+            .then(|| loaded.values.clone())
+    }
+
+    /// Loads them for a loaded file, from `content` or else from the store, if the budgets have room.
+    pub async fn load_attributes(
+        &self,
+        context: &Context<'_>,
+        view: &View,
+        file: &DataFile,
+        content: Option<Bytes>,
+    ) -> Result<()> {
+        let _guard = self.attribute_lock.lock().await;
+        if self.get().is_none() || self.get_attributes(&view.snapshot).is_some() {
+            return Ok(());
+        }
+        let size_bytes = Reader::estimate_attribute_memory_bytes(file, file.row_count);
+        let Budgets { file_vectors, file_codes, .. } = &view.loader.budgets;
+        let reserve = |size_bytes| {
+            file_vectors.try_reserve(size_bytes).or_else(|| file_codes.try_reserve(size_bytes))
+        };
+        let Some(buffers) = reserve(size_bytes) else { return Ok(()) };
+        let attributes = view.snapshot.get_attributes().clone();
+        context.count_reads(1);
+        let values =
+            view.reader.clone().with_attributes(&attributes).load_attributes(file, content).await?;
+        drop(buffers);
+        if let Some(_reservation) = reserve(values.get_size_bytes()) {
+            self.attributes.store(Some(Arc::new(FileAttributes {
+                attributes,
+                values,
+                _reservation,
+            })));
+        }
+        Ok(())
     }
 
     /// Loads the file from `content` or else from the store, unless both budgets are used up.
@@ -38,7 +96,7 @@ impl FileSlot {
         file: &DataFile,
         content: Option<Bytes>,
     ) -> Result<()> {
-        if self.0.initialized() {
+        if self.file.initialized() {
             return Ok(());
         }
         let View { reader, loader, .. } = view;
@@ -67,7 +125,7 @@ impl FileSlot {
             };
             Ok((loaded, reservation))
         };
-        match self.0.get_or_try_init(load).await {
+        match self.file.get_or_try_init(load).await {
             Ok(_) => context.count_reads(1),
             Err(Some(error)) => return Err(error),
             Err(None) => {}
@@ -81,6 +139,21 @@ pub(crate) struct UncoveredFile {
     pub id: FileId,
     pub record: DataFile,
     pub slot: Arc<FileSlot>,
+}
+
+impl UncoveredFile {
+    pub fn is_loaded(&self, view: &View, needs_attributes: bool) -> bool {
+        self.slot.get().is_some()
+            && (!needs_attributes || self.slot.get_attributes(&view.snapshot).is_some())
+    }
+
+    async fn load(&self, context: &Context<'_>, view: &View, needs_attributes: bool) -> Result<()> {
+        self.slot.load(context, view, &self.record, None).await?;
+        match needs_attributes {
+            true => self.slot.load_attributes(context, view, &self.record, None).await,
+            false => Ok(()),
+        }
+    }
 }
 
 pub(crate) fn get_file_slot(cache: &Cache, table_uuid: u128, file: &DataFile) -> Arc<FileSlot> {
@@ -148,9 +221,10 @@ pub(crate) async fn load_files(
     context: &Context<'_>,
     view: &View,
     files: Vec<&UncoveredFile>,
+    needs_attributes: bool,
 ) -> Result<()> {
-    load_absent_files(context, view, &files).await?;
-    if files.iter().any(|file| file.slot.get().is_none()) {
+    load_absent_files(context, view, &files, needs_attributes).await?;
+    if files.iter().any(|file| !file.is_loaded(view, needs_attributes)) {
         view.loader.record_file_shortage();
     }
     Ok(())
@@ -160,10 +234,11 @@ async fn load_absent_files(
     context: &Context<'_>,
     view: &View,
     files: &[&UncoveredFile],
+    needs_attributes: bool,
 ) -> Result<()> {
-    let absent_files = files.iter().filter(|file| file.slot.get().is_none());
+    let absent_files = files.iter().filter(|file| !file.is_loaded(view, needs_attributes));
     let loads: Vec<_> =
-        absent_files.map(|file| file.slot.load(context, view, &file.record, None)).collect();
+        absent_files.map(|file| file.load(context, view, needs_attributes)).collect();
     stream::iter(loads).buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await
 }
 
@@ -177,8 +252,8 @@ pub(crate) async fn load_held_files(
     let holds_all = is_broadcast(cache, &members, &view.snapshot);
     let mut files: Vec<_> = list_files(cache, view).await?.iter().collect();
     files.retain(|file| {
-        file.slot.get().is_none()
+        !file.is_loaded(view, true)
             && (holds_all || is_holder(&cache.peers, &members, compute_file_key(&file.record)))
     });
-    load_absent_files(context, view, &files).await
+    load_absent_files(context, view, &files, true).await
 }

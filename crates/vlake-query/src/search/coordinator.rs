@@ -2,17 +2,23 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use vlake_api::{
-    BatchSearchRequest, BatchSearchResponse, MAX_BATCH_VECTOR_COUNT, MAX_K, SearchRequest,
-    SearchResponse, SearchResult, SearchStats,
+    BatchSearchRequest, BatchSearchResponse, ColumnValues, MAX_BATCH_VECTOR_COUNT, MAX_K,
+    SearchRequest, SearchResponse, SearchResult, SearchStats,
 };
 use vlake_catalog::Snapshot;
-use vlake_core::{Deadline, Error, ErrorKind, FileId, Neighbor, Priority, Result, SnapshotId};
+use vlake_core::{
+    Deadline, Error, ErrorKind, FileId, Neighbor, Priority, Result, RowId, SnapshotId,
+};
 use vlake_table::validate_vector;
 
 use super::Searcher;
+use super::attempts::Attempts;
+use super::criteria::{Criteria, Goal};
 use super::data_files::{locate_neighbors, read_columns, rescore_neighbors};
+use super::get::read_query_row;
 use super::index_search::Answer;
 use super::shared_scan::search_file_range;
 use super::speculation::search_fresh_head;
@@ -24,23 +30,33 @@ use crate::cache::{TableState, View};
 /// The searches of a batch that run at once, for each thread. Some of them wait for peers.
 const TASKS_PER_THREAD: usize = 4;
 
-/// How often a query starts on the newest snapshot because the one it read has expired under it.
-const MAX_ATTEMPT_COUNT: usize = 3;
-
 /// What the searches of one request have in common.
 struct Parameters {
-    k: usize,
+    criteria: Criteria,
     snapshot: Option<SnapshotId>,
-    exact: bool,
     rescore: bool,
-    columns: Vec<String>,
+}
+
+enum Queries {
+    Vectors(Arc<Vec<Vec<f32>>>),
+    /// The vector of the row with this id.
+    Row(RowId),
+}
+
+/// The searches of a request on one snapshot.
+struct Plan {
+    vectors: Arc<Vec<Vec<f32>>>,
+    /// Its `k` has room for `query_row`.
+    goal: Goal,
+    /// The file id and the row that the results leave out.
+    query_row: Option<(FileId, u32)>,
 }
 
 struct Outcome {
     /// Without their columns, which are read for all searches of a request together.
     results: Vec<SearchResult>,
-    /// The file id and the row of each result, if the request has columns.
-    positions: Vec<(FileId, u32)>,
+    /// The file id, the row and the encoded attributes of each result, if the request has columns.
+    rows: Vec<((FileId, u32), Option<Bytes>)>,
     stats: SearchStats,
 }
 
@@ -50,23 +66,27 @@ pub(crate) async fn search(
     request: SearchRequest,
     deadline: Deadline,
 ) -> Result<SearchResponse> {
-    let SearchRequest { vector, k, snapshot, exact, rescore, columns } = request;
-    let parameters = Parameters { k, snapshot, exact, rescore, columns };
+    let SearchRequest { vector, id, k, filter, snapshot, exact, rescore, columns } = request;
     let _permit = admit_search(searcher, k)?;
     let context = Context::for_search(&searcher.resources, deadline, true);
-    let vector = vector.values;
-    if snapshot.is_none() && !exact {
+    let criteria = Criteria::parse(&context, k, filter, columns, exact).await?;
+    let (parameters, vector) = (Parameters { criteria, snapshot, rescore }, vector.values);
+    if vector.is_empty() == id.is_none() {
+        return Err(Error::invalid_argument("a search takes either a vector with values or an id"));
+    }
+    if snapshot.is_none() && !exact && id.is_none() {
         let attempt = search_newest_snapshot(searcher, &context, table_name, &vector, &parameters);
         match context.run_until_deadline(attempt.boxed()).await {
             Err(error) if error.kind() == ErrorKind::SnapshotExpired => {}
             result => return result,
         }
     }
-    let deadline = context.get_deadline();
-    let BatchSearchResponse { snapshot, generation, mut results, stats } =
-        Box::pin(search_one_snapshot(searcher, table_name, vec![vector], parameters, deadline))
-            .await?;
-    Ok(SearchResponse { snapshot, generation, results: results.remove(0), stats })
+    let queries = id.map_or_else(|| Queries::Vectors(Arc::new(vec![vector])), Queries::Row);
+    let search =
+        search_one_snapshot(searcher, table_name, queries, parameters, context.get_deadline());
+    let BatchSearchResponse { snapshot, generation, mut results, column_types, stats } =
+        Box::pin(search).await?;
+    Ok(SearchResponse { snapshot, generation, results: results.remove(0), column_types, stats })
 }
 
 async fn search_newest_snapshot(
@@ -81,17 +101,18 @@ async fn search_newest_snapshot(
         table.handle.get_cached_head().map_or(0, |head| count_uncovered_values(&head));
     let _cost_permit = context.admit_scans(value_count, 1)?;
     searcher.sampler.sample_query(table, vector);
-    let (view, answer) = search_fresh_head(searcher, context, table, vector, parameters.k).await?;
+    let (view, answer) =
+        search_fresh_head(searcher, context, table, vector, &parameters.criteria).await?;
     let outcome = async {
         let mut outcomes = [complete_answer(context, &view, vector, parameters, answer?).await?];
-        add_columns(context, &view, parameters, &mut outcomes).await?;
-        Ok(outcomes)
+        let column_types = add_columns(context, &view, parameters, &mut outcomes).await?;
+        Ok((outcomes, column_types))
     };
     match outcome.await {
-        Ok([Outcome { results, stats, .. }]) => {
+        Ok(([Outcome { results, stats, .. }], column_types)) => {
             let stats = SearchStats { storage_read_count: context.get_read_count(), ..stats };
             let (snapshot, generation) = describe_snapshot(&view.snapshot);
-            Ok(SearchResponse { snapshot, generation, results, stats })
+            Ok(SearchResponse { snapshot, generation, results, column_types, stats })
         }
         Err(error) => Err(Box::pin(table.handle.explain_read_error(&view.snapshot, error)).await),
     }
@@ -103,8 +124,7 @@ pub(crate) async fn search_batch(
     request: BatchSearchRequest,
     deadline: Deadline,
 ) -> Result<BatchSearchResponse> {
-    let BatchSearchRequest { vectors, k, snapshot, exact, rescore, columns } = request;
-    let parameters = Parameters { k, snapshot, exact, rescore, columns };
+    let BatchSearchRequest { vectors, k, filter, snapshot, exact, rescore, columns } = request;
     let _permit = admit_search(searcher, k)?;
     if vectors.len() > MAX_BATCH_VECTOR_COUNT {
         return Err(Error::invalid_argument(format!(
@@ -112,8 +132,11 @@ pub(crate) async fn search_batch(
             vectors.len()
         )));
     }
-    let vectors = vectors.into_iter().map(|vector| vector.values).collect();
-    search_one_snapshot(searcher, table_name, vectors, parameters, deadline).await
+    let context = Context::for_search(&searcher.resources, deadline, true);
+    let criteria = Criteria::parse(&context, k, filter, columns, exact).await?;
+    let queries = Queries::Vectors(Arc::new(vectors.into_iter().map(|it| it.values).collect()));
+    let parameters = Parameters { criteria, snapshot, rescore };
+    search_one_snapshot(searcher, table_name, queries, parameters, deadline).await
 }
 
 /// The search counts as running until the result is dropped.
@@ -133,39 +156,47 @@ fn describe_snapshot(snapshot: &Snapshot) -> (SnapshotId, Option<u64>) {
 async fn search_one_snapshot(
     searcher: &Arc<Searcher>,
     table_name: &str,
-    vectors: Vec<Vec<f32>>,
+    queries: Queries,
     parameters: Parameters,
-    mut deadline: Deadline,
+    deadline: Deadline,
 ) -> Result<BatchSearchResponse> {
-    let (vectors, parameters) = (Arc::new(vectors), Arc::new(parameters));
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        let context = Context::for_search(&searcher.resources, deadline, true);
-        let open_snapshot = async {
-            let table = searcher.cache.open_table(table_name).await?;
-            let mut snapshot = table.handle.get_fresh_head().await?;
-            if let Some(id) = parameters.snapshot {
-                snapshot = table.handle.get_snapshot(id).await?;
-            }
-            context.wait_for_turn().await?;
-            Ok((table, snapshot))
+    let mut attempts = Attempts::new(searcher, table_name, parameters.snapshot, deadline);
+    let parameters = Arc::new(parameters);
+    loop {
+        let (context, table, view) = attempts.open_view().await?;
+        let search = async {
+            let plan = plan_searches(&context, &table, &view, &queries, &parameters.criteria);
+            let plan = Arc::new(context.run_until_deadline(plan).await?);
+            search_vectors(searcher, &context, &table, &view, &plan, &parameters).await
         };
-        let (table, snapshot) = context.run_until_deadline(open_snapshot).await?;
-        let view = table.get_view(&searcher.cache, &snapshot);
-        let search = search_vectors(searcher, &context, &table, &view, &vectors, &parameters);
         let error = match search.await {
             Ok(response) => return Ok(response),
-            Err(error) => table.handle.explain_read_error(&snapshot, error).await,
+            Err(error) => error,
         };
-        if error.kind() != ErrorKind::SnapshotExpired || parameters.snapshot.is_some() {
-            return Err(error);
-        }
-        let is_large = parameters.exact || vectors.len() > 1;
-        deadline = if is_large { searcher.resources.start_call() } else { context.get_deadline() };
+        let is_large = parameters.criteria.is_exact
+            || matches!(&queries, Queries::Vectors(vectors) if vectors.len() > 1);
+        let deadline =
+            if is_large { searcher.resources.start_call() } else { context.get_deadline() };
+        attempts.prepare_retry(&table, &view, error, deadline).await?;
     }
-    Err(Error::unavailable(
-        "the newest snapshot expired during each attempt; \
-         retention_seconds is shorter than this search",
-    ))
+}
+
+async fn plan_searches(
+    context: &Context<'_>,
+    table: &TableState,
+    view: &View,
+    queries: &Queries,
+    criteria: &Criteria,
+) -> Result<Plan> {
+    let goal = criteria.bind(&view.snapshot)?;
+    Ok(match queries {
+        Queries::Vectors(vectors) => Plan { vectors: vectors.clone(), goal, query_row: None },
+        Queries::Row(id) => {
+            let (row, vector) = read_query_row(context, table, view, id).boxed().await?;
+            let goal = Goal { k: goal.k + 1, ..goal };
+            Plan { vectors: Arc::new(vec![vector]), goal, query_row: Some(row) }
+        }
+    })
 }
 
 async fn search_vectors(
@@ -173,10 +204,10 @@ async fn search_vectors(
     context: &Context<'_>,
     table: &Arc<TableState>,
     view: &Arc<View>,
-    vectors: &Arc<Vec<Vec<f32>>>,
+    plan: &Arc<Plan>,
     parameters: &Arc<Parameters>,
 ) -> Result<BatchSearchResponse> {
-    let snapshot = &view.snapshot;
+    let (snapshot, vectors) = (&view.snapshot, &plan.vectors);
     for (index, vector) in vectors.iter().enumerate() {
         validate_vector(snapshot.get_settings(), vector).map_err(|error| match vectors.len() {
             1 => error,
@@ -185,17 +216,17 @@ async fn search_vectors(
     }
     let task_count = TASKS_PER_THREAD * searcher.resources.get_thread_count();
     let (deadline, value_count) = (context.get_deadline(), count_uncovered_values(snapshot));
-    let _cost_permit = match parameters.exact {
+    let _cost_permit = match parameters.criteria.is_exact {
         true => None,
         false => context.admit_scans(value_count, vectors.len().min(task_count))?,
     };
     let mut exact_results = Vec::new().into_iter();
-    if parameters.exact && !vectors.is_empty() {
+    if parameters.criteria.is_exact && !vectors.is_empty() {
         let file_ids = 0..snapshot.get_next_file_id();
         // Brute force takes as long as the table is large, so other searches go first.
         let background = Context::new(&searcher.resources, Priority::Background);
         let results =
-            search_file_range(searcher, &background, view, file_ids, vectors, parameters.k).await?;
+            search_file_range(searcher, &background, view, file_ids, vectors, &plan.goal).await?;
         context.count_reads(background.get_read_count());
         exact_results = results.into_iter();
     }
@@ -205,25 +236,28 @@ async fn search_vectors(
     let tasks = stream::iter(0..vectors.len()).map(|index| {
         let exact_neighbors = exact_results.next();
         let (task_searcher, table, view) = (searcher.clone(), table.clone(), view.clone());
-        let (vectors, parameters) = (vectors.clone(), parameters.clone());
+        let (plan, parameters) = (plan.clone(), parameters.clone());
         // A vector that has waited for the request's own work gets a new deadline.
-        let has_waited = parameters.exact || index >= task_count;
+        let has_waited = parameters.criteria.is_exact || index >= task_count;
         let deadline = if has_waited { searcher.resources.start_call() } else { deadline };
         searcher.resources.environment.spawn_scoped(async move {
             let context =
                 Context::for_search(&task_searcher.resources, deadline, !has_waited && index == 0);
-            let (vector, k) = (&vectors[index], parameters.k);
+            let vector = &plan.vectors[index];
             let search = async {
-                let answer = match exact_neighbors {
+                let mut answer = match exact_neighbors {
                     Some(neighbors) => Answer { neighbors, ..Answer::default() },
                     None => {
                         context.expect_scan(value_count);
                         if index > 0 {
                             context.wait_for_turn().await?;
                         }
-                        search_view(&task_searcher, &context, &table, &view, vector, k).await?
+                        search_view(&task_searcher, &context, &table, &view, vector, &plan.goal)
+                            .await?
                     }
                 };
+                answer.neighbors.retain(|it| Some((it.file_id, it.row)) != plan.query_row);
+                answer.neighbors.truncate(parameters.criteria.k);
                 complete_answer(&context, &view, vector, &parameters, answer).await
             };
             context.run_until_deadline(Box::pin(search)).await
@@ -232,7 +266,7 @@ async fn search_vectors(
     let mut outcomes: Vec<Outcome> = tasks.buffered(task_count).try_collect().await?;
     let column_context =
         Context::for_search(&searcher.resources, searcher.resources.start_call(), false);
-    column_context
+    let column_types = column_context
         .run_until_deadline(add_columns(&column_context, view, parameters, &mut outcomes))
         .await?;
     context.count_reads(column_context.get_read_count());
@@ -241,15 +275,18 @@ async fn search_vectors(
     for Outcome { stats: query_stats, .. } in &outcomes {
         stats.probed_cluster_count += query_stats.probed_cluster_count;
         stats.storage_read_count += query_stats.storage_read_count;
-        stats.scanned_row_count +=
-            if parameters.exact { snapshot.get_row_count() } else { query_stats.scanned_row_count };
+        stats.scanned_row_count += if parameters.criteria.is_exact {
+            snapshot.get_row_count()
+        } else {
+            query_stats.scanned_row_count
+        };
     }
-    if let Some(vector) = vectors.first().filter(|_| !parameters.exact) {
+    if let Some(vector) = vectors.first().filter(|_| !parameters.criteria.is_exact) {
         searcher.sampler.sample_query(table, vector);
     }
     let results = outcomes.into_iter().map(|outcome| outcome.results).collect();
     let (snapshot, generation) = describe_snapshot(snapshot);
-    Ok(BatchSearchResponse { snapshot, generation, results, stats })
+    Ok(BatchSearchResponse { snapshot, generation, results, column_types, stats })
 }
 
 /// Adds what comes from the catalog and the data files: paths, positions and exact distances.
@@ -262,12 +299,12 @@ async fn complete_answer(
 ) -> Result<Outcome> {
     let Answer { mut neighbors, probed_cluster_count, scanned_row_count, .. } = answer;
     let snapshot = &view.snapshot;
-    if parameters.rescore && !parameters.exact {
+    if parameters.rescore && !parameters.criteria.is_exact {
         Box::pin(rescore_neighbors(context, view, vector, &mut neighbors)).await?;
     }
-    let mut positions = Vec::new();
-    if !parameters.columns.is_empty() {
-        positions.extend(neighbors.iter().map(|neighbor| (neighbor.file_id, neighbor.row)));
+    let mut rows = Vec::new();
+    if !parameters.criteria.columns.is_empty() {
+        rows.extend(neighbors.iter_mut().map(|it| ((it.file_id, it.row), it.attributes.take())));
     }
     if neighbors.iter().any(|neighbor| snapshot.has_skipped_rows(neighbor.file_id)) {
         Box::pin(locate_neighbors(view, &mut neighbors)).await?;
@@ -282,26 +319,32 @@ async fn complete_answer(
     let scanned_row_count = scanned_row_count + snapshot.get_uncovered_row_count();
     let stats =
         SearchStats { probed_cluster_count, scanned_row_count, ..create_stats(context, snapshot) };
-    Ok(Outcome { results, positions, stats })
+    Ok(Outcome { results, rows, stats })
 }
 
+/// Returns the description of the columns' types.
 async fn add_columns(
     context: &Context<'_>,
     view: &View,
     parameters: &Parameters,
     outcomes: &mut [Outcome],
-) -> Result<()> {
-    if !parameters.columns.is_empty() {
-        let positions: Vec<_> =
-            outcomes.iter().flat_map(|outcome| &outcome.positions).copied().collect();
-        let values = Box::pin(read_columns(context, view, &positions, &parameters.columns)).await?;
-        for (result, values) in
-            outcomes.iter_mut().flat_map(|outcome| &mut outcome.results).zip(values)
-        {
-            result.columns = Some(values);
-        }
+) -> Result<Option<ColumnValues>> {
+    let columns = &parameters.criteria.columns;
+    if columns.is_empty() {
+        return Ok(None);
     }
-    Ok(())
+    let rows = outcomes.iter().flat_map(|outcome| outcome.results.iter().zip(&outcome.rows));
+    let positions: Vec<_> = rows.clone().map(|(_, (position, _))| *position).collect();
+    let is_id_alone = columns.iter().all(|name| *name == view.snapshot.get_settings().id_column);
+    let get_known_row = |(result, (_, attributes)): (&SearchResult, &(_, Option<Bytes>))| {
+        Some((result.id.clone(), attributes.clone().or(is_id_alone.then(Bytes::new))?))
+    };
+    let known_rows: Option<Vec<_>> = rows.map(get_known_row).collect();
+    let (values, types) =
+        Box::pin(read_columns(context, view, &positions, known_rows.as_deref(), columns)).await?;
+    let results = outcomes.iter_mut().flat_map(|outcome| &mut outcome.results);
+    results.zip(values).for_each(|(result, values)| result.columns = Some(values));
+    Ok(Some(types))
 }
 
 fn create_stats(context: &Context<'_>, snapshot: &Snapshot) -> SearchStats {

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use vlake_api::ColumnValues;
 use vlake_catalog::DataFile;
-use vlake_core::{FileId, Neighbor, Result};
+use vlake_core::{FileId, Neighbor, Result, RowId};
 use vlake_table::{ColumnRead, DistanceFunction, Reader, RowPositions};
 
 use crate::admission::Context;
@@ -19,7 +20,7 @@ const CONCURRENT_FILE_COUNT: usize = 64;
 const MAX_MEMORY_WAIT: Duration = Duration::from_secs(1);
 
 /// Waits until the read of one file may start.
-async fn reserve_read<'a>(
+pub(super) async fn reserve_read<'a>(
     context: &Context<'a>,
     view: &'a View,
     size_bytes: usize,
@@ -118,13 +119,15 @@ async fn compute_distances<'a>(
     Ok(distances)
 }
 
-/// Returns `columns` for each file id and row of `positions`.
+/// Returns `columns` for each file id and row of `positions`, and the description of their types. If
+/// all are attributes, `known_rows` may have the id and the encoded attributes of each row.
 pub(crate) async fn read_columns(
     context: &Context<'_>,
     view: &View,
     positions: &[(FileId, u32)],
+    known_rows: Option<&[(RowId, Bytes)]>,
     columns: &[String],
-) -> Result<Vec<ColumnValues>> {
+) -> Result<(Vec<ColumnValues>, ColumnValues)> {
     let budgets = context.resources.options.column_budgets.clone();
     let max_buffer_bytes = context.resources.read_budget.get_capacity_bytes() / 2;
     let mut column_read = ColumnRead::new(&view.snapshot, columns, budgets, max_buffer_bytes)?;
@@ -139,10 +142,16 @@ pub(crate) async fn read_columns(
         let read = |_, file, rows: Vec<u32>| async move {
             view.reader.read_columns(&file, &rows, attempt, reserve_buffers).await
         };
-        match read_rows(view, positions.to_vec(), read).await {
+        let format_row = |(id, row): &(RowId, Bytes)| attempt.format_attributes(id.into(), row);
+        let values = match known_rows {
+            Some(rows) => rows.iter().map(format_row).collect(),
+            None => read_rows(view, positions.to_vec(), read).await,
+        };
+        match values {
             Ok(values) => {
+                let types = column_read.describe_types(&view.snapshot);
                 column_read.finish();
-                return Ok(values);
+                return Ok((values, types));
             }
             Err(error) => {
                 let deadline = context.get_deadline().limit_to(MAX_MEMORY_WAIT);
@@ -170,7 +179,7 @@ pub(crate) async fn locate_neighbors(view: &View, neighbors: &mut [Neighbor]) ->
 }
 
 /// Calls `read` once for each file, and returns its values in the order of `positions`.
-async fn read_rows<T, Read: Future<Output = Result<Vec<T>>>>(
+pub(super) async fn read_rows<T, Read: Future<Output = Result<Vec<T>>>>(
     view: &View,
     positions: Vec<(FileId, u32)>,
     read: impl Fn(FileId, DataFile, Vec<u32>) -> Read,

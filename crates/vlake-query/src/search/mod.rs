@@ -4,10 +4,15 @@
 //! On that snapshot (`view_search`), the index is searched in rounds (`index_search`), and the files
 //! that it does not cover are scanned exactly (`uncovered_scan`). What this node holds in memory it
 //! scans itself; the rest goes to the owners, and in the last resort is read from the store.
+//! `criteria` binds a filter to the snapshot. `id_lookup` finds rows by their ids, for `get`.
 
+mod attempts;
 mod coordinator;
+mod criteria;
 mod data_files;
 mod executor;
+mod get;
+mod id_lookup;
 mod index_search;
 mod remote_round;
 mod sampler;
@@ -20,6 +25,7 @@ use std::sync::Arc;
 
 pub(crate) use self::coordinator::{search, search_batch};
 pub(crate) use self::data_files::rescore_neighbors;
+pub(crate) use self::get::get_rows;
 pub(crate) use self::index_search::search_index;
 use self::sampler::Sampler;
 use self::shared_scan::SharedScans;

@@ -19,6 +19,7 @@ use vlake_core::{Error, FileId, Neighbor, Priority, Result, RowIdRef};
 use vlake_table::{FileSearch, Reader, merge_neighbors};
 
 use super::Searcher;
+use super::criteria::Goal;
 use crate::admission::Context;
 use crate::cache::{View, WeakMap};
 
@@ -62,7 +63,7 @@ struct Search {
     snapshot: Snapshot,
     deletion_vectors: DeletionVectors,
     vectors: Arc<Vec<Vec<f32>>>,
-    k: usize,
+    goal: Goal,
     /// Of its read buffers and its CPU work.
     priority: Priority,
     /// Gets one message for each file.
@@ -76,7 +77,7 @@ pub(crate) async fn search_files(
     view: &View,
     files: Vec<(FileId, DataFile)>,
     vectors: &Arc<Vec<Vec<f32>>>,
-    k: usize,
+    goal: &Goal,
 ) -> Result<Vec<Vec<Neighbor>>> {
     let mut results = vec![Vec::new(); vectors.len()];
     let file_ids = files.iter().map(|(file_id, _)| *file_id);
@@ -93,8 +94,14 @@ pub(crate) async fn search_files(
     let deletion_vectors = view.snapshot.get_deletion_vectors(first_id..last_id + 1).await?;
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let (snapshot, vectors) = (view.snapshot.clone(), vectors.clone());
-    let search =
-        Arc::new(Search { snapshot, deletion_vectors, vectors, k, priority, results: sender });
+    let search = Arc::new(Search {
+        snapshot,
+        deletion_vectors,
+        vectors,
+        goal: goal.clone(),
+        priority,
+        results: sender,
+    });
     let queues = &searcher.shared_scans.get_queues(context.priority);
     let queue = queues.get_or_default(view.snapshot.get_uuid());
     if !queue.add_files(&search, files) {
@@ -107,7 +114,7 @@ pub(crate) async fn search_files(
         let file_results = searcher.resources.run_until_shutdown(receiver.recv()).await.flatten();
         let file_results = file_results.ok_or_else(|| Error::unavailable("node is shutting down"));
         for (neighbors, others) in results.iter_mut().zip(file_results??) {
-            merge_neighbors(neighbors, others, k);
+            merge_neighbors(neighbors, others, goal.k);
         }
     }
     Ok(results)
@@ -120,15 +127,15 @@ pub(crate) async fn search_file_range(
     view: &View,
     file_ids: Range<FileId>,
     vectors: &Arc<Vec<Vec<f32>>>,
-    k: usize,
+    goal: &Goal,
 ) -> Result<Vec<Vec<Neighbor>>> {
     let mut results = vec![Vec::new(); vectors.len()];
     for start in file_ids.clone().step_by(LISTED_FILE_COUNT as usize) {
         let listed_ids = start..file_ids.end.min(start.saturating_add(LISTED_FILE_COUNT));
         let files = view.snapshot.get_visible_files(listed_ids, usize::MAX).await?;
-        let listed_results = search_files(searcher, context, view, files, vectors, k).await?;
+        let listed_results = search_files(searcher, context, view, files, vectors, goal).await?;
         for (neighbors, others) in results.iter_mut().zip(listed_results) {
-            merge_neighbors(neighbors, others, k);
+            merge_neighbors(neighbors, others, goal.k);
         }
     }
     Ok(results)
@@ -159,7 +166,17 @@ impl ScanQueue {
             let file = &state.files[file_id];
             let priorities = file.searches.iter().filter_map(|it| Some(it.upgrade()?.priority));
             if let Some(priority) = priorities.min_by_key(|it| *it == Priority::Background) {
-                return Some((Reader::estimate_read_memory_bytes(&file.record), priority));
+                let mut size_bytes = Reader::estimate_read_memory_bytes(&file.record);
+                if file
+                    .searches
+                    .iter()
+                    .filter_map(Weak::upgrade)
+                    .any(|it| it.goal.selection.needs_attributes())
+                {
+                    // The rows of a stream's window fit the same size with their attributes.
+                    size_bytes += Reader::estimate_attribute_memory_bytes(&file.record, 1);
+                }
+                return Some((size_bytes, priority));
             }
             state.files.remove(file_id);
             state.file_ids.pop_front();
@@ -202,8 +219,17 @@ async fn scan_file(reader: &Reader, file_id: FileId, file: QueuedFile) {
         let is_hidden = Arc::new(move |id: RowIdRef<'_>, row: u32| {
             deleted_rows.contains(row) || snapshot.is_hidden(id, file_id, row)
         });
-        FileSearch { queries: search.vectors.clone(), k: search.k, is_hidden }
+        let Goal { k, selection } = search.goal.clone();
+        FileSearch { queries: search.vectors.clone(), k, is_hidden, selection }
     };
+    let snapshots =
+        searches.iter().filter(|it| it.goal.selection.needs_attributes()).map(|it| &it.snapshot);
+    let mut attributes: Vec<_> =
+        snapshots.flat_map(|it| it.get_attributes().iter().cloned()).collect();
+    attributes.retain(|attribute| attribute.value_type.is_some());
+    attributes.sort_by_key(|attribute| attribute.id);
+    attributes.dedup();
+    let reader = reader.clone().with_attributes(&attributes);
     let scan =
         reader.search_file(file_id, &file.record, searches.iter().map(describe_search).collect());
     let wait_for_cancellation = async {

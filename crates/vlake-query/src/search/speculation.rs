@@ -9,6 +9,7 @@ use vlake_catalog::{Generation, Snapshot, Table};
 use vlake_core::Result;
 
 use super::Searcher;
+use super::criteria::Criteria;
 use super::index_search::Answer;
 use super::uncovered_scan::scan_uncovered_files;
 use super::view_search::search_view;
@@ -22,7 +23,7 @@ pub(crate) async fn search_fresh_head(
     context: &Context<'_>,
     table: &Arc<TableState>,
     vector: &[f32],
-    k: usize,
+    criteria: &Criteria,
 ) -> Result<(Arc<View>, Result<Answer>)> {
     let mut refresh = pin!(table.handle.refresh_head());
     // The first poll requests the probe.
@@ -43,7 +44,18 @@ pub(crate) async fn search_fresh_head(
             break (table.get_view(&searcher.cache, &probe.await?), None);
         };
         // It is dropped with this iteration: it may hold locks that the next search needs.
-        let search = search_view(searcher, context, table, &cached, vector, k);
+        let goal = criteria.bind(&cached.snapshot);
+        let search = async {
+            search_view(
+                searcher,
+                context,
+                table,
+                &cached,
+                vector,
+                goal.as_ref().map_err(Clone::clone)?,
+            )
+            .await
+        };
         let search = search.inspect(|_| _ = context.stages.start_stage(Stage::Probe));
         let mut speculation = pin!(future::maybe_done(search));
         let head = tokio::select! {
@@ -63,12 +75,15 @@ pub(crate) async fn search_fresh_head(
             break (view, None);
         }
         speculation.as_mut().await;
-        break (view, speculation.take_output().map(|answer| (cached.clone(), answer)));
+        break (
+            view,
+            speculation.take_output().map(|answer| (cached.clone(), goal.clone(), answer)),
+        );
     };
     let is_repeated = !may_restart || reusable.is_none();
     context.stages.start_stage(Stage::UncoveredFiles);
     let answer = match reusable {
-        Some((scanned, Ok(mut answer))) => {
+        Some((scanned, Ok(goal), Ok(mut answer))) => {
             let new_files = scanned.snapshot.get_next_file_id()..view.snapshot.get_next_file_id();
             let scan = scan_uncovered_files(
                 searcher,
@@ -76,14 +91,17 @@ pub(crate) async fn search_fresh_head(
                 &view,
                 new_files,
                 vector,
-                k,
+                &goal,
                 &mut answer.neighbors,
             );
             scan.await.map(|()| answer)
         }
-        Some((scanned, Err(error))) if Arc::ptr_eq(&scanned, &view) => Err(error),
+        Some((scanned, _, Err(error))) if Arc::ptr_eq(&scanned, &view) => Err(error),
         // An error on an older snapshot may mean only that it has expired.
-        _ => Box::pin(search_view(searcher, context, table, &view, vector, k)).await,
+        _ => match criteria.bind(&view.snapshot) {
+            Ok(goal) => Box::pin(search_view(searcher, context, table, &view, vector, &goal)).await,
+            Err(error) => Err(error),
+        },
     };
     context.stages.record_metrics(is_repeated);
     Ok((view, answer))
@@ -109,5 +127,6 @@ fn differs_by_appends(older: &Snapshot, newer: &Snapshot) -> bool {
         || older.get_id() < newer.get_id()
             && older.get_uuid() == newer.get_uuid()
             && older.get_last_delete_snapshot() == newer.get_last_delete_snapshot()
+            && older.get_attributes() == newer.get_attributes()
             && describe_index(older) == describe_index(newer)
 }

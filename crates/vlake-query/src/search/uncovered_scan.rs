@@ -7,20 +7,22 @@ use futures::future;
 use serde::{Deserialize, Serialize};
 use vlake_cluster::{Address, Delivery, Service};
 use vlake_core::{Error, FileId, Neighbor, Result};
+use vlake_filter::AttributeBatch;
 use vlake_table::{ExactResult, ExactSearch, merge_neighbors};
 
 use super::Searcher;
+use super::criteria::Goal;
 use super::data_files::rescore_neighbors;
 use super::remote_round::{QueryHeader, Reply};
 use super::shared_scan::{search_file_range, search_files};
 use crate::admission::Context;
 use crate::cache::uncovered_files::{
-    UncoveredFile, compute_file_key, is_broadcast, list_files, load_files,
+    FileSlot, UncoveredFile, compute_file_key, is_broadcast, list_files, load_files,
 };
 use crate::cache::{View, split_by_size};
 use crate::fan_out::{Work, distribute_work, select_remote_owners};
 
-const SCAN_FILES: Service<FilesRequest, Reply<Vec<Neighbor>>> = Service::new("query.scan_files.v2");
+const SCAN_FILES: Service<FilesRequest, Reply<Vec<Neighbor>>> = Service::new("query.scan_files.v3");
 
 /// An 8-bit code costs this many times as much to scan as the index's 1-bit code, and the index
 /// skips most cells of a cluster.
@@ -36,13 +38,13 @@ pub(crate) async fn scan_uncovered_files(
     view: &Arc<View>,
     file_ids: Range<FileId>,
     vector: &[f32],
-    k: usize,
+    goal: &Goal,
     neighbors: &mut Vec<Neighbor>,
 ) -> Result<()> {
     if file_ids.is_empty() {
         return Ok(());
     }
-    let files = list_files(&searcher.cache, view).await?;
+    let (k, files) = (goal.k, list_files(&searcher.cache, view).await?);
     let is_truncated = files.len() == searcher.resources.options.max_cached_file_count as usize;
     let listed_end = match is_truncated {
         true => files.last().map_or(0, |file| file.id + 1),
@@ -50,7 +52,7 @@ pub(crate) async fn scan_uncovered_files(
     };
     let files = &files[files.partition_point(|file| file.id < file_ids.start)..];
     let max_distance = neighbors.get(k - 1).map_or(f64::INFINITY, |last| last.distance);
-    let work = FileWork { searcher, context, view, vector, k, max_distance };
+    let work = FileWork { searcher, context, view, vector, goal, max_distance };
     match work.try_scan_inline(files.iter()) {
         Some(others) => merge_neighbors(neighbors, others, k),
         None => merge_neighbors(neighbors, Box::pin(work.distribute_files(files)).await?, k),
@@ -59,7 +61,7 @@ pub(crate) async fn scan_uncovered_files(
         let unlisted_ids = file_ids.start.max(listed_end)..file_ids.end;
         let vectors = Arc::new(vec![vector.to_vec()]);
         let results =
-            Box::pin(search_file_range(searcher, context, view, unlisted_ids, &vectors, k));
+            Box::pin(search_file_range(searcher, context, view, unlisted_ids, &vectors, goal));
         merge_neighbors(neighbors, results.await?.remove(0), k);
     }
     Ok(())
@@ -70,13 +72,22 @@ fn find_listed_file(files: &[UncoveredFile], id: FileId) -> Option<&UncoveredFil
     Some(&files[files.binary_search_by_key(&id, |file| file.id).ok()?])
 }
 
+/// A loaded file, with its attributes if the search needs them.
+#[derive(Clone)]
+struct OpenFile {
+    id: FileId,
+    row_count: u32,
+    slot: Arc<FileSlot>,
+    attributes: AttributeBatch,
+}
+
 #[derive(Clone, Copy)]
 struct FileWork<'a> {
     searcher: &'a Arc<Searcher>,
     context: &'a Context<'a>,
     view: &'a Arc<View>,
     vector: &'a [f32],
-    k: usize,
+    goal: &'a Goal,
     /// Farther rows cannot enter the result.
     max_distance: f64,
 }
@@ -86,6 +97,21 @@ impl FileWork<'_> {
         u64::from(file.record.row_count) * self.vector.len() as u64
     }
 
+    /// Returns `None` unless the node holds all that the scan needs of `file`.
+    fn open_file(&self, file: &UncoveredFile) -> Option<OpenFile> {
+        file.slot.get()?;
+        let attributes = match self.goal.selection.needs_attributes() {
+            true => file.slot.get_attributes(&self.view.snapshot)?,
+            false => AttributeBatch::default(),
+        };
+        Some(OpenFile {
+            id: file.id,
+            row_count: file.record.row_count,
+            slot: file.slot.clone(),
+            attributes,
+        })
+    }
+
     /// The warm path. Returns `None` unless the scan is short and needs nothing but memory.
     fn try_scan_inline<'a>(
         &self,
@@ -93,12 +119,13 @@ impl FileWork<'_> {
     ) -> Option<Vec<Neighbor>> {
         let mut value_count = 0;
         for file in files.clone() {
-            value_count += file.slot.get().map(|_| self.count_values(file))?;
+            value_count += self.count_values(file);
             if !self.context.is_inline(value_count * SCAN_COST_FACTOR) {
                 return None;
             }
         }
-        let result = scan_loaded(self.view, files, self.vector, self.k, self.max_distance);
+        let files: Option<Vec<_>> = files.map(|file| self.open_file(file)).collect();
+        let result = scan_loaded(self.view, &files?, self.vector, self.goal, self.max_distance);
         result.unscored.is_empty().then_some(result.neighbors)
     }
 
@@ -117,28 +144,22 @@ impl FileWork<'_> {
             files.iter().zip(&owners).map(|(file, owners)| (file.id, &owners[..])).collect();
         let mut neighbors = Vec::new();
         for others in distribute_work(&searcher.peers, self.context, self, items).await? {
-            merge_neighbors(&mut neighbors, others, self.k);
+            merge_neighbors(&mut neighbors, others, self.goal.k);
         }
         Ok(neighbors)
     }
 
-    async fn scan_on_pool(&self, files: &[&UncoveredFile]) -> Result<Vec<Neighbor>> {
-        let Self { context, view, k, max_distance, .. } = *self;
-        let vector = Arc::<[f32]>::from(self.vector);
+    async fn scan_on_pool(&self, files: &[OpenFile]) -> Result<Vec<Neighbor>> {
+        let Self { context, view, goal, max_distance, .. } = *self;
+        let (vector, k) = (Arc::<[f32]>::from(self.vector), goal.k);
         let mut jobs = Vec::new();
-        for group in split_by_size(files, JOB_VALUE_COUNT, |file| self.count_values(file)) {
-            let file_ids: Vec<_> = group.iter().map(|file| file.id).collect();
-            let (view, vector) = (view.clone(), vector.clone());
-            jobs.push(context.compute(move || {
-                let files = view.uncovered_files.get().expect("the files are listed");
-                scan_loaded(
-                    &view,
-                    file_ids.iter().map(|&id| find_listed_file(files, id).expect("it is listed")),
-                    &vector,
-                    k,
-                    max_distance,
-                )
-            }));
+        let count_values = |file: &OpenFile| u64::from(file.row_count) * vector.len() as u64;
+        for group in split_by_size(files, JOB_VALUE_COUNT, count_values) {
+            let (view, group, vector, goal) =
+                (view.clone(), group.to_vec(), vector.clone(), goal.clone());
+            jobs.push(
+                context.compute(move || scan_loaded(&view, &group, &vector, &goal, max_distance)),
+            );
         }
         let (mut neighbors, mut unscored) = (Vec::new(), Vec::new());
         for result in future::join_all(jobs).await {
@@ -164,32 +185,36 @@ impl Work for FileWork<'_> {
     type Output = Vec<Neighbor>;
 
     async fn run_locally(&self, file_ids: Vec<FileId>) -> Result<Vec<Neighbor>> {
-        let Self { searcher, context, view, k, .. } = *self;
+        let Self { searcher, context, view, goal, .. } = *self;
         let listed_files = list_files(&searcher.cache, view).await?;
         let find_file = |id: FileId| {
             let file = find_listed_file(listed_files, id);
             file.ok_or_else(|| Error::unavailable(format!("node does not list file_id {id}")))
         };
         let files = file_ids.into_iter().map(find_file).collect::<Result<Vec<_>>>()?;
-        load_files(context, view, files.clone()).await?;
+        load_files(context, view, files.clone(), goal.selection.needs_attributes()).await?;
         if let Some(neighbors) = self.try_scan_inline(files.iter().copied()) {
             return Ok(neighbors);
         }
-        let (loaded, absent): (Vec<_>, Vec<_>) =
-            files.into_iter().partition(|file| file.slot.get().is_some());
-        let absent = absent.iter().map(|file| (file.id, file.record.clone())).collect();
+        let (mut loaded, mut absent) = (Vec::new(), Vec::new());
+        for file in files {
+            match self.open_file(file) {
+                Some(file) => loaded.push(file),
+                None => absent.push((file.id, file.record.clone())),
+            }
+        }
         let vectors = Arc::new(vec![self.vector.to_vec()]);
-        let streamed = search_files(searcher, context, view, absent, &vectors, k);
+        let streamed = search_files(searcher, context, view, absent, &vectors, goal);
         let (mut neighbors, mut others) =
             future::try_join(self.scan_on_pool(&loaded), streamed).await?;
-        merge_neighbors(&mut neighbors, others.remove(0), k);
+        merge_neighbors(&mut neighbors, others.remove(0), goal.k);
         Ok(neighbors)
     }
 
     async fn run_on_peer(&self, peer: &Address, file_ids: Vec<FileId>) -> Result<Vec<Neighbor>> {
-        let Self { searcher, context, view, vector, k, max_distance } = *self;
+        let Self { searcher, context, view, vector, goal, max_distance } = *self;
         let header = QueryHeader::new(context, &view.snapshot, vector);
-        let request = FilesRequest { header, k, max_distance, file_ids };
+        let request = FilesRequest { header, goal: goal.clone(), max_distance, file_ids };
         let cluster = &searcher.peers.cluster;
         let reply =
             cluster.call_with_delivery(peer, &SCAN_FILES, &request, Delivery::Cancellable).await?;
@@ -198,26 +223,40 @@ impl Work for FileWork<'_> {
     }
 }
 
-fn scan_loaded<'a>(
+fn scan_loaded(
     view: &View,
-    files: impl Iterator<Item = &'a UncoveredFile>,
+    files: &[OpenFile],
     vector: &[f32],
-    k: usize,
+    goal: &Goal,
     max_distance: f64,
 ) -> ExactResult {
-    let snapshot = &view.snapshot;
-    let mut search = ExactSearch::new(snapshot.get_settings().metric, vector, k, max_distance);
+    let (snapshot, Goal { k, selection }) = (&view.snapshot, goal);
+    let mut search = ExactSearch::new(snapshot.get_settings().metric, vector, *k, max_distance);
     for file in files {
+        let Some(is_match) = selection.create_matcher(&file.attributes, 0, file.row_count as usize)
+        else {
+            continue;
+        };
         let loaded = file.slot.get().expect("the file is loaded");
-        search.scan_file(file.id, loaded, |id, row| snapshot.is_hidden(id, file.id, row));
+        search.scan_file(file.id, loaded, |id, row| {
+            !is_match(id, row) || snapshot.is_hidden(id, file.id, row)
+        });
     }
-    search.finish()
+    let mut result = search.finish();
+    if selection.returns_attributes() {
+        for neighbor in result.neighbors.iter_mut().chain(&mut result.unscored) {
+            let file =
+                files.iter().find(|file| file.id == neighbor.file_id).expect("it was scanned");
+            selection.attach_attributes(neighbor, &file.attributes, 0);
+        }
+    }
+    result
 }
 
 #[derive(Serialize, Deserialize)]
 struct FilesRequest {
     header: QueryHeader,
-    k: usize,
+    goal: Goal,
     max_distance: f64,
     file_ids: Vec<FileId>,
 }
@@ -230,7 +269,7 @@ async fn serve_files(
     searcher: Arc<Searcher>,
     request: FilesRequest,
 ) -> Result<Reply<Vec<Neighbor>>> {
-    let FilesRequest { header, k, max_distance, file_ids } = request;
+    let FilesRequest { header, goal, max_distance, file_ids } = request;
     let table = searcher.cache.open_table(&header.table).await?;
     let view = table.load_view(&searcher.cache, header.snapshot).await?;
     let (context, vector) = (header.create_context(&searcher.resources), header.decode_vector());
@@ -239,7 +278,7 @@ async fn serve_files(
         context: &context,
         view: &view,
         vector: &vector,
-        k,
+        goal: &goal,
         max_distance,
     };
     let output = context.run_until_deadline(work.run_locally(file_ids)).await?;

@@ -8,6 +8,7 @@ use vlake_index::{RowOptions, StopParameters};
 use vlake_table::{merge_neighbors, validate_vector};
 
 use super::Searcher;
+use super::criteria::Goal;
 use super::data_files::rescore_neighbors;
 use super::index_search::{Answer, search_index};
 use super::uncovered_scan::scan_uncovered_files;
@@ -21,14 +22,19 @@ pub(crate) async fn search_view(
     table: &Arc<TableState>,
     view: &Arc<View>,
     vector: &[f32],
-    k: usize,
+    goal: &Goal,
 ) -> Result<Answer> {
-    let snapshot = &view.snapshot;
+    let (snapshot, k, selection) = (&view.snapshot, goal.k, &goal.selection);
     validate_vector(snapshot.get_settings(), vector)?;
     let search_covered_files = || async {
         let Some(index) = &view.index else { return Ok(Answer::default()) };
-        let effort =
-            (index.generation.search_effort, &StopParameters::FITTED, RowOptions::default());
+        let (filter, returns_attributes) =
+            (selection.get_filter().cloned(), selection.returns_attributes());
+        let effort = (
+            index.generation.search_effort,
+            &StopParameters::FITTED,
+            RowOptions { filter, returns_attributes },
+        );
         let mut answer =
             search_index(&searcher.peers, context, table, index, vector, k, effort).await?;
         if answer.is_ambiguous {
@@ -43,13 +49,14 @@ pub(crate) async fn search_view(
     // The index's k-th distance would save such a scan less than its round trip costs.
     if is_short_remote_scan(&searcher.cache, snapshot) {
         let mut others = Vec::new();
-        let scan = scan_uncovered_files(searcher, context, view, file_ids, vector, k, &mut others);
+        let scan =
+            scan_uncovered_files(searcher, context, view, file_ids, vector, goal, &mut others);
         let (mut answer, ()) = Box::pin(future::try_join(search_covered_files(), scan)).await?;
         merge_neighbors(&mut answer.neighbors, others, k);
         return Ok(answer);
     }
     let mut answer = search_covered_files().await?;
-    scan_uncovered_files(searcher, context, view, file_ids, vector, k, &mut answer.neighbors)
+    scan_uncovered_files(searcher, context, view, file_ids, vector, goal, &mut answer.neighbors)
         .await?;
     Ok(answer)
 }

@@ -1,9 +1,11 @@
 //! Tests the query engine inside whole nodes, on an in-memory store and in simulated time.
 
+mod attributes;
 mod caches;
 mod failures;
 mod harness;
 mod load;
+mod lookups;
 mod overlays;
 mod recall;
 mod results;

@@ -17,7 +17,7 @@ use futures::{Stream, TryStreamExt, future};
 use vlake_api::ColumnValues;
 use vlake_catalog::{Column, DataFile, ObjectRef, TableSettings};
 use vlake_core::{Environment, FileId, Metric, Neighbor, Priority, Result, RowIdRef};
-use vlake_filter::Attribute;
+use vlake_filter::{Attribute, AttributeBatch};
 use vlake_storage::{Store, StoreClass};
 
 use crate::attributes::FileSurvey;
@@ -26,7 +26,7 @@ use crate::inspect::decode_footer;
 use crate::layout::FileLayout;
 use crate::scan::CodeBlock;
 use crate::schema::FileSchema;
-use crate::{ExactSearch, LoadedFile, Residency, merge_neighbors};
+use crate::{ExactSearch, LoadedFile, Residency, Selection, merge_neighbors};
 use attributes::AttributeRead;
 pub(crate) use columns::LeafDecoder;
 pub use columns::{ColumnBudgets, ColumnRead};
@@ -53,6 +53,8 @@ pub struct FileSearch {
     pub queries: Arc<Vec<Vec<f32>>>,
     pub k: usize,
     pub is_hidden: RowFilter,
+    /// The reader has the attributes that it needs.
+    pub selection: Selection,
 }
 
 /// Reads the data files of one table. Cheap to create and to clone.
@@ -169,6 +171,29 @@ impl Reader {
         self.encode_file(file, Residency::CodesAndVectors).await
     }
 
+    /// The attributes of all rows of `file`, from `content` if its writer has sent that.
+    pub async fn load_attributes(
+        &self,
+        file: &DataFile,
+        content: Option<Bytes>,
+    ) -> Result<AttributeBatch> {
+        let Some(attributes) = self.attributes.as_ref().filter(|_| file.row_count > 0) else {
+            return Ok(AttributeBatch::new(file.row_count as usize, Vec::new()));
+        };
+        let source = content.map_or_else(|| Source::Store(self.store.clone()), Source::Memory);
+        let (rows, file) = (0..file.row_count, OpenFile::new(file, source)?);
+        let window =
+            attributes.open_file(&file).fetch_window(&rows, rows.end, self.priority).await?;
+        let job = self.environment.get_compute().run(self.priority, move || window.decode_batch(0));
+        job.await.map_err(|error| file.add_context(error))
+    }
+
+    /// What reading the attributes of `row_count` rows of `file` at once takes.
+    pub fn estimate_attribute_memory_bytes(file: &DataFile, row_count: u32) -> usize {
+        let rows = 0..row_count.min(file.row_count);
+        FileLayout::decode(file).map_or(0, |layout| layout.estimate_attribute_memory_bytes(&rows))
+    }
+
     /// The buffers of one search, point read or load of `file`, apart from its result.
     pub fn estimate_read_memory_bytes(file: &DataFile) -> usize {
         let stream_bytes = (2 * file.size_bytes).min(MAX_STREAM_MEMORY_BYTES) as usize;
@@ -210,18 +235,29 @@ impl Reader {
             searches.iter().flat_map(|search| repeat_n(search.k, search.queries.len())).collect();
         let (metric, query_count) = (self.metric, limits.len());
         let search_batch = move |batch: VectorBatch| -> Vec<Vec<Neighbor>> {
+            let (rows, attributes) = (batch.get_rows(), batch.attributes.clone());
             let (block, batch) = if query_count >= MIN_QUANTIZED_QUERY_COUNT {
                 (Some(CodeBlock::encode(metric, batch, Residency::CodesAndVectors)), None)
             } else {
                 (None, Some(batch))
             };
             let mut results = Vec::with_capacity(query_count);
-            for FileSearch { queries, k, is_hidden } in &searches {
+            for FileSearch { queries, k, is_hidden, selection } in &searches {
+                let Some(is_match) = selection.create_matcher(&attributes, rows.start, rows.len())
+                else {
+                    results.extend(repeat_n(Vec::new(), queries.len()));
+                    continue;
+                };
+                let is_excluded = |id: RowIdRef<'_>, row| !is_match(id, row) || is_hidden(id, row);
                 for query in queries.iter() {
                     let mut search = ExactSearch::new(metric, query, *k, f64::INFINITY);
-                    block.iter().for_each(|block| search.scan_block(file_id, block, &**is_hidden));
-                    batch.iter().for_each(|batch| search.scan_batch(file_id, batch, &**is_hidden));
-                    results.push(search.finish().neighbors);
+                    block.iter().for_each(|block| search.scan_block(file_id, block, &is_excluded));
+                    batch.iter().for_each(|batch| search.scan_batch(file_id, batch, &is_excluded));
+                    let mut neighbors = search.finish().neighbors;
+                    for neighbor in &mut neighbors {
+                        selection.attach_attributes(neighbor, &attributes, rows.start);
+                    }
+                    results.push(neighbors);
                 }
             }
             results

@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use vlake_api::MAX_DELETE_ID_COUNT;
 use vlake_catalog::{ColumnSet, DataFile, Operation, Snapshot};
 use vlake_core::{
-    CallTimer, Deadline, Error, ErrorKind, IdType, Priority, Result, RowFormat, RowId, RowIdRef,
+    CallTimer, Deadline, Error, ErrorKind, Priority, Result, RowFormat, RowId, RowIdRef,
 };
 
 use super::input::{MeasuredRows, estimate_memory_bytes};
@@ -16,7 +16,7 @@ use super::validate::{MemoryShare, Validation};
 use super::{Write, Writer};
 use crate::errors::{catch_decoder_panic, convert_input_error};
 use crate::read::{OpenFile, Source};
-use crate::{InputRules, Reader, Residency, VectorBatch};
+use crate::{InputRules, Reader, Residency, VectorBatch, check_id_types};
 
 const ID_BATCH_SIZE_BYTES: usize = 1 << 20;
 /// The batches that are decoded at once, to build a file index or to collect ids.
@@ -91,7 +91,8 @@ impl Writer {
                 self.prepare_file_change(&rules, head, change).await?
             }
             Write::Delete { ids } => {
-                check_deleted_ids(rules.settings.id_type, &ids)?;
+                check_length("ids", ids.len(), MAX_DELETE_ID_COUNT)?;
+                check_id_types(rules.settings.id_type, &ids, "ids")?;
                 PreparedWrite::Operation(Operation::Delete { ids: ids.into() })
             }
         })
@@ -185,19 +186,6 @@ pub(super) fn check_length(name: &str, length: usize, max_length: usize) -> Resu
         return Err(Error::new(ErrorKind::TooLarge, message));
     }
     Ok(())
-}
-
-fn check_deleted_ids(id_type: IdType, ids: &[RowId]) -> Result<()> {
-    check_length("ids", ids.len(), MAX_DELETE_ID_COUNT)?;
-    let is_string = id_type == IdType::String;
-    match ids.iter().position(|id| matches!(id, RowId::String(_)) != is_string) {
-        None => Ok(()),
-        Some(index) => Err(Error::invalid_argument(format!(
-            "ids[{index}] is {}, but the table's id_type is {}",
-            RowIdRef::from(&ids[index]),
-            if is_string { "string" } else { "int64" }
-        ))),
-    }
 }
 
 fn check_distinct_ids(ids: Vec<RowId>) -> Result<Arc<[RowId]>> {

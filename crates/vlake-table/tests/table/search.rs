@@ -95,8 +95,12 @@ impl Case {
     async fn stream_files(&self, queries: &[Vec<f32>], k: usize) -> Vec<Vec<Neighbor>> {
         let mut results = vec![Vec::new(); queries.len()];
         for (file_id, file) in (0..).zip(&self.files) {
-            let search =
-                FileSearch { queries: queries.to_vec().into(), k, is_hidden: Arc::new(is_hidden) };
+            let search = FileSearch {
+                queries: queries.to_vec().into(),
+                k,
+                is_hidden: Arc::new(is_hidden),
+                selection: Default::default(),
+            };
             let search = self.fixture.reader.search_file(file_id, file, vec![search]);
             results
                 .iter_mut()

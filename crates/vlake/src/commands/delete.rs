@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use vlake_client::Client;
+use vlake_client::{Client, RowId};
 
 use super::Command;
 use super::output::Output;
@@ -14,7 +14,13 @@ use crate::input::{InputFile, parse_id};
 pub struct Delete {
     /// The table's name
     table: String,
-    /// The ids to delete, in one commit
+    #[command(flatten)]
+    ids: IdArguments,
+}
+
+#[derive(Args)]
+pub struct IdArguments {
+    /// The ids of the rows
     #[arg(required_unless_present = "ids_file", allow_negative_numbers = true)]
     ids: Vec<String>,
     /// A file with one id on each line, or - for standard input
@@ -22,13 +28,19 @@ pub struct Delete {
     ids_file: Option<PathBuf>,
 }
 
+impl IdArguments {
+    pub async fn read_ids(&self, client: &Client, table: &str) -> Result<Vec<RowId>> {
+        let id_type = client.get_table_status(table).await?.id_type;
+        match &self.ids_file {
+            Some(path) => InputFile::open(path)?.read_ids(id_type),
+            None => self.ids.iter().map(|id| parse_id(id, id_type)).collect(),
+        }
+    }
+}
+
 impl Command for Delete {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let id_type = client.get_table_status(&self.table).await?.id_type;
-        let ids = match &self.ids_file {
-            Some(path) => InputFile::open(path)?.read_ids(id_type)?,
-            None => self.ids.iter().map(|id| parse_id(id, id_type)).collect::<Result<_>>()?,
-        };
+        let ids = self.ids.read_ids(client, &self.table).await?;
         let id_count = ids.len();
         output.print(&client.delete(&self.table, ids, None).await?, |response| {
             format!("deleted {id_count} ids in snapshot {}", response.snapshot)

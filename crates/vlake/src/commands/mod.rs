@@ -4,6 +4,7 @@ mod add_files;
 mod backup;
 mod bulk;
 mod delete;
+mod get;
 mod ingest;
 mod maintenance;
 mod output;
@@ -38,12 +39,14 @@ pub enum ClientCommand {
     AddFiles(Invocation<add_files::AddFiles>),
     /// Make a table equal to the newest version of a Delta or an Iceberg table
     Sync(Invocation<sync::Sync>),
-    /// Delete rows by id
+    /// Delete rows by id, in one commit
     Delete(Invocation<delete::Delete>),
     /// Erase the deleted rows from the data files, the index and the caches
     Purge(Invocation<purge::Purge>),
-    /// Find the nearest rows to one or more vectors
+    /// Find the nearest rows to one or more vectors, or to a row
     Search(Invocation<search::Search>),
+    /// Print the live rows with the given ids
+    Get(Invocation<get::Get>),
     /// Show the nodes, and each table's index coverage and rebuild progress
     Status(Invocation<status::Status>),
     /// List a table's readable snapshots, newest first
@@ -76,6 +79,7 @@ impl ClientCommand {
             Self::Delete(invocation) => invocation.run().await,
             Self::Purge(invocation) => invocation.run().await,
             Self::Search(invocation) => invocation.run().await,
+            Self::Get(invocation) => invocation.run().await,
             Self::Status(invocation) => invocation.run().await,
             Self::Snapshots(invocation) => invocation.run().await,
             Self::Files(invocation) => invocation.run().await,

@@ -33,6 +33,9 @@ pub struct Recall {
     /// By default, the newest
     #[arg(long)]
     snapshot: Option<u64>,
+    /// Measure searches with this filter
+    #[arg(long, allow_hyphen_values = true)]
+    filter: Option<String>,
     /// Exit with code 4 if the recall is lower
     #[arg(long, default_value_t = 0.95)]
     min_recall: f64,
@@ -69,13 +72,19 @@ impl Command for Recall {
         let request = BatchSearchRequest {
             vectors: Vec::new(),
             k: k + usize::from(!own_rows.is_empty()),
+            filter: self.filter,
             snapshot,
             exact: true,
             rescore: false,
             columns: Vec::new(),
         };
         let expected = search_all(client, &self.table, &queries, &request).await?;
-        ensure!(!expected.results[0].is_empty(), "table {} has no live rows", self.table);
+        let condition = if request.filter.is_some() { " that match the filter" } else { "" };
+        ensure!(
+            !expected.results[0].is_empty(),
+            "table {} has no live rows{condition}",
+            self.table
+        );
         // A result that brute force did not return can still tie, so its vector is needed.
         let columns = vec![table.vector_column.clone()];
         let request = BatchSearchRequest { exact: false, columns, ..request };

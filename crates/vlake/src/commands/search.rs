@@ -12,18 +12,24 @@ use vlake_client::{
 
 use super::Command;
 use super::output::{Output, create_progress_bar, format_table};
-use crate::input::{InputFile, format_id};
+use crate::input::{InputFile, format_id, parse_id};
 
 #[derive(Args)]
 pub struct Search {
     /// The table's name
     table: String,
     /// The query, such as '[0.1, -0.2]' or 0.1,-0.2
-    #[arg(long, required_unless_present = "queries", allow_hyphen_values = true, value_parser = parse_vector)]
+    #[arg(long, required_unless_present_any = ["queries", "id"], allow_hyphen_values = true, value_parser = parse_vector)]
     vector: Option<Box<[f32]>>,
     /// A Parquet, .npy or JSON Lines file of queries, or - for standard input. All read one snapshot
     #[arg(long, value_name = "FILE", conflicts_with = "vector")]
     queries: Option<PathBuf>,
+    /// Search with the vector of the row with this id, and leave that row out
+    #[arg(long, conflicts_with_all = ["vector", "queries"], allow_hyphen_values = true)]
+    id: Option<String>,
+    /// A SQL condition on the attributes and the id, such as "tenant = 'acme' AND year >= 2020"
+    #[arg(long, allow_hyphen_values = true)]
+    filter: Option<String>,
     /// The number of results
     #[arg(short, long, default_value_t = 10)]
     k: usize,
@@ -36,19 +42,27 @@ pub struct Search {
     /// Compute exact distances from the data files
     #[arg(long)]
     rescore: bool,
-    /// Columns of the data files to return
+    /// Columns to return. If all are attributes, no data file is read
     #[arg(long, value_delimiter = ',')]
     columns: Vec<String>,
 }
 
 impl Command for Search {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let Self { table, vector, queries, k, snapshot, exact, rescore, columns } = self;
+        let Self { table, vector, queries, id, filter, k, snapshot, exact, rescore, columns } =
+            self;
         let header = ["ID", "DISTANCE", "FILE", "ROW"].map(String::from);
         let header: Vec<String> = header.into_iter().chain(columns.iter().cloned()).collect();
         let Some(path) = queries else {
             let vector = vector.unwrap_or_default().into_vec().into();
-            let request = SearchRequest { vector, k, snapshot, exact, rescore, columns };
+            let id = match id {
+                Some(text) => {
+                    Some(parse_id(&text, client.get_table_status(&table).await?.id_type)?)
+                }
+                None => None,
+            };
+            let request =
+                SearchRequest { vector, id, k, filter, snapshot, exact, rescore, columns };
             return output.print(&client.search(&table, &request).await?, |response| {
                 let rows =
                     response.results.iter().map(|result| format_result(result, &request.columns));
@@ -57,8 +71,15 @@ impl Command for Search {
         };
         let vector_column = client.get_table_status(&table).await?.vector_column;
         let vectors = InputFile::open(&path)?.read_vectors(&vector_column)?;
-        let request =
-            BatchSearchRequest { vectors: Vec::new(), k, snapshot, exact, rescore, columns };
+        let request = BatchSearchRequest {
+            vectors: Vec::new(),
+            k,
+            filter,
+            snapshot,
+            exact,
+            rescore,
+            columns,
+        };
         output.print(&search_all(client, &table, &vectors, &request).await?, |response| {
             let rows = response.results.iter().enumerate().flat_map(|(index, results)| {
                 let rows = results.iter().map(|result| format_result(result, &request.columns));
@@ -109,12 +130,16 @@ fn format_result(result: &SearchResult, columns: &[String]) -> Vec<String> {
         result.file.to_string(),
         result.row.to_string(),
     ];
+    cells.extend(format_columns(result.columns.as_ref(), columns));
+    cells
+}
+
+pub fn format_columns(values: Option<&ColumnValues>, columns: &[String]) -> Vec<String> {
     // Parsing would round a 128-bit integer.
     let parse_texts = |values: &ColumnValues| {
         serde_json::from_str::<BTreeMap<String, Box<RawValue>>>(values.get_text()).ok()
     };
-    let values = result.columns.as_ref().and_then(parse_texts).unwrap_or_default();
+    let values = values.and_then(parse_texts).unwrap_or_default();
     let texts = columns.iter().filter_map(|name| Some(values.get(name)?.get()));
-    cells.extend(texts.map(|text| serde_json::from_str(text).unwrap_or_else(|_| text.to_owned())));
-    cells
+    texts.map(|text| serde_json::from_str(text).unwrap_or_else(|_| text.to_owned())).collect()
 }

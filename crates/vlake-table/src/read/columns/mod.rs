@@ -18,7 +18,7 @@ use serde_json::value::RawValue;
 use vlake_api::{ColumnValues, MAX_COLUMN_COUNT};
 use vlake_catalog::{ArrowType, Snapshot};
 use vlake_core::{Compute, Deadline, Error, Priority, Result, RowIdRef};
-use vlake_filter::{AttributeId, ID_ATTRIBUTE, Value, read_row};
+use vlake_filter::{ID_ATTRIBUTE, Value, read_row};
 
 use super::OpenFile;
 use super::points::{MEMORY_LIMIT_BYTES, restore_order, sort_rows};
@@ -93,11 +93,6 @@ impl ColumnRead {
                 .map(|attribute| AttributeWriter::new(attribute, table_columns.get_column(name))),
         });
         Ok(Self { columns: columns.collect(), account: Account::new(budgets), max_buffer_bytes })
-    }
-
-    /// The ids of the columns, if all are attributes.
-    pub fn list_attribute_ids(&self) -> Option<Vec<AttributeId>> {
-        self.columns.iter().map(|column| Some(column.writer.as_ref()?.attribute.id)).collect()
     }
 
     /// Returns the columns, which are all attributes, of the row with `id` and `encoded_row`.

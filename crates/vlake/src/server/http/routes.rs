@@ -68,6 +68,7 @@ pub fn create_router(services: Arc<Services>) -> Router {
         .routes(routes!(delete))
         .routes(routes!(search))
         .routes(routes!(search_batch))
+        .routes(routes!(get_rows))
         .routes(routes!(request_rebuild))
         .routes(routes!(collect_garbage))
         .routes(routes!(purge_table, get_purge_status))
@@ -282,7 +283,21 @@ async fn delete(
     Ok(Json(services.node.delete(&table, request.ids, key).await?))
 }
 
-/// Finds the nearest rows to a vector.
+/// Returns the live rows with the given ids.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/get", params(TablePath),
+    request_body = GetRequest,
+    responses((status = 200, description = "OK", body = GetResponse), Errors),
+)]
+async fn get_rows(
+    services: Context,
+    TableName(table): TableName,
+    JsonBody(request): JsonBody<GetRequest>,
+) -> ApiResult<Response> {
+    Ok(encode_response(services.node.get_rows(&table, request).await?, |_| &[]))
+}
+
+/// Finds the nearest rows to a vector, or to the row with an id.
 #[utoipa::path(
     post, path = "/v1/tables/{table}/search", params(TablePath),
     request_body = SearchRequest,

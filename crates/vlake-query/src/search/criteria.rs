@@ -1,0 +1,78 @@
+//! The filter and the columns of a request, and their meaning on a snapshot.
+
+use serde::{Deserialize, Serialize};
+use vlake_catalog::Snapshot;
+use vlake_core::{Error, Result};
+use vlake_filter::{Attribute, Filter};
+use vlake_table::Selection;
+
+use crate::admission::Context;
+
+/// Parsing this much takes about 100 µs.
+const MAX_INLINE_FILTER_SIZE_BYTES: usize = 1 << 10;
+
+/// What a search finds on one snapshot, apart from its vector.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Goal {
+    pub k: usize,
+    pub selection: Selection,
+}
+
+pub(super) struct Criteria {
+    pub k: usize,
+    filter: Option<Filter>,
+    pub columns: Vec<String>,
+    /// Brute force reads attributes from the data files, and so has those that the index lacks.
+    pub is_exact: bool,
+}
+
+impl Criteria {
+    pub async fn parse(
+        context: &Context<'_>,
+        k: usize,
+        filter: Option<String>,
+        columns: Vec<String>,
+        is_exact: bool,
+    ) -> Result<Self> {
+        let filter = match filter {
+            None => None,
+            Some(text) if text.len() <= MAX_INLINE_FILTER_SIZE_BYTES => Some(Filter::parse(&text)?),
+            Some(text) => Some(Box::pin(context.compute(move || Filter::parse(&text))).await?),
+        };
+        Ok(Self { k, filter, columns, is_exact })
+    }
+
+    pub fn bind(&self, snapshot: &Snapshot) -> Result<Goal> {
+        Ok(Goal { k: self.k, selection: self.bind_selection(snapshot)? })
+    }
+
+    fn bind_selection(&self, snapshot: &Snapshot) -> Result<Selection> {
+        let is_available = |id| self.is_exact || snapshot.is_attribute_indexed(id);
+        let attributes = snapshot.get_attributes();
+        let find_id = |name: &String| Some(attributes.iter().find(|it| *it.name == **name)?.id);
+        let names = self.columns.iter().filter(|name| **name != snapshot.get_settings().id_column);
+        let mut ids = names.map(find_id).peekable();
+        let returns_attributes = ids.peek().is_some() && ids.all(|id| id.is_some_and(is_available));
+        let Some(filter) = &self.filter else {
+            return Ok(Selection::new(None, returns_attributes));
+        };
+
+        let id_attribute = snapshot.get_settings().create_id_attribute();
+        let alias = Attribute { name: "id".into(), ..id_attribute.clone() };
+        // Results call the id column `id`, so a filter may too, unless another column has that name.
+        let has_alias = id_attribute.name != alias.name && !snapshot.get_columns().has_column("id");
+        let mut names = [&attributes[..], &[id_attribute]].concat();
+        names.extend(has_alias.then_some(alias));
+        let predicate = filter.bind(&names)?;
+        let used_ids = predicate.list_attribute_ids();
+        let is_missing = |it: &&Attribute| used_ids.contains(&it.id) && !is_available(it.id);
+        if let Some(Attribute { name, .. }) = attributes.iter().find(is_missing) {
+            return Err(Error::invalid_argument(format!(
+                "filter: the index of snapshot {} does not have attribute {name:?} yet; wait until \
+                 the table's pending_attributes no longer lists it, or search with exact",
+                snapshot.get_id()
+            )));
+        }
+        Ok(Selection::new(Some(predicate), returns_attributes))
+    }
+}

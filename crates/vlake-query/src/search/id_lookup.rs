@@ -1,0 +1,252 @@
+//! Finds the live rows with given ids: in the runs of the id index, and in the ids of the data files
+//! after them. Both only name candidates, and the snapshot decides which of them are live.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+use vlake_api::MAX_GET_ROW_COUNT;
+use vlake_catalog::{DataFile, IdRun, Operation, RowPosition};
+use vlake_core::{Error, ErrorKind, FileId, IdType, Result, RowId, RowIdRef};
+use vlake_table::{IdBranch, IdEntry, IdLeaf, Reader, compute_id_key, select_keys};
+
+use super::data_files::{read_rows, reserve_read};
+use crate::admission::Context;
+use crate::cache::{Item, ObjectKey, TableState, View};
+
+/// For each level of each run, and for the data files.
+const CONCURRENT_READ_COUNT: usize = 32;
+/// The records of the data files without a run are listed in pages of this many.
+const FILE_PAGE_SIZE: FileId = 1024;
+/// Of rows with the requested keys that are neither hidden by a tombstone nor known to be live.
+const MAX_CANDIDATE_COUNT: usize = 1 << 18;
+/// About the rows of a page of string ids.
+const ID_GROUP_ROW_COUNT: u32 = 1 << 13;
+/// A decoded node is at most this many times larger than its stored form.
+const NODE_EXPANSION_FACTOR: usize = 12;
+
+struct Lookup<'a> {
+    context: &'a Context<'a>,
+    table: &'a TableState,
+    view: &'a View,
+    ids: &'a [RowId],
+    /// Ascending, each with the index of an id.
+    indexed_keys: Vec<(u64, usize)>,
+    /// Ascending and distinct.
+    keys: Vec<u64>,
+    /// The index of an id, and a row that may have it.
+    candidates: parking_lot::Mutex<Vec<(usize, RowPosition)>>,
+}
+
+/// Returns each live row with one of `ids`, with the index of the id's first occurrence, ascending.
+pub(super) async fn find_rows(
+    context: &Context<'_>,
+    table: &TableState,
+    view: &View,
+    ids: &[RowId],
+) -> Result<Vec<(usize, RowPosition)>> {
+    let mut indexed_keys: Vec<_> =
+        ids.iter().map(|id| compute_id_key(id.into())).zip(0..).collect();
+    indexed_keys.sort_by_key(|&(key, index)| (key, &ids[index], index));
+    indexed_keys.dedup_by_key(|&mut (_, index)| &ids[index]);
+    let mut keys: Vec<u64> = indexed_keys.iter().map(|&(key, _)| key).collect();
+    keys.dedup();
+    let candidates = Default::default();
+    let lookup = Lookup { context, table, view, ids, indexed_keys, keys, candidates };
+
+    let snapshot = &view.snapshot;
+    let runs = snapshot.get_id_runs().iter().map(|run| lookup.search_run(run));
+    let tail = snapshot.get_id_index_end()..RowPosition::at_file(snapshot.get_next_file_id());
+    future::try_join(future::try_join_all(runs), lookup.search_files(tail)).await?;
+    let mut rows = lookup.candidates.into_inner();
+    rows.sort_unstable();
+    // A damaged run may have reported some of its rows before its files were read.
+    rows.dedup();
+
+    let file_ids: BTreeSet<FileId> = rows.iter().map(|(_, position)| position.file_id).collect();
+    let loads =
+        file_ids.into_iter().map(|file_id| snapshot.get_deletion_vectors(file_id..file_id + 1));
+    let mut loads = stream::iter(loads.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_READ_COUNT);
+    while let Some(deleted_rows) = loads.try_next().await? {
+        for (file_id, deleted_rows) in deleted_rows {
+            rows.retain(|(_, it)| it.file_id != file_id || !deleted_rows.contains(it.row));
+        }
+    }
+    check_count(rows.len(), MAX_GET_ROW_COUNT)?;
+    if snapshot.get_settings().id_type == IdType::String {
+        let read = |_, file: DataFile, rows: Vec<u32>| async move {
+            read_ids(context, view, &file, &rows).await
+        };
+        let positions = rows.iter().map(|(_, it)| (it.file_id, it.row)).collect();
+        let mut stored_ids = read_rows(view, positions, read).await?.into_iter();
+        rows.retain(|&(index, _)| stored_ids.next().as_ref() == Some(&ids[index]));
+    }
+    Ok(rows)
+}
+
+/// Reads rows that are near each other together.
+async fn read_ids(
+    context: &Context<'_>,
+    view: &View,
+    file: &DataFile,
+    rows: &[u32],
+) -> Result<Vec<RowId>> {
+    let mut sorted_rows = rows.to_vec();
+    sorted_rows.sort_unstable();
+    let groups =
+        sorted_rows.chunk_by(|left, right| left / ID_GROUP_ROW_COUNT == right / ID_GROUP_ROW_COUNT);
+    let read_group = |group: Vec<u32>| async move {
+        let size_bytes =
+            Reader::estimate_id_read_memory_bytes(file, &(group[0]..group[group.len() - 1] + 1));
+        let _buffers = reserve_read(context, view, size_bytes).await?;
+        context.count_reads(1);
+        view.reader.read_ids(file, group).await
+    };
+    let reads = stream::iter(groups.map(<[_]>::to_vec).collect::<Vec<_>>()).map(read_group);
+    let ids: Vec<RowId> = reads.buffered(CONCURRENT_READ_COUNT).try_concat().await?;
+    Ok(rows.iter().map(|row| ids[sorted_rows.partition_point(|it| it < row)].clone()).collect())
+}
+
+fn check_count(row_count: usize, max_count: usize) -> Result<()> {
+    if row_count > max_count {
+        let message =
+            format!("more than {MAX_GET_ROW_COUNT} rows have these ids; request fewer ids");
+        return Err(Error::new(ErrorKind::TooLarge, message));
+    }
+    Ok(())
+}
+
+impl<'a> Lookup<'a> {
+    fn add_candidates(
+        &self,
+        leaf: &IdLeaf,
+        keys: &[u64],
+        positions: &Range<RowPosition>,
+    ) -> Result<()> {
+        let (snapshot, mut candidates) = (&self.view.snapshot, self.candidates.lock());
+        for IdEntry { key, position } in keys.iter().flat_map(|&key| leaf.find_entries(key)) {
+            let first = self.indexed_keys.partition_point(|&(other, _)| other < key);
+            for &(_, index) in self.indexed_keys[first..].iter().take_while(|it| it.0 == key) {
+                let RowPosition { file_id, row } = position;
+                if positions.contains(&position)
+                    && snapshot.is_file_visible(file_id)
+                    && !snapshot.is_hidden(RowIdRef::from(&self.ids[index]), file_id, row)
+                {
+                    candidates.push((index, position));
+                }
+            }
+        }
+        check_count(candidates.len(), MAX_CANDIDATE_COUNT)
+    }
+
+    /// If the run is damaged, reads its data files, and has the indexer write it again.
+    async fn search_run(&self, run: &IdRun) -> Result<()> {
+        let error = match self.search_tree(run).await {
+            Err(error) if error.is_damage() => error,
+            result => return result,
+        };
+        let (table, snapshot) = (self.table.handle.clone(), self.view.snapshot.clone());
+        let error = table.explain_read_error(&snapshot, error).await;
+        if !error.is_damage() {
+            return Err(error);
+        }
+        tracing::error!(table = table.get_name(), %error, "rebuilding a damaged id index");
+        let operation = Operation::TruncateIdRuns { path: run.object.path.clone() };
+        // It conflicts if another lookup was first.
+        (self.context.resources)
+            .spawn_background(async move { drop(table.commit(&snapshot, operation).await) });
+        self.search_files(run.positions.clone()).await
+    }
+
+    async fn search_tree(&self, run: &IdRun) -> Result<()> {
+        let keys = select_keys(&self.keys, &run.keys);
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let root = self.load_node(run, run.object.get_directory_range(), IdBranch::decode).await?;
+        let branches = stream::iter(root.find_children(keys)).map(|(range, keys)| async move {
+            let branch = self.load_node(run, range, IdBranch::decode).await?;
+            Result::<_>::Ok(stream::iter(branch.find_children(keys)).map(Ok))
+        });
+        let leaves = branches.buffer_unordered(CONCURRENT_READ_COUNT).try_flatten().boxed();
+        let search_leaf = |(range, keys)| async move {
+            self.add_candidates(
+                &*self.load_node(run, range, IdLeaf::decode).await?,
+                keys,
+                &run.positions,
+            )
+        };
+        leaves.try_for_each_concurrent(CONCURRENT_READ_COUNT, search_leaf).await
+    }
+
+    async fn load_node<Node: Send + Sync + 'static>(
+        &self,
+        run: &IdRun,
+        range: Range<u64>,
+        decode: fn(&[u8]) -> Result<Node>,
+    ) -> Result<Arc<Node>> {
+        let (view, path) = (self.view, &run.object.path);
+        let size_bytes = NODE_EXPANSION_FACTOR * range.end.saturating_sub(range.start) as usize;
+        let key = self.create_key(path, range.start);
+        let load = |context: Arc<Context<'a>>| async move {
+            let _buffers = context.reserve_read_buffers(size_bytes).await?;
+            context.count_reads(1);
+            let decode = |bytes: bytes::Bytes| future::ready(decode(&bytes));
+            Ok((view.loader.read(&context, path, range, decode).await?, size_bytes as u64))
+        };
+        view.loader.sections.get_or_load(self.context, key, load).await
+    }
+
+    fn create_key(&self, path: &Arc<str>, offset: u64) -> (ObjectKey, Item) {
+        (
+            ObjectKey { table_uuid: self.view.snapshot.get_uuid(), path: path.clone() },
+            Item::Offset(offset),
+        )
+    }
+
+    async fn search_files(&self, positions: Range<RowPosition>) -> Result<()> {
+        let (view, positions) = (self.view, &positions);
+        let file_end = positions.end.file_id + FileId::from(positions.end.row > 0);
+        for start in (positions.start.file_id..file_end).step_by(FILE_PAGE_SIZE as usize) {
+            let file_ids = start..file_end.min(start.saturating_add(FILE_PAGE_SIZE));
+            let files = view.snapshot.get_visible_files(file_ids, usize::MAX).await?;
+            let mut searches = Vec::new();
+            for (file_id, file) in &files {
+                for rows in view.reader.split_id_rows(file)? {
+                    let locate = |row| RowPosition { file_id: *file_id, row };
+                    if locate(rows.start) < positions.end && positions.start < locate(rows.end) {
+                        searches.push(self.search_piece(*file_id, file, rows, positions));
+                    }
+                }
+            }
+            stream::iter(searches)
+                .buffer_unordered(CONCURRENT_READ_COUNT)
+                .try_collect::<()>()
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn search_piece(
+        &self,
+        file_id: FileId,
+        file: &DataFile,
+        rows: Range<u32>,
+        positions: &Range<RowPosition>,
+    ) -> Result<()> {
+        let view = self.view;
+        // A path can come back under another file id.
+        let key = self.create_key(&file.path, u64::from(file_id) << 32 | u64::from(rows.start));
+        let load = |context: Arc<Context<'a>>| async move {
+            let size_bytes = Reader::estimate_id_read_memory_bytes(file, &rows);
+            let _buffers = reserve_read(&context, view, size_bytes).await?;
+            context.count_reads(1);
+            let entries = view.reader.read_id_entries(file_id, file, rows).await?;
+            let size_bytes = size_of_val(&*entries) as u64;
+            Ok((IdLeaf(entries), size_bytes))
+        };
+        let leaf = view.loader.sections.get_or_load(self.context, key, load).await?;
+        self.add_candidates(&leaf, &self.keys, positions)
+    }
+}

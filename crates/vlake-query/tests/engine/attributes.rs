@@ -1,0 +1,123 @@
+//! Filters, attribute columns and changes of the attributes.
+
+use serde_json::{Value, json};
+use vlake_api::{
+    AttributeType, BatchSearchRequest, RowFormat, SearchRequest, TableStatus, UpdateTableRequest,
+};
+use vlake_cluster::Role;
+use vlake_core::{ErrorKind, Result};
+
+use crate::harness::{K, TABLE, TestCluster, list_ids};
+
+async fn set_attributes(cluster: &TestCluster, names: &[&str]) -> Result<TableStatus> {
+    let attributes = Some(names.iter().map(|&name| name.into()).collect());
+    let request = UpdateTableRequest { attributes, ..Default::default() };
+    cluster.writer.node.update_table(TABLE, request, None).await
+}
+
+async fn append_row(cluster: &TestCluster, id: usize, mut row: Value) -> Result<u64> {
+    (row["id"], row["vector"]) = (json!(id), json!(cluster.rows.row(id).to_vec()));
+    let body = json!({"rows": [row]}).to_string().into();
+    Ok(cluster.writer.node.append(TABLE, RowFormat::Json, body, None).await?.snapshot)
+}
+
+fn create_request(cluster: &TestCluster, filter: &str, k: usize) -> SearchRequest {
+    let (filter, columns) = (Some(filter.into()), vec!["title".into(), "id".into()]);
+    SearchRequest { filter, columns, ..SearchRequest::new(&cluster.queries[0][..], k) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn filter_and_columns_apply_to_uncovered_files_within_any_memory() {
+    let mut cluster = TestCluster::create_empty(3600).await;
+    cluster.append_rows(0..1500).await;
+    set_attributes(&cluster, &["title"]).await.unwrap();
+    cluster.append_rows(1500..3000).await;
+    cluster.delete_rows((0..3000).step_by(3).collect()).await;
+    let is_match = |id: &i64| id.to_string().starts_with("14") || *id > 2990;
+    let expected: Vec<i64> = cluster.live_ids.iter().copied().filter(is_match).collect();
+    let request =
+        create_request(&cluster, "title >= 'row 14' AND title < 'row 15' OR id > 2990", 1000);
+    // The files fit with their vectors, partly and with codes only, or not at all.
+    for memory_bytes in [64 << 20, 1 << 20, 16 << 10] {
+        let nodes = cluster.start_query_nodes(2, memory_bytes).await;
+        for (node, exact) in [(&nodes[0], false), (&nodes[1], true), (&cluster.writer, false)] {
+            let response = node.node.search(TABLE, SearchRequest { exact, ..request.clone() });
+            let results = response.await.unwrap().results;
+            let mut ids = list_ids(&results);
+            for (result, id) in results.iter().zip(&ids) {
+                let expected = format!(r#"{{"title":"row {id}","id":{id}}}"#);
+                assert_eq!(result.columns.as_ref().unwrap().get_text(), expected);
+            }
+            ids.sort_unstable();
+            assert_eq!(ids, expected, "memory_bytes {memory_bytes}");
+        }
+        for node in nodes {
+            node.node.stop().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn added_attribute_can_be_filtered_once_a_rebuild_has_stored_it() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    let request = create_request(&cluster, "title IN ('row 7', 'row 3999') AND absent IS NULL", K);
+    let search = async |request: &SearchRequest| node.node.search(TABLE, request.clone()).await;
+    let error = search(&request).await.unwrap_err();
+    assert!(error.to_string().contains(r#"column "title" is not an attribute"#), "{error}");
+
+    let status = set_attributes(&cluster, &["title", "absent"]).await.unwrap();
+    assert_eq!(status.pending_attributes, ["title"]);
+    let pinned = SearchRequest { snapshot: Some(status.snapshot), ..request.clone() };
+    let error = search(&pinned).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::InvalidArgument);
+    assert!(error.to_string().contains("pending_attributes"), "{error}");
+    let expected = search(&SearchRequest { exact: true, ..pinned }).await.unwrap().results;
+    assert_eq!(expected.len(), 2);
+
+    cluster.wait_for_head(|head| head.is_attribute_indexed(head.get_attributes()[0].id)).await;
+    node.node.get_query_engine().wait_until_warm().await;
+    search(&request).await.unwrap();
+    let response = search(&request).await.unwrap();
+    assert_eq!(list_ids(&response.results), list_ids(&expected));
+    assert_eq!(response.results[0].columns, expected[0].columns);
+    assert_eq!(response.stats.storage_read_count, 0);
+
+    // An attribute without values gets its type from a later write, and needs no rebuild.
+    append_row(&cluster, 4000, json!({"absent": 1.5})).await.unwrap();
+    for _ in 0..2 {
+        let batch = BatchSearchRequest::new(cluster.queries[..2].to_vec(), K);
+        let batch = BatchSearchRequest { filter: Some("absent > 1".into()), ..batch };
+        let results = node.node.search_batch(TABLE, batch).await.unwrap().results;
+        assert_eq!(results.iter().map(|it| list_ids(it)).collect::<Vec<_>>(), [[4000], [4000]]);
+        cluster.wait_until_covered().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn values_that_do_not_convert_to_the_attribute_type_are_refused() {
+    let cluster = TestCluster::create_empty(3600).await;
+    set_attributes(&cluster, &["year"]).await.unwrap();
+    for (id, year) in [json!(null), json!(2020), json!(2021.0)].into_iter().enumerate() {
+        append_row(&cluster, id, json!({"year": year, "label": year})).await.unwrap();
+    }
+    append_row(&cluster, 3, json!({"label": "text"})).await.unwrap();
+    for year in [json!(2020.5), json!("2020"), json!([2020]), json!(true)] {
+        let error = append_row(&cluster, 4, json!({"year": year})).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::InvalidArgument);
+        assert!(error.to_string().contains(r#"attribute "year" has type integer"#), "{error}");
+    }
+    let error = set_attributes(&cluster, &["year", "label"]).await.unwrap_err();
+    assert!(error.to_string().contains(r#"column "label" cannot be an attribute"#), "{error}");
+
+    let attribute_types = [("year".into(), AttributeType::Float64)].into();
+    let attributes = Some(vec!["year".into()]);
+    let request = UpdateTableRequest { attributes, attribute_types, ..Default::default() };
+    cluster.writer.node.update_table(TABLE, request, None).await.unwrap();
+    append_row(&cluster, 4, json!({"year": 2020.5})).await.unwrap();
+    let request =
+        SearchRequest { columns: Vec::new(), ..create_request(&cluster, "year < 2021", K) };
+    let mut ids = list_ids(&cluster.writer.node.search(TABLE, request).await.unwrap().results);
+    ids.sort_unstable();
+    assert_eq!(ids, [1, 4]);
+}

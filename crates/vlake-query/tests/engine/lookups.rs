@@ -1,0 +1,117 @@
+//! Rows by their ids, and searches with the vector of a row.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use serde_json::json;
+use tokio::time::sleep;
+use vlake_api::{GetRequest, RowFormat, SearchRequest};
+use vlake_catalog::RowPosition;
+use vlake_cluster::Role;
+use vlake_core::{ErrorKind, RowId};
+use vlake_storage::Store;
+
+use crate::harness::{K, TABLE, TestCluster, TestNode, list_ids};
+
+fn create_request(ids: impl IntoIterator<Item = i64>) -> GetRequest {
+    let ids = ids.into_iter().map(RowId::Int64).collect();
+    GetRequest { columns: vec!["title".into()], ..GetRequest::new(ids) }
+}
+
+async fn assert_all_rows(cluster: &TestCluster, node: &TestNode) {
+    let rows = node.node.get_rows(TABLE, create_request((-5..5000).rev())).await.unwrap().rows;
+    assert_eq!(rows.len(), cluster.live_ids.len());
+    for (row, &id) in rows.iter().zip(cluster.live_ids.iter().rev()) {
+        assert_eq!(row.id, RowId::Int64(id));
+        assert_eq!(row.vector, Some(cluster.rows.row(id as usize).to_vec()));
+        assert_eq!(row.columns.as_ref().unwrap().parse().unwrap()["title"], format!("row {id}"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn get_returns_the_live_rows_before_and_after_their_tombstones_retire() {
+    let mut cluster = TestCluster::create_mixed().await;
+    let head = cluster.get_head().await;
+    assert!(!head.get_id_runs().is_empty());
+    assert!(head.get_id_index_end() < RowPosition::at_file(head.get_next_file_id()));
+    assert_all_rows(&cluster, &cluster.writer).await;
+
+    let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+    cluster.wait_for_head(|head| head.get_tombstone_count() == 0).await;
+    assert_all_rows(&cluster, &cluster.writer).await;
+    let pinned = GetRequest { snapshot: Some(head.get_id() - 1), ..create_request([0, 7]) };
+    assert_eq!(cluster.writer.node.get_rows(TABLE, pinned).await.unwrap().rows.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn merges_keep_few_runs_and_drop_deleted_rows() {
+    let mut cluster = TestCluster::create_empty(3600).await;
+    let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+    for start in (0..4500).step_by(500) {
+        cluster.append_rows(start..start + 500).await;
+        if start == 0 {
+            cluster.delete_rows((0..300).collect()).await;
+            cluster.wait_for_head(|head| head.get_tombstone_count() == 0).await;
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+    let head = cluster.get_head().await;
+    assert!(head.get_id_runs().len() <= 4, "{:?}", head.get_id_runs());
+    assert_eq!(head.get_id_runs().iter().map(|run| run.entry_count).sum::<u64>(), 4200);
+    assert_all_rows(&cluster, &cluster.writer).await;
+
+    // A cold lookup reads the three levels of one run.
+    let node = cluster.start_node("cold", Role::Ingest, |_| {}).await;
+    let request = GetRequest { include_vectors: false, ..GetRequest::new(vec![RowId::Int64(777)]) };
+    let paths = Arc::new(Mutex::new(Vec::new()));
+    let recorded_paths = paths.clone();
+    node.store.set_fault_hook(move |request| {
+        recorded_paths.lock().unwrap().push(request.path.to_owned());
+        None
+    });
+    assert_eq!(node.node.get_rows(TABLE, request).await.unwrap().rows.len(), 1);
+    let count_reads =
+        |extension| paths.lock().unwrap().iter().filter(|it| it.ends_with(extension)).count();
+    assert_eq!((count_reads(".ids"), count_reads(".parquet")), (3, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_id_run_is_bypassed_and_written_again() {
+    let (cluster, _indexer) = TestCluster::create_indexed().await;
+    let head = cluster.wait_for_head(|head| !head.get_id_runs().is_empty()).await;
+    let path = &head.get_id_runs()[0].object.path;
+    cluster.store.delete(path).await.unwrap();
+    let problems = cluster.writer.node.verify_table(TABLE).await.unwrap().problems;
+    assert_eq!(problems, [format!("{path} does not exist")]);
+    assert_all_rows(&cluster, &cluster.writer).await;
+    cluster
+        .wait_for_head(|head| head.get_id_runs().first().is_some_and(|it| it.object.path != *path))
+        .await;
+    assert_all_rows(&cluster, &cluster.writer).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_by_id_uses_the_newest_live_row_and_leaves_it_out() {
+    let cluster = TestCluster::create_mixed().await;
+    let node = &cluster.writer;
+    let search_by_id =
+        async |id| node.node.search(TABLE, SearchRequest::for_row(RowId::Int64(id), K)).await;
+    for id in [1, 4150, 4700] {
+        let request = SearchRequest::new(cluster.rows.row(id).to_vec(), K + 1);
+        let expected = node.node.search(TABLE, request).await.unwrap().results;
+        assert_eq!(search_by_id(id as i64).await.unwrap().results, expected[1..]);
+    }
+    for id in [7, 9999] {
+        assert_eq!(search_by_id(id).await.unwrap_err().kind(), ErrorKind::RowNotFound);
+    }
+
+    let body =
+        || json!({"rows": [{"id": 1, "vector": cluster.rows.row(2).to_vec()}]}).to_string().into();
+    node.node.append(TABLE, RowFormat::Json, body(), None).await.unwrap();
+    let rows = node.node.get_rows(TABLE, create_request([1, 1])).await.unwrap().rows;
+    let vectors: Vec<_> = rows.into_iter().map(|row| row.vector.unwrap()).collect();
+    assert_eq!(vectors, [1, 2].map(|index| cluster.rows.row(index).to_vec()));
+    assert_eq!(list_ids(&search_by_id(1).await.unwrap().results)[0], 2);
+    node.node.upsert(TABLE, RowFormat::Json, body(), None).await.unwrap();
+    assert_eq!(node.node.get_rows(TABLE, create_request([1])).await.unwrap().rows.len(), 1);
+}

@@ -1,0 +1,84 @@
+//! Applies a search's filter to the rows of data files, and attaches their attributes to its results.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vlake_core::{Neighbor, RowIdRef};
+use vlake_filter::{AttributeBatch, ID_ATTRIBUTE, Predicate};
+
+/// Which rows a search may return, and what it returns of them. It is bound to one snapshot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Selection {
+    filter: Option<Arc<Predicate>>,
+    returns_attributes: bool,
+    is_id_filtered: bool,
+    needs_attributes: bool,
+}
+
+impl Selection {
+    /// With `returns_attributes`, each result has [`Neighbor::attributes`].
+    pub fn new(filter: Option<Predicate>, returns_attributes: bool) -> Self {
+        let ids = filter.as_ref().map(Predicate::list_attribute_ids).unwrap_or_default();
+        Self {
+            filter: filter.map(Arc::new),
+            returns_attributes,
+            is_id_filtered: ids.contains(&ID_ATTRIBUTE),
+            needs_attributes: returns_attributes || ids.iter().any(|&id| id != ID_ATTRIBUTE),
+        }
+    }
+
+    pub fn get_filter(&self) -> Option<&Arc<Predicate>> {
+        self.filter.as_ref()
+    }
+
+    pub fn returns_attributes(&self) -> bool {
+        self.returns_attributes
+    }
+
+    /// Whether a scan must read attributes besides ids and vectors.
+    pub fn needs_attributes(&self) -> bool {
+        self.needs_attributes
+    }
+
+    /// Returns the function that tells from a row's id and number whether it matches, or `None` if no
+    /// row does. `attributes` starts at `first_row`, and may be empty unless they are needed.
+    pub fn create_matcher<'a>(
+        &'a self,
+        attributes: &'a AttributeBatch,
+        first_row: u32,
+        row_count: usize,
+    ) -> Option<impl Fn(RowIdRef<'_>, u32) -> bool + use<'a>> {
+        let filter = self.filter.as_deref();
+        // The ids are no column, and a scan asks only about the rows that could enter its result.
+        let mask = (filter.filter(|_| !self.is_id_filtered))
+            .map(|filter| filter.evaluate(row_count, &|id| attributes.get_column(id)));
+        if mask.as_ref().is_some_and(|mask| mask.is_empty()) {
+            return None;
+        }
+        Some(move |row_id: RowIdRef<'_>, row: u32| {
+            let index = (row - first_row) as usize;
+            match (&mask, filter) {
+                (Some(mask), _) => mask.contains(index),
+                (None, None) => true,
+                (None, Some(filter)) => filter.matches_row(&|id| match id {
+                    ID_ATTRIBUTE => row_id.into(),
+                    _ => attributes.get_value(id, index),
+                }),
+            }
+        })
+    }
+
+    /// `attributes` starts at `first_row` of the neighbor's file.
+    pub fn attach_attributes(
+        &self,
+        neighbor: &mut Neighbor,
+        attributes: &AttributeBatch,
+        first_row: u32,
+    ) {
+        if self.returns_attributes {
+            let mut encoded = Vec::new();
+            attributes.encode_row((neighbor.row - first_row) as usize, &mut encoded);
+            neighbor.attributes = Some(encoded.into());
+        }
+    }
+}
