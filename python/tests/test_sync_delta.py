@@ -127,9 +127,13 @@ def test_sync_catches_up_after_a_vacuum_and_a_cleanup_of_the_log(lake):
 
 def test_source_that_was_created_again_replaces_the_rows(lake):
     directory, table = lake.warehouse / "again", lake.create_table("again")
-    for ids in [range(10), range(20, 25)]:
+    for ids in [[1], [2]]:
         shutil.rmtree(directory, ignore_errors=True)
         write_deltalake(directory, create_rows(ids))
+        # The two files get the same path, and have the same size.
+        file, commit = next(directory.glob("*.parquet")), next(directory.glob("*/*.json"))
+        commit.write_text(commit.read_text().replace(file.name, "part-0.parquet"))
+        file.rename(directory / "part-0.parquet")
         assert table.sync(delta=directory).source.version == "0"
         assert_equal_rows(table, create_rows(ids))
 

@@ -1,6 +1,7 @@
 //! One version of a lake table, in a form that does not depend on its format.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 
 use roaring::RoaringBitmap;
 use vlake_catalog::SourceVersion;
@@ -28,6 +29,16 @@ pub(crate) struct Listing {
     pub removed_locations: Option<Vec<String>>,
     /// For a format that identifies columns by number.
     pub column_names: Option<ColumnNames>,
+}
+
+/// A fingerprint is the source's unique id, and after it whatever its format needs to resume.
+pub(crate) fn format_fingerprint(source_id: impl Display, state: impl Display) -> String {
+    format!("{source_id}/{state}")
+}
+
+/// The source's id, and the state of its format.
+pub(crate) fn split_fingerprint(version: &SourceVersion) -> (&str, &str) {
+    version.fingerprint.rsplit_once('/').unwrap_or_default()
 }
 
 impl SourceFile {

@@ -9,7 +9,7 @@ use vlake_catalog::{DataFile, Snapshot, is_managed_path};
 use vlake_core::{Error, FileId, Result};
 use vlake_table::{AddedFile, FileChange, RowPositions, SourceChange};
 
-use crate::listing::{Listing, SourceFile};
+use crate::listing::{Listing, SourceFile, format_fingerprint, split_fingerprint};
 use crate::reader::{CONCURRENT_READ_COUNT, LakeReader};
 
 const PAGE_SIZE: usize = 10_000;
@@ -24,7 +24,10 @@ pub(crate) async fn plan_change(
     reject_enclosing_source(reader, &listing.version.location, head.get_table_name())?;
     let resolve_file = |(location, file): (String, _)| Ok((reader.resolve_path(&location)?, file));
     let files = listing.files.into_iter().map(resolve_file).collect::<Result<_>>()?;
-    let mut planner = Planner { head, files, change: FileChange::default(), kept: Vec::new() };
+    let source_id = split_fingerprint(&listing.version).0.to_owned();
+    let keeps_files = head.get_source().is_some_and(|it| split_fingerprint(it).0 == source_id);
+    let mut planner =
+        Planner { head, keeps_files, files, change: FileChange::default(), kept: Vec::new() };
     match listing.removed_locations {
         Some(locations) => {
             let paths = locations.iter().map(|location| reader.resolve_path(location));
@@ -53,7 +56,8 @@ pub(crate) async fn plan_change(
         && let Some(first_excess_path) = files.keys().nth(MAX_PATH_COUNT).cloned()
     {
         files.split_off(&first_excess_path);
-        (version.version, version.fingerprint) = (INCOMPLETE_VERSION.to_owned(), String::new());
+        version.version = INCOMPLETE_VERSION.to_owned();
+        version.fingerprint = format_fingerprint(source_id, "");
     }
     if let Some(column_names) = listing.column_names {
         let added = files.iter().map(|(path, file)| (path.clone(), file.size_bytes));
@@ -82,6 +86,9 @@ fn reject_enclosing_source(reader: &LakeReader, location: &str, table: &str) -> 
 
 struct Planner<'a> {
     head: &'a Snapshot,
+    /// False unless the table's files come from this very source. A file of the same path may otherwise
+    /// have other content, or other partition values.
+    keeps_files: bool,
     /// The listed files that the table is not known to have, by path.
     files: BTreeMap<String, SourceFile>,
     change: FileChange,
@@ -127,8 +134,7 @@ impl Planner<'_> {
             )));
         }
         let source_file = self.files.get(&*file.path).filter(|it| it.size_bytes == file.size_bytes);
-        // A file that was registered by hand has the partition values of its path, without their types.
-        let Some(source_file) = source_file.filter(|_| self.head.get_source().is_some()) else {
+        let Some(source_file) = source_file.filter(|_| self.keeps_files) else {
             return Ok(None);
         };
         // No tombstone hides a row of this file, because the table has refused deletes since its sync.

@@ -1,6 +1,6 @@
 //! Lists the files of a Delta table's newest version, with `delta_kernel`.
 //!
-//! The fingerprint of a version is the size and the modification time of its commit file. While that file
+//! The fingerprint of a version has the size and the modification time of its commit file. While that file
 //! is unchanged, the table is the one that was synced and not another at the same location, so the later
 //! commits are all that must be read.
 
@@ -25,7 +25,7 @@ use vlake_table::PartitionValue;
 
 use self::actions::{ActionColumns, COMMIT_COLUMNS, SCAN_COLUMNS, extract_actions};
 use self::engine::{DeltaEngine, format_directory_url, format_location};
-use crate::listing::{Listing, SourceFile};
+use crate::listing::{Listing, SourceFile, format_fingerprint, split_fingerprint};
 use crate::locations::format_directory;
 use crate::reader::LakeReader;
 
@@ -41,8 +41,8 @@ pub(crate) fn list_version(
         && let Ok(version) = previous.version.parse::<Version>()
     {
         // In this order, because a cleanup of the log deletes the older commit first.
-        let has_next_version = table.find_fingerprint(version + 1)?.is_some();
-        if table.find_fingerprint(version)?.as_ref() == Some(&previous.fingerprint) {
+        let has_next_version = table.describe_commit(version + 1)?.is_some();
+        if table.describe_commit(version)?.as_deref() == Some(split_fingerprint(previous).1) {
             if !has_next_version {
                 return Ok(None);
             }
@@ -75,7 +75,7 @@ impl DeltaTable {
         })
     }
 
-    fn find_fingerprint(&self, version: Version) -> Result<Option<String>> {
+    fn describe_commit(&self, version: Version) -> Result<Option<String>> {
         let path = format!("{}_delta_log/{version:020}.json", format_directory(&self.name));
         let commit = self.engine.reader.head(&path)?;
         Ok(commit.map(|it| format!("{} {}", it.size_bytes, it.modified_at.as_nanos())))
@@ -154,10 +154,11 @@ impl DeltaTable {
             }
         }
         self.read_deletion_vectors(descriptors, &mut files)?;
+        let commit = self.describe_commit(snapshot.version())?.unwrap_or_default();
         let version = SourceVersion {
             location: self.name.clone(),
             version: snapshot.version().to_string(),
-            fingerprint: self.find_fingerprint(snapshot.version())?.unwrap_or_default(),
+            fingerprint: format_fingerprint(configuration.metadata().id(), commit),
         };
         Ok(Listing { version, files, removed_locations: None, column_names: None })
     }

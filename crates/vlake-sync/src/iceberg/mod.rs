@@ -20,7 +20,7 @@ use vlake_table::PartitionValue;
 
 pub(crate) use self::columns::ColumnNames;
 use self::deletes::{DeleteFile, apply_deletes};
-use crate::listing::{Listing, SourceFile};
+use crate::listing::{Listing, SourceFile, format_fingerprint, split_fingerprint};
 use crate::reader::LakeReader;
 
 /// The memory of a parsed manifest entry, and of its statistics for each column.
@@ -29,9 +29,9 @@ const COLUMN_STATISTICS_SIZE_BYTES: usize = 400;
 /// The version of a table that has no snapshot yet.
 const NO_SNAPSHOT: &str = "none";
 
+/// What a fingerprint has beside the table's id.
 #[derive(Serialize, Deserialize)]
-struct Fingerprint {
-    table_uuid: String,
+struct State {
     schema_id: i32,
     last_sequence_number: i64,
 }
@@ -50,22 +50,22 @@ pub(crate) fn list_version(
     ignores_older: bool,
 ) -> Result<Option<Listing>> {
     let metadata = metadata::read_metadata(reader, location)?;
-    let fingerprint = Fingerprint {
-        table_uuid: metadata.uuid().to_string(),
+    let state = State {
         schema_id: metadata.current_schema_id(),
         last_sequence_number: metadata.last_sequence_number(),
     };
     let version = SourceVersion {
         location: reader.resolve_path(metadata.location())?,
         version: metadata.current_snapshot_id().map_or(NO_SNAPSHOT.to_owned(), |id| id.to_string()),
-        fingerprint: serde_json::to_string(&fingerprint).expect("the fields are plain"),
+        fingerprint: format_fingerprint(metadata.uuid(), serde_json::json!(state)),
     };
     let (mut base_snapshot, mut base_schema) = (None, None);
     if let Some(previous) = previous
-        && let Ok(base) = serde_json::from_str::<Fingerprint>(&previous.fingerprint)
-        && base.table_uuid == fingerprint.table_uuid
+        && let (source_id, base) = split_fingerprint(previous)
+        && source_id == split_fingerprint(&version).0
+        && let Ok(base) = serde_json::from_str::<State>(base)
     {
-        let is_older = fingerprint.last_sequence_number < base.last_sequence_number;
+        let is_older = state.last_sequence_number < base.last_sequence_number;
         if *previous == version || (ignores_older && is_older) {
             return Ok(None);
         }
