@@ -13,7 +13,7 @@
 //! rounding can lower its bound by more than a negligible share of the margin.
 
 use vlake_core::Metric;
-use vlake_vector::{Bf16, CodeMatrix, ScaledCode, ScanCodec, compute_dot};
+use vlake_vector::{Bf16, CodeMatrix, ScaledCode, ScanCodec, compute_decoded_dot, compute_dot};
 
 use crate::model::ScanSpace;
 use crate::{ClusterId, Entry, Model};
@@ -35,6 +35,8 @@ pub(super) struct CellEncoder<'a> {
     pub codec: ScanCodec,
     /// The coordinates of a query at the cluster's centroid.
     cluster_centroid: Vec<f32>,
+    /// The cluster's centroid as a point, if it has a part outside the scan space that scores include.
+    centroid_point: Option<Vec<f32>>,
     /// 1 if scores include `-|r|^2 / 2`, and 0 under dot, where no term depends on a centroid.
     norm_weight: f32,
     /// The current cell's centroid minus the cluster's.
@@ -63,6 +65,7 @@ impl<'a> CellEncoder<'a> {
             space,
             codec: space.get_codec(),
             cluster_centroid,
+            centroid_point: (space.get_outside_share() > 0.0 && !is_dot).then(|| centroid.decode()),
             norm_weight: f32::from(!is_dot),
             cell_offset: zeros.clone(),
             cell_centroid,
@@ -130,6 +133,7 @@ impl<'a> CellEncoder<'a> {
     ) -> f32 {
         let entry_squared_norm = code.compute_squared_norm();
         let outside_squared_norm = self.space.measure_outside(entry_squared_norm, coordinates);
+        let bias = self.cell_bias + self.compute_outside_gain(code, coordinates);
         let residual = &mut self.residual;
         for ((residual, value), offset) in
             residual.iter_mut().zip(coordinates).zip(&self.cell_offset)
@@ -143,10 +147,19 @@ impl<'a> CellEncoder<'a> {
         self.codec.push_row(blocks, row, residual, &mut self.levels, |levels| {
             let factor = fit_factor(residual, weighted_squared_norm, levels);
             let term = factor * compute_dot(&self.cell_centroid, levels) + squared_norm / 2.0;
-            let offset = Bf16::round_up(self.cell_bias - self.norm_weight * term);
+            let offset = Bf16::round_up(bias - self.norm_weight * term);
             (Bf16::round(if is_outlier { -factor } else { factor }), offset)
         });
         squared_norm
+    }
+
+    /// Outside the scan space, a score has the product of the row's `residual` with the query minus the
+    /// cluster's centroid. The bound allows only for the query's part, so the offset gets the centroid's.
+    /// A query near the centroid cancels that part, so it must not lower the offset.
+    fn compute_outside_gain(&self, residual: ScaledCode<'_>, coordinates: &[f32]) -> f32 {
+        let Some(point) = &self.centroid_point else { return 0.0 };
+        let product = compute_decoded_dot(point, ScaledCode { scale: 0.0, ..residual }, residual);
+        (compute_dot(&self.cluster_centroid, coordinates) - product).max(0.0)
     }
 }
 

@@ -108,6 +108,11 @@ async fn scores_that_rounding_or_the_codes_cannot_order() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn centroids_far_outside_the_scan_space() {
+    check_seeds([4479]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn small_groups_in_many_dimensions() {
     let groups = Distribution { group_size: 30, spread: 0.3, ..PLAIN };
     check_distributions([
