@@ -26,7 +26,7 @@ const SHARED_ERROR_DEVIATION_COUNT: f32 = 1.5;
 /// The bound's failure probability is about `(1 + hidden rows per k / ratio) ^ -exponent`. The exponent
 /// exceeds 1, because a missed row also stays for longer the more rows have been deleted.
 const HIDDEN_ROW_RATIO: f32 = 0.7;
-const HIDDEN_ROW_EXPONENT: f32 = 1.3;
+const HIDDEN_ROW_EXPONENT: f32 = 1.8;
 
 /// A valid bound lies below the score of 1 to 3% of the rows. It has failed if it does so for this many
 /// of the results, and this share of them.

@@ -31,6 +31,11 @@ const MAX_OUTLIER_DRIFT: f32 = 2.0;
 const OUTLIER_START: f32 = 0.1;
 const OUTLIER_END: f32 = 0.5;
 
+/// A search scans overlays whole. If they hold most of the best rows, these have drifted or the scanned cells were
+/// the wrong ones, and no rank shows that. Drift rises from 0 to 1 over this range of their share.
+const OVERLAY_START: f32 = 0.4;
+const OVERLAY_END: f32 = 0.8;
+
 /// The share of the rows that a search misses falls as the effort to the power of minus one over this.
 const HIDDEN_EXPONENT: f32 = 0.75;
 
@@ -118,10 +123,15 @@ impl<'a> StopRule<'a> {
         let (start, end) = parameters.novelty_range;
         self.novelty = compute_ramp(distances.get_ratio(), start, end);
         self.flatness = self.compute_flatness(best_samples, excess_sum);
-        let outlier_count = best_samples.iter().filter(|sample| sample.is_outlier).count();
-        let outlier_share = outlier_count as f32 / best_samples.len() as f32;
+        let compute_share = |is_counted: fn(&&Sample) -> bool| {
+            best_samples.iter().filter(is_counted).count() as f32 / best_samples.len() as f32
+        };
+        let outlier_share = compute_share(|sample| sample.is_outlier);
+        let overlay_share = compute_share(|sample| sample.cell.is_none());
         let rarity = compute_ramp(outlier_share, OUTLIER_START, OUTLIER_END).max(query.rarity);
-        self.drift = compute_drift(spreads.get_ratio()).max(MAX_OUTLIER_DRIFT * rarity);
+        self.drift = compute_ramp(spreads.get_ratio(), DRIFT_START, DRIFT_END)
+            .max(compute_ramp(overlay_share, OVERLAY_START, OVERLAY_END))
+            .max(MAX_OUTLIER_DRIFT * rarity);
         self.concentration = measure_concentration(best_samples);
         self.hidden_ratio = hidden_count as f32 / self.k as f32;
     }
@@ -234,11 +244,6 @@ impl RadiusRatio {
     fn get_ratio(&self) -> f32 {
         self.squared_length_sum / self.squared_radius_sum.max(f32::MIN_POSITIVE)
     }
-}
-
-/// The drift of cells whose squared radius is `squared_ratio` times their cluster's.
-fn compute_drift(squared_ratio: f32) -> f32 {
-    compute_ramp(squared_ratio, DRIFT_START, DRIFT_END)
 }
 
 /// Rises from 0 at `start` to 1 at `end`. A NaN gives 0.

@@ -113,6 +113,11 @@ async fn centroids_far_outside_the_scan_space() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn overlays_with_better_rows_than_the_best_cells() {
+    check_seeds([6003]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn small_groups_in_many_dimensions() {
     let groups = Distribution { group_size: 30, spread: 0.3, ..PLAIN };
     check_distributions([
