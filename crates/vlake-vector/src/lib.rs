@@ -34,7 +34,8 @@ pub use rotation::Rotation;
 pub use scan_code::{BLOCK_ROW_COUNT, Bf16, Hits, LookupTables, ScanCodec, ScanJob};
 pub use scanner::Scanner;
 pub use select::{
-    count_greater_pairs, find_selection_threshold, select_greater, select_largest, visit_bits,
+    count_greater_pairs, find_selection_threshold, select_greater, select_largest, sort_by_integer,
+    visit_bits,
 };
 
 /// The length of every code is a multiple of this, so that no kernel has a remainder loop.

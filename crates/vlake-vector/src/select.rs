@@ -93,6 +93,16 @@ pub fn visit_bits(masks: impl Iterator<Item = u64>, mut visit: impl FnMut(usize)
     }
 }
 
+/// A stable sort by a small key. It sorts integers, which the standard library does without branches, and so
+/// is several times faster than a sort of structs.
+pub fn sort_by_integer<T: Copy>(items: &mut [T], get_key: impl Fn(&T) -> i32) {
+    let pack = |(item, index): (&T, u32)| i64::from(get_key(item)) << 32 | i64::from(index);
+    let mut keys: Vec<i64> = items.iter().zip(0..).map(pack).collect();
+    keys.sort_unstable();
+    let unsorted = items.to_vec();
+    items.iter_mut().zip(keys).for_each(|(item, key)| *item = unsorted[key as u32 as usize]);
+}
+
 /// Returns a threshold, and how many values that equal it are selected besides the greater ones.
 /// The selection has between `min_count` and `count` values.
 fn find_threshold(values: &[f32], min_count: usize, count: usize) -> (f32, usize) {
@@ -159,6 +169,13 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn sort_by_integer_is_stable() {
+        let mut items = vec![(3, 'a'), (i32::MIN, 'b'), (3, 'c'), (-1, 'd'), (i32::MAX, 'e')];
+        sort_by_integer(&mut items, |item| item.0);
+        assert_eq!(items.iter().map(|item| item.1).collect::<String>(), "bdace");
+    }
 
     #[test]
     fn selection_matches_a_stable_sort() {

@@ -9,7 +9,9 @@ mod filtered;
 use std::cmp::Reverse;
 
 use vlake_core::{Neighbor, OutlyingClusters};
-use vlake_vector::get_sort_key;
+use vlake_vector::{
+    find_selection_threshold, get_sort_key, select_greater, sort_by_integer, visit_bits,
+};
 
 use self::filtered::FilterState;
 use super::ambiguity::{is_ambiguous, retain_ambiguous};
@@ -34,6 +36,8 @@ use crate::model::DistanceScale;
 
 /// The stop rule needs this many samples, even for a smaller `k`.
 const MIN_SAMPLE_COUNT: usize = 48;
+/// This many of the best clusters choose the shards of the seed round.
+const SEED_VOTE_COUNT: usize = 64;
 /// The seed round suffices if no target exceeds its work by more than this share.
 const NEGLIGIBLE_GROWTH: f32 = 0.12;
 /// A round reports this many to twice as many of its cells, from which ranks are estimated.
@@ -282,20 +286,25 @@ impl<'a> Search<'a> {
     /// Rows with equal keys are ordered by their other fields, so the order does not depend on who
     /// scanned them. The best cell comes first.
     fn sort_best_samples(&mut self) {
-        let compare = |left: &Sample, right: &Sample| {
-            let describe = |&Sample {
-                                bound, code_step, is_outlier, cluster_node, cell, ..
-                            }| {
+        let describe =
+            |&Sample { bound, code_step, is_outlier, cluster_node, cell, .. }: &Sample| {
                 let Node { score, radius } = cell.unwrap_or(Node { score: f32::MIN, radius: 0.0 });
-                ([score, radius, bound, code_step].map(get_sort_key), cluster_node, is_outlier)
+                Reverse((
+                    [score, radius, bound, code_step].map(get_sort_key),
+                    cluster_node,
+                    is_outlier,
+                ))
             };
-            right.key.total_cmp(&left.key).then_with(|| describe(right).cmp(&describe(left)))
-        };
-        let count = self.get_sample_count().min(self.samples.len());
-        if count < self.samples.len() {
-            self.samples.select_nth_unstable_by(count, compare);
-        }
-        self.samples[..count].sort_unstable_by(compare);
+        let (keys, mut count): (Vec<_>, _) = (self.samples.iter().map(|it| it.key).collect(), 0);
+        let threshold = find_selection_threshold(&keys, f32::NEG_INFINITY, self.get_sample_count());
+        visit_bits(select_greater(&keys, threshold), |index| {
+            self.samples.swap(count, index);
+            count += 1;
+        });
+        let samples = &mut self.samples[..count];
+        sort_by_integer(samples, |sample| !get_sort_key(sample.key));
+        let ties = samples.chunk_by_mut(|left, right| left.key.to_bits() == right.key.to_bits());
+        ties.for_each(|samples| samples.sort_unstable_by_key(describe));
     }
 
     /// Keeps the best of `nodes` in the shards that have most of the best ones.
@@ -304,11 +313,13 @@ impl<'a> Search<'a> {
             return round;
         }
         let (router, rule, model) = (&self.router, &self.rule, query.model);
-        nodes.sort_by_key(|&node| Reverse(get_sort_key(router.get_clusters().get_priority(node))));
-        let get_shard = |node: &u32| model.get_shard(router.get_cluster_id(model, *node));
-        let node_shards: Vec<_> = nodes.iter().take(64).map(get_shard).collect();
-        let mut shard_weights: Vec<(u32, f32)> = Vec::new();
-        for (rank, &shard) in (1..).zip(&node_shards) {
+        let clusters = router.get_clusters();
+        sort_by_integer(&mut nodes, |&node| !get_sort_key(clusters.get_priority(node)));
+        let cluster_ids: Vec<_> =
+            nodes.iter().map(|&node| router.get_cluster_id(model, node)).collect();
+        let mut shard_weights: Vec<(u32, f32)> = Vec::with_capacity(SEED_VOTE_COUNT);
+        for (rank, &cluster) in (1..=SEED_VOTE_COUNT).zip(&cluster_ids) {
+            let shard = model.get_shard(cluster);
             match shard_weights.iter_mut().find(|(other, _)| *other == shard) {
                 Some((_, weight)) => *weight += 1.0 / rank as f32,
                 None => shard_weights.push((shard, 1.0 / rank as f32)),
@@ -317,7 +328,11 @@ impl<'a> Search<'a> {
         shard_weights.sort_by(|left, right| right.1.total_cmp(&left.1));
         let get_count = |values| rule.interpolate(values).round().max(1.0) as usize;
         shard_weights.truncate(get_count(rule.parameters.seed_shard_count));
-        nodes.retain(|node| shard_weights.iter().any(|(shard, _)| *shard == get_shard(node)));
+        let ranges: Vec<_> =
+            shard_weights.iter().map(|&(shard, _)| model.get_shard_clusters(shard)).collect();
+        let mut is_kept =
+            cluster_ids.iter().map(|id| ranges.iter().any(|range| range.contains(id)));
+        nodes.retain(|_| is_kept.next() == Some(true));
         nodes.truncate(get_count(rule.parameters.seed_cluster_count));
         let cell_count = get_count(rule.parameters.seed_cell_count) as f32
             * (rule.k as f32 / PROMISED_K as f32).sqrt();
@@ -405,7 +420,7 @@ impl<'a> Search<'a> {
         let nodes = self.router.get_clusters().get_visited_nodes().iter().enumerate();
         let mut probes: Vec<_> = nodes.map(create_probe).collect();
         let filter = self.create_round_filter(&mut probes);
-        probes.sort_by_key(|probe| probe.cluster);
+        sort_by_integer(&mut probes, |probe| probe.cluster as i32);
         self.scanned_masks.sort_unstable_by_key(CellMask::get_key);
         let mut deviation_count = self.rule.get_deviation_count();
         if self.round_count == 0 {
@@ -420,6 +435,7 @@ impl<'a> Search<'a> {
             probes,
             scanned_masks: self.scanned_masks.clone(),
             stretch: self.stretch,
+            projection: query.projection.clone(),
             ranking,
             min_priority,
             max_shard_cell_count: max_shard_cell_count.ceil() as usize,

@@ -1,5 +1,7 @@
 //! A prepared query, and the parts of the index on which it executes a round.
 
+use std::sync::Arc;
+
 use vlake_core::{FileId, Metric, RowIdRef};
 use vlake_vector::{LookupTables, compute_dot};
 
@@ -57,6 +59,9 @@ pub struct Query<'a> {
     /// See [`crate::Transform::compute_rarity`].
     pub(super) rarity: f32,
     pub(super) vector: Vec<f32>,
+    /// The coordinates of `point` in a scan space of fewer dimensions. They take most of the time to
+    /// prepare a query, so owners get them with each round.
+    pub(super) projection: Option<Arc<[f32]>>,
     pub(super) cell_tables: LookupTables,
     pub(super) row_tables: LookupTables,
     pub(super) errors: ScanErrors,
@@ -65,21 +70,27 @@ pub struct Query<'a> {
 impl<'a> Query<'a> {
     /// `vector` has the table's dimension, is finite, and is not zero under cosine.
     pub fn new(model: &'a Model, vector: &[f32]) -> Self {
-        Self::with_stretch(model, vector, 1.0)
+        Self::with_stretch(model, vector, 1.0, None)
     }
 
-    /// As [`Self::new`], but faster if the query has been stretched for `round`.
+    /// As [`Self::new`], but faster, for the query of `round`.
     pub fn for_round(model: &'a Model, vector: &[f32], round: &Round) -> Self {
-        Self::with_stretch(model, vector, round.stretch)
+        Self::with_stretch(model, vector, round.stretch, round.projection.as_deref())
     }
 
-    fn with_stretch(model: &'a Model, vector: &[f32], stretch: f32) -> Self {
+    fn with_stretch(
+        model: &'a Model,
+        vector: &[f32],
+        stretch: f32,
+        projection: Option<&[f32]>,
+    ) -> Self {
         let (mut point, mut distance_scale) = model.transform.apply_to_query(vector);
         if stretch != 1.0 {
             distance_scale = model.transform.stretch_query(&mut point, stretch);
         }
         let (space, squared_norm) = (&model.transform.scan_space, compute_dot(&point, &point));
-        let mut coordinates = space.project(&point);
+        let mut coordinates = projection.map_or_else(|| space.project(&point), <[f32]>::to_vec);
+        let projection = (coordinates.len() < point.len()).then(|| coordinates[..].into());
         let norms = QueryNorms::convert_to_query(space, squared_norm, &mut coordinates);
         let cell_tables = space.get_codec().create_tables(&coordinates);
         space.rotate_to_row_axes(&mut coordinates);
@@ -94,6 +105,7 @@ impl<'a> Query<'a> {
             stretch,
             rarity,
             vector: vector.to_vec(),
+            projection,
             errors: ScanErrors::new(space, [&cell_tables, &row_tables], norms, rarity),
             cell_tables,
             row_tables,
@@ -103,7 +115,7 @@ impl<'a> Query<'a> {
     /// Gives a cosine query the length `stretch`; see [`super::stretch`].
     pub(super) fn set_stretch(&mut self, stretch: f32) {
         if stretch != self.stretch {
-            *self = Self::with_stretch(self.model, &self.vector, stretch);
+            *self = Self::with_stretch(self.model, &self.vector, stretch, None);
         }
     }
 

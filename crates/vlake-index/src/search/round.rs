@@ -4,11 +4,12 @@
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId};
-use vlake_vector::get_sort_key;
+use vlake_vector::{get_sort_key, sort_by_integer};
 
 use super::calibration::PROMISED_K;
 use super::forecast::CellMoments;
@@ -28,6 +29,8 @@ pub struct Round {
     pub(super) scanned_masks: Vec<CellMask>,
     /// The length of the query, to which all scores refer.
     pub(super) stretch: f32,
+    /// See [`super::Query::projection`].
+    pub(super) projection: Option<Arc<[f32]>>,
     pub(super) ranking: Ranking,
     /// The round scans the cells with a higher priority, but only the best `max_shard_cell_count` of
     /// each shard.
@@ -87,6 +90,7 @@ impl Round {
             probes: probes.copied().collect(),
             scanned_masks: masks.copied().collect(),
             best_keys: self.best_keys.clone(),
+            projection: self.projection.clone(),
             filter: self.filter.as_ref().map(|filter| filter.select(&is_selected)),
             ..*self
         }
@@ -253,7 +257,7 @@ impl RoundResult {
         if self.samples.len() <= 2 * sample_count {
             return;
         }
-        self.samples.sort_unstable_by_key(|sample| Reverse(get_sort_key(sample.bound)));
+        sort_by_integer(&mut self.samples, |sample| !get_sort_key(sample.bound));
         let mut best_keys = BinaryHeap::from(vec![Reverse(i32::MIN); sample_count]);
         self.samples.retain(|sample| {
             let mut lowest = best_keys.peek_mut().expect("sample_count is positive");

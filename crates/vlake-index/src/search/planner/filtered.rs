@@ -135,6 +135,7 @@ impl Search<'_> {
             }),
             scanned_masks: Vec::new(),
             stretch: self.stretch,
+            projection: query.projection.clone(),
             ranking: self.rule.measure_ranking(&[], f32::MIN),
             min_priority: f32::INFINITY,
             max_shard_cell_count: 0,

@@ -34,10 +34,20 @@ impl Executor {
         let resolved = self.index.resolved.load();
         let mut disk_segments = Vec::new();
         let mut parts = Vec::with_capacity(2 * round.probes.len());
-        for (probe_index, probe) in round.probes.iter().enumerate() {
+        // No branch of this loop depends on what it loads, so its cache misses overlap.
+        let mut clusters = Vec::with_capacity(round.probes.len());
+        for probe in &round.probes {
             let shard = self.resolve_shard(&resolved, probe.cluster)?;
-            let scans = shard.scans.as_ref().or(shard.heads.as_ref())?;
-            for index in shard.find_segments(probe.cluster) {
+            clusters.push((
+                shard,
+                shard.find_segments(probe.cluster),
+                shard.overlays.get(probe.cluster),
+            ));
+        }
+        for (probe_index, (shard, segment_indexes, overlay)) in clusters.into_iter().enumerate() {
+            let (probe, scans) =
+                (&round.probes[probe_index], shard.scans.as_ref().or(shard.heads.as_ref())?);
+            for index in segment_indexes {
                 let scan = &scans[index];
                 match &shard.refines {
                     Some(refines) => {
@@ -51,7 +61,7 @@ impl Executor {
                     }
                 }
             }
-            if probe.is_new {
+            if probe.is_new && overlay.is_some() {
                 let (overlays, may_block) =
                     (&shard.overlays, disk_mode == Some(ReadMode::Blocking));
                 parts.extend(self.create_overlay_part(
