@@ -17,6 +17,8 @@ const BEAM_WIDTH: usize = 6;
 const BATCH_SIZE_BYTES: usize = 256 << 10;
 /// With this many rows for each branch, the rows that visit a branch fill most lanes of a panel.
 const MIN_BRANCH_ROW_COUNT: usize = 4;
+/// This many rows share the cost of preparing the scan space's axes for a product.
+const MIN_PROJECTED_ROW_COUNT: usize = 256;
 
 /// Up to this size of a branch's centroids, a batch is compared with all of them, which takes less time
 /// than preparing each row's lookup tables. See journal/routing.md.
@@ -37,8 +39,11 @@ impl Model {
     /// The number of rows for which [`Self::encode_rows`] is fastest.
     pub fn get_batch_row_count(&self) -> usize {
         let point_size_bytes = self.transform.get_point_dimension() * size_of::<f32>();
-        let branch_count = if self.has_large_branches() { 0 } else { self.branches.len() };
-        (BATCH_SIZE_BYTES / point_size_bytes).max(MIN_BRANCH_ROW_COUNT * branch_count)
+        let min_row_count = match self.has_large_branches() {
+            true => MIN_PROJECTED_ROW_COUNT,
+            false => MIN_BRANCH_ROW_COUNT * self.branches.len(),
+        };
+        (BATCH_SIZE_BYTES / point_size_bytes).max(min_row_count)
     }
 
     fn has_large_branches(&self) -> bool {

@@ -27,6 +27,7 @@ pub use self::transform::Transform;
 pub(crate) use self::transform::{DistanceScale, MAX_STRETCH};
 pub use self::tree::Branch;
 pub(crate) use self::tree::Centroids;
+use self::tree::MIN_GROUPED_CLUSTER_COUNT;
 use crate::run::DetailKind;
 use crate::{ClusterId, Entries, ShardId};
 
@@ -191,6 +192,12 @@ impl Model {
 
     pub fn get_cluster_count(&self) -> usize {
         self.locations.len()
+    }
+
+    /// Whether a branch of the mean size has groups.
+    pub(crate) fn has_groups(&self) -> bool {
+        !self.is_outdated()
+            && self.get_cluster_count() >= MIN_GROUPED_CLUSTER_COUNT * self.branches.len()
     }
 
     pub fn get_shard_count(&self) -> usize {

@@ -15,8 +15,8 @@ const KMEANS_ITERATION_COUNT: usize = 10;
 const REFINEMENT_ITERATION_COUNT: usize = 2;
 /// The target size of a group. See journal/routing.md.
 const GROUP_CLUSTER_COUNT: usize = 48;
-/// A search would open nearly all groups of a branch with fewer.
-const MIN_GROUP_COUNT: usize = 4;
+/// A search would open nearly all groups of a branch with fewer clusters.
+pub(super) const MIN_GROUPED_CLUSTER_COUNT: usize = 4 * GROUP_CLUSTER_COUNT;
 /// Fine codes cannot order rows that are nearer to each other than this share of their distance from the
 /// centroid, which is about 100 times such a code's error. See journal/code-precision.md.
 const MIN_RESOLVED_DISTANCE_RATIO: f32 = 4e-3;
@@ -201,7 +201,7 @@ fn sort_clusters_by_group(
 ) -> Vec<usize> {
     let centroids: Vec<&[f32]> = clustering.centroids.chunks_exact(center.len()).collect();
     let group_count = centroids.len() / GROUP_CLUSTER_COUNT;
-    if group_count < MIN_GROUP_COUNT {
+    if centroids.len() < MIN_GROUPED_CLUSTER_COUNT {
         return vec![centroids.len()];
     }
     // The weights of the query axes keep apart the clusters that a cross-modal query ranks differently.

@@ -96,8 +96,10 @@ pub(super) struct Children {
     /// The level's part below a branch.
     get_level: fn(&Model, u32) -> &Level,
     pub scored: Frontier,
-    /// Of each scored node.
-    pub positions: Vec<Position>,
+    /// The span of each scored node. A family without codes is one span, and so is each rescored node.
+    span_indexes: Vec<u32>,
+    /// The first node of each span, with its position.
+    spans: Vec<(u32, Position)>,
     /// Its scores are bounds, and its visited nodes have been rescored.
     pub coded: Frontier,
     /// The nodes of each family in `coded`, with the position of the first.
@@ -106,15 +108,23 @@ pub(super) struct Children {
 
 impl Children {
     pub fn new(get_level: fn(&Model, u32) -> &Level) -> Self {
-        let (scored, positions, coded, coded_families) = Default::default();
-        Self { get_level, scored, positions, coded, coded_families }
+        let (scored, span_indexes, spans, coded, coded_families) = Default::default();
+        Self { get_level, scored, span_indexes, spans, coded, coded_families }
     }
 
     pub fn clear(&mut self) {
         self.scored.clear();
-        self.positions.clear();
+        self.span_indexes.clear();
+        self.spans.clear();
         self.coded.clear();
         self.coded_families.clear();
+    }
+
+    /// Of a scored node.
+    #[inline]
+    pub fn get_position(&self, node: u32) -> Position {
+        let (first_node, first) = self.spans[self.span_indexes[node as usize] as usize];
+        Position { index: first.index + (node - first_node), ..first }
     }
 
     /// Whether every child has been visited.
@@ -134,7 +144,8 @@ impl Children {
         };
         self.coded.reserve(count_nodes(true).next_multiple_of(BLOCK_ROW_COUNT));
         self.scored.reserve(count_nodes(false));
-        self.positions.reserve(count_nodes(false));
+        self.span_indexes.reserve(count_nodes(false));
+        self.spans.reserve(parents.len());
         visit_with_prefetch(
             &families,
             |(level, (indexes, blocks))| {
@@ -165,16 +176,17 @@ impl Children {
     ) {
         let radii = &level.centroids.radii[indexes.clone()];
         let (branch, parent_node) = (parent.branch, parent.node);
-        let locate = |index: usize| Position { branch, index: index as u32, parent_node };
+        let position = Position { branch, index: indexes.start as u32, parent_node };
         if !level.has_codes() {
-            self.positions.extend(indexes.clone().map(locate));
+            let first_node = self.span_indexes.len();
+            self.span_indexes.resize(first_node + radii.len(), self.spans.len() as u32);
+            self.spans.push((first_node as u32, position));
             self.scored.radii.extend_from_slice(radii);
             return scorer.append_scores(level, indexes, &mut self.scored.scores);
         }
         let (bounds, start) = (&mut self.coded.scores, self.coded.radii.len());
         self.coded.radii.extend_from_slice(radii);
-        self.coded_families
-            .push((start as u32..(start + radii.len()) as u32, locate(indexes.start)));
+        self.coded_families.push((start as u32..(start + radii.len()) as u32, position));
         bounds.resize(start + radii.len().next_multiple_of(BLOCK_ROW_COUNT), 0.0);
         scorer
             .tables
@@ -227,30 +239,32 @@ impl Children {
         self.coded.mark_visited(nodes);
         self.scored.reserve(nodes.len());
         self.scored.radii.extend(nodes.iter().map(|&node| self.coded.radii[node as usize]));
-        let (start, mut families) = (self.positions.len(), &self.coded_families[..]);
-        self.positions.extend(nodes.iter().map(|&node| {
+        let (start, mut families) = (self.spans.len(), &self.coded_families[..]);
+        let first_node = self.span_indexes.len() as u32;
+        self.span_indexes.extend(start as u32..(start + nodes.len()) as u32);
+        self.spans.extend((first_node..).zip(nodes).map(|(scored_node, &node)| {
             while families[0].0.end <= node {
                 families = &families[1..];
             }
             let (nodes, first) = &families[0];
-            Position { index: first.index + (node - nodes.start), ..*first }
+            (scored_node, Position { index: first.index + (node - nodes.start), ..*first })
         }));
-        let get_centroid = |&Position { branch, index, .. }: &Position| {
+        let get_centroid = |&(_, Position { branch, index, .. }): &(u32, Position)| {
             ((self.get_level)(scorer.model, branch), index as usize)
         };
         visit_with_prefetch(
-            &self.positions[start..],
-            |position| {
-                let (level, index) = get_centroid(position);
+            &self.spans[start..],
+            |span| {
+                let (level, index) = get_centroid(span);
                 prefetch_line(&level.centroids.codes.get_row(index).code[0]);
                 prefetch_line(&level.centroids.half_squared_norms[index]);
             },
-            |position| {
-                let (level, index) = get_centroid(position);
+            |span| {
+                let (level, index) = get_centroid(span);
                 level.centroids.prefetch(index..index + 1);
             },
-            |_, position| {
-                let (level, index) = get_centroid(position);
+            |_, span| {
+                let (level, index) = get_centroid(span);
                 scorer.append_scores(level, index..index + 1, &mut self.scored.scores);
             },
         );
@@ -260,7 +274,7 @@ impl Children {
     pub fn visit_nodes(&mut self, model: &Model, nodes: &[u32]) -> Vec<Parent> {
         self.scored.mark_visited(nodes);
         let create_parent = |&node: &u32| {
-            let Position { branch, index, .. } = self.positions[node as usize];
+            let Position { branch, index, .. } = self.get_position(node);
             let centroids = &(self.get_level)(model, branch).centroids;
             let half_squared_norm = centroids.half_squared_norms[index as usize];
             let score = self.scored.scores[node as usize];
@@ -271,16 +285,17 @@ impl Children {
 
     /// Returns the scored node of a child of an opened parent.
     pub fn score_child(&mut self, scorer: &Scorer<'_>, branch: u32, index: u32) -> u32 {
-        let is_child = |position: &Position| (position.branch, position.index) == (branch, index);
-        if let Some(node) = self.positions.iter().position(is_child) {
-            return node as u32;
+        let scored_count = self.span_indexes.len() as u32;
+        let is_child = |position: Position| (position.branch, position.index) == (branch, index);
+        if let Some(node) = (0..scored_count).find(|&node| is_child(self.get_position(node))) {
+            return node;
         }
         let node = self.coded_families.iter().find_map(|(nodes, first)| {
             let node = nodes.start + index.checked_sub(first.index)?;
             (first.branch == branch && node < nodes.end).then_some(node)
         });
         self.rescore_nodes(scorer, &[node.expect("the parent is open")]);
-        self.positions.len() as u32 - 1
+        scored_count
     }
 }
 

@@ -33,16 +33,16 @@ impl Descent {
 
     /// Returns the node of a scored cluster's branch, and that of its group if it has one.
     pub fn get_ancestors(&self, model: &Model, cluster_node: u32) -> (u32, Option<u32>) {
-        let Position { branch, parent_node, .. } = self.clusters.positions[cluster_node as usize];
+        let Position { branch, parent_node, .. } = self.clusters.get_position(cluster_node);
         match model.branches[branch as usize].groups {
-            Some(_) => (self.groups.positions[parent_node as usize].parent_node, Some(parent_node)),
+            Some(_) => (self.groups.get_position(parent_node).parent_node, Some(parent_node)),
             None => (parent_node, None),
         }
     }
 
     #[inline]
     pub fn get_cluster_id(&self, model: &Model, cluster_node: u32) -> ClusterId {
-        let Position { branch, index, .. } = self.clusters.positions[cluster_node as usize];
+        let Position { branch, index, .. } = self.clusters.get_position(cluster_node);
         model.cluster_ids[branch as usize][index as usize]
     }
 

@@ -17,6 +17,9 @@ const SLACK_DIVISOR: usize = 6;
 /// The seed round keeps the clusters of few shards, so it chooses from this many times more.
 const SEED_CHOICE_FACTOR: f32 = 3.0;
 
+/// A branch with groups costs little to open, so a search opens this many times more of them.
+const GROUPED_BRANCH_FACTOR: usize = 2;
+
 pub(super) struct Router {
     quantized_query: QuantizedQuery,
     descent: Descent,
@@ -82,11 +85,13 @@ impl Router {
         let is_covered =
             |count: usize, scored_count: usize| count - count / SLACK_DIVISOR <= scored_count;
 
+        let branch_factor = if query.model.has_groups() { GROUPED_BRANCH_FACTOR } else { 1 };
         let mut scored_count = 0;
         while !descent.branches.is_exhausted() {
             let branches = &mut descent.branches;
             let count =
-                compute_count(&rule.parameters.branch, branches, branch_ranking, &branch_rows);
+                compute_count(&rule.parameters.branch, branches, branch_ranking, &branch_rows)
+                    .saturating_mul(branch_factor);
             if branches.coded.is_exhausted() || is_covered(count, scored_count) {
                 let nodes = branches.scored.find_pending(count);
                 descent.open_branches(&scorer, &nodes);
