@@ -48,8 +48,8 @@ class Node:
         with urlopen(request, timeout=TIMEOUT_SECONDS) as response:
             return json.load(response)
 
-    def run_command(self, binary: Path, *arguments: object) -> None:
-        command = [str(binary), *map(str, arguments), "--url", self.url]
+    def run_command(self, binary: str, *arguments: object) -> None:
+        command = [binary, *map(str, arguments), "--url", self.url]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     def stop(self) -> None:
@@ -127,8 +127,8 @@ class Workload:
             assert recall >= MIN_RECALL
 
 
-def start_node(stack: ExitStack, binary: Path, store: Path, roles: str, port: int = 0) -> Node:
-    command = [str(binary), "serve", "--store", str(store), "--roles", roles, "--threads", "2"]
+def start_node(stack: ExitStack, binary: str, store: Path, roles: str, port: int = 0) -> Node:
+    command = [binary, "serve", "--store", str(store), "--roles", roles, "--threads", "2"]
     command += ["--listen", f"127.0.0.1:{port}", "--memory-limit", "2GiB", "--log-level", "error"]
     command += ["--drain-seconds", "5", "--exit-on-stdin-close"]
     process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
@@ -195,7 +195,7 @@ def upgrade_cluster(stack: ExitStack, arguments: argparse.Namespace, directory: 
     check_refusal(stack, old, store)
 
 
-def check_refusal(stack: ExitStack, old: Path, store: Path) -> None:
+def check_refusal(stack: ExitStack, old: str, store: Path) -> None:
     """A forgotten old node must neither answer from an outdated snapshot nor commit."""
     node = start_node(stack, old, store, "query,ingest,index")
     for path, body in [("/search", {"vector": [1] * DIMENSION}), ("/delete", {"ids": [1]})]:
@@ -211,8 +211,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument("old_binary", type=Path)
-    parser.add_argument("new_binary", type=Path)
+    parser.add_argument("old_binary")
+    parser.add_argument("new_binary")
     parser.add_argument("--rows", type=int, default=300_000)
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()

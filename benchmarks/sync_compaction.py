@@ -162,7 +162,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument("binary", type=Path)
+    parser.add_argument("binary")
     parser.add_argument("--rows", type=int, default=2_000_000)
     parser.add_argument("--dimension", type=int, default=64)
     parser.add_argument("--files", type=int, default=1000)

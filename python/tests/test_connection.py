@@ -1,5 +1,7 @@
 """Local nodes, tokens, retries and failover."""
 
+import dataclasses
+import json
 import multiprocessing
 import signal
 import socket
@@ -123,6 +125,40 @@ def test_write_whose_response_is_lost_is_applied_once(url: str, create_table: Cr
         assert connection.open_table(table.name).append(ROWS).row_count == 1
         proxy.shutdown()
     assert (post_count, table.get_status().row_count) == (3, 1)
+
+
+def test_backup_is_repeated_after_timeouts_but_not_after_a_refusal(
+    create_table: CreateTable,
+) -> None:
+    status = dataclasses.asdict(create_table(2).get_status())
+    report = {"snapshot": 7, "copied_object_count": 0, "copied_size_bytes": 0}
+    # None is a request that gets no response.
+    responses = [None, None, (200, report), (503, {})]
+
+    class SlowNode(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_json(200, status)
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            if response := responses.pop(0):
+                self.send_json(*response)
+            else:
+                self.rfile.read()
+
+        def send_json(self, status: int, body: object) -> None:
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+    with HTTPServer(("127.0.0.1", 0), SlowNode) as node:
+        threading.Thread(target=node.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{node.server_port}"
+        table = vlake.connect(url, timeout=1, retry_timeout=0).open_table("slow")
+        assert table.backup("copy").snapshot == 7
+        with pytest.raises(vlake.UnavailableError):
+            table.backup("copy")
+        node.shutdown()
 
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")

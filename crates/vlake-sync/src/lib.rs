@@ -11,13 +11,15 @@ mod locations;
 mod parquet_file;
 mod plan;
 mod reader;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use vlake_api::{SyncRequest, SyncResponse, TableStatus};
+use vlake_api::{MAX_PATH_COUNT, SyncRequest, SyncResponse, TableStatus};
 use vlake_catalog::{Snapshot, SourceVersion};
 use vlake_core::{Error, ErrorKind, Result};
 use vlake_node::{Node, describe_source};
@@ -43,12 +45,14 @@ struct FailedSync {
 pub struct Synchronizer {
     node: Node,
     store_location: StoreLocation,
+    /// The most files in one commit of a first sync.
+    part_file_count: usize,
     turns: Arc<Mutex<HashMap<String, Weak<Turn>>>>,
 }
 
 impl Synchronizer {
     pub fn new(node: Node, store_location: StoreLocation) -> Self {
-        Self { node, store_location, turns: Arc::default() }
+        Self { node, store_location, part_file_count: MAX_PATH_COUNT, turns: Arc::default() }
     }
 
     /// Returns when the version is visible. A sync runs to its end even if the caller gives up, and the
@@ -136,7 +140,7 @@ impl Synchronizer {
         listing: Listing,
     ) -> Result<(SyncResponse, bool)> {
         let version = listing.version.clone();
-        let change = plan::plan_change(&reader, head, listing).await?;
+        let change = plan::plan_change(&reader, head, listing, self.part_file_count).await?;
         let is_complete = change.source.as_ref().and_then(|it| it.new.as_ref()) == Some(&version);
         // The write waits for memory of the same budget.
         drop(reader);

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
-use vlake_api::MAX_PATH_COUNT;
 use vlake_catalog::{DataFile, Snapshot, is_managed_path};
 use vlake_core::{Error, FileId, Result};
 use vlake_table::{AddedFile, FileChange, RowPositions, SourceChange};
@@ -13,21 +12,29 @@ use crate::listing::{Listing, SourceFile, format_fingerprint, split_fingerprint}
 use crate::reader::{CONCURRENT_READ_COUNT, LakeReader};
 
 const PAGE_SIZE: usize = 10_000;
-/// A first sync with more files than one commit takes has this version until its last commit.
+/// A first sync of over `part_file_count` files commits them in parts, so that it resumes after a failure.
+/// The table has this version until the last one.
 const INCOMPLETE_VERSION: &str = "incomplete";
 
 pub(crate) async fn plan_change(
     reader: &LakeReader,
     head: &Snapshot,
     listing: Listing,
+    part_file_count: usize,
 ) -> Result<FileChange> {
     reject_enclosing_source(reader, &listing.version.location, head.get_table_name())?;
     let resolve_file = |(location, file): (String, _)| Ok((reader.resolve_path(&location)?, file));
     let files = listing.files.into_iter().map(resolve_file).collect::<Result<_>>()?;
     let source_id = split_fingerprint(&listing.version).0.to_owned();
     let keeps_files = head.get_source().is_some_and(|it| split_fingerprint(it).0 == source_id);
-    let mut planner =
-        Planner { head, keeps_files, files, change: FileChange::default(), kept: Vec::new() };
+    let mut planner = Planner {
+        reader,
+        head,
+        keeps_files,
+        files,
+        change: FileChange::default(),
+        kept: Vec::new(),
+    };
     match listing.removed_locations {
         Some(locations) => {
             let paths = locations.iter().map(|location| reader.resolve_path(location));
@@ -53,7 +60,7 @@ pub(crate) async fn plan_change(
     let Planner { mut files, mut change, kept, .. } = planner;
     let (expected, mut version) = (head.get_source().cloned(), listing.version);
     if expected.as_ref().is_none_or(|it| it.version == INCOMPLETE_VERSION)
-        && let Some(first_excess_path) = files.keys().nth(MAX_PATH_COUNT).cloned()
+        && let Some(first_excess_path) = files.keys().nth(part_file_count).cloned()
     {
         files.split_off(&first_excess_path);
         version.version = INCOMPLETE_VERSION.to_owned();
@@ -85,6 +92,7 @@ fn reject_enclosing_source(reader: &LakeReader, location: &str, table: &str) -> 
 }
 
 struct Planner<'a> {
+    reader: &'a LakeReader,
     head: &'a Snapshot,
     /// False unless the table's files come from this very source. A file of the same path may otherwise
     /// have other content, or other partition values.
@@ -107,6 +115,9 @@ impl Planner<'_> {
         for (file, new_positions) in comparisons {
             let path = file.path.to_string();
             let Some(new_positions) = new_positions else {
+                // The commit holds the record of each file that it removes.
+                self.reader
+                    .keep_memory(size_of::<DataFile>() + 2 * path.len() + file.layout.len())?;
                 self.change.remove.push(path);
                 continue;
             };

@@ -268,9 +268,11 @@ class Table:
         interval_seconds: float = 1.0,
     ) -> Iterator[SyncResult]:
         """Call `sync` for as long as the result is iterated, and yield each new version."""
+        source = self.get_status().source
         while True:
             result = self.sync(delta=delta, iceberg=iceberg, skip_null_vectors=skip_null_vectors)
-            if result.is_changed:
+            if result.source != source:
+                source = result.source
                 yield result
             time.sleep(interval_seconds)
 

@@ -65,8 +65,11 @@ impl Writer {
         head: &Snapshot,
         change: FileChange,
     ) -> Result<PreparedWrite> {
-        check_length("paths", change.add.len(), MAX_PATH_COUNT)?;
-        check_length("remove", change.remove.len(), MAX_PATH_COUNT)?;
+        // A source's version cannot be divided by its sender. The memory of its listing bounds it.
+        if change.source.is_none() {
+            check_length("paths", change.add.len(), MAX_PATH_COUNT)?;
+            check_length("remove", change.remove.len(), MAX_PATH_COUNT)?;
+        }
         if change.only_adds_rows() {
             if change.add.is_empty() {
                 return Err(Error::invalid_argument("paths is empty"));

@@ -57,16 +57,18 @@ impl Command for Sync {
         );
         let ignore_older = catalog.is_some();
         let mut request = SyncRequest { delta, iceberg, skip_null_vectors, ignore_older };
-        let mut has_synced = false;
+        let mut printed_source = None;
         loop {
             match sync_newest_version(client, &table, &mut request, catalog.as_mut()).await {
-                Ok(response) => {
-                    if response.is_changed || !has_synced {
-                        output.print(&response, format_response)?;
-                    }
-                    has_synced = true;
+                // Another follower, or an attempt whose response was lost, may have made the change.
+                Ok(response) if printed_source.as_ref() != Some(&response.source) => {
+                    output.print(&response, format_response)?;
+                    printed_source = Some(response.source);
                 }
-                Err(error) if has_synced && is_retryable(&error) => eprintln!("warning: {error:#}"),
+                Ok(_) => {}
+                Err(error) if printed_source.is_some() && is_retryable(&error) => {
+                    eprintln!("warning: {error:#}")
+                }
                 Err(error) => return Err(error),
             }
             if !self.follow {
