@@ -10,7 +10,6 @@ request runs at a time. Every exact result is checked against NumPy.
 import argparse
 import re
 import statistics
-import subprocess
 import tempfile
 import time
 import urllib.request
@@ -28,6 +27,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 import vlake
+from local_nodes import start_node
 
 Matrix = npt.NDArray[np.float32]
 
@@ -76,16 +76,12 @@ class Node:
 
 @contextmanager
 def run_node(arguments: argparse.Namespace, *flags: str) -> Iterator[Node]:
-    with tempfile.TemporaryDirectory(dir=arguments.directory) as store:
-        command = [arguments.binary, "serve", "--store", store, "--listen", "127.0.0.1:0", *flags]
-        command += ["--threads", str(arguments.threads), "--log-level", "warn"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-            try:
-                assert process.stdout is not None
-                url = process.stdout.readline().split()[1]
-                yield Node(url, Path(store), process.pid, vlake.connect(url, timeout=600))
-            finally:
-                process.kill()
+    with (
+        tempfile.TemporaryDirectory(dir=arguments.directory) as store,
+        start_node(arguments.binary, store, arguments.threads, *flags) as process,
+    ):
+        connection = vlake.connect(process.url, timeout=600)
+        yield Node(process.url, Path(store), process.process_id, connection)
 
 
 def generate_vectors(row_count: int, dimension: int, seed: int) -> Matrix:

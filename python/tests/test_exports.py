@@ -39,7 +39,7 @@ def write_duckdb_types(path: Path) -> dict[str, Any]:
         as rows(id, vector, span, labels, kind, clock, key, score)) to '{path}'""")
     return {
         "span": ["P14M3DT1.5S", None],
-        "labels": [{"1": "a"}, {"1": None}],
+        "labels": [[(1, "a")], []],
         "kind": ["b", None],
         "clock": ["24:00:00", "01:02:03.500"],
         "key": ["550e8400-e29b-41d4-a716-446655440000", None],
@@ -69,7 +69,7 @@ def write_polars_types(path: Path) -> dict[str, Any]:
     pl.DataFrame(ROWS | {"hash": pl.Series(values, dtype=pl.Int128), "wait": waits}).write_parquet(
         path
     )
-    return {"hash": values, "wait": ["-PT1.5S", None]}
+    return {"hash": values, "wait": waits}
 
 
 def write_spark_types(path: Path) -> dict[str, Any]:
@@ -77,15 +77,15 @@ def write_spark_types(path: Path) -> dict[str, Any]:
     rows = pa.table(ROWS | {"valid_to": times, "price": [Decimal("-0.50"), Decimal("12.25")]})
     pq.write_table(rows, path, use_deprecated_int96_timestamps=True, store_schema=False)
     return {
-        "valid_to": ["9999-12-31T01:02:03.000004", "0001-01-01T00:00:00"],
-        "price": ["-0.50", "12.25"],
+        "valid_to": times,
+        "price": rows["price"].to_pylist(),
     }
 
 
 def write_pandas_types(path: Path) -> dict[str, Any]:
     times = pd.to_datetime(["2020-07-01T12:00:00.000000001Z", None]).tz_convert("Europe/Paris")
     pd.DataFrame({"vector": ROWS["vector"], "at": times}).rename_axis("id").to_parquet(path)
-    return {"at": ["2020-07-01T14:00:00.000000001+02:00", None]}
+    return {"at": [times[0], None]}
 
 
 @pytest.mark.parametrize(
@@ -134,8 +134,8 @@ def test_arrow_types_without_a_parquet_type_are_stored_as_their_nearest(
     result = table.search([1, 2], columns=["times", "day"]).to_pylist()[0]
     assert (result["id"], result["times"], result["day"]) == (
         str(key),
-        ["2020-01-02T03:04:05"],
-        "2020-01-02",
+        [time],
+        time.date(),
     )
     assert duckdb.read_parquet(str(store / result["file"])).select("times, day").fetchall() == [
         ([time], time.date())

@@ -97,7 +97,7 @@ def test_columns_keep_every_digit(create_table: CreateTable) -> None:
     price = Decimal("12345678901234567890.25")
     hashes = np.array([2**64 - 1], np.uint64)
     table.append({"id": [1], "vector": [[1]], "price": [price], "all": [[price]], "hash": hashes})
-    expected = {"price": [str(price)], "all": [[str(price)]], "hash": [2**64 - 1]}
+    expected = {"price": [price], "all": [[price]], "hash": [2**64 - 1]}
     assert table.search([1], columns=list(expected)).select(list(expected)).to_pydict() == expected
 
 

@@ -3,6 +3,7 @@
 from vlake._connection import Connection, connect
 from vlake._errors import (
     InvalidArgumentError,
+    RowNotFoundError,
     SnapshotExpiredError,
     TableExistsError,
     TableNotFoundError,
@@ -32,6 +33,7 @@ __all__ = [
     "RebuildFailure",
     "RebuildProgress",
     "RecallStatus",
+    "RowNotFoundError",
     "SnapshotExpiredError",
     "SourceStatus",
     "SyncResult",

@@ -1,10 +1,7 @@
-"""Conversion between the caller's data, Arrow and the JSON of the HTTP API."""
+"""Conversion of the caller's rows to Arrow."""
 
-import contextlib
-import json
 import sys
 from collections.abc import Iterator, Mapping, Sequence
-from decimal import Decimal
 from typing import Any, Protocol
 
 import numpy as np
@@ -124,43 +121,3 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
 
 def _holds_arrays(values: Sequence[Any]) -> bool:
     return len(values) > 0 and isinstance(values[0], np.ndarray) and values[0].dtype.kind == "f"
-
-
-def convert_results(
-    results: Sequence[Sequence[dict[str, Any]]],
-    *,
-    id_type: pa.DataType,
-    columns: Sequence[str],
-    has_query_index: bool,
-    snapshot: int,
-) -> pa.Table:
-    """Return the results of each query, one after another."""
-    rows = [row for query_results in results for row in query_results]
-    arrays: dict[str, Any] = {}
-    if has_query_index:
-        counts = [len(query_results) for query_results in results]
-        arrays["query_index"] = pa.array(np.repeat(np.arange(len(results)), counts))
-    result_types = {"id": id_type, "distance": pa.float64(), "file": pa.string(), "row": pa.int64()}
-    for name, data_type in result_types.items():
-        arrays[name] = pa.array([row[name] for row in rows], data_type)
-    for name in dict.fromkeys(columns):
-        values = [row["columns"][name] for row in rows]
-        arrays[f"columns.{name}" if name in arrays else name] = _infer_array(values)
-    metadata = {b"snapshot": b"%d" % snapshot}
-    return pa.Table.from_arrays(list(arrays.values()), list(arrays), metadata=metadata)
-
-
-def _infer_array(values: list[Any]) -> Any:
-    with contextlib.suppress(pa.ArrowException, OverflowError):
-        return pa.array(values)
-    present = [value for value in values if value is not None]
-    if all(type(value) is int for value in present):
-        if min(present) >= 0 and max(present) < 1 << 64:
-            return pa.array(values, pa.uint64())
-        with contextlib.suppress(pa.ArrowException):
-            return pa.array([None if value is None else Decimal(value) for value in values])
-    if all(type(value) is float or value in ("Infinity", "-Infinity") for value in present):
-        return pa.array([None if value is None else float(value) for value in values])
-    # Files may give one column different types.
-    encode_value = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
-    return pa.array([None if value is None else encode_value(value) for value in values])

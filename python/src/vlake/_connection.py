@@ -2,12 +2,12 @@
 
 import os
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
 from vlake._errors import InvalidArgumentError
 from vlake._local_node import LocalNode
-from vlake._table import Table, get_table_path, parse_status
+from vlake._table import Table, describe_attributes, get_table_path, parse_status
 from vlake._transport import Transport, encode_json
 
 _URL_SCHEMES = ("http://", "https://")
@@ -72,8 +72,14 @@ class Connection:
         id_column: str = "id",
         vector_column: str = "vector",
         retention_seconds: int = 86_400,
+        attributes: Sequence[str] = (),
+        attribute_types: Mapping[str, str] | None = None,
     ) -> Table:
-        """Create an empty table. Raise `TableExistsError` if the name is taken."""
+        """Create an empty table. Raise `TableExistsError` if the name is taken.
+
+        `attributes` are the columns that searches can filter on. Each has the type of its first
+        values, unless `attribute_types` gives it one.
+        """
         request = {
             "name": name,
             "dimension": dimension,
@@ -82,7 +88,7 @@ class Connection:
             "id_column": id_column,
             "vector_column": vector_column,
             "retention_seconds": retention_seconds,
-        }
+        } | describe_attributes(attributes, attribute_types)
         response = self._transport.write("/v1/tables", encode_json(request))
         return Table(self._transport, parse_status(response), self)
 

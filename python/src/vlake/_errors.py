@@ -25,6 +25,12 @@ class TableNotFoundError(VlakeError):
     code = "table_not_found"
 
 
+class RowNotFoundError(VlakeError):
+    """No live row has the `id` of a search."""
+
+    code = "row_not_found"
+
+
 class TableExistsError(VlakeError):
     """A table has this name already."""
 

@@ -4,7 +4,7 @@ import base64
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from typing import Any, TypeVar
 from urllib.parse import quote
 
@@ -12,8 +12,9 @@ import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 
-from vlake._arrow import Rows, convert_results, convert_rows
+from vlake._arrow import Rows, convert_rows
 from vlake._errors import InvalidArgumentError, TooLargeError, VlakeError
+from vlake._results import convert_results
 from vlake._sync import DeltaLocation, IcebergLocation, SourceStatus, SyncResult, sync_table
 from vlake._transport import Transport, encode_json
 from vlake._writes import TableWriter
@@ -21,6 +22,7 @@ from vlake._writes import TableWriter
 _MAX_BATCH_VECTOR_COUNT = 1000
 _MAX_BATCH_RESULT_COUNT = 100_000
 _MAX_BATCH_RESULT_COUNT_WITH_COLUMNS = 4000
+_MAX_GET_ID_COUNT = 1000
 _MAX_POLL_INTERVAL_SECONDS = 1.0
 
 _Paths = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
@@ -115,6 +117,9 @@ class TableStatus:
     pending_row_count: int = 0
     recall: RecallStatus | None = None
     source: SourceStatus | None = None
+    attributes: list[str] = field(default_factory=list)
+    attribute_types: dict[str, str] = field(default_factory=dict)
+    pending_attributes: list[str] = field(default_factory=list)
 
 
 _Record = TypeVar(
@@ -133,7 +138,7 @@ _Record = TypeVar(
 
 def _parse_record(record_type: type[_Record], response: dict[str, Any]) -> _Record:
     """Ignore the fields that a newer server adds."""
-    names = {field.name for field in fields(record_type)}
+    names = {item.name for item in fields(record_type)}
     return record_type(**{name: value for name, value in response.items() if name in names})
 
 
@@ -148,6 +153,11 @@ def parse_status(response: dict[str, Any]) -> TableStatus:
     source = response.get("source") and _parse_record(SourceStatus, response["source"])
     records = {"rebuild": rebuild, "rebuild_error": error, "recall": recall, "source": source}
     return _parse_record(TableStatus, response | records)
+
+
+def describe_attributes(names: Sequence[str], types: Mapping[str, str] | None) -> dict[str, Any]:
+    """Return the fields of a request that set the attributes."""
+    return {"attributes": _convert_list("attributes", names), "attribute_types": dict(types or {})}
 
 
 def get_table_path(name: str) -> str:
@@ -169,6 +179,7 @@ class Table:
         self.name = status.name
         self._transport = transport
         self._path = get_table_path(status.name)
+        self._dimension = status.dimension
         self._id_column = status.id_column
         self._vector_column = status.vector_column
         self._id_type = pa.string() if status.id_type == "string" else pa.int64()
@@ -292,9 +303,11 @@ class Table:
 
     def search(
         self,
-        vectors: npt.ArrayLike,
+        vectors: npt.ArrayLike | None = None,
         k: int = 10,
         *,
+        id: int | str | None = None,
+        filter: str | None = None,
         snapshot: int | None = None,
         exact: bool = False,
         rescore: bool = False,
@@ -302,42 +315,92 @@ class Table:
     ) -> pa.Table:
         """Return the `k` nearest rows to one vector, or to each row of a matrix, nearest first.
 
-        A column of vectors counts as a matrix.
+        A column of vectors counts as a matrix. With `id` in place of `vectors`, search with that
+        row's vector and leave the row out. `filter` is a SQL condition on attributes and the id.
         The result has the columns `id`, `distance`, `file`, `row` and `columns`, and for a matrix
         also `query_index`. All of it is from one snapshot, which its schema metadata names.
         `exact` searches by brute force, and `rescore` replaces estimated distances by exact ones.
         """
-        matrix = _convert_queries(vectors)
+        if (vectors is None) == (id is None):
+            raise InvalidArgumentError("search takes either vectors or id")
         columns = _convert_list("columns", columns)
         request: dict[str, Any] = {"k": k, "exact": exact, "rescore": rescore, "columns": columns}
-        if matrix.ndim == 1:
-            request |= {"vector": _encode_vector(matrix), "snapshot": snapshot}
-            response = self._transport.read(f"{self._path}/search", request)
-            results, snapshot = [response["results"]], response["snapshot"]
+        request |= {"snapshot": snapshot} | ({} if filter is None else {"filter": filter})
+        matrix = None if vectors is None else _convert_queries(vectors)
+        row_counts = None
+        if matrix is None or matrix.ndim == 1:
+            request |= {"id": id} if matrix is None else {"vector": _encode_vector(matrix)}
+            responses = [self._transport.read(f"{self._path}/search", request)]
+            rows = responses[0]["results"]
         else:
-            results = []
             limit = _MAX_BATCH_RESULT_COUNT_WITH_COLUMNS if columns else _MAX_BATCH_RESULT_COUNT
             batch_size = min(max(limit // max(k, 1), 1), _MAX_BATCH_VECTOR_COUNT)
-            while len(results) < len(matrix):
-                batch = matrix[len(results) : len(results) + batch_size]
-                request |= {"vectors": list(map(_encode_vector, batch)), "snapshot": snapshot}
-                try:
-                    response = self._transport.read(f"{self._path}/search-batch", request)
-                except TooLargeError:
-                    # The values of the columns exceed the node's memory.
-                    batch_size = len(batch) // 2
-                    if batch_size == 0:
-                        raise
-                    continue
-                results += response["results"]
-                snapshot = response["snapshot"]
+            request["vectors"] = list(map(_encode_vector, matrix))
+            responses = self._read_batches("search-batch", request, "vectors", batch_size)
+            results = [rows for response in responses for rows in response["results"]]
+            rows, row_counts = [row for rows in results for row in rows], list(map(len, results))
         return convert_results(
-            results,
-            id_type=self._id_type,
+            rows,
+            {"id": self._id_type, "distance": pa.float64(), "file": pa.string(), "row": pa.int64()},
             columns=columns,
-            has_query_index=matrix.ndim == 2,
-            snapshot=self.get_status().snapshot if snapshot is None else snapshot,
+            column_types=responses[0].get("column_types", {}),
+            snapshot=responses[0]["snapshot"],
+            row_counts=row_counts,
         )
+
+    def get(
+        self,
+        ids: Iterable[int] | Iterable[str],
+        *,
+        columns: Sequence[str] = (),
+        snapshot: int | None = None,
+        include_vectors: bool = True,
+    ) -> pa.Table:
+        """Return the live rows with `ids`, in their order. An id without a row is left out.
+
+        The result has the columns `id`, `file`, `row`, `vector` and `columns`. All of it is from
+        one snapshot, which its schema metadata names.
+        """
+        columns = _convert_list("columns", columns)
+        request = {
+            "ids": list(dict.fromkeys(_convert_list("ids", ids))),
+            "columns": columns,
+            "snapshot": snapshot,
+            "include_vectors": include_vectors,
+        }
+        responses = self._read_batches("get", request, "ids", _MAX_GET_ID_COUNT)
+        field_types = {"id": self._id_type, "file": pa.string(), "row": pa.int64()}
+        if include_vectors:
+            field_types["vector"] = pa.list_(pa.float32(), self._dimension)
+        return convert_results(
+            [row for response in responses for row in response["rows"]],
+            field_types,
+            columns=columns,
+            column_types=responses[0].get("column_types", {}),
+            snapshot=responses[0]["snapshot"],
+        )
+
+    def _read_batches(
+        self, call: str, request: dict[str, Any], list_name: str, batch_size: int
+    ) -> list[Any]:
+        """Send the list `request[list_name]` in one or more batches, which read one snapshot."""
+        items, responses, start = request[list_name], list[Any](), 0
+        while start < len(items) or not responses:
+            batch = items[start : start + batch_size]
+            try:
+                response = self._transport.read(
+                    f"{self._path}/{call}", request | {list_name: batch}
+                )
+            except TooLargeError:
+                # The rows exceed the node's memory.
+                batch_size = len(batch) // 2
+                if batch_size == 0:
+                    raise
+                continue
+            responses.append(response)
+            start += len(batch)
+            request = request | {"snapshot": response["snapshot"]}
+        return responses
 
     def get_status(self) -> TableStatus:
         """Return the settings and the state of the newest snapshot."""
@@ -373,6 +436,13 @@ class Table:
             {file["path"]: file["deleted_row_count"] for file in files},
         )
 
+    def set_attributes(
+        self, attributes: Sequence[str], attribute_types: Mapping[str, str] | None = None
+    ) -> TableStatus:
+        """Replace the attributes. A new one can be filtered after `wait_until_indexed`."""
+        body = encode_json(describe_attributes(attributes, attribute_types))
+        return parse_status(self._transport.write(self._path, body, method="PATCH"))
+
     def request_rebuild(self, *, wait: bool = False, timeout: float | None = None) -> None:
         """Request an index generation with new centroids. The indexer also does so by itself.
 
@@ -385,7 +455,7 @@ class Table:
             )
 
     def wait_until_indexed(self, timeout: float | None = None) -> TableStatus:
-        """Wait until the index covers the files that the table has now.
+        """Wait until the index covers the files that the table has now, and all attributes.
 
         Searches find every committed row without it. Raise `TimeoutError` after `timeout` seconds,
         and `VlakeError` if a rebuild fails meanwhile.
@@ -399,6 +469,7 @@ class Table:
             lambda status: (
                 status.file_count - status.uncovered_file_count
                 >= min(file_count, status.file_count)
+                and not status.pending_attributes
             ),
             status.snapshot,
             timeout,

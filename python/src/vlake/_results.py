@@ -1,0 +1,139 @@
+"""Conversion of the JSON of results to Arrow, with the types that the response describes."""
+
+import contextlib
+import json
+from collections.abc import Callable, Mapping, Sequence
+from decimal import Decimal
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+_UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
+_SECONDS_PER_DAY = 86_400
+_MAX_DECIMAL128_PRECISION = 38
+
+
+def convert_results(
+    rows: Sequence[dict[str, Any]],
+    field_types: Mapping[str, pa.DataType],
+    *,
+    columns: Sequence[str],
+    column_types: Mapping[str, Any],
+    snapshot: int,
+    row_counts: Sequence[int] | None = None,
+) -> pa.Table:
+    """Return the fields and `columns` of `rows`. `row_counts` has the rows of each query."""
+    arrays: dict[str, Any] = {}
+    if row_counts is not None:
+        arrays["query_index"] = pa.array(np.repeat(np.arange(len(row_counts)), row_counts))
+    for name, data_type in field_types.items():
+        arrays[name] = pa.array([row[name] for row in rows], data_type)
+    for name in dict.fromkeys(columns):
+        array = _convert_column([row["columns"][name] for row in rows], column_types.get(name))
+        arrays[f"columns.{name}" if name in arrays else name] = array
+    metadata = {b"snapshot": b"%d" % snapshot}
+    return pa.Table.from_arrays(list(arrays.values()), list(arrays), metadata=metadata)
+
+
+def _convert_column(values: list[Any], description: Any) -> Any:
+    # Arrow cannot hold every value of a Parquet type, such as the time 24:00:00.
+    with contextlib.suppress(pa.ArrowException, ValueError, OverflowError):
+        if description is not None:
+            return _convert_values(values, description)
+    return _infer_array(values)
+
+
+def _convert_values(values: list[Any], description: Any) -> Any:
+    def convert_each(convert: Callable[[Any], Any], data_type: pa.DataType) -> Any:
+        return pa.array([None if value is None else convert(value) for value in values], data_type)
+
+    match description:
+        case "float16" | "float32" | "float64":
+            return convert_each(float, pa.float64()).cast(description, safe=False)
+        case "binary":
+            return convert_each(bytes.fromhex, pa.binary())
+        case "date32":
+            return pa.array(values, pa.string()).cast(pa.date32())
+        case str():
+            return pa.array(values, pa.type_for_alias(description))
+        case {"timestamp": unit, "zone": zone}:
+            texts = pa.array(values, pa.string())
+            with contextlib.suppress(pa.ArrowInvalid):
+                return texts.cast(pa.timestamp(unit, zone))
+            # The unit is only the usual one for INT96, and where files disagree.
+            return texts.cast(pa.timestamp("ns", zone))
+        case {"time": unit}:
+            time_type = pa.time32(unit) if unit in ("s", "ms") else pa.time64(unit)
+            return convert_each(lambda text: _parse_time(text, unit), time_type)
+        case {"duration": unit}:
+            return convert_each(lambda text: _parse_duration(text, unit), pa.duration(unit))
+        case {"decimal": [precision, scale]}:
+            is_wide = precision > _MAX_DECIMAL128_PRECISION
+            decimal_type: Any = pa.decimal256 if is_wide else pa.decimal128
+            return convert_each(Decimal, decimal_type(precision, scale))
+        case _:
+            return _convert_nested_values(values, description)
+
+
+def _convert_nested_values(values: list[Any], description: Any) -> Any:
+    present = [value for value in values if value is not None]
+    is_null = pa.array([value is None for value in values], pa.bool_())
+    ends = np.cumsum([0, *(0 if value is None else len(value) for value in values)])
+    # A null offset makes a null list.
+    offsets: Any = pa.array(ends, pa.int32(), mask=np.append(is_null, False).astype(bool))
+    match description:
+        case {"list": element}:
+            elements = _convert_values([item for value in present for item in value], element)
+            return pa.ListArray.from_arrays(offsets, elements)
+        case {"map": [key, item]}:
+            keys = [_parse_key(text, key) for value in present for text in value]
+            items = [entry for value in present for entry in value.values()]
+            arrays = _convert_values(keys, key), _convert_values(items, item)
+            return pa.MapArray.from_arrays(offsets, *arrays)
+        case {"struct": fields}:
+            children = [
+                _convert_values([value and value[name] for value in values], field)
+                for name, field in fields
+            ]
+            return pa.StructArray.from_arrays(children, [name for name, _ in fields], mask=is_null)
+        case _:
+            raise ValueError(f"column type {description!r} is unknown to this release")
+
+
+def _parse_key(text: str, description: Any) -> Any:
+    """A key whose JSON is not a string has its JSON text as the key of the object."""
+    if isinstance(description, dict):
+        is_string = not description.keys() & {"list", "map", "struct"}
+    else:
+        is_string = description in ("string", "binary", "date32") or text.endswith("Infinity")
+    return text if is_string else json.loads(text)
+
+
+def _parse_time(text: str, unit: str) -> int:
+    hour, minute, second = map(Decimal, text.split(":"))
+    seconds = 3600 * hour + 60 * minute + second
+    if text.startswith("-") or seconds >= _SECONDS_PER_DAY:
+        raise ValueError(f"time {text} is not within a day")
+    return int(seconds * _UNITS_PER_SECOND[unit])
+
+
+def _parse_duration(text: str, unit: str) -> int:
+    """`text` is `P0D`, or a number of seconds such as `-PT1.5S`."""
+    return int(Decimal(text.replace("P", "").replace("T", "")[:-1]) * _UNITS_PER_SECOND[unit])
+
+
+def _infer_array(values: list[Any]) -> Any:
+    with contextlib.suppress(pa.ArrowException, OverflowError):
+        return pa.array(values)
+    present = [value for value in values if value is not None]
+    if all(type(value) is int for value in present):
+        if min(present) >= 0 and max(present) < 1 << 64:
+            return pa.array(values, pa.uint64())
+        with contextlib.suppress(pa.ArrowException):
+            return pa.array([None if value is None else Decimal(value) for value in values])
+    if all(type(value) is float or value in ("Infinity", "-Infinity") for value in present):
+        return pa.array([None if value is None else float(value) for value in values])
+    # Files may give one column different types.
+    encode_value = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
+    return pa.array([None if value is None else encode_value(value) for value in values])

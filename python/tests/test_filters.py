@@ -1,0 +1,211 @@
+"""Attributes, filters and lookups. DuckDB defines what a filter means."""
+
+import datetime
+import random
+import subprocess
+from decimal import Decimal
+from pathlib import Path
+
+import duckdb
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import BINARY
+
+import vlake
+
+ROW_COUNT = 600
+STRINGS = ["", "a", "A", "a b", "ab", "o'neil", "z", "é", "日本"]
+START = datetime.datetime(2020, 2, 28)
+TIMES = [START + datetime.timedelta(hours=hours) for hours in [-1e6, 0, 1e-6, 12, 24, 48, 7e7]]
+FLOATS = [-np.inf, -2.5, -0.0, 0.0, 0.1, 1.0, 2.0, 16777216.0, np.inf, np.nan]
+DOMAINS = {
+    "count": (pa.int32(), [-(2**31), -3, 0, 1, 2, 7, 2**31 - 1]),
+    "hash": (pa.uint64(), [0, 2, 2**53 + 1, 2**63, 2**64 - 1]),
+    "ratio": (pa.float32(), FLOATS),
+    "score": (pa.float64(), FLOATS),
+    "is_public": (pa.bool_(), [False, True]),
+    "tenant": (pa.string(), STRINGS),
+    "the title": (pa.large_string(), STRINGS),
+    "day": (pa.date32(), [time.date() for time in TIMES]),
+    "created": (pa.timestamp("us"), TIMES),
+    "updated": (pa.timestamp("ms", "Asia/Tokyo"), [time.replace(microsecond=0) for time in TIMES]),
+    "tags": (pa.list_(pa.string()), [[], [None], ["a"], ["z", None, "a"], ["o'neil", ""]]),
+}
+NUMBERS = [str(it) for it in [-(2**31), -3, -2.5, -0.0, 0, 0.1, 1, 1.0, 1.5, 7, 2**24, 2**53 + 1]]
+QUOTED_STRINGS = ["'" + text.replace("'", "''") + "'" for text in [*STRINGS, "aa", "zz"]]
+INSTANTS = [f"TIMESTAMP '{time}'" for time in TIMES] + [f"DATE '{time.date()}'" for time in TIMES]
+# Operands that can be compared with each other: columns, and literals.
+OPERAND_GROUPS = [
+    (["id", "count", "hash"], [*NUMBERS, "18446744073709551615", "1e2"]),
+    (["count", "score"], [*NUMBERS, "1e-1"]),
+    (["ratio"], NUMBERS),
+    (["is_public"], ["TRUE", "FALSE"]),
+    (["tenant", '"the title"', "TENANT"], QUOTED_STRINGS),
+    (["day", "created", "updated"], [*INSTANTS, "TIMESTAMPTZ '2020-02-28 21:00:00+09:00'"]),
+    (["day", "created"], ["'2020-02-28'", "'2020-02-29'"]),
+]
+
+
+def generate_rows(rng):
+    columns = {
+        "id": list(range(ROW_COUNT)),
+        "vector": [[rng.random(), 1] for _ in range(ROW_COUNT)],
+    }
+    for name, (data_type, values) in DOMAINS.items():
+        columns[name] = pa.array(rng.choices([*values, None], k=ROW_COUNT), data_type)
+    return pa.table(columns)
+
+
+def generate_filter(rng, depth):
+    negation = rng.choice(["", "NOT "])
+    if depth > 0 and rng.random() < 0.7:
+        operands = [generate_filter(rng, depth - 1) for _ in range(rng.randint(2, 3))]
+        text = operands[0] + "".join(rng.choice([" AND ", " OR "]) + it for it in operands[1:])
+        return f"{negation}({text})"
+    columns, literals = rng.choice(OPERAND_GROUPS)
+    column = rng.choice(columns)
+    values = [rng.choice(literals) if rng.random() < 0.95 else "NULL" for _ in range(30)]
+    operator = rng.choice(["=", "!=", "<>", "<", "<=", ">", ">="])
+    # DuckDB gives a list one type, and so rounds its integers if it also has a float.
+    same_type = [value for value in values if "e" not in value.split("'")[0]] or ["NULL"]
+    return rng.choice(
+        [
+            f"{negation}{column} {operator} {values[0]}",
+            f"{values[0]} {operator} {column}",
+            f"{column} {operator} {rng.choice(columns)}",
+            f"{column} {negation}IN ({', '.join(same_type[: rng.choice([1, 3, 30])])})",
+            f"{column} {negation}BETWEEN {same_type[0]} AND {same_type[-1]}",
+            f"{rng.choice([column, 'tags'])} IS {negation}NULL",
+            f"{negation}array_contains(tags, {rng.choice([*QUOTED_STRINGS, 'NULL'])})",
+            rng.choice([f"{negation}is_public", f"is_public IS {negation}FALSE"]),
+        ]
+    )
+
+
+def test_filter_selects_the_rows_that_duckdb_selects(create_table):
+    rng = random.Random(20)
+    rows = generate_rows(rng)
+    table = create_table(2, metric="l2", attributes=list(DOMAINS))
+    # The first file lacks two of the attributes.
+    parts = [rows[:50].drop_columns(["tags", "count"]), rows[50:400], rows[400:]]
+    for part in parts:
+        table.append(part)
+    table.delete(range(0, ROW_COUNT, 11))
+    uncovered_snapshot = table.get_status().snapshot
+    table.wait_until_indexed(timeout=120)
+    database = duckdb.connect()
+    database.sql("set TimeZone = 'UTC'")
+    database.register("source", pa.concat_tables(parts, promote_options="default"))
+    # Filters that are pushed into an Arrow scan would be evaluated by Arrow.
+    database.sql("create table rows as from source where id % 11 != 0")
+
+    selective_count = 0
+    for index in range(1500):
+        text = generate_filter(rng, depth=index % 3)
+        expected = {row[0] for row in database.sql(f"select id from rows where {text}").fetchall()}
+        options = [{}, {"exact": True}, {"snapshot": uncovered_snapshot}][index // 3 % 3]
+        actual = table.search([0.5, 1], k=1000, filter=text, **options)["id"].to_pylist()
+        assert (len(actual), set(actual)) == (len(expected), expected), (text, options)
+        selective_count += 0 < len(expected) < 500
+    assert selective_count > 1000
+
+
+def assert_equal_rows(actual, expected, names):
+    actual = actual.sort_by("id")
+    for name in names:
+        assert actual[name].type == expected[name].type, name
+        assert actual[name].to_pylist() == expected[name].to_pylist(), name
+
+
+def test_columns_keep_their_arrow_types_in_the_index_and_in_files(create_table):
+    rows = generate_rows(random.Random(21)).drop_columns(["the title", "ratio", "score"])
+    nanoseconds = pa.array([1_600_000_000_123_456_789] * ROW_COUNT, pa.timestamp("ns", "UTC"))
+    rows = rows.append_column("seen", nanoseconds)
+    rows = rows.append_column("weight", pa.array(np.linspace(0, 1, ROW_COUNT), pa.float32()))
+    attributes = rows.column_names[2:]
+    others = {
+        "price": pa.array([Decimal("-1.50"), None], pa.decimal128(9, 2)),
+        "blob": pa.array([b"\x00\xff", None]),
+        "clock": pa.array([datetime.time(1, 2, 3, 4), None]),
+        "wait": pa.array([datetime.timedelta(seconds=-1.5), datetime.timedelta()]),
+        "small": pa.array([-128, None], pa.int8()),
+        "event": pa.array([{"at": START, "days": [START.date(), None]}, None]),
+        "prices": pa.array([[(1, 0.5)], None], pa.map_(pa.int16(), pa.float32())),
+    }
+    for name, values in others.items():
+        rows = rows.append_column(name, pa.concat_arrays([values] * (ROW_COUNT // 2)))
+    table = create_table(2, attributes=attributes)
+    table.append(rows)
+    for _ in range(2):
+        for names in [attributes, attributes + list(others)]:
+            assert_equal_rows(table.search([1, 1], k=1000, columns=names), rows, names)
+            assert_equal_rows(table.get(rows["id"], columns=names), rows, names)
+        table.wait_until_indexed(timeout=120)
+    empty = table.search([1, 1], filter="id < 0", columns=["created"])
+    assert (empty.num_rows, empty["created"].type) == (0, pa.timestamp("us"))
+
+
+def test_hive_partitions_and_convertible_columns_are_attributes(store: Path, create_table):
+    table = create_table(2, attributes=["tenant", "day", "year"])
+    rows = {"id": [0, 1], "vector": [[1, 0], [0, 1]], "year": [2020, 2021]}
+    partitions = {"tenant": ["7", "a/b"], "day": [datetime.date(2020, 1, 2), None]}
+    directory = store / f"{table.name}-export"
+    pq.write_to_dataset(pa.table(rows | partitions), directory, partition_cols=list(partitions))
+    table.add_files(directory.name)
+    # pandas makes floats of integers with a missing value.
+    frame = {"id": [2, 3], "vector": [[1, 1]] * 2, "year": [2022, None], "day": "2020-01-03"}
+    table.append(pd.DataFrame(frame))
+    types = {"tenant": "string", "day": "date", "year": "integer"}
+    assert table.get_status().attribute_types == types
+    text = "tenant = '7' OR (day > DATE '2020-01-02' AND year = 2022)"
+    result = table.search([1, 0], filter=text, columns=list(types)).select(list(types))
+    assert result.to_pylist() == [
+        {"tenant": "7", "day": datetime.date(2020, 1, 2), "year": 2020},
+        {"tenant": None, "day": datetime.date(2020, 1, 3), "year": 2022},
+    ]
+    for name, value in [("year", 1.5), ("day", "soon"), ("tenant", "x" * 70_000)]:
+        with pytest.raises(vlake.InvalidArgumentError, match=f'attribute "{name}" has type'):
+            table.append([{"id": 4, "vector": [1, 1], name: value}])
+    assert table.get_status().row_count == 4
+
+
+def test_attribute_is_added_to_an_indexed_table(create_table):
+    table = create_table(2, id_type="string", id_column="key")
+    table.append({"key": ["a", "b"], "vector": [[1, 0], [1, 1]], "year": [2019, 2020]})
+    table.wait_until_indexed(timeout=120)
+    with pytest.raises(vlake.InvalidArgumentError, match='position 1: column "year" is not an'):
+        table.search([1, 0], filter="year >= 2020")
+    assert table.set_attributes(["year"]).pending_attributes == ["year"]
+    assert table.wait_until_indexed(timeout=120).pending_attributes == []
+    assert table.search([1, 0], filter="year >= 2020 AND key > 'a'")["id"].to_pylist() == ["b"]
+    assert table.set_attributes([]).attributes == []
+
+
+def test_rows_are_found_and_searched_by_id(url: str, create_table):
+    table = create_table(2, metric="l2", id_type="string", attributes=["year"])
+    ids = [f"row {index}" for index in range(2500)]
+    vectors = np.stack([np.arange(2500), np.zeros(2500)], axis=1)
+    first = table.append({"id": ids, "vector": vectors, "year": np.arange(2500)})
+    table.upsert([{"id": "row 1", "vector": [9.25, 0]}])
+    table.delete(["row 2"])
+    rows = table.get(["row 3", "row 2", "none", "row 1", "row 3"], columns=["year"])
+    expected = {"id": ["row 3", "row 1"], "vector": [[3, 0], [9.25, 0]], "year": [3, None]}
+    assert rows.select(list(expected)).to_pydict() == expected
+    assert table.get(ids, snapshot=first.snapshot, include_vectors=False)["id"].to_pylist() == ids
+    assert table.search(id="row 1", k=2)["id"].to_pylist() == ["row 9", "row 10"]
+    with pytest.raises(vlake.RowNotFoundError, match="row 2"):
+        table.search(id="row 2")
+    with pytest.raises(vlake.InvalidArgumentError, match="id_type is string"):
+        table.get([1])
+
+    def run_command(*arguments):
+        command = [BINARY, arguments[0], table.name, *arguments[1:], "--url", url]
+        lines = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+        return [(line[:6].strip(), line.split()[-1]) for line in lines.splitlines()[1:]]
+
+    assert run_command("get", "row 2", "row 5", "--columns", "year") == [("row 5", "5")]
+    options = ["--id", "row 1", "--filter", "year > 20", "-k", "1", "--columns", "year"]
+    assert run_command("search", *options) == [("row 21", "21")]
