@@ -1,10 +1,12 @@
 """Attributes, filters and lookups. DuckDB defines what a filter means."""
 
 import datetime
+import json
 import random
 import subprocess
 from decimal import Decimal
 from pathlib import Path
+from urllib.request import Request, urlopen
 
 import duckdb
 import numpy as np
@@ -209,3 +211,24 @@ def test_rows_are_found_and_searched_by_id(url: str, create_table):
     assert run_command("get", "row 2", "row 5", "--columns", "year") == [("row 5", "5")]
     options = ["--id", "row 1", "--filter", "year > 20", "-k", "1", "--columns", "year"]
     assert run_command("search", *options) == [("row 21", "21")]
+
+
+def test_json_rows_give_lists_mixed_numbers_and_declared_times(url: str, create_table):
+    types = {"created": "timestamp", "weight": "float64"}
+    table = create_table(1, attributes=["tags", "price", *types], attribute_types=types)
+    rows = [
+        {"id": 0, "tags": ["a", "b"], "price": 1, "created": "2020-01-02T03:00:00Z", "weight": 1},
+        {"id": 1, "tags": [], "price": 1.5, "created": "2020-01-02"},
+        {"id": 2, "tags": None},
+    ]
+    body = json.dumps({"rows": [row | {"vector": [1]} for row in rows]}).encode()
+    headers = {"Content-Type": "application/json"}
+    urlopen(Request(f"{url}/v1/tables/{table.name}/append", body, headers)).close()
+    assert table.get_status().attribute_types == types | {"tags": "string_list", "price": "float64"}
+    for text, expected in [
+        ("array_contains(tags, 'b') AND weight = 1.0", [0]),
+        ("NOT array_contains(tags, 'b')", [1]),
+        ("price > 1 AND created < TIMESTAMP '2020-01-02 03:00:00'", [1]),
+    ]:
+        assert table.search([1], filter=text)["id"].to_pylist() == expected
+    assert table.get([0, 1, 2], columns=["tags"])["tags"].to_pylist() == [["a", "b"], [], None]

@@ -67,7 +67,7 @@ impl Constant {
     pub(super) fn convert<'a>(
         &'a self,
         target: AttributeType,
-        buffer: &'a mut String,
+        buffer: &'a mut Vec<u8>,
     ) -> Option<Value<'a>> {
         let text = match self {
             Self::Typed(_, leaf_type, plain) => {

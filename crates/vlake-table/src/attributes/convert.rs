@@ -1,14 +1,15 @@
 //! Converts Parquet values to attribute values.
 
 use vlake_catalog::MAX_ATTRIBUTE_VALUE_SIZE_BYTES;
-use vlake_filter::{AttributeType, NANOS_PER_DAY, Value, encode_float, parse_timestamp};
+use vlake_filter::{AttributeType, List, NANOS_PER_DAY, Value, encode_float, parse_timestamp};
 
 use crate::ids::format_uuid;
 use crate::schema::{LeafType, Node, Shape, decode_number};
 
 const DATE_TEXT_SIZE_BYTES: usize = "2024-01-31".len();
 
-/// The attribute type that a column has by its declaration, and the type of its only leaf.
+/// The attribute type that a column has by its declaration, and the type of its only leaf. The values
+/// of a JSON column decide its type.
 pub(super) fn find_natural_type(node: &Node) -> Option<(AttributeType, LeafType)> {
     match &node.shape {
         Shape::Leaf(leaf_type) => {
@@ -34,21 +35,22 @@ pub(super) fn find_natural_type(node: &Node) -> Option<(AttributeType, LeafType)
     }
 }
 
-/// Returns `None` if the PLAIN `value` does not convert without loss. A UUID's text goes to `buffer`.
+/// Returns `None` if the PLAIN `value` does not convert without loss. The result may borrow `buffer`.
 #[inline]
 pub(super) fn convert_value<'a>(
     leaf_type: LeafType,
     value: &'a [u8],
     target: AttributeType,
-    buffer: &'a mut String,
+    buffer: &'a mut Vec<u8>,
 ) -> Option<Value<'a>> {
     use AttributeType::*;
     let number = match (leaf_type, target) {
         (LeafType::String, _) => return convert_string(str::from_utf8(value).ok()?, target),
         (LeafType::Uuid, String) => {
-            *buffer = format_uuid(value.try_into().ok()?);
-            return Some(Value::String(buffer));
+            *buffer = format_uuid(value.try_into().ok()?).into_bytes();
+            return str::from_utf8(buffer).ok().map(Value::String);
         }
+        (LeafType::Json, _) => return convert_json(value, target, buffer),
         (LeafType::Boolean, Boolean) => (value != [0]).into(),
         (LeafType::Integer { .. }, _) if value.len() <= size_of::<u64>() => {
             convert_integer(decode_number(leaf_type, value), target)?
@@ -59,13 +61,7 @@ pub(super) fn convert_value<'a>(
                 [a, b, c, d] => f32::from_le_bytes([a, b, c, d]).into(),
                 _ => f64::from_le_bytes(value.try_into().ok()?),
             };
-            match target {
-                Float32 | Float64 => encode_float(float),
-                // pandas turns an integer column with missing values into floats.
-                Integer if float.is_nan() => return Some(Value::Null),
-                Integer if is_exact_integer(float) => (float as i64).into(),
-                _ => return None,
-            }
+            return convert_float(float, target);
         }
         (LeafType::Date, Date) => decode_number(leaf_type, value),
         (LeafType::Date, Timestamp) => decode_number(leaf_type, value) * NANOS_PER_DAY,
@@ -77,6 +73,53 @@ pub(super) fn convert_value<'a>(
         _ => return None,
     };
     Some(Value::Number(number))
+}
+
+/// A JSON append gives this type to a column of lists, or of integers and floats.
+fn convert_json<'a>(
+    text: &[u8],
+    target: AttributeType,
+    buffer: &'a mut Vec<u8>,
+) -> Option<Value<'a>> {
+    let number = match (text.trim_ascii_start().first()?, target) {
+        (b'n', _) => return serde_json::from_slice(text).ok().map(|()| Value::Null),
+        (b't' | b'f', AttributeType::Boolean) => serde_json::from_slice::<bool>(text).ok()?.into(),
+        (b'"', _) => {
+            *buffer = serde_json::from_slice::<String>(text).ok()?.into_bytes();
+            return convert_string(str::from_utf8(buffer).ok()?, target);
+        }
+        (b'[', AttributeType::StringList) if text.len() <= MAX_ATTRIBUTE_VALUE_SIZE_BYTES => {
+            buffer.clear();
+            let elements: Vec<Option<String>> = serde_json::from_slice(text).ok()?;
+            elements.iter().for_each(|element| List::encode_element(element.as_deref(), buffer));
+            return Some(Value::List(List::from_encoded(buffer)));
+        }
+        (b'-' | b'0'..=b'9', _) => {
+            let text = str::from_utf8(text).ok()?.trim();
+            match text.parse::<i128>() {
+                Ok(integer) if integer.unsigned_abs() <= u64::MAX.into() => {
+                    convert_integer(integer, target)?
+                }
+                Ok(_) => return None,
+                Err(_) => return convert_float(text.parse().ok()?, target),
+            }
+        }
+        _ => return None,
+    };
+    Some(Value::Number(number))
+}
+
+#[inline]
+fn convert_float(float: f64, target: AttributeType) -> Option<Value<'static>> {
+    match target {
+        AttributeType::Float32 | AttributeType::Float64 => Some(Value::Number(encode_float(float))),
+        // pandas turns an integer column with missing values into floats.
+        AttributeType::Integer if float.is_nan() => Some(Value::Null),
+        AttributeType::Integer if is_exact_integer(float) => {
+            Some(Value::Number((float as i64).into()))
+        }
+        _ => None,
+    }
 }
 
 /// Beyond 2^53, a float may be the rounded form of another integer.

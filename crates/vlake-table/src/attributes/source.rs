@@ -6,7 +6,7 @@ use vlake_filter::{Attribute, AttributeType, List, Value};
 use super::constant::Constant;
 use super::convert::{convert_value, find_natural_type};
 use crate::read::LeafDecoder;
-use crate::schema::{FileSchema, Leaf, LeafType, RangeIndex};
+use crate::schema::{FileSchema, Leaf, LeafType, RangeIndex, Shape};
 
 #[derive(Clone)]
 pub(crate) struct AttributeSource {
@@ -35,7 +35,10 @@ impl AttributeSource {
     ) -> Option<Self> {
         let value_type = attribute.value_type?;
         let origin = if let Some(node) = schema.find_column(&attribute.name) {
-            let is_list = find_natural_type(node)?.0 == AttributeType::StringList;
+            let is_list = !matches!(node.shape, Shape::Leaf(_));
+            if is_list {
+                find_natural_type(node)?;
+            }
             let (index, empty_list_level) =
                 (node.leaves.start, is_list.then_some(node.levels.definition));
             Origin::Leaf { index, leaf: schema.leaves[index], empty_list_level }
@@ -71,13 +74,13 @@ impl AttributeSource {
                 return Ok(());
             }
             Origin::Constant(constant) => {
-                let mut buffer = String::new();
+                let mut buffer = Vec::new();
                 let value = constant.convert(value_type, &mut buffer).ok_or_else(create_error)?;
                 decoder.positions.iter().for_each(|_| visit(value));
                 return Ok(());
             }
         };
-        let (mut buffer, mut elements) = (String::new(), Vec::new());
+        let (mut buffer, mut elements) = (Vec::new(), Vec::new());
         let mut entries = decoder.leaves[index].iterate_entries().peekable();
         while let Some((entry, plain)) = entries.next() {
             // A file of format version 1 may have a string above the size limit.

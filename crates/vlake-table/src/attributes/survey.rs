@@ -120,7 +120,14 @@ impl FileSurvey {
         for survey in self.leaves.into_values() {
             let column = &mut self.columns[survey.column_index];
             column.convertible_types = survey.types.iter().copied().collect();
-            if !survey.has_values {
+            if matches!(survey.leaf.leaf_type, LeafType::Json) {
+                use AttributeType::{Boolean, Float64, Integer, String, StringList};
+                let mut types = [Boolean, Integer, Float64, String, StringList].into_iter();
+                column.natural_types =
+                    types.find(|it| survey.types.contains(it)).into_iter().collect();
+            }
+            // Only nulls convert to every type.
+            if !survey.has_values || survey.types.len() == AttributeType::ALL.len() {
                 *column = Column::new(column.name.clone());
             } else if !survey.types.is_empty() {
                 sizes.row_size_bytes += survey.sizes.row_size_bytes;
@@ -138,7 +145,7 @@ impl FileSurvey {
             };
             sizes.row_size_bytes += VALUE_OVERHEAD_BYTES + constant.get_size_bytes();
             let is_convertible =
-                |&it: &AttributeType| constant.convert(it, &mut String::new()).is_some();
+                |&it: &AttributeType| constant.convert(it, &mut Vec::new()).is_some();
             let zone = match constant {
                 Constant::Typed(_, leaf_type, _) => name_zone(leaf_type),
                 Constant::Text(..) => None,
@@ -180,7 +187,7 @@ impl LeafSurvey {
         self.has_values |= value_count > 0 || is_list;
         let mut size_bytes = page.entry_count * VALUE_OVERHEAD_BYTES;
         let mut entries = if is_list { Some(page.decode_levels()?) } else { None };
-        let mut buffer = String::new();
+        let mut buffer = Vec::new();
         page.visit_values(format, value_count, dictionary, |value, count| {
             size_bytes += count * value.len();
             match &mut entries {

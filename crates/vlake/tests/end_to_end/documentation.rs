@@ -33,6 +33,11 @@ fn cli_examples_run() {
 }
 
 #[test]
+fn filter_examples_run() {
+    run_examples(include_str!("../../../../docs/filters.md"));
+}
+
+#[test]
 fn operations_examples_run() {
     run_examples(include_str!("../../../../docs/operations.md"));
 }
