@@ -38,7 +38,7 @@ class Query:
 
 def draw_zipf(generator: np.random.Generator, value_count: int, size: int) -> NDArray[np.intp]:
     sums = np.cumsum(1 / np.arange(1, value_count + 1))
-    return np.searchsorted(sums, generator.random(size) * sums[-1])
+    return np.asarray(np.searchsorted(sums, generator.random(size) * sums[-1]))
 
 
 class Dataset:

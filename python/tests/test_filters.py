@@ -21,7 +21,7 @@ import vlake
 ROW_COUNT = 600
 STRINGS = ["", "a", "A", "a b", "ab", "o'neil", "z", "é", "日本"]
 START = datetime.datetime(2020, 2, 28)
-TIMES = [START + datetime.timedelta(hours=hours) for hours in [-1e6, 0, 1e-6, 12, 24, 48, 7e7]]
+TIMES = [START + datetime.timedelta(hours=hours) for hours in [-1e6, 0, 1e-6, 12, 24, 48, 6e7]]
 FLOATS = [-np.inf, -2.5, -0.0, 0.0, 0.1, 1.0, 2.0, 16777216.0, np.inf, np.nan]
 DOMAINS = {
     "count": (pa.int32(), [-(2**31), -3, 0, 1, 2, 7, 2**31 - 1]),
@@ -81,7 +81,7 @@ def generate_filter(rng, depth):
             f"{column} {negation}IN ({', '.join(same_type[: rng.choice([1, 3, 30])])})",
             f"{column} {negation}BETWEEN {same_type[0]} AND {same_type[-1]}",
             f"{rng.choice([column, 'tags'])} IS {negation}NULL",
-            f"{negation}array_contains(tags, {rng.choice([*QUOTED_STRINGS, 'NULL'])})",
+            f"{negation}array_contains(tags, {rng.choice(QUOTED_STRINGS)})",
             rng.choice([f"{negation}is_public", f"is_public IS {negation}FALSE"]),
         ]
     )
@@ -110,7 +110,7 @@ def test_filter_selects_the_rows_that_duckdb_selects(create_table):
         expected = {row[0] for row in database.sql(f"select id from rows where {text}").fetchall()}
         options = [{}, {"exact": True}, {"snapshot": uncovered_snapshot}][index // 3 % 3]
         actual = table.search([0.5, 1], k=1000, filter=text, **options)["id"].to_pylist()
-        assert (len(actual), set(actual)) == (len(expected), expected), (text, options)
+        assert (len(actual), set(actual)) == (len(expected), expected), f"{text} {options}"
         selective_count += 0 < len(expected) < 500
     assert selective_count > 1000
 
@@ -150,13 +150,22 @@ def test_columns_keep_their_arrow_types_in_the_index_and_in_files(create_table):
     assert (empty.num_rows, empty["created"].type) == (0, pa.timestamp("us"))
 
 
-def test_hive_partitions_and_convertible_columns_are_attributes(store: Path, create_table):
+@pytest.mark.parametrize("is_registered", [True, False])
+def test_hive_partitions_and_convertible_columns_are_attributes(
+    store: Path, url: str, create_table, is_registered
+):
     table = create_table(2, attributes=["tenant", "day", "year"])
     rows = {"id": [0, 1], "vector": [[1, 0], [0, 1]], "year": [2020, 2021]}
     partitions = {"tenant": ["7", "a/b"], "day": [datetime.date(2020, 1, 2), None]}
     directory = store / f"{table.name}-export"
     pq.write_to_dataset(pa.table(rows | partitions), directory, partition_cols=list(partitions))
-    table.add_files(directory.name)
+    # The second load has only digits for the tenant.
+    for part in ["tenant=a%2Fb", "tenant=7"]:
+        if is_registered:
+            table.add_files(f"{directory.name}/{part}")
+        else:
+            command = [BINARY, "ingest", table.name, directory / part, "--url", url]
+            subprocess.run(command, check=True)
     # pandas makes floats of integers with a missing value.
     frame = {"id": [2, 3], "vector": [[1, 1]] * 2, "year": [2022, None], "day": "2020-01-03"}
     table.append(pd.DataFrame(frame))

@@ -188,10 +188,12 @@ fn select_type(
     if let Some(value_type) = required_type.or(inferred_type).filter(is_possible) {
         return Ok(Some(value_type));
     }
-    let found: Vec<String> =
-        column.natural_types.iterate_widest_first().map(|it| it.to_string()).collect();
+    let found: Vec<String> = (column.natural_types.iterate_widest_first())
+        .filter(|&it| Some(it) != required_type)
+        .map(|it| it.to_string())
+        .collect();
     let found = match found.is_empty() {
-        true => "another type".to_owned(),
+        true => "another type or too large a size".to_owned(),
         false => format!("type {}", found.join(" and ")),
     };
     let limits = format!(
@@ -204,8 +206,8 @@ fn select_type(
              them, or set the attribute's type to {inferred} with attribute_types"
         ),
         (Some(required), None) => format!(
-            "attribute {name:?} has type {required}, but its column has values of {found} that \
-             do not all convert to it; convert them, or remove the attribute: {limits}"
+            "attribute {name:?} has type {required}, but its column has values of {found}; \
+             convert them, or remove the attribute: {limits}"
         ),
         (None, _) => format!(
             "column {name:?} cannot be an attribute, because it has values of {found}: {limits}, \

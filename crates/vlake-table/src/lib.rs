@@ -29,6 +29,7 @@ mod scan;
 mod schema;
 mod write;
 
+pub use attributes::{ConstantColumn, create_constant_columns};
 pub use dataset::{Partition, is_dataset_file, is_directory, parse_partitions};
 pub use ground_truth::{GroundTruth, NeighborScan, TestQuery};
 pub use id_run::{
@@ -50,6 +51,6 @@ pub use scan::{
 pub use vlake_catalog::{PartitionValue, SourceChange};
 pub use vlake_core::RowFormat;
 pub use write::{
-    AddedFile, CommitPermit, ConstantColumn, FileChange, ParquetSplitter, PurgedFile, RowCounts,
-    Write, WriteGate, WriteObserver, WriteOptions, Writer, convert_rows, validate_rows,
+    AddedFile, CommitPermit, FileChange, ParquetSplitter, PurgedFile, RowCounts, Write, WriteGate,
+    WriteObserver, WriteOptions, Writer, convert_rows, validate_rows,
 };

@@ -369,7 +369,7 @@ class Table:
             "include_vectors": include_vectors,
         }
         responses = self._read_batches("get", request, "ids", _MAX_GET_ID_COUNT)
-        field_types = {"id": self._id_type, "file": pa.string(), "row": pa.int64()}
+        field_types: dict[str, Any] = {"id": self._id_type, "file": pa.string(), "row": pa.int64()}
         if include_vectors:
             field_types["vector"] = pa.list_(pa.float32(), self._dimension)
         return convert_results(

@@ -1,5 +1,7 @@
 //! The partition columns of a file, each of which has one value in all its rows.
 
+use std::collections::BTreeMap;
+
 use vlake_catalog::PartitionValue;
 use vlake_filter::{AttributeType, Value, encode_float};
 
@@ -28,6 +30,51 @@ pub(crate) fn list_constants(
         Some(values) => values.iter().map(|(name, it)| (name.clone(), Constant::new(it))).collect(),
         None => parse_partitions(path).into_iter().map(convert_partition).collect(),
     }
+}
+
+/// A partition column that a client stores in the copy of a file.
+#[derive(Clone, Debug)]
+pub struct ConstantColumn {
+    pub(crate) name: String,
+    pub(crate) value_type: AttributeType,
+    pub(crate) text: Option<String>,
+}
+
+impl ConstantColumn {
+    pub(crate) fn parse_number(&self) -> Option<i128> {
+        match Constant::Text(self.text.clone()?, false).convert(self.value_type, &mut Vec::new())? {
+            Value::Number(number) => Some(number),
+            _ => None,
+        }
+    }
+}
+
+/// The Hive partition columns of each of `paths`. A column has one type in all files: that of its
+/// attribute in `attribute_types`, or else the one that its values suggest, or else string.
+pub fn create_constant_columns(
+    paths: &[String],
+    attribute_types: &BTreeMap<String, AttributeType>,
+) -> Vec<Vec<ConstantColumn>> {
+    let mut types = BTreeMap::new();
+    for (name, constant) in paths.iter().flat_map(|path| list_constants(path, None)) {
+        let Some(constant) = constant else { continue };
+        let is_possible =
+            |value_type: &AttributeType| constant.convert(*value_type, &mut Vec::new()).is_some();
+        let declared_type = attribute_types.get(&name).copied().filter(is_possible);
+        let value_type = declared_type.unwrap_or_else(|| constant.find_natural_type());
+        let common_type = types.entry(name).or_insert(value_type);
+        if *common_type != value_type {
+            *common_type = AttributeType::String;
+        }
+    }
+    let create_column = |Partition { name, value }| {
+        let value_type = types.get(&name).copied().unwrap_or(AttributeType::Integer);
+        ConstantColumn { name, value_type, text: value }
+    };
+    paths
+        .iter()
+        .map(|path| parse_partitions(path).into_iter().map(create_column).collect())
+        .collect()
 }
 
 impl Constant {

@@ -13,6 +13,7 @@ mod source;
 mod survey;
 
 pub(crate) use constant::list_constants;
+pub use constant::{ConstantColumn, create_constant_columns};
 pub(crate) use json::AttributeWriter;
 pub(crate) use source::AttributeSource;
 pub(crate) use survey::{AttributeSizes, FileSurvey};

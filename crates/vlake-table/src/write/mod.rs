@@ -44,7 +44,7 @@ pub use gate::{CommitPermit, WriteGate};
 pub use input::{RowCounts, convert_rows, validate_rows};
 use prepare::{PreparedRows, PreparedWrite};
 pub use rewrite::PurgedFile;
-pub use split::{ConstantColumn, ParquetSplitter};
+pub use split::ParquetSplitter;
 
 /// A write that is fenced this often is slower than the staging grace period.
 const MAX_ATTEMPT_COUNT: usize = 5;

@@ -4,12 +4,15 @@
 //! those that a conversion to Arrow would change or refuse.
 
 use std::collections::VecDeque;
+use std::iter::repeat_n;
 use std::sync::Arc;
 
 use arrow_schema::{DataType as ArrowType, Field, Schema};
 use bytes::Bytes;
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, ArrowSchemaConverter, encode_arrow_schema};
-use parquet::data_type::{ByteArray, ByteArrayType, DataType, Int64Type};
+use parquet::data_type::{
+    BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int32Type, Int64Type,
+};
 use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::metadata::{FileMetaData, KeyValue};
 use parquet::file::properties::WriterPropertiesPtr;
@@ -17,23 +20,17 @@ use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{SchemaDescriptor, Type};
 use vlake_core::{Error, Result};
+use vlake_filter::{AttributeType, decode_float};
 
 use super::leaf_buffer::{LeafBuffer, RowGroupWriter, create_buffer, write_chunk};
 use super::parquet::create_properties;
-use crate::InputRules;
 use crate::errors::{catch_decoder_panic, create_decoder_error};
 use crate::inspect::{decode_footer, list_column_chunks, locate_footer};
 use crate::schema::{FileSchema, PANDAS_KEY, RangeIndex, visit_arrow_schema};
+use crate::{ConstantColumn, InputRules};
 
 /// Rows are read in steps, by which a piece can exceed its size.
 const MAX_STEP_ROW_COUNT: usize = 32;
-
-/// A column with one value in all rows.
-#[derive(Clone, Debug)]
-pub enum ConstantColumn {
-    Integer { name: String, value: Option<i64> },
-    Text { name: String, value: Option<String> },
-}
 
 enum AddedColumn {
     Constant(ConstantColumn),
@@ -187,15 +184,8 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
         }
         for column in &self.added_columns {
             match column {
-                AddedColumn::Constant(ConstantColumn::Integer { value, .. }) => {
-                    write_flat_chunk::<Int64Type>(&mut row_group, positions.clone().map(|_| *value))
-                }
-                AddedColumn::Constant(ConstantColumn::Text { value, .. }) => {
-                    let value = value.as_deref().map(ByteArray::from);
-                    write_flat_chunk::<ByteArrayType>(
-                        &mut row_group,
-                        positions.clone().map(|_| value.clone()),
-                    )
+                AddedColumn::Constant(column) => {
+                    write_constant(&mut row_group, column, positions.clone().count())
                 }
                 AddedColumn::Index(index) => {
                     let values = positions.clone().map(|position| Some(index.get_value(position)));
@@ -221,13 +211,18 @@ impl<R: ChunkReader + 'static> Iterator for ParquetSplitter<R> {
 
 impl AddedColumn {
     fn get_field(&self) -> Field {
-        match self {
-            Self::Constant(ConstantColumn::Text { name, .. }) => {
-                Field::new(name, ArrowType::Utf8, true)
-            }
-            Self::Constant(ConstantColumn::Integer { name, .. })
-            | Self::Index(RangeIndex { name, .. }) => Field::new(name, ArrowType::Int64, true),
-        }
+        let (name, value_type) = match self {
+            Self::Constant(column) => (&column.name, column.value_type),
+            Self::Index(index) => (&index.name, AttributeType::Integer),
+        };
+        let arrow_type = match value_type {
+            AttributeType::Boolean => ArrowType::Boolean,
+            AttributeType::Integer => ArrowType::Int64,
+            AttributeType::Float32 | AttributeType::Float64 => ArrowType::Float64,
+            AttributeType::Date => ArrowType::Date32,
+            _ => ArrowType::Utf8,
+        };
+        Field::new(name, arrow_type, true)
     }
 }
 
@@ -253,6 +248,33 @@ fn extend_metadata(metadata: &FileMetaData, added: &Schema) -> Result<Vec<KeyVal
         entries.push(KeyValue::new(ARROW_SCHEMA_META_KEY.to_owned(), encode_arrow_schema(&schema)));
     }
     Ok(entries)
+}
+
+/// A timestamp stays text, which converts to it.
+fn write_constant(
+    row_group: &mut RowGroupWriter<'_>,
+    column: &ConstantColumn,
+    row_count: usize,
+) -> ParquetResult<()> {
+    let numbers = repeat_n(column.parse_number(), row_count);
+    match column.value_type {
+        AttributeType::Boolean => {
+            write_flat_chunk::<BoolType>(row_group, numbers.map(|it| Some(it? != 0)))
+        }
+        AttributeType::Integer => {
+            write_flat_chunk::<Int64Type>(row_group, numbers.map(|it| Some(it? as i64)))
+        }
+        AttributeType::Date => {
+            write_flat_chunk::<Int32Type>(row_group, numbers.map(|it| Some(it? as i32)))
+        }
+        AttributeType::Float32 | AttributeType::Float64 => {
+            write_flat_chunk::<DoubleType>(row_group, numbers.map(|it| it.map(decode_float)))
+        }
+        _ => write_flat_chunk::<ByteArrayType>(
+            row_group,
+            repeat_n(column.text.as_deref().map(ByteArray::from), row_count),
+        ),
+    }
 }
 
 fn write_flat_chunk<T: DataType>(

@@ -57,7 +57,7 @@ impl Command for Ingest {
     async fn run(mut self, client: &Client, output: Output) -> Result<()> {
         let client = &self.bulk.configure_client(client);
         let table = client.get_table_status(&self.table).await?;
-        let files: Arc<[InputFile]> = open_dataset(&self.files)?.into();
+        let files: Arc<[InputFile]> = open_dataset(&self.files, &table)?.into();
         let input = Input {
             ids: self.select_ids(&table, &files)?,
             files,

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use vlake_client::TableStatus;
 use vlake_table::{
-    ConstantColumn, MAX_METADATA_NAME_COUNT, METADATA_DIRECTORIES, Partition, is_dataset_file,
-    parse_partitions, reject_metadata_file,
+    MAX_METADATA_NAME_COUNT, METADATA_DIRECTORIES, create_constant_columns, is_dataset_file,
+    reject_metadata_file,
 };
 use walkdir::WalkDir;
 
@@ -14,24 +15,20 @@ use super::InputFile;
 
 /// Opens each of `paths`, or the Parquet files below it. Each file gets the partition columns of its
 /// path, and a column has one type in all files.
-pub fn open_dataset(paths: &[PathBuf]) -> Result<Vec<InputFile>> {
+pub fn open_dataset(paths: &[PathBuf], table: &TableStatus) -> Result<Vec<InputFile>> {
     let mut file_paths = Vec::new();
     for path in paths {
         file_paths.extend(if path.is_dir() { list_directory(path)? } else { vec![path.clone()] });
     }
     reject_table_files(&file_paths)?;
-    let list_partitions = |path: &PathBuf| parse_partitions(&path.to_string_lossy());
-    let text_partitions = file_paths.iter().flat_map(list_partitions).filter(Partition::is_text);
-    let text_names: BTreeSet<String> = text_partitions.map(|partition| partition.name).collect();
-    let convert_partition = |partition: Partition| match text_names.contains(&partition.name) {
-        true => ConstantColumn::Text { name: partition.name, value: partition.value },
-        false => ConstantColumn::Integer { value: partition.parse_integer(), name: partition.name },
-    };
-    let open_file = |path: &PathBuf| {
-        let constants = list_partitions(path).into_iter().map(convert_partition).collect();
-        Ok(InputFile { constants, ..InputFile::open(path)? })
-    };
-    file_paths.iter().map(open_file).collect()
+    let texts: Vec<String> = file_paths.iter().map(|path| path.to_string_lossy().into()).collect();
+    let open_file =
+        |(path, constants): (&PathBuf, _)| Ok(InputFile { constants, ..InputFile::open(path)? });
+    file_paths
+        .iter()
+        .zip(create_constant_columns(&texts, &table.attribute_types))
+        .map(open_file)
+        .collect()
 }
 
 fn list_directory(directory: &Path) -> Result<Vec<PathBuf>> {
