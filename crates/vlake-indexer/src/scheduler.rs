@@ -133,15 +133,17 @@ async fn count_held_memory(context: Arc<Context>) {
             if let Some(current) = head.get_generation() {
                 context.node.models.remove_replaced_model(head.get_uuid(), &current.model);
             }
-            let model_size_bytes =
-                head.get_generation().map_or(0, |current| current.model.size_bytes);
-            // A rebuild adds a model of up to twice the size.
-            let model_count = if head.get_build().is_some() { 2 } else { 0 };
+            // Training holds the models of two rounds, and then one with its encoded form.
+            let training_size_bytes = head.get_build().map_or(0, |build| {
+                let (options, dimension) =
+                    (&context.node.options.build.index, head.get_settings().dimension);
+                2 * options.estimate_model_size_bytes(build.row_count, dimension)
+            });
             // A commit can rebuild the tombstones' hash table, and GC can decode their ids again.
             // Each is half of their size.
             context.table.measure_tombstone_bytes()
                 + head.get_tombstone_size_bytes() / 2
-                + model_count * model_size_bytes as usize
+                + training_size_bytes
                 + context.node.models.get_model_size_bytes(head.get_uuid()) as usize
         });
         let _held = context.node.background.hold_memory(size_bytes);

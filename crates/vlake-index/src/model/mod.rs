@@ -18,7 +18,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
-use vlake_vector::{CodeMatrix, ScaledCode};
+use vlake_vector::{CodeMatrix, DIMENSION_ALIGNMENT, ScaledCode};
 
 pub use self::encode::SourceRow;
 pub(crate) use self::level::Level;
@@ -41,6 +41,8 @@ pub const MAX_PRECISION: u8 = 2;
 const MAX_SHORT_CODE_DIMENSION: usize = 192;
 /// Centroids of a smaller total size are scored faster without scan codes. See journal/routing.md.
 const MIN_CODED_SIZE_BYTES: usize = 1536 << 10;
+/// A cluster's scale, sum, norm, radius, flag, id and location.
+const CLUSTER_OVERHEAD_BYTES: usize = 29;
 const MAX_SEGMENT_ROW_COUNT: usize = 16_384;
 const MAX_SEGMENT_ENTRY_BYTES: usize = 16 << 20;
 
@@ -59,6 +61,16 @@ pub struct IndexOptions {
 impl Default for IndexOptions {
     fn default() -> Self {
         Self { cluster_row_count: 2000, cell_row_count: 32, precision: 0 }
+    }
+}
+
+impl IndexOptions {
+    /// What the centroid tree of `row_count` rows takes at most in memory, apart from a constant.
+    pub fn estimate_model_size_bytes(&self, row_count: u64, dimension: usize) -> usize {
+        let centroid_size_bytes = dimension.next_multiple_of(DIMENSION_ALIGNMENT);
+        // Scan codes, their padding and the groups add up to a quarter.
+        let cluster_size_bytes = centroid_size_bytes / 4 * 5 + CLUSTER_OVERHEAD_BYTES;
+        (row_count as usize).div_ceil(self.cluster_row_count) * cluster_size_bytes
     }
 }
 

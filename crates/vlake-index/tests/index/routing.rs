@@ -3,7 +3,7 @@
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use vlake_core::{FileId, Metric};
-use vlake_index::{Model, Query, Search, ShardMap};
+use vlake_index::{IndexOptions, Model, Query, Search, ShardMap};
 
 use crate::fixture::{Index, Training, encode_rows, generate_rows, train_model_with};
 use crate::formats::check_decoder;
@@ -107,6 +107,17 @@ fn dot_search_finds_outlying_rows_in_groups_that_it_would_not_open() {
     index.outlying_clusters = Default::default();
     let unlisted_recall = measure_searches(&index, Metric::Dot, &rows, &queries).0;
     assert!(recall >= 0.97 && unlisted_recall < 0.95, "{recall} and {unlisted_recall}");
+}
+
+#[test]
+fn estimated_size_bounds_that_of_the_model() {
+    let rows = generate_rows(ROW_COUNT, DIMENSION, 1);
+    let model = train_model_with(Metric::L2, &rows, DIMENSION, ShardMap::Neighboring, DEEP);
+    let options = IndexOptions { cluster_row_count: DEEP.cluster_row_count, ..Default::default() };
+    let estimate = options.estimate_model_size_bytes(ROW_COUNT as u64, DIMENSION);
+    for size_bytes in [model.get_size_bytes(), model.encode().len()] {
+        assert!((estimate * 3 / 4..=estimate).contains(&size_bytes), "{size_bytes} of {estimate}");
+    }
 }
 
 #[test]
