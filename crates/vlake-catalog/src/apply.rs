@@ -516,6 +516,7 @@ fn publish_generation(state: &mut State, build_id: SnapshotId, output: &BuildOut
     reveal_writes(state, |write| {
         write.file_ids.end <= if write.is_deferred { base_end } else { covered_end }
     });
+    state.removals.retire_files(&build.skipped_files);
     state.build_failure = None;
     state.attributes.publish_build();
     if let Some(purge) = state.purge.as_mut().filter(|it| Some(it.snapshot) == build.purge_snapshot)

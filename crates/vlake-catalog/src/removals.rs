@@ -31,6 +31,8 @@ struct Batch {
     /// All of its rows are in files below this id.
     file_id_end: FileId,
     row_count: u64,
+    /// Whether it is of removed files, or else of rows that were deleted by position.
+    has_files: bool,
 }
 
 impl Removals {
@@ -59,37 +61,49 @@ impl Removals {
         }
     }
 
-    /// Returns whether there was anything to add.
-    pub fn add<'a>(
+    /// Returns whether there was any row.
+    pub fn add_rows<'a>(
         &mut self,
         snapshot: SnapshotId,
-        files: &[RemovedFile],
         rows: impl Iterator<Item = (FileId, &'a RoaringBitmap)>,
     ) -> bool {
-        let mut batch = Batch { snapshot, file_id_end: 0, row_count: 0 };
+        let (mut file_id_end, mut row_count) = (0, 0);
         for (file_id, rows) in rows.filter(|(_, rows)| !rows.is_empty()) {
             let (last_snapshot, all_rows) = self.rows.entry(file_id).or_default();
-            batch.row_count += rows.difference_len(all_rows);
-            batch.file_id_end = batch.file_id_end.max(file_id + 1);
+            row_count += rows.difference_len(all_rows);
+            file_id_end = file_id_end.max(file_id + 1);
             *last_snapshot = snapshot;
             *Arc::make_mut(all_rows) |= rows;
         }
-        for file in files {
-            self.rows.remove(&file.id);
-            self.row_count += u64::from(file.row_count);
-            batch.row_count += u64::from(file.row_count);
-            batch.file_id_end = batch.file_id_end.max(file.id + 1);
-        }
-        if !files.is_empty() {
-            self.files = self.files.join_files(files);
-        }
-        let managed_files: Vec<_> = files.iter().filter(|it| is_managed_path(&it.path)).collect();
-        if !managed_files.is_empty() {
-            self.garbage.push_back((snapshot, FileSet::default().join_files(managed_files)));
-        }
-        let has_changed = batch.file_id_end > 0;
-        self.batches.extend(has_changed.then_some(batch));
-        has_changed
+        let has_rows = file_id_end > 0;
+        self.batches.extend(has_rows.then_some(Batch {
+            snapshot,
+            file_id_end,
+            row_count,
+            has_files: false,
+        }));
+        has_rows
+    }
+
+    /// `files` are in ascending order of id. Returns whether there was any.
+    pub fn add_files(&mut self, snapshot: SnapshotId, files: &[RemovedFile]) -> bool {
+        let Some(file_id_end) = files.last().map(|file| file.id + 1) else { return false };
+        let row_count = files.iter().map(|file| u64::from(file.row_count)).sum();
+        self.batches.push_back(Batch { snapshot, file_id_end, row_count, has_files: true });
+        self.row_count += row_count;
+        self.files = self.files.join_files(files);
+        files.iter().for_each(|file| drop(self.rows.remove(&file.id)));
+        let managed_files =
+            FileSet::default().join_files(files.iter().filter(|it| is_managed_path(&it.path)));
+        self.garbage.extend((!managed_files.is_empty()).then_some((snapshot, managed_files)));
+        true
+    }
+
+    /// Retires the removals of the files that a published build has skipped. It has skipped all files
+    /// of a replacement, or none.
+    pub fn retire_files(&mut self, skipped_files: &FileSet) {
+        self.batches
+            .retain(|batch| !batch.has_files || !skipped_files.contains(batch.file_id_end - 1));
     }
 
     /// Retires what was removed up to `snapshot` from the files below `file_id_end`. Returns the

@@ -108,7 +108,12 @@ impl Replacement {
     /// Deletes rows of the added files, which are the table's last ones.
     pub(crate) fn delete_added_rows(&self, state: &mut State, first_file_id: FileId) {
         let rows = self.deleted_added_rows.iter();
-        state.hide_rows(&[], rows.map(|(index, rows)| (first_file_id + index, rows)));
+        if state
+            .removals
+            .add_rows(state.id, rows.map(|(index, rows)| (first_file_id + index, rows)))
+        {
+            state.last_delete_snapshot = state.id;
+        }
     }
 
     /// Adds a tombstone for the added files, which are the table's last ones.
@@ -132,7 +137,11 @@ impl Replacement {
     /// Runs in the snapshot in which the added files become visible.
     pub(crate) fn take_effect(&self, state: &mut State) {
         let rows = self.deleted_rows.iter().map(|(file_id, rows)| (*file_id, rows));
-        state.hide_rows(&self.removed_files, rows);
+        if state.removals.add_rows(state.id, rows)
+            | state.removals.add_files(state.id, &self.removed_files)
+        {
+            state.last_delete_snapshot = state.id;
+        }
         state.row_count -= self.count_removed_rows();
         if let Some(source) = &self.source {
             state.source = source.new.clone().map(Arc::new);

@@ -19,7 +19,7 @@ use crate::tombstone_chunks::TombstoneChunk;
 use crate::tombstones::Tombstones;
 use crate::{
     BacklogLimits, Build, BuildFailure, ColumnSet, DataFile, Generation, ObjectRef, PendingWrites,
-    Purge, RemovedFile, RowPosition, SourceVersion, TableSettings, WriteRoute,
+    Purge, RowPosition, SourceVersion, TableSettings, WriteRoute,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -191,16 +191,6 @@ impl State {
     pub fn get_latest_source(&self) -> Option<&SourceVersion> {
         let pending = self.pending.iterate_replacements().find_map(|it| it.source.as_ref());
         pending.map_or(self.source.as_deref(), |change| change.new.as_ref())
-    }
-
-    pub fn hide_rows<'a>(
-        &mut self,
-        files: &[RemovedFile],
-        rows: impl Iterator<Item = (FileId, &'a RoaringBitmap)>,
-    ) {
-        if self.removals.add(self.id, files, rows) {
-            self.last_delete_snapshot = self.id;
-        }
     }
 
     pub fn route_write(&self, limits: &BacklogLimits, row_count: u64) -> WriteRoute {

@@ -53,13 +53,31 @@ pub struct Write {
     pub files: Vec<DataFile>,
     /// The ids of a delete or an upsert.
     pub hidden_ids: Vec<u64>,
+    pub compaction: Option<Compaction>,
+}
+
+/// A registered file that replaces others. It has all their rows, deleted or not, in another order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Compaction {
+    pub path: String,
+    pub rows: Vec<Row>,
+    pub removed_paths: Vec<String>,
 }
 
 impl Write {
     /// Returns a write without rows, ids or options.
     pub fn new(table: usize, kind: WriteKind) -> Self {
         let (has_idempotency_key, is_burst, is_deferred, files, hidden_ids) = Default::default();
-        Self { table, kind, has_idempotency_key, is_burst, is_deferred, files, hidden_ids }
+        Self {
+            table,
+            kind,
+            has_idempotency_key,
+            is_burst,
+            is_deferred,
+            files,
+            hidden_ids,
+            compaction: None,
+        }
     }
 
     pub fn iterate_rows(&self) -> impl Iterator<Item = &Row> {
@@ -72,6 +90,7 @@ pub enum WriteKind {
     Append,
     Upsert,
     Register,
+    Compact,
     Delete,
     Drop,
 }
@@ -83,7 +102,7 @@ pub struct DataFile {
     pub rows: Vec<Row>,
 }
 
-/// No two rows of a table have both the same id and the same position in their files, so that a
+/// No two rows of a table have both the same id and the same position in their first files, so that a
 /// search result identifies the write that it came from.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Row {

@@ -164,12 +164,13 @@ impl Machine {
         let write = world.history.lock().writes[index].write.clone();
         let id_type = world.config.table.id_type;
         // A bulk write is work that is larger by itself.
-        let value_count = (write.get_added_rows().len() * world.config.table.dimension) as u64;
+        let rows = write.get_registered_rows().unwrap_or(write.get_added_rows());
+        let value_count = (rows.len() * world.config.table.dimension) as u64;
         let is_bulk = value_count > world.config.options.indexer.max_uncovered_value_count;
         let time_limit = (!is_bulk).then_some(MAX_RESPONSE_TIME);
         // The attempts of one write need not agree.
         let is_deferred = world.history.lock().may_defer
-            && matches!(*write, Write::Append(_) | Write::Register(_))
+            && matches!(*write, Write::Append(_) | Write::Register(_) | Write::Replace(_))
             && self.simulation.create_rng().random_bool(0.3);
         let options = WriteOptions { is_deferred, ..key.into() };
         let send = async move |node: Node| match &*write {
@@ -186,6 +187,10 @@ impl Machine {
                 .snapshot),
             Write::Register(_) => {
                 Ok(node.add_files(TABLE, vec![get_registered_path(index)], options).await?.snapshot)
+            }
+            Write::Replace(replacement) => {
+                let change = replacement.create_change(get_registered_path(index));
+                Ok(node.change_files(TABLE, change, options).await?.snapshot)
             }
             Write::Delete(ids) => {
                 let ids = ids.iter().map(|id| encode_id(*id, id_type)).collect();
@@ -360,7 +365,7 @@ impl Simulation {
         self.world.history.lock().drops.push((snapshot, started_at..self.get_store().get_time()));
     }
 
-    async fn retry<T>(
+    pub(crate) async fn retry<T>(
         &self,
         choose_machine: impl Fn() -> Machine,
         attempt: impl AsyncFn(Machine, Option<String>) -> Result<T>,
@@ -393,12 +398,11 @@ impl Simulation {
         };
         let added_ids: Vec<i64> = write.get_added_rows().iter().map(|row| row.id).collect();
         tracing::debug!(index, deleted_ids = ?write.list_deleted_ids(), ?added_ids, "write");
-        if let Write::Register(rows) = &*write {
-            let content = encode_parquet(rows, self.get_config().table.id_type);
-            self.get_store()
-                .put(&get_registered_path(index), content)
-                .await
-                .expect("the path is valid");
+        if let Some(rows) = write.get_registered_rows() {
+            let (path, content) =
+                (get_registered_path(index), encode_parquet(rows, self.get_config().table.id_type));
+            self.world.history.lock().data_files.insert(path.clone(), content.clone());
+            self.get_store().put(&path, content).await.expect("the path is valid");
         }
         index
     }

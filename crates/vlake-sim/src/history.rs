@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use vlake_api::{SearchRequest, SearchResponse};
 use vlake_core::{Error, ErrorKind, SnapshotId};
 use vlake_storage::Store;
 
-use crate::model::Model;
+use crate::model::{DataFiles, Model};
 use crate::{Simulation, TABLE, Write, trace};
 
 /// Times are on the store's clock.
@@ -20,6 +21,10 @@ use crate::{Simulation, TABLE, Write, trace};
 pub struct History {
     /// In the order sent. Writes of one id never overlap.
     pub writes: Vec<WriteRecord>,
+    /// The content of every data file that was put, by path. It tells which row a result names.
+    pub data_files: BTreeMap<String, Bytes>,
+    /// The registered files that their owner has deleted.
+    pub vacuumed_paths: BTreeSet<String>,
     pub searches: Vec<SearchRecord>,
     pub refusals: Vec<Refusal>,
     /// The snapshot of each drop, and the time from its request until the table existed again.
@@ -28,6 +33,8 @@ pub struct History {
     pub may_drop_table: bool,
     /// Whether appends and registrations may be sent with `defer`.
     pub may_defer: bool,
+    /// Whether the run compacts its registered files, and purges the table.
+    pub may_replace_files: bool,
     /// Whether the clients may exceed the capacity of the cluster.
     pub may_refuse: bool,
     /// When an object was damaged, or damage may still have been reported.
@@ -87,7 +94,12 @@ impl History {
         }
     }
 
-    fn check_search(&self, search: &SearchRecord, model: &Model) -> Result<()> {
+    fn check_search(
+        &self,
+        search: &SearchRecord,
+        model: &Model,
+        files: &mut DataFiles,
+    ) -> Result<()> {
         let snapshot = search.response.snapshot;
         match search.request.snapshot {
             Some(pinned) => ensure!(snapshot == pinned, "snapshot {pinned} was requested"),
@@ -97,7 +109,7 @@ impl History {
                 search.min_snapshot
             ),
         }
-        model.check_results(&search.request, &search.response.results)
+        model.check_results(&search.request, &search.response.results, files)
     }
 
     /// `commit_times` has the time at which each log entry appeared.
@@ -159,6 +171,7 @@ impl Simulation {
         };
 
         let (mut generations, mut first_results) = (BTreeMap::new(), BTreeMap::new());
+        let mut files = DataFiles::new(&history);
         for search in &history.searches {
             let SearchResponse { snapshot, generation, .. } = search.response;
             let SearchRequest { k, exact, rescore, ref vector, .. } = search.request;
@@ -171,7 +184,11 @@ impl Simulation {
                 let first = *first_results.entry(key).or_insert(results);
                 let difference = first.iter().zip(results).find(|(first, result)| first != result);
                 ensure!(difference.is_none(), "a repeat has another result: {difference:?}");
-                history.check_search(search, &Model::replay(&history, snapshot, table.metric))
+                history.check_search(
+                    search,
+                    &Model::replay(&history, snapshot, table.metric),
+                    &mut files,
+                )
             };
             let machine = search.machine;
             report(search.returned_at, check().with_context(|| {

@@ -9,7 +9,7 @@
 //! | The simulated world | `simulation`, `config`, `machine`, `host`, `scheduler`, `trace` |
 //! | The time that work and transfers take | `cpu`, `bandwidth` |
 //! | Clients, and the check of their answers | `client`, `load`, `write`, `history`, `model` |
-//! | A random run | `random`, `workload`, `faults`, `progress` |
+//! | A random run | `random`, `workload`, `removal`, `faults`, `progress` |
 //!
 //! [`simulate`] runs any scenario, and [`run_random_scenario`] is the one that the seeds vary.
 
@@ -25,6 +25,7 @@ mod machine;
 mod model;
 mod progress;
 mod random;
+mod removal;
 mod scheduler;
 mod simulation;
 mod trace;
@@ -41,4 +42,4 @@ pub use machine::{Machine, StoreCondition};
 pub use random::{CrashPoint, run_crash_scenario, run_random_scenario};
 pub use simulation::{Report, Simulation, TABLE, Trap, simulate};
 pub use workload::Writer;
-pub use write::{Row, Write};
+pub use write::{Replacement, Row, Write};

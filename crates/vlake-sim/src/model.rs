@@ -1,13 +1,13 @@
 //! The trivial model of a table: replay the writes into a list, and search it by brute force.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use vlake_api::{SearchRequest, SearchResult};
 use vlake_core::{Metric, SnapshotId};
 
 use crate::history::History;
-use crate::write::decode_id;
+use crate::write::{Write, decode_id, decode_vectors};
 
 /// Errors of a distance, relative to the norms of the vectors.
 const EXACT_TOLERANCE: f64 = 1e-5;
@@ -16,6 +16,25 @@ const ESTIMATE_TOLERANCE: f64 = 0.03;
 pub struct Model<'a> {
     metric: Metric,
     rows: BTreeMap<i64, Vec<ModelRow<'a>>>,
+    removed_paths: BTreeSet<&'a str>,
+}
+
+/// A compaction or a purge moves rows, so only its file tells which row a result is.
+pub struct DataFiles<'a> {
+    history: &'a History,
+    vectors: BTreeMap<&'a String, Vec<Vec<f32>>>,
+}
+
+impl<'a> DataFiles<'a> {
+    pub fn new(history: &'a History) -> Self {
+        Self { history, vectors: BTreeMap::new() }
+    }
+
+    pub fn find_vector(&mut self, result: &SearchResult) -> Option<&[f32]> {
+        let (path, content) = self.history.data_files.get_key_value(&*result.file)?;
+        let decode = || decode_vectors(content.clone()).expect("vlake has accepted the file");
+        Some(self.vectors.entry(path).or_insert_with(decode).get(result.row as usize)?)
+    }
 }
 
 struct ModelRow<'a> {
@@ -31,6 +50,7 @@ struct ModelRow<'a> {
 impl<'a> Model<'a> {
     pub fn replay(history: &'a History, snapshot: SnapshotId, metric: Metric) -> Self {
         let mut rows: BTreeMap<i64, Vec<ModelRow>> = BTreeMap::new();
+        let mut removed_paths = BTreeSet::new();
         // A pending write takes effect after writes that were sent later.
         let mut writes: Vec<_> = history.writes.iter().enumerate().collect();
         writes.sort_by_key(|(_, record)| record.snapshot.unwrap_or(SnapshotId::MAX));
@@ -44,6 +64,18 @@ impl<'a> Model<'a> {
                 versions.retain(|_| !is_certain);
                 versions.iter_mut().for_each(|row| row.is_undeleted = false);
             }
+            if let Write::Replace(replacement) = &*record.write {
+                removed_paths.extend(
+                    replacement.removed_paths.iter().filter(|_| is_certain).map(String::as_str),
+                );
+                for dropped in &replacement.dropped_rows {
+                    let versions = rows.entry(dropped.id).or_default();
+                    versions.retain(|row| !is_certain || row.vector != dropped.vector);
+                    versions
+                        .iter_mut()
+                        .for_each(|row| row.is_undeleted &= row.vector != dropped.vector);
+                }
+            }
             for (position, row) in (0..).zip(record.write.get_added_rows()) {
                 let version = ModelRow {
                     write_index,
@@ -55,12 +87,17 @@ impl<'a> Model<'a> {
                 rows.entry(row.id).or_default().push(version);
             }
         }
-        Self { metric, rows }
+        Self { metric, rows, removed_paths }
     }
 
     /// Each result is a distinct live row with its distance, in order, and none is missing that
     /// must be there. An index search for few rows may miss near ones, which counts toward recall.
-    pub fn check_results(&self, request: &SearchRequest, results: &[SearchResult]) -> Result<()> {
+    pub fn check_results(
+        &self,
+        request: &SearchRequest,
+        results: &[SearchResult],
+        files: &mut DataFiles,
+    ) -> Result<()> {
         let query = &request.vector.values;
         let tolerance =
             if request.exact || request.rescore { EXACT_TOLERANCE } else { ESTIMATE_TOLERANCE };
@@ -75,7 +112,9 @@ impl<'a> Model<'a> {
         for result in results {
             let mut versions =
                 decode_id(&result.id).and_then(|id| self.rows.get(&id)).into_iter().flatten();
-            let row = versions.find(|row| row.position == result.row);
+            ensure!(!self.removed_paths.contains(&*result.file), "{result:?} is in a removed file");
+            let vector = files.find_vector(result);
+            let row = versions.find(|row| Some(row.vector) == vector);
             let row = row.with_context(|| format!("{result:?} is deleted or unknown"))?;
             let distance = self.compute_distance(query, row.vector);
             ensure!(

@@ -8,8 +8,6 @@ use tokio::time::sleep;
 use vlake_catalog::Snapshot;
 use vlake_storage::Store;
 
-use crate::client::get_registered_path;
-use crate::write::encode_parquet;
 use crate::{Query, Simulation, TABLE, Write};
 
 /// Checkpoints share objects of these kinds for any length of time.
@@ -23,6 +21,7 @@ pub fn is_settled(head: &Snapshot) -> bool {
             && head.get_covered_end() == head.get_next_file_id()
             && head.get_pending_writes().get_row_count() == 0
             && head.get_tombstone_count() == 0
+            && head.get_hidden_row_count() == 0
     });
     is_indexed && head.get_build().is_none() && !head.is_rebuild_requested()
 }
@@ -42,6 +41,9 @@ impl Simulation {
         self.search_every_machine().await?;
         self.wait_until_garbage_is_deleted().await?;
         self.check_registered_files().await?;
+        if self.world.history.lock().may_replace_files {
+            self.require_erasure().await?;
+        }
 
         self.fail_power();
         self.clear_faults();
@@ -80,8 +82,9 @@ impl Simulation {
             self.write(Write::Delete(Vec::new())).await;
             sleep(COMMIT_INTERVAL).await;
             let (head, existing) = (self.read_head().await?, self.list_collectable_paths().await?);
-            let files = head.get_files(0..head.get_next_file_id()).await?;
-            let mut referenced: BTreeSet<&str> = files.iter().map(|file| &*file.path).collect();
+            let files = head.get_visible_files(0..head.get_next_file_id(), usize::MAX).await?;
+            let mut referenced: BTreeSet<&str> =
+                files.iter().map(|(_, file)| &*file.path).collect();
             for generation in head.get_generation().into_iter() {
                 referenced.insert(&generation.model.path);
                 referenced.extend(generation.calibration.ground_truth.iter().map(|it| &*it.path));
@@ -114,16 +117,12 @@ impl Simulation {
     }
 
     async fn check_registered_files(&self) -> Result<()> {
-        let writes: Vec<_> =
-            self.world.history.lock().writes.iter().map(|record| record.write.clone()).collect();
-        for (index, write) in writes.iter().enumerate() {
-            if let Write::Register(rows) = &**write {
-                let (path, expected) = (
-                    get_registered_path(index),
-                    encode_parquet(rows, self.get_config().table.id_type),
-                );
-                ensure!(self.get_store().get(&path).await? == expected, "{path} has changed");
-            }
+        let mut files = self.world.history.lock().data_files.clone();
+        files.retain(|path, _| {
+            !path.starts_with(TABLE) && !self.world.history.lock().vacuumed_paths.contains(path)
+        });
+        for (path, expected) in &files {
+            ensure!(self.get_store().get(path).await? == expected, "{path} has changed");
         }
         Ok(())
     }

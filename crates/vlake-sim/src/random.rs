@@ -19,6 +19,8 @@ pub fn run_random_scenario(config: Config) -> Report {
     simulate(config, async |simulation| {
         simulation.world.history.lock().may_drop_table = simulation.create_rng().random_bool(0.15);
         simulation.world.history.lock().may_defer = simulation.create_rng().random_bool(0.3);
+        simulation.world.history.lock().may_replace_files =
+            simulation.create_rng().random_bool(0.4);
         let stop = CancellationToken::new();
         futures::join!(simulation.run_clients(LOAD_DURATION, &stop), simulation.run_faults(&stop));
         simulation.require_progress().await
@@ -75,6 +77,16 @@ impl Simulation {
             stop.cancel();
         };
         let (operator, flusher) = (self.run_operator(stop), self.run_flusher(stop));
-        futures::join!(join_all(writers), join_all(readers), operator, flusher, timer);
+        let purgers = join_all([self.run_purger(stop), self.run_purger(stop)]);
+        let compactor = self.run_compactor(stop);
+        futures::join!(
+            join_all(writers),
+            join_all(readers),
+            operator,
+            flusher,
+            purgers,
+            compactor,
+            timer
+        );
     }
 }

@@ -277,6 +277,9 @@ impl Simulation {
             deletions.drain(..excess_count);
             deletions.push((request.path.to_owned(), content));
         }
+        if let Some(content) = request.content.filter(|_| request.path.ends_with(".parquet")) {
+            self.world.history.lock().data_files.insert(request.path.to_owned(), content.clone());
+        }
         let mut fault = None;
         self.world.traps.lock().retain_mut(|hook| {
             fault.is_some() || hook(machine, request).map(|fired| fault = fired).is_none()
@@ -304,6 +307,11 @@ impl Simulation {
     /// The newest snapshot in the store.
     pub async fn read_head(&self) -> Result<Snapshot> {
         Ok(self.world.observer.open_table(TABLE).await?.get_fresh_head().await?)
+    }
+
+    pub(crate) async fn read_oldest_snapshot(&self) -> Result<Snapshot> {
+        let table = self.world.observer.open_table(TABLE).await?;
+        Ok(table.get_snapshot(table.get_fresh_head().await?.get_oldest_snapshot()).await?)
     }
 
     /// Returns the first head seen for which `condition` holds. `description` completes "until".

@@ -1,6 +1,5 @@
 //! Random clients.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -20,18 +19,11 @@ pub struct Writer<'a> {
     next_id: i64,
     /// Ids of earlier rows, live or deleted.
     used_ids: Vec<i64>,
-    /// An id never has one position in two files, so a result identifies the version of its row.
-    used_positions: BTreeSet<(i64, usize)>,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(simulation: &'a Simulation, index: usize) -> Self {
-        Self {
-            simulation,
-            next_id: (index as i64 + 1) * IDS_PER_WRITER,
-            used_ids: Vec::new(),
-            used_positions: BTreeSet::new(),
-        }
+        Self { simulation, next_id: (index as i64 + 1) * IDS_PER_WRITER, used_ids: Vec::new() }
     }
 
     /// Writes at random intervals around `mean_interval` until `stop`.
@@ -53,14 +45,20 @@ impl<'a> Writer<'a> {
             0..2 if !ids.is_empty() => Write::Delete(ids.clone()),
             2..4 => {
                 ids.push(new_ids.start);
-                Write::Upsert(self.generate_file(&ids))
+                Write::Upsert(simulation.generate_rows(ids.clone()))
             }
             kind => {
                 // An old id is deleted, or now has two rows.
                 ids.truncate(1);
                 ids.extend(new_ids);
-                let rows = self.generate_file(&ids);
-                if kind == 4 { Write::Register(rows) } else { Write::Append(rows) }
+                let rows = simulation.generate_rows(ids.clone());
+                let last_kind =
+                    if simulation.world.history.lock().may_replace_files { 6 } else { 4 };
+                if (4..=last_kind).contains(&kind) {
+                    Write::Register(rows)
+                } else {
+                    Write::Append(rows)
+                }
             }
         };
         let is_settled = if rng.random_bool(0.3) {
@@ -73,17 +71,6 @@ impl<'a> Writer<'a> {
         if is_settled {
             self.used_ids.extend(ids);
         }
-    }
-
-    /// Skips an id that would repeat a position.
-    fn generate_file(&mut self, ids: &[i64]) -> Vec<Row> {
-        let mut file_ids = Vec::new();
-        for &id in ids {
-            if self.used_positions.insert((id, file_ids.len())) {
-                file_ids.push(id);
-            }
-        }
-        self.simulation.generate_rows(file_ids)
     }
 }
 

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
+use anyhow::Context;
+use arrow_array::cast::AsArray;
 use arrow_array::types::Float32Type;
 use arrow_array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray};
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use serde_json::json;
 use vlake_core::{IdType, RowId};
 
@@ -23,19 +26,44 @@ pub enum Write {
     /// Puts a Parquet file into the store, and registers it in place.
     Register(Vec<Row>),
     Delete(Vec<i64>),
+    /// Puts a Parquet file into the store, and registers it in place of other files.
+    Replace(Replacement),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Replacement {
+    pub removed_paths: Vec<String>,
+    /// The content of the new file: rows of the removed files, deleted or not, and `new_rows`.
+    pub rows: Vec<Row>,
+    pub new_rows: Vec<Row>,
+    /// Positions to delete in the new file.
+    pub deleted_positions: Vec<u32>,
+    /// A file that stays, and a position to delete in it.
+    pub other_position: Option<(String, u32)>,
+    /// The rows that leave the table: those that `rows` lacks, and those at the deleted positions.
+    pub dropped_rows: Vec<Row>,
 }
 
 impl Write {
     pub fn get_added_rows(&self) -> &[Row] {
         match self {
             Self::Append(rows) | Self::Upsert(rows) | Self::Register(rows) => rows,
+            Self::Replace(replacement) => &replacement.new_rows,
             Self::Delete(_) => &[],
+        }
+    }
+
+    /// The content of the file that the client puts into the store.
+    pub fn get_registered_rows(&self) -> Option<&[Row]> {
+        match self {
+            Self::Register(rows) | Self::Replace(Replacement { rows, .. }) => Some(rows),
+            _ => None,
         }
     }
 
     pub fn list_deleted_ids(&self) -> Vec<i64> {
         match self {
-            Self::Append(_) | Self::Register(_) => Vec::new(),
+            Self::Append(_) | Self::Register(_) | Self::Replace(_) => Vec::new(),
             Self::Upsert(rows) => rows.iter().map(|row| row.id).collect(),
             Self::Delete(ids) => ids.clone(),
         }
@@ -79,4 +107,19 @@ pub fn encode_parquet(rows: &[Row], id_type: IdType) -> Bytes {
         Ok(writer.into_inner()?)
     };
     write_file().expect("the columns have one length").into()
+}
+
+/// The vectors of a data file, by position.
+pub fn decode_vectors(content: Bytes) -> anyhow::Result<Vec<Vec<f32>>> {
+    let mut vectors = Vec::new();
+    for batch in ParquetRecordBatchReader::try_new(content, usize::MAX)? {
+        let column = batch?.column_by_name("vector").context("the file has no vectors")?.clone();
+        let lists: Vec<_> = match column.as_fixed_size_list_opt() {
+            Some(lists) => lists.iter().flatten().collect(),
+            None => column.as_list::<i32>().iter().flatten().collect(),
+        };
+        vectors
+            .extend(lists.iter().map(|list| list.as_primitive::<Float32Type>().values().to_vec()));
+    }
+    Ok(vectors)
 }

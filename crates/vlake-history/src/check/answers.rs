@@ -112,6 +112,9 @@ fn check_returned_rows(
         let is_upserted = table.writes[own_write].write.kind == WriteKind::Upsert;
         let (guarantee, problem) = match model.get_visibility(row, snapshot) {
             _ if !rows.insert(row) => (isolation, "twice".to_owned()),
+            _ if model.lacks_file(&result.file, snapshot) => {
+                (isolation, format!("from {}, which the snapshot lacks", result.file))
+            }
             Visibility::Uncommitted => {
                 (select_guarantee(model, own_write, isolation), "before its commit".to_owned())
             }

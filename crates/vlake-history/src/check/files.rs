@@ -14,8 +14,9 @@ type Paths<'a> = BTreeMap<(usize, usize), &'a str>;
 
 pub fn check_files(table: &TableHistory, model: &Model, report: &mut Report) {
     let paths = check_paths(table, model, report);
-    check_listings(table, model, &paths, report);
-    check_samples(table, model, &paths, report);
+    let rows_by_path = list_file_rows(model, &paths);
+    check_listings(table, model, &rows_by_path, report);
+    check_samples(table, model, &rows_by_path, report);
     check_bytes(table, paths.into_values().collect(), report);
     if !table.table.is_recreated {
         check_file_counts(table, model, report);
@@ -29,6 +30,10 @@ fn check_paths<'a>(table: &TableHistory<'a>, model: &Model, report: &mut Report)
     for call in &table.calls {
         let Response::Answer(answer) = &call.response else { continue };
         for result in &answer.results {
+            if model.compacted_files.contains_key(&result.file) {
+                report.add_count("results from compacted files", 1);
+                continue;
+            }
             let Some(row) = model.find_row(result).map(|row| &model.rows[row]) else { continue };
             let is_expected = match &table.writes[row.write].write.files[row.file].registered_path {
                 Some(path) => result.file == *path,
@@ -47,27 +52,35 @@ fn check_paths<'a>(table: &TableHistory<'a>, model: &Model, report: &mut Report)
     paths
 }
 
-fn invert_paths<'a>(paths: &Paths<'a>) -> FxHashMap<&'a str, (usize, usize)> {
-    paths.iter().map(|(&file, &path)| (path, file)).collect()
+/// By path, the indexes of a file's rows in the model.
+type FileRows<'a> = FxHashMap<&'a str, Vec<usize>>;
+
+fn list_file_rows<'a>(model: &'a Model, paths: &Paths<'a>) -> FileRows<'a> {
+    let list_rows = |(&(write, file), &path): (&(usize, usize), &&'a str)| {
+        (
+            path,
+            model.writes[write].rows.clone().filter(|&row| model.rows[row].file == file).collect(),
+        )
+    };
+    let compacted_files =
+        model.compacted_files.iter().map(|(path, (_, rows))| (&**path, rows.clone()));
+    paths.iter().map(list_rows).chain(compacted_files).collect()
 }
 
 /// Checks that a sampled row is live in the snapshot, and has the bytes of the vector that was written.
-fn check_samples(table: &TableHistory, model: &Model, paths: &Paths, report: &mut Report) {
-    let files_by_path = invert_paths(paths);
+fn check_samples(table: &TableHistory, model: &Model, files: &FileRows, report: &mut Report) {
     for call in &table.calls {
         let Response::Sample(sample) = &call.response else { continue };
         for sampled in &sample.rows {
-            let Some(&(write, file)) = files_by_path.get(sampled.file.as_str()) else { continue };
+            let Some(rows) = files.get(sampled.file.as_str()) else { continue };
             report.add_count("sampled rows", 1);
-            let file_rows = model.writes[write].rows.clone();
-            let row = file_rows.filter(|&row| model.rows[row].file == file).nth(sampled.row);
+            let row = rows.get(sampled.row).copied();
             let visibility = row.map(|row| model.get_visibility(row, sample.snapshot));
             if let Some(Visibility::Uncommitted | Visibility::HiddenBy(_)) = visibility {
                 let problem = format!("{sampled:?} is not live in the snapshot: {visibility:?}");
                 report.add_call_violation(Guarantee::SnapshotIsolation, call, problem);
             }
-            let row = table.writes[write].write.files[file].rows.get(sampled.row);
-            let expected = row.map(|row| table.table.encode_row_vector(row.serial));
+            let expected = row.map(|row| table.table.encode_row_vector(model.rows[row].row.serial));
             if expected.as_ref() != Some(&sampled.vector) {
                 let problem = format!("{sampled:?} was written as {expected:?}");
                 report.add_call_violation(Guarantee::ResultValues, call, problem);
@@ -77,17 +90,19 @@ fn check_samples(table: &TableHistory, model: &Model, paths: &Paths, report: &mu
 }
 
 /// Checks that a listing's `deleted_rows` are exactly the hidden rows.
-fn check_listings(table: &TableHistory, model: &Model, paths: &Paths, report: &mut Report) {
-    let files_by_path = invert_paths(paths);
+fn check_listings(table: &TableHistory, model: &Model, files: &FileRows, report: &mut Report) {
     for call in &table.calls {
         let Response::Listing(listing) = &call.response else { continue };
         for listed in &listing.files {
-            let Some(&(write, file)) = files_by_path.get(listed.path.as_str()) else { continue };
+            let Some(rows) = files.get(listed.path.as_str()) else { continue };
             report.add_count("listed files", 1);
             let is_pinned = call.request.get_pinned_snapshot().is_some();
             report.add_count("listed files, pinned", usize::from(is_pinned));
-            let rows = model.writes[write].rows.clone().filter(|&row| model.rows[row].file == file);
-            for (position, row) in rows.enumerate() {
+            if model.lacks_file(&listed.path, listing.snapshot) {
+                let problem = format!("the snapshot lacks {}", listed.path);
+                report.add_call_violation(Guarantee::SnapshotIsolation, call, problem);
+            }
+            for (position, &row) in rows.iter().enumerate() {
                 let visibility = model.get_visibility(row, listing.snapshot);
                 let guarantee = match (visibility, listed.deleted_rows.contains(&position)) {
                     (Visibility::Live, true) => Guarantee::NoLostRow,
@@ -110,6 +125,7 @@ fn check_bytes<'a>(table: &TableHistory<'a>, mut paths: Vec<&'a str>, report: &m
     }
     let files = table.writes.iter().flat_map(|write| &write.write.files);
     paths.extend(files.filter_map(|file| file.registered_path.as_deref()));
+    paths.extend(table.writes.iter().flat_map(|write| &write.write.compaction).map(|it| &*it.path));
     paths.sort_unstable();
     paths.dedup();
     let mut checksums_by_path: FxHashMap<&str, Vec<Option<u32>>> = FxHashMap::default();
@@ -135,15 +151,22 @@ fn check_file_counts(table: &TableHistory, model: &Model, report: &mut Report) {
     for call in &table.calls {
         let Response::Status(status) = call.response else { continue };
         // Files, then rows.
-        let counts = [status.file_count, status.row_count];
+        let counts = [status.file_count, status.row_count].map(|count| count as isize);
         let (mut minimums, mut maximums) = ([0; 2], [0; 2]);
         for (write, model_write) in table.writes.iter().zip(&model.writes) {
-            let is_committed = model_write.is_in_snapshot(status.snapshot);
+            let compacted_count =
+                write.write.compaction.as_ref().map_or(0, |it| it.removed_paths.len() - 1);
+            let file_count = write.write.files.len() as isize - compacted_count as isize;
             for (index, count) in
-                [write.write.files.len(), model_write.rows.len()].iter().enumerate()
+                [file_count, model_write.rows.len() as isize].into_iter().enumerate()
             {
-                minimums[index] += count * usize::from(is_committed == Some(true));
-                maximums[index] += count * usize::from(is_committed != Some(false));
+                let (minimum, maximum) = match model_write.is_in_snapshot(status.snapshot) {
+                    Some(true) => (count, count),
+                    Some(false) => (0, 0),
+                    None => (count.min(0), count.max(0)),
+                };
+                minimums[index] += minimum;
+                maximums[index] += maximum;
             }
         }
         let guarantee = if (0..2).any(|index| counts[index] < minimums[index]) {

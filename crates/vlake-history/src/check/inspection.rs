@@ -15,6 +15,7 @@ pub fn check_snapshot_listings(table: &TableHistory, report: &mut Report) {
             WriteKind::Append => "append",
             WriteKind::Upsert => "upsert",
             WriteKind::Register => "register_files",
+            WriteKind::Compact => "replace_files",
             WriteKind::Delete => "delete",
             WriteKind::Drop => "drop_table",
         };

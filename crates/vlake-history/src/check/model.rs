@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::timeline::{TableHistory, WriteHistory};
-use crate::history::{Neighbor, Response, Row, WriteKind};
+use crate::history::{Compaction, Neighbor, Response, Row, WriteKind};
 
 pub struct ModelWrite {
     /// The newest snapshot that certainly lacks the write.
@@ -96,6 +96,10 @@ pub struct Model {
     pub writes: Vec<ModelWrite>,
     pub rows: Vec<ModelRow>,
     rows_by_id_and_position: FxHashMap<(u64, usize), usize>,
+    /// By path, the compaction that adds a file, and the file's indexes into `rows`.
+    pub compacted_files: FxHashMap<String, (usize, Vec<usize>)>,
+    /// By path, the compaction that removes a file.
+    removals: FxHashMap<String, usize>,
     hiding_writes_by_id: FxHashMap<u64, Vec<usize>>,
     drops: Vec<usize>,
 }
@@ -106,6 +110,8 @@ impl Model {
             writes: Vec::new(),
             rows: Vec::new(),
             rows_by_id_and_position: FxHashMap::default(),
+            compacted_files: FxHashMap::default(),
+            removals: FxHashMap::default(),
             hiding_writes_by_id: FxHashMap::default(),
             drops: Vec::new(),
         };
@@ -127,11 +133,36 @@ impl Model {
             }
             model.writes.push(ModelWrite::new(table, write, first_row..model.rows.len()));
         }
+        let rows_by_serial: FxHashMap<_, _> =
+            model.rows.iter().map(|it| it.row.serial).zip(0..).collect();
+        for (index, write) in table.writes.iter().enumerate() {
+            let Some(Compaction { path, rows, removed_paths }) = &write.write.compaction else {
+                continue;
+            };
+            let rows = rows.iter().map(|row| rows_by_serial[&row.serial]).collect();
+            model.compacted_files.insert(path.clone(), (index, rows));
+            model.removals.extend(removed_paths.iter().map(|path| (path.clone(), index)));
+        }
         model
     }
 
     pub fn find_row(&self, result: &Neighbor) -> Option<usize> {
-        self.rows_by_id_and_position.get(&(result.id, result.row)).copied()
+        match self.compacted_files.get(&result.file) {
+            Some((_, rows)) => {
+                rows.get(result.row).copied().filter(|&row| self.rows[row].row.id == result.id)
+            }
+            None => self.rows_by_id_and_position.get(&(result.id, result.row)).copied(),
+        }
+    }
+
+    /// Whether a compaction has certainly removed the file in `snapshot`, or has not added it yet.
+    pub fn lacks_file(&self, path: &str, snapshot: u64) -> bool {
+        let is_applied = |write: usize| self.writes[write].is_in_snapshot(snapshot);
+        self.removals.get(path).is_some_and(|&write| is_applied(write) == Some(true))
+            || self
+                .compacted_files
+                .get(path)
+                .is_some_and(|&(write, _)| is_applied(write) == Some(false))
     }
 
     pub fn get_visibility(&self, row: usize, snapshot: u64) -> Visibility {

@@ -75,7 +75,8 @@ pub fn check_commits(table: &TableHistory, report: &mut Report) {
             let problem = "the snapshot existed before the write was sent".to_owned();
             report.add_call_violation(Guarantee::Freshness, first_call, problem);
         }
-        let row_count = write.write.iterate_rows().count();
+        let compacted_rows = write.write.compaction.iter().flat_map(|compaction| &compaction.rows);
+        let row_count = write.write.iterate_rows().chain(compacted_rows).count();
         if write.write.kind != WriteKind::Delete && first_commit.row_count != Some(row_count) {
             let problem = format!("the write has {row_count} rows");
             report.add_call_violation(Guarantee::Protocol, first_call, problem);

@@ -657,3 +657,24 @@ fn file_that_outlives_its_dropped_table_is_detected() {
         script.history.uncollected_files.push("dropped/data/0".into());
     });
 }
+
+#[test]
+fn compaction_must_keep_deleted_rows_deleted_and_remove_its_inputs() {
+    let search = Search::new(Query::Row(7));
+    let mut script = Script::new();
+    script.add_search(search);
+    let old_results = script.get_last_answer().results.clone();
+    let mut undeleted = script.clone();
+    undeleted.add_compaction();
+    undeleted.add_search(search);
+    assert_eq!(undeleted.list_violations(), []);
+
+    script.add_write(WriteKind::Delete, &[7]);
+    script.add_compaction();
+    script.add_search(search);
+    assert_eq!(script.list_violations(), []);
+    script.get_last_answer().results = undeleted.get_last_answer().results.clone();
+    assert_eq!(script.list_violations(), [Guarantee::SnapshotIsolation]);
+    undeleted.get_last_answer().results = old_results;
+    assert_eq!(undeleted.list_violations(), [Guarantee::SnapshotIsolation]);
+}

@@ -3,6 +3,7 @@
 
 mod audit;
 mod burst;
+mod compaction;
 mod corruption;
 mod deferred;
 mod encoding;
@@ -207,6 +208,10 @@ fn start_further_clients(
     clients.spawn(async move { workload.run_burst_writer(session, append_count).await });
     let (workload, session) = create_context();
     clients.spawn(async move { workload.run_deferred_writer(session).await });
+    for table in PERMANENT_TABLES {
+        let (workload, session) = create_context();
+        clients.spawn(async move { workload.run_compactor(session, table).await });
+    }
 }
 
 /// Records one episode in which the nodes from `first_faulty_node` on may fail in any way.

@@ -75,7 +75,7 @@ impl Recorder {
         let (method, suffix) = match write.kind {
             WriteKind::Append => (Method::POST, "/append"),
             WriteKind::Upsert => (Method::POST, "/upsert"),
-            WriteKind::Register => (Method::POST, "/files"),
+            WriteKind::Register | WriteKind::Compact => (Method::POST, "/files"),
             WriteKind::Delete => (Method::POST, "/delete"),
             WriteKind::Drop => (Method::DELETE, ""),
         };

@@ -108,7 +108,7 @@ impl Workload {
             WriteKind::Upsert => (row_count, 1),
             WriteKind::Register => (0, rng.random_range(1..=3)),
             WriteKind::Delete => (row_count, 0),
-            WriteKind::Drop => (0, 0),
+            WriteKind::Drop | WriteKind::Compact => (0, 0),
         };
         let (reused_rows, mut files) = {
             let mut pool = self.row_pools[table_index].lock();
@@ -137,7 +137,7 @@ impl Workload {
                 Some(encode_json(&json!({"paths": paths})))
             }
             WriteKind::Delete => Some(encode_delete(table, &hidden_ids)),
-            WriteKind::Drop => None,
+            WriteKind::Drop | WriteKind::Compact => None,
         };
         let write = Write { files, hidden_ids, ..write };
         Ok(PreparedWrite { message: self.recorder.prepare_write(write, body), affected_rows })

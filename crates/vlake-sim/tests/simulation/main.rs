@@ -10,6 +10,7 @@ mod index_races;
 mod inspection_races;
 mod overload;
 mod query_races;
+mod removal_races;
 mod seeds;
 mod support;
 mod write_races;

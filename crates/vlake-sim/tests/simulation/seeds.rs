@@ -8,8 +8,10 @@ use vlake_sim::{Config, CrashMode, CrashPoint, run_crash_scenario, run_random_sc
 use crate::support::assert_recall;
 
 /// Each must be above zero, or the runs have stopped reaching what they are meant to test.
-const REQUIRED_COUNTERS: [&str; 22] = [
+const REQUIRED_COUNTERS: [&str; 25] = [
+    "compactions",
     "deferred_writes",
+    "erased_rows",
     "failed_calls/Corrupt",
     "failed_calls/SnapshotExpired",
     "failed_calls/TableNotFound",
@@ -20,6 +22,7 @@ const REQUIRED_COUNTERS: [&str; 22] = [
     "store_faults/failed_but_applied_later",
     "store_faults/rejected_by_own_unsynced_object",
     "store_faults/rejected_without_object",
+    "vacuumed_files",
     "vlake_catalog_checkpoints_total",
     "vlake_catalog_commit_retries_total",
     "vlake_catalog_forward_failures_total",

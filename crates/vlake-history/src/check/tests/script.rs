@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use crate::check::{Guarantee, check_history};
 use crate::history::{
-    Answer, Call, Commit, DataFile, Episode, Fault, History, Neighbor, Request, Response, Row,
-    Search, Status, Table, Write, WriteKind,
+    Answer, Call, Commit, Compaction, DataFile, Episode, Fault, History, Neighbor, Request,
+    Response, Row, Search, Status, Table, Write, WriteKind,
 };
 use crate::vectors::Metric;
 
@@ -107,6 +107,21 @@ impl Script {
         };
         self.history.writes.push(write);
         self.add_call(Request::Write(index), response);
+    }
+
+    /// Moves the rows of the first file, in reverse order, into the file `compacted`.
+    pub fn add_compaction(&mut self) {
+        let (path, removed_path) = ("compacted".to_owned(), "table/data/0".to_owned());
+        let rows = Vec::from_iter(self.history.writes[0].iterate_rows().copied());
+        for row in self.live_rows.iter_mut().filter(|row| row.file == removed_path) {
+            (row.file, row.row) = (path.clone(), rows.len() - 1 - row.row);
+        }
+        self.snapshot += 1;
+        let commit = Commit { snapshot: self.snapshot, row_count: Some(rows.len()) };
+        let rows = rows.into_iter().rev().collect();
+        let compaction = Some(Compaction { path, rows, removed_paths: vec![removed_path] });
+        self.add_call(Request::Write(self.history.writes.len()), Response::Commit(commit));
+        self.history.writes.push(Write { compaction, ..Write::new(0, WriteKind::Compact) });
     }
 
     /// Makes the server lose a row without any write.
