@@ -45,7 +45,7 @@ struct Backup<'a> {
 }
 
 impl Table {
-    /// Replaces an object of `destination` only if its path was registered again. Files in read-only sources are not copied.
+    /// Never replaces an object of `destination`. Files in read-only sources are not copied.
     pub async fn back_up(
         &self,
         destination: Arc<dyn Store>,
@@ -73,7 +73,7 @@ impl Table {
         if let Some(copied_head) =
             copied_head.as_ref().filter(|_| !head.get_removed_files().is_empty())
         {
-            backup.delete_outdated_files(copied_head, &head).await?;
+            backup.check_registered_paths(copied_head, &head).await?;
         }
         for round in 1.. {
             let Err(error) = backup.copy_objects(&head, copied_chunk_count, &mut report).await
@@ -130,8 +130,8 @@ impl Backup<'_> {
         ))
     }
 
-    /// Deletes the copies of registered files whose path `head` has with other content.
-    async fn delete_outdated_files(&self, copied_head: &Snapshot, head: &Snapshot) -> Result<()> {
+    /// Fails if the destination has an earlier file at a path that was registered again.
+    async fn check_registered_paths(&self, copied_head: &Snapshot, head: &Snapshot) -> Result<()> {
         let new_ids = copied_head.get_next_file_id()..head.get_next_file_id();
         for start in new_ids.clone().step_by(FILE_PAGE_SIZE as usize) {
             let mut files = head
@@ -146,8 +146,13 @@ impl Backup<'_> {
             for (file, old_id) in files.iter().zip(old_ids) {
                 if let Some(old_id) = old_id
                     && copied_head.get_file(old_id).await?.layout != file.layout
+                    && self.destination.objects.store.head(&file.path).await?.is_some()
                 {
-                    self.destination.objects.store.delete(&file.path).await?;
+                    return Err(Error::invalid_argument(format!(
+                        "path {:?} was registered again with other content: delete the earlier file \
+                         from the destination, or back up to a new location",
+                        file.path
+                    )));
                 }
             }
         }

@@ -7,7 +7,7 @@ use vlake_api::{
     StoreFile, StoreFileList,
 };
 use vlake_catalog::{DataFile, Snapshot, Table, is_managed_path};
-use vlake_core::{Error, FileId, Priority, Result};
+use vlake_core::{Error, FileId, Result, RowIdRef};
 use vlake_table::{
     RowPositions, is_dataset_file, is_directory, reject_metadata_file, reject_table_files,
 };
@@ -15,7 +15,6 @@ use vlake_table::{
 use crate::{Node, explain_expiry, resolve_limit};
 
 pub(crate) const READ_CONCURRENCY: usize = 4;
-pub(crate) const READ_BATCH_SIZE_BYTES: usize = 1 << 20;
 /// A page of files ends early once it lists this many deleted rows.
 const MAX_PAGE_DELETED_ROW_COUNT: usize = 500_000;
 
@@ -126,23 +125,13 @@ impl Node {
         file_id: FileId,
         file: &DataFile,
     ) -> Result<RoaringBitmap> {
-        let mut deleted_rows = RoaringBitmap::new();
-        if snapshot.get_tombstone_count() > 0 {
-            let reader = self.create_reader(snapshot);
-            let mut rows = reader.stream_rows(file, 0..file.row_count, READ_BATCH_SIZE_BYTES)?;
-            while let Some(batch) = rows.fetch_next().await? {
-                let snapshot = snapshot.clone();
-                let find_hidden_rows = move || {
-                    let batch = batch.decode()?;
-                    let rows =
-                        batch.iter().filter(|&(row, id, _)| snapshot.is_hidden(id, file_id, row));
-                    Ok::<Vec<u32>, Error>(rows.map(|(row, _, _)| row).collect())
-                };
-                let compute = self.shared.environment.get_compute();
-                deleted_rows.extend(compute.run(Priority::Foreground, find_hidden_rows).await?);
-            }
+        if snapshot.get_tombstone_count() == 0 {
+            return Ok(RoaringBitmap::new());
         }
-        Ok(deleted_rows)
+        let (reader, snapshot) = (self.create_reader(snapshot), snapshot.clone());
+        let select_row =
+            move |row, id: RowIdRef<'_>| snapshot.is_hidden(id, file_id, row).then_some(row);
+        Ok(reader.select_ids(file, select_row).await?.into_iter().collect())
     }
 }
 

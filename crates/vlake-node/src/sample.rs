@@ -12,9 +12,10 @@ use vlake_catalog::{DataFile, Snapshot};
 use vlake_core::{Error, FileId, Priority, Result};
 use vlake_table::RowPositions;
 
-use crate::files::{READ_BATCH_SIZE_BYTES, READ_CONCURRENCY};
+use crate::files::READ_CONCURRENCY;
 use crate::{Node, explain_expiry, resolve_limit};
 
+const READ_BATCH_SIZE_BYTES: usize = 1 << 20;
 /// Each sampled file's record may be in another chunk of the checkpoint.
 const RECORD_READ_CONCURRENCY: usize = 32;
 /// Rows are drawn from about this many evenly spaced files.

@@ -170,7 +170,7 @@ impl Machine {
         let time_limit = (!is_bulk).then_some(MAX_RESPONSE_TIME);
         // The attempts of one write need not agree.
         let is_deferred = world.history.lock().may_defer
-            && matches!(*write, Write::Append(_) | Write::Register(_) | Write::Replace(_))
+            && write.can_be_deferred()
             && self.simulation.create_rng().random_bool(0.3);
         let options = WriteOptions { is_deferred, ..key.into() };
         let send = async move |node: Node| match &*write {

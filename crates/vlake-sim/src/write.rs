@@ -53,6 +53,16 @@ impl Write {
         }
     }
 
+    /// The next replacement of a file would wait for a pending delete of one of its rows.
+    pub fn can_be_deferred(&self) -> bool {
+        matches!(
+            self,
+            Self::Append(_)
+                | Self::Register(_)
+                | Self::Replace(Replacement { other_position: None, .. })
+        )
+    }
+
     /// The content of the file that the client puts into the store.
     pub fn get_registered_rows(&self) -> Option<&[Row]> {
         match self {

@@ -17,6 +17,7 @@ const REPLANS: &str = "vlake_replanned_replacements_total";
 /// Folds retire each tombstone at once, so that a replacement cannot rely on it.
 fn fold_at_once(config: &mut Config) {
     config.options.indexer.max_tombstone_age = Duration::ZERO;
+    config.options.indexer.restart_growth_factor = f64::INFINITY;
     config.table.retention_seconds = 60;
 }
 
@@ -67,8 +68,7 @@ async fn hide_rows(simulation: &Simulation, ids: Range<i64>, is_retired: bool) -
 #[test]
 fn rows_that_are_deleted_while_a_replacement_is_planned_stay_deleted() {
     for is_retired in [false, true] {
-        let configure =
-            |config: &mut Config| is_retired.then(|| fold_at_once(config)).unwrap_or(());
+        let configure: fn(&mut Config) = if is_retired { fold_at_once } else { |_| {} };
         run_scenario(configure, async |simulation| {
             let replacement = register_files(simulation).await?;
             delete_rows(simulation, 1000..1001).await;
@@ -95,8 +95,7 @@ fn rows_that_are_deleted_while_a_replacement_is_planned_stay_deleted() {
 #[test]
 fn rows_that_are_deleted_while_a_purge_copies_their_file_stay_deleted() {
     for is_retired in [false, true] {
-        let configure =
-            |config: &mut Config| is_retired.then(|| fold_at_once(config)).unwrap_or(());
+        let configure: fn(&mut Config) = if is_retired { fold_at_once } else { |_| {} };
         run_scenario(configure, async |simulation| {
             delete_rows(simulation, 0..1).await;
             let (trap, machine) = (

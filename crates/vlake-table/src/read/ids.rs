@@ -1,9 +1,10 @@
 //! Reads of ids without their vectors.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use vlake_catalog::{DataFile, RowPosition};
-use vlake_core::{FileId, Result, RowId};
+use vlake_core::{FileId, Result, RowId, RowIdRef};
 
 use super::Reader;
 use super::window::{ColumnWindow, FetchPlan, PageCache};
@@ -67,6 +68,25 @@ impl Reader {
         let select =
             move |ids: Ids| rows.iter().map(|row| ids.get((row - first) as usize).into()).collect();
         self.map_ids(file, first..last.wrapping_add(1), select).await
+    }
+
+    /// What `select` returns for the number and the id of each row, in order.
+    pub async fn select_ids<T: Send + 'static>(
+        &self,
+        file: &DataFile,
+        select: impl Fn(u32, RowIdRef<'_>) -> Option<T> + Send + Sync + 'static,
+    ) -> Result<Vec<T>> {
+        let (select, mut selected) = (Arc::new(select), Vec::new());
+        for rows in self.split_id_rows(file)? {
+            let (select, numbers) = (select.clone(), rows.clone());
+            let select_rows = move |ids: Ids| {
+                Vec::from_iter(
+                    numbers.enumerate().filter_map(|(index, row)| select(row, ids.get(index))),
+                )
+            };
+            selected.extend(self.map_ids(file, rows, select_rows).await?);
+        }
+        Ok(selected)
     }
 
     async fn map_ids<T: Send + 'static>(

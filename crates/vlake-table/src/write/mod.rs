@@ -6,6 +6,7 @@
 
 mod arrow;
 mod cpu_queue;
+mod deleted_rows;
 mod delta_pages;
 mod file_change;
 mod gate;
