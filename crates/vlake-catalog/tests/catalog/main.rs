@@ -9,6 +9,7 @@ mod lifecycle;
 mod log_damage;
 mod model;
 mod pending;
+mod removal;
 mod rules;
 mod snapshots;
 mod toy_index;

@@ -46,6 +46,7 @@ pub const DESCRIPTIONS: &[(&str, &str)] = &[
     ("vlake_query_stage_microseconds_total", "Time that timed searches spent in each stage."),
     ("vlake_query_traced_searches_total", "Searches whose stages were timed."),
     ("vlake_released_rows_total", "Pending rows that became visible without an index."),
+    ("vlake_replanned_replacements_total", "Replacements that a retired delete made retry."),
     ("vlake_search_cache_hits_total", "Searches that waited for no store read."),
     ("vlake_search_scanned_rows_total", "Rows that searches scanned."),
     ("vlake_search_storage_reads_total", "Store reads that searches waited for."),

@@ -41,3 +41,8 @@ fn filter_examples_run() {
 fn operations_examples_run() {
     run_examples(include_str!("../../../../docs/operations.md"));
 }
+
+#[test]
+fn erasure_examples_run() {
+    run_examples(include_str!("../../../../docs/erasure.md"));
+}

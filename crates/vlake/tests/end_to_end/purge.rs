@@ -72,7 +72,7 @@ fn find_values(directory: &Path, rows: &[&Row]) -> BTreeSet<String> {
 fn create_table(server: &Server, retention_seconds: u64) {
     let settings = json!({
         "name": "t", "dimension": DIMENSION, "metric": "l2", "id_type": "string",
-        "retention_seconds": retention_seconds,
+        "retention_seconds": retention_seconds, "attributes": ["note"],
     });
     server.post("/v1/tables", settings).expect_status(201);
 }

@@ -1,0 +1,119 @@
+//! The rules of `ReplaceFiles`, and the collection of removed files.
+
+use std::sync::Arc;
+
+use vlake_catalog::{CarriedDeletes, DataFile, Operation, PartitionValue, RemovedFile};
+use vlake_catalog::{Replacement, SourceChange, SourceVersion};
+use vlake_core::{ErrorKind, FileId};
+use vlake_storage::Store;
+
+use crate::harness::*;
+
+async fn remove_file(node: &Node, id: FileId) -> Replacement {
+    let head = node.get_head().await;
+    let DataFile { path, row_count, .. } = head.get_files(id..id + 1).await.unwrap()[0].clone();
+    Replacement {
+        removed_files: vec![RemovedFile { id, path, row_count }],
+        carried_deletes: Some(CarriedDeletes { checked_snapshot: head.get_id(), ids: Vec::new() }),
+        ..Replacement::default()
+    }
+}
+
+async fn write_export(node: &Node, name: &str, ids: &[i64]) -> DataFile {
+    node.get_index().write_file(format!("lake/{name}.parquet").into(), ids).await.unwrap()
+}
+
+async fn replace_files(
+    node: &Node,
+    files: Vec<DataFile>,
+    replacement: Replacement,
+) -> Result<(), ErrorKind> {
+    let replacement = Arc::new(replacement);
+    let operation =
+        Operation::ReplaceFiles { files, is_registration: true, replacement, limits: None };
+    node.commit(operation).await.map(drop).map_err(|error| error.kind())
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_deletes_reach_the_added_file_until_they_retire() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    node.append(&[1, 2]).await;
+    node.append(&[3, 4]).await;
+    let (first, second) = (remove_file(&node, 0).await, remove_file(&node, 1).await);
+    node.delete(&[1, 3]).await;
+    node.append(&[1]).await;
+    let files = vec![write_export(&node, "first", &[2, 1]).await];
+    replace_files(&node, files, first.clone()).await.unwrap();
+    assert_eq!(node.read_ids().await, [1, 2, 4]);
+    assert_eq!(replace_files(&node, Vec::new(), first).await, Err(ErrorKind::Conflict));
+
+    node.rebuild().await;
+    let files = vec![write_export(&node, "second", &[3, 4]).await];
+    assert_eq!(replace_files(&node, files, second).await, Err(ErrorKind::Conflict));
+    assert_eq!(node.read_ids().await, [1, 2, 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn source_changes_only_from_the_expected_version_and_survives_a_checkpoint() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    let create_version = |version: u32| SourceVersion {
+        location: "lake".into(),
+        version: version.to_string(),
+        fingerprint: String::new(),
+    };
+    let advance_source = |expected: Option<u32>, new: u32| Replacement {
+        source: Some(SourceChange {
+            expected: expected.map(create_version),
+            new: Some(create_version(new)),
+        }),
+        ..Replacement::default()
+    };
+    let partition_values = [("user".to_owned(), PartitionValue::String("planted".into()))];
+    let file = DataFile {
+        partition_values: Some(partition_values.into()),
+        ..write_export(&node, "0", &[1, 2, 3]).await
+    };
+    let first =
+        Replacement { deleted_added_rows: [(0, [0].into())].into(), ..advance_source(None, 0) };
+    replace_files(&node, vec![file], first).await.unwrap();
+    let second =
+        Replacement { deleted_rows: [(0, [2].into())].into(), ..advance_source(Some(0), 1) };
+    replace_files(&node, Vec::new(), second.clone()).await.unwrap();
+    assert_eq!(replace_files(&node, Vec::new(), second).await, Err(ErrorKind::Conflict));
+    let delete = node.commit(Operation::Delete { ids: create_ids([2]) }).await;
+    assert_eq!(get_error_kind(delete), Some(ErrorKind::InvalidArgument));
+
+    node.force_checkpoint(&fixture.options).await;
+    let cold_node = fixture.start_node().await;
+    assert_eq!(cold_node.read_ids().await, [2]);
+    assert_eq!(cold_node.get_head().await.get_source(), Some(&create_version(1)));
+    for path in fixture.list_paths("/log/").await {
+        let entry = fixture.store.get(&path).await.unwrap();
+        assert!(!entry.windows(7).any(|bytes| bytes == b"planted"), "{path}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn removed_file_is_deleted_with_its_last_snapshot_unless_it_was_registered() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    node.append(&[1]).await;
+    let files = vec![write_export(&node, "0", &[2]).await];
+    node.commit(Operation::RegisterFiles { files }).await.unwrap();
+    node.expire_history().await;
+    let old_head = node.get_head().await;
+    for file_id in [0, 1] {
+        replace_files(&node, Vec::new(), remove_file(&node, file_id).await).await.unwrap();
+    }
+    node.force_checkpoint(&fixture.options).await;
+
+    let collector = fixture.start_node().await;
+    collector.table.collect_garbage().await.unwrap();
+    assert_eq!(collector.get_index().read_live_rows(&old_head).await.unwrap().len(), 2);
+    collector.expire_history().await;
+    assert_eq!(fixture.list_paths("/data/").await, [""; 0]);
+    assert!(fixture.contains("lake/0.parquet").await);
+    collector.assert_verified().await;
+}

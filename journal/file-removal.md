@@ -1,0 +1,45 @@
+# Removing files
+
+Release 0.1.0 could only add files. A compaction by another program, a lost file, a purge and a sync with a lake table all need files
+to leave, so they share one operation, `ReplaceFiles`. [The catalog format](../docs/format/catalog.md#removing-files) has its rules.
+
+## Keeping deleted rows deleted
+
+A tombstone hides rows only in files that are older than it, and it retires once the index has applied it. A compacted file is newer than
+every tombstone and still holds the deleted rows, so by default they would all come back.
+
+| Option | Result |
+| --- | --- |
+| Extend the old tombstones to the new files | Retired ones are gone. An id that was deleted and added again would lose its new row. |
+| Reject the replacement if any delete has committed since it was planned | A table with steady deletes could never be compacted. |
+| Pin the tombstones with a log entry while the replacement is planned | A crashed writer blocks their retirement, and at the tombstone limit deletes get 429. |
+| Replay the log since the plan | Large deletes are in side objects, which GC deletes after the retention. |
+| The writer lists the deleted positions as of one snapshot, and `apply` adds the later tombstones | Chosen. |
+
+The chosen rule rejects a replacement only if a fold has retired a later tombstone. The writer then compares the removed files' deletion
+vectors with those of its plan, reads the ids of the new positions only, and commits again. A retry thus costs the deletes since the last
+attempt and not the size of the files, which is why folds cannot starve it. The test
+`replacement_commits_while_folds_keep_retiring_deletes_of_its_rows` forces that case.
+
+The new files come from another program, in any order, so their rows are matched by id. The first version also hashed every vector, to tell
+the two rows of an upserted id apart. Vectors are now read only for an id that has both a deleted and a live row.
+
+A lost file has no readable ids. While its deletes are tombstones, those suffice. Once they are positions, only an exact copy, recognized by
+the old checksums, can map them. Otherwise the replacement is refused, since guessing could bring a row back; removing the file alone always works.
+
+## Hiding the entries
+
+An entry holds its file id, so the state keeps the removed ids as ranges, and a search tests them where it tests tombstones: for the few
+candidates that it refines, and not in the scan of the codes. Hidden rows count towards the threshold of a fold.
+
+A compaction of a whole table is a deferred write. Its build skips the files that the pending write removes, which is safe because the write
+becomes visible at the latest with that generation. Without this, the new index would hold every row twice and need a fold at once.
+
+## Wrong assumptions
+
+| Assumption | What happened |
+| --- | --- |
+| A rebuild need only store the positions of rows that tombstones hid | Rows that were deleted by position came back in `exact` searches once their removal had retired. An end-to-end test found it. |
+| Two deltas of the same files have the same entries | A delta that is built after a removal lacks that file. A node that had loaded an unpublished one then missed rows in older snapshots. A delta now lists its `omitted_files`. |
+| A path identifies its content | A path can be registered again, so the cache of file footers is keyed by the layout's hash too. A backup refuses that case, because it never replaces an object. |
+| A removal retires only with a later fold | The rebuild that had skipped the files was followed by a fold of every shard, which dropped nothing. |

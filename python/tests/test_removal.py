@@ -1,0 +1,53 @@
+"""The replacement of files, and the purge of deleted rows."""
+
+from pathlib import Path
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import CreateTable
+
+import vlake
+
+
+def write_export(store: Path, path: str, ids: list[int]) -> str:
+    (store / path).parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(pa.table({"id": ids, "vector": [[id, 0.0] for id in ids]}), store / path)
+    return path
+
+
+def test_compaction_keeps_a_deleted_row_deleted(create_table: CreateTable, store: Path) -> None:
+    table = create_table(2, metric="l2")
+    small = [write_export(store, f"small/{id}.parquet", [id, id + 1]) for id in (1, 3)]
+    table.add_files("small")
+    table.delete([2])
+    large = write_export(store, "large/0.parquet", [4, 3, 2, 1])
+    table.add_files("large", remove=small)
+    result = table.search([0, 0])
+    assert result["id"].to_pylist() == [1, 3, 4]
+    assert set(result["file"].to_pylist()) == {large}
+    with pytest.raises(vlake.InvalidArgumentError, match=small[0]):
+        table.add_files(remove=small[0])
+    table.add_files(remove=large)
+    assert table.search([0, 0]).num_rows == 0
+
+
+def test_purge_keeps_the_other_rows_and_lists_registered_files(
+    create_table: CreateTable, store: Path
+) -> None:
+    table = create_table(2, metric="l2", retention_seconds=0)
+    frame = pd.DataFrame(
+        {"vector": [[1.0, 0], None, [3.0, 0], [4.0, 0]], "tags": [["a"], ["b"], ["c"], []]},
+        index=pd.RangeIndex(1, 5, name="id"),
+    )
+    table.append(frame, skip_null_vectors=True)
+    table.add_files([write_export(store, "kept/0.parquet", [5, 6])])
+    table.delete([1, 5])
+    result = table.purge(wait=True, timeout=120)
+    assert (result.rewritten_file_count, result.erased_row_count) == (1, 1)
+    assert result.registered_files == {"kept/0.parquet": 1}
+    rows = table.search([0, 0], columns=["tags"])
+    assert rows["id"].to_pylist() == [3, 4, 6]
+    assert rows["tags"].to_pylist() == [["c"], [], None]
+    assert pq.read_table(store / rows["file"][0].as_py())["tags"].to_pylist() == [["c"], []]
