@@ -16,7 +16,7 @@ const REPLANS: &str = "vlake_replanned_replacements_total";
 
 /// Folds retire each tombstone at once, so that a replacement cannot rely on it.
 fn fold_at_once(config: &mut Config) {
-    config.options.indexer.max_tombstone_age = Duration::ZERO;
+    config.options.indexer.max_tombstone_age = Duration::from_millis(1);
     config.options.indexer.restart_growth_factor = f64::INFINITY;
     config.table.retention_seconds = 60;
 }
