@@ -167,11 +167,17 @@ impl Machine {
         let rows = write.get_registered_rows().unwrap_or(write.get_added_rows());
         let value_count = (rows.len() * world.config.table.dimension) as u64;
         let is_bulk = value_count > world.config.options.indexer.max_uncovered_value_count;
-        let time_limit = (!is_bulk).then_some(MAX_RESPONSE_TIME);
         // The attempts of one write need not agree.
         let is_deferred = world.history.lock().may_defer
             && write.can_be_deferred()
             && self.simulation.create_rng().random_bool(0.3);
+        // A repeat of a deferred attempt waits for the rebuild, unless it is deferred too.
+        let awaits_rebuild = {
+            let record = &mut world.history.lock().writes[index];
+            record.has_deferred_attempt |= is_deferred;
+            record.has_deferred_attempt && !is_deferred
+        };
+        let time_limit = (!is_bulk && !awaits_rebuild).then_some(MAX_RESPONSE_TIME);
         let options = WriteOptions { is_deferred, ..key.into() };
         let send = async move |node: Node| match &*write {
             Write::Append(rows) => {
@@ -392,6 +398,7 @@ impl Simulation {
                 snapshot: None,
                 visible_snapshot: None,
                 has_failed_attempt: false,
+                has_deferred_attempt: false,
                 is_refused: false,
             });
             history.writes.len() - 1

@@ -54,6 +54,7 @@ pub struct WriteRecord {
     pub visible_snapshot: Option<SnapshotId>,
     /// Such an attempt may commit at any time, and its key has no effect on a later table.
     pub has_failed_attempt: bool,
+    pub has_deferred_attempt: bool,
     /// Its only attempt got `Overloaded`, so it is in no snapshot.
     pub is_refused: bool,
 }

@@ -69,6 +69,9 @@ impl ToyIndex {
     async fn read_files(&self, snapshot: &Snapshot, file_ids: Range<FileId>) -> Result<Vec<Row>> {
         let mut rows = Vec::new();
         for (file, file_id) in snapshot.get_files(file_ids.clone()).await?.iter().zip(file_ids) {
+            if snapshot.get_removed_files().contains(file_id) {
+                continue;
+            }
             let ids =
                 self.read(file.index.as_ref().map_or(&file.path, |index| &index.path)).await?;
             rows.extend(ids.into_iter().zip(0..).map(|(id, position)| Row {

@@ -151,6 +151,7 @@ impl Writer {
         options: WriteOptions,
         gate: &dyn WriteGate,
     ) -> Result<Receipt> {
+        let small_call_deadline = Deadline::expire_after(self.options.call_timeout);
         let WriteOptions { idempotency_key, skips_null_vectors, .. } = options;
         let (write, key) = match idempotency_key {
             None => (write, None),
@@ -207,7 +208,11 @@ impl Writer {
                 timer.run_as_work(gate.admit_commit(table, head, prepared.count_rows())).await?
             }
         };
-        let (head, deadline) = (head.clone(), timer.get_deadline());
+        let (head, mut deadline) = (head.clone(), timer.get_deadline());
+        // A registration has no deadline, but a small one must not wait too long for a committer.
+        if deadline == Deadline::NONE && !small_call_deadline.is_expired() {
+            deadline = small_call_deadline;
+        }
         Box::pin(self.commit_write(table, head, (operation, prepared), key, permit, deadline)).await
     }
 
