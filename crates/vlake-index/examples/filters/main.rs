@@ -26,7 +26,7 @@ use vlake_filter::Predicate;
 use vlake_index::{IndexOptions, PROMISED_K, Query, RowOptions, Search, StopParameters};
 use vlake_workload::QueryClass;
 
-use crate::classes::{CLASSES, Filter, Labels};
+use crate::classes::{CLASSES, Class, Filter, Labels};
 use crate::groups::Groups;
 use crate::index::{Index, open_dataset, train_model, vary_parameters};
 use crate::truth::{compute_recall, find_neighbors};
@@ -45,7 +45,7 @@ struct Arguments {
     queries: usize,
     #[arg(long, default_value_t = 1.0)]
     effort: f32,
-    /// Measures only the classes whose name contains this, and the unfiltered one.
+    /// Measures only the classes whose name starts with this, and the unfiltered one.
     #[arg(long, default_value = "")]
     class: String,
     /// Measures with some parameters of the stop rule changed, such as /filter/rank_multiple=4.
@@ -107,11 +107,18 @@ fn main() -> Result<()> {
     let table = Table { groups: Groups::build(&index, &labels), index, effort: arguments.effort };
 
     let mut cases = Vec::new();
-    for query_class in [QueryClass::InDistribution, QueryClass::CrossModal] {
+    for (query_class, prefix) in
+        [(QueryClass::InDistribution, ""), (QueryClass::CrossModal, "cross-modal ")]
+    {
         let queries = dataset.read_queries(query_class, arguments.queries);
-        let classes =
-            CLASSES.iter().filter(|it| it.0.contains(&arguments.class) || it.0 == CLASSES[0].0);
-        let classes = Vec::from_iter(classes.filter(|_| queries.nrows() > 0));
+        let mut classes =
+            Vec::from_iter(CLASSES.map(|(name, class)| (format!("{prefix}{name}"), class)));
+        classes.retain(|(name, class)| {
+            name.starts_with(&arguments.class) || matches!(class, Class::Unfiltered)
+        });
+        if classes.len() == 1 || queries.nrows() == 0 {
+            continue;
+        }
         let vectors = queries.as_slice().expect("rows are contiguous").chunks(dimension);
         let mut filters = Vec::new();
         for (_, class) in &classes {
@@ -123,14 +130,14 @@ fn main() -> Result<()> {
         for (index, (name, _)) in classes.into_iter().enumerate() {
             let range = index * queries.nrows()..(index + 1) * queries.nrows();
             let predicates = Vec::from_iter(filters[range.clone()].iter().map(Filter::bind));
-            cases.push((query_class, *name, queries.clone(), predicates, truth[range].to_vec()));
+            cases.push((name, queries.clone(), predicates, truth[range].to_vec()));
         }
     }
     for change in &arguments.vary {
         let parameters = vary_parameters(serde_json::to_value(StopParameters::FITTED)?, change)?;
         let (parameters, mut unfiltered_micros) = (serde_json::from_value(parameters)?, 0.0);
         println!("{change}\n{:32} recall     µs  ratio rounds clusters  cells refined", "class");
-        for (query_class, name, queries, predicates, truth) in &cases {
+        for (name, queries, predicates, truth) in &cases {
             let (mut work, started_at, count) =
                 (Work::default(), Instant::now(), predicates.len() as f64);
             let vectors = queries.as_slice().expect("rows are contiguous").chunks(dimension);
@@ -139,15 +146,11 @@ fn main() -> Result<()> {
             };
             let results: Vec<_> = vectors.zip(predicates).map(search).collect();
             let micros = started_at.elapsed().as_secs_f64() * 1e6 / count;
-            if *name == CLASSES[0].0 {
+            if predicates[0].is_none() {
                 unfiltered_micros = micros;
             }
             println!(
-                "{:32} {:6.3} {micros:6.0} {:6.1} {:6.1} {:8.0} {:6.0} {:7.0}",
-                format!(
-                    "{}{name}",
-                    if *query_class == QueryClass::CrossModal { "cross-modal " } else { "" }
-                ),
+                "{name:32} {:6.3} {micros:6.0} {:6.1} {:6.1} {:8.0} {:6.0} {:7.0}",
                 compute_recall(truth, &results),
                 micros / unfiltered_micros,
                 work.round_count as f64 / count,
