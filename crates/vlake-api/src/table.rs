@@ -157,7 +157,7 @@ pub struct RecallStatus {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClassRecallStatus {
-    /// `stored`, `stored_dense`, `live` or `live_distant`.
+    /// `stored`, `stored_dense`, `live`, `live_distant` or `filtered`.
     pub name: String,
     pub query_count: u64,
     pub recall: f64,

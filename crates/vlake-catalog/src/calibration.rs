@@ -55,6 +55,8 @@ pub enum QueryClass {
     Live,
     /// The quarter of the sampled searches whose neighbors are farthest.
     LiveDistant,
+    /// The sampled searches with a filter, which are in no other class.
+    Filtered,
 }
 
 impl QueryClass {
@@ -64,6 +66,7 @@ impl QueryClass {
             Self::StoredDense => "stored_dense",
             Self::Live => "live",
             Self::LiveDistant => "live_distant",
+            Self::Filtered => "filtered",
         }
     }
 }

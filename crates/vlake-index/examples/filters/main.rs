@@ -24,7 +24,7 @@ use clap::Parser;
 use vlake_core::RowId;
 use vlake_filter::Predicate;
 use vlake_index::{IndexOptions, PROMISED_K, Query, RowOptions, Search, StopParameters};
-use vlake_workload::QueryClass;
+use vlake_workload::{QueryClass, Vectors};
 
 use crate::classes::{CLASSES, Class, Filter, Labels};
 use crate::groups::Groups;
@@ -97,8 +97,28 @@ impl Table {
     }
 }
 
-fn main() -> Result<()> {
-    let arguments = Arguments::parse();
+/// The queries of one class, with their filters and the ids of their true neighbors.
+struct Case {
+    name: String,
+    queries: Vectors,
+    predicates: Vec<Option<Arc<Predicate>>>,
+    truth: Vec<Vec<i64>>,
+}
+
+impl Case {
+    /// Returns the recall, and the work of all searches.
+    fn measure(&self, table: &Table, parameters: &StopParameters) -> (f64, Work) {
+        let (mut work, mut results) = (Work::default(), Vec::new());
+        for (vector, filter) in self.queries.outer_iter().zip(&self.predicates) {
+            let vector = vector.as_slice().expect("rows are contiguous");
+            results.push(table.search(vector, filter.clone(), parameters, &mut work));
+        }
+        (compute_recall(&self.truth, &results), work)
+    }
+}
+
+/// The unfiltered case precedes the others of its queries.
+fn prepare_cases(arguments: &Arguments) -> Result<(Table, Vec<Case>)> {
     let (dataset, row_count) = open_dataset(&arguments.table)?;
     let (rows, dimension) = (dataset.take_rows(row_count), dataset.get_dimension());
     let options = IndexOptions { cluster_row_count: arguments.cluster_rows, ..Default::default() };
@@ -130,28 +150,40 @@ fn main() -> Result<()> {
         for (index, (name, _)) in classes.into_iter().enumerate() {
             let range = index * queries.nrows()..(index + 1) * queries.nrows();
             let predicates = Vec::from_iter(filters[range.clone()].iter().map(Filter::bind));
-            cases.push((name, queries.clone(), predicates, truth[range].to_vec()));
+            cases.push(Case {
+                name,
+                queries: queries.clone(),
+                predicates,
+                truth: truth[range].to_vec(),
+            });
         }
     }
+    Ok((table, cases))
+}
+
+fn create_parameters(change: &str) -> Result<StopParameters> {
+    Ok(serde_json::from_value(vary_parameters(
+        serde_json::to_value(StopParameters::FITTED)?,
+        change,
+    )?)?)
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let (table, cases) = prepare_cases(&arguments)?;
     for change in &arguments.vary {
-        let parameters = vary_parameters(serde_json::to_value(StopParameters::FITTED)?, change)?;
-        let (parameters, mut unfiltered_micros) = (serde_json::from_value(parameters)?, 0.0);
+        let (parameters, mut unfiltered_micros) = (create_parameters(change)?, 0.0);
         println!("{change}\n{:32} recall     µs  ratio rounds clusters  cells refined", "class");
-        for (name, queries, predicates, truth) in &cases {
-            let (mut work, started_at, count) =
-                (Work::default(), Instant::now(), predicates.len() as f64);
-            let vectors = queries.as_slice().expect("rows are contiguous").chunks(dimension);
-            let search = |(vector, filter): (_, &Option<_>)| {
-                table.search(vector, filter.clone(), &parameters, &mut work)
-            };
-            let results: Vec<_> = vectors.zip(predicates).map(search).collect();
+        for case in &cases {
+            let (started_at, count) = (Instant::now(), case.predicates.len() as f64);
+            let (recall, work) = case.measure(&table, &parameters);
             let micros = started_at.elapsed().as_secs_f64() * 1e6 / count;
-            if predicates[0].is_none() {
+            if case.predicates[0].is_none() {
                 unfiltered_micros = micros;
             }
             println!(
-                "{name:32} {:6.3} {micros:6.0} {:6.1} {:6.1} {:8.0} {:6.0} {:7.0}",
-                compute_recall(truth, &results),
+                "{:32} {recall:6.3} {micros:6.0} {:6.1} {:6.1} {:8.0} {:6.0} {:7.0}",
+                case.name,
                 micros / unfiltered_micros,
                 work.round_count as f64 / count,
                 work.cluster_count as f64 / count,
@@ -161,4 +193,23 @@ fn main() -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[test]
+fn every_class_of_filters_has_the_promised_recall_and_selective_ones_scan_little() {
+    let arguments = ["filters", "400000x64:5", "--cluster-rows", "400", "--queries", "80"];
+    let (table, cases) = prepare_cases(&Arguments::parse_from(arguments)).unwrap();
+    // The second lists a few shards at a time, as a search of a far larger table does.
+    for change in ["", "/filter/listed_cluster_count=0,/filter/listed_shard_count=2"] {
+        let (parameters, mut unfiltered_cell_count) = (create_parameters(change).unwrap(), 0);
+        for case @ Case { name, .. } in &cases {
+            let (recall, Work { cell_count, .. }) = case.measure(&table, &parameters);
+            assert!(recall >= 0.95, "{name} has recall {recall} with parameters {change:?}");
+            if case.predicates[0].is_none() {
+                unfiltered_cell_count = cell_count;
+            } else if name.contains(" 0.0") || name.ends_with("tenant, any") {
+                assert!(cell_count < unfiltered_cell_count, "{name} scans {cell_count} cells");
+            }
+        }
+    }
 }

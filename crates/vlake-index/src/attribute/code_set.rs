@@ -28,28 +28,6 @@ impl<'a> CodeSet<'a> {
         Self { column, ranges, posting_count }
     }
 
-    /// The codes among `codes` whose keys lie in `key_ranges`, which ascend.
-    pub fn from_keys<Key: Ord>(
-        column: &'a IndexedColumn,
-        mut codes: Range<usize>,
-        get_key: impl Fn(usize) -> Key,
-        key_ranges: impl Iterator<Item = (Key, Option<Key>)>,
-    ) -> Self {
-        let mut ranges = Vec::new();
-        for (start_key, end_key) in key_ranges {
-            let start = find_partition(codes.clone(), |code| get_key(code) < start_key);
-            let is_within = |code| end_key.as_ref().is_none_or(|end_key| get_key(code) < *end_key);
-            // An equality has at most one code.
-            let near_end = codes.end.min(start + 2);
-            codes.start = match find_partition(start..near_end, is_within) {
-                end if end < near_end => end,
-                _ => find_partition(near_end..codes.end, is_within),
-            };
-            ranges.extend((start < codes.start).then_some(start..codes.start));
-        }
-        Self::new(column, ranges)
-    }
-
     /// Whether the set has every row of a column of `row_count` rows.
     pub fn is_complete(&self, row_count: usize) -> bool {
         self.posting_count == row_count && !matches!(self.column.get_codes(), Codes::None)
@@ -147,14 +125,4 @@ fn pack_flags(flags: [u8; WORD_ROW_COUNT]) -> u64 {
     const GATHERING_FACTOR: u64 = 0x0102_0408_1020_4080;
     let pack_byte = |flags: u64| (flags.wrapping_mul(GATHERING_FACTOR) >> 56) as u8;
     u64::from_le_bytes(bytemuck::cast::<_, [u64; 8]>(flags).map(pack_byte))
-}
-
-/// The first of `codes` for which `is_before` is false.
-#[inline]
-fn find_partition(mut codes: Range<usize>, is_before: impl Fn(usize) -> bool) -> usize {
-    while !codes.is_empty() {
-        let middle = codes.start.midpoint(codes.end);
-        codes = if is_before(middle) { middle + 1..codes.end } else { codes.start..middle };
-    }
-    codes.start
 }

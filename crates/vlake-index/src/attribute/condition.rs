@@ -83,45 +83,24 @@ impl<'a> Condition<'a> {
 
     fn translate_test(test: &Test, column: &'a IndexedColumn, row_count: usize) -> Self {
         let dictionary = &column.dictionary;
-        let from_codes = |codes: CodeSet<'a>| match codes.posting_count {
-            0 => Self::create_constant(false, row_count),
-            _ if codes.is_complete(row_count) => Self::create_constant(true, row_count),
-            max_match_count => Self { node: Node::Codes(codes), max_match_count },
+        let select_codes = |ranges: Vec<Range<usize>>| match CodeSet::new(column, ranges) {
+            CodeSet { posting_count: 0, .. } => Self::create_constant(false, row_count),
+            codes if codes.is_complete(row_count) => Self::create_constant(true, row_count),
+            codes => Self { max_match_count: codes.posting_count, node: Node::Codes(codes) },
         };
-        let select_nulls = || from_codes(CodeSet::new(column, vec![dictionary.get_null_codes()]));
+        let select_nulls = || select_codes(vec![dictionary.get_null_codes()]);
         let select_element = |element: &str| {
-            let successor = [element.as_bytes(), &[0]].concat();
-            let ranges = [(element.as_bytes(), Some(&successor[..]))].into_iter();
-            from_codes(CodeSet::from_keys(
-                column,
-                dictionary.get_string_codes(),
-                |code| dictionary.get_string(code),
-                ranges,
-            ))
+            let successor = format!("{element}\0");
+            select_codes(dictionary.find_strings([(element, Some(&*successor))].into_iter()))
         };
         match test {
             Test::IsNull => select_nulls(),
             Test::IsNotNull => select_nulls().negate(row_count),
-            Test::Numbers(set) => {
-                let ranges = set.iterate_ranges().map(|(start, end)| (*start, end.copied()));
-                let get_key = |code| dictionary.get_number(code);
-                from_codes(CodeSet::from_keys(
-                    column,
-                    dictionary.get_number_codes(),
-                    get_key,
-                    ranges,
-                ))
-            }
+            Test::Numbers(set) => select_codes(dictionary.find_numbers(set.iterate_ranges())),
             Test::Strings(set) => {
-                let ranges = set
-                    .iterate_ranges()
-                    .map(|(start, end)| (start.as_bytes(), end.map(|end| end.as_bytes())));
-                from_codes(CodeSet::from_keys(
-                    column,
-                    dictionary.get_string_codes(),
-                    |code| dictionary.get_string(code),
-                    ranges,
-                ))
+                let ranges =
+                    set.iterate_ranges().map(|(start, end)| (&**start, end.map(|end| &**end)));
+                select_codes(dictionary.find_strings(ranges))
             }
             Test::Contains(element) => select_element(element),
             Test::Lacks(element) => {

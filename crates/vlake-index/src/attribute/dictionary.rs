@@ -86,12 +86,12 @@ impl Dictionary {
         0..self.header.null_count.into()
     }
 
-    pub fn get_number_codes(&self) -> Range<usize> {
+    fn get_number_codes(&self) -> Range<usize> {
         let start = self.get_null_codes().end;
         start..start + self.header.number_count as usize
     }
 
-    pub fn get_string_codes(&self) -> Range<usize> {
+    fn get_string_codes(&self) -> Range<usize> {
         let start = self.get_number_codes().end;
         start..start + self.header.string_count as usize
     }
@@ -106,8 +106,50 @@ impl Dictionary {
         }
     }
 
+    /// The codes of the numbers in `ranges`, which ascend. A range excludes its end.
+    pub fn find_numbers<'a>(
+        &self,
+        ranges: impl Iterator<Item = (&'a i128, Option<&'a i128>)>,
+    ) -> Vec<Range<usize>> {
+        let codes = self.get_number_codes();
+        let Some(last_code) = codes.clone().last() else { return Vec::new() };
+        let subtract = |left: i128, right: i128| {
+            left.saturating_sub(right).clamp(i64::MIN.into(), i64::MAX.into()) as i64 as f64
+        };
+        let codes_per_unit = codes.len() as f64
+            / subtract(self.get_number(last_code), self.header.min_number).max(1.0);
+        // Two steps of interpolation come within a cache line of the code if the numbers are evenly spread.
+        let estimate_code = |&number: &i128, codes: &Range<usize>| {
+            (0..2).fold(codes.start, |code, _| {
+                let estimate =
+                    code as f64 + codes_per_unit * subtract(number, self.get_number(code));
+                (estimate as usize).clamp(codes.start, codes.end - 1)
+            })
+        };
+        find_code_ranges(codes, ranges, |number, codes| {
+            find_partition_near(estimate_code(number, &codes), codes, |code| {
+                self.get_number(code) < *number
+            })
+        })
+    }
+
+    /// As [`Self::find_numbers`].
+    pub fn find_strings<'a>(
+        &self,
+        ranges: impl Iterator<Item = (&'a str, Option<&'a str>)>,
+    ) -> Vec<Range<usize>> {
+        let mut is_first = true;
+        find_code_ranges(self.get_string_codes(), ranges, |string, codes| {
+            let is_before = |code| self.get_string(code) < string.as_bytes();
+            match std::mem::take(&mut is_first) {
+                true => find_partition(codes, is_before),
+                false => find_partition_near(codes.start, codes, is_before),
+            }
+        })
+    }
+
     #[inline]
-    pub fn get_number(&self, code: usize) -> i128 {
+    fn get_number(&self, code: usize) -> i128 {
         let size_bytes = usize::from(self.header.number_size_bytes);
         let bytes = &self.numbers[(code - self.get_number_codes().start) * size_bytes..];
         let offset = u128::from_le_bytes(*bytes.first_chunk().expect("the numbers are padded"));
@@ -116,11 +158,55 @@ impl Dictionary {
     }
 
     #[inline]
-    pub fn get_string(&self, code: usize) -> &[u8] {
+    fn get_string(&self, code: usize) -> &[u8] {
         let (index, ends) = (code - self.get_string_codes().start, self.string_ends.as_chunks().0);
         let start = index.checked_sub(1).map_or(0, |previous| decode_offset(&ends[previous]));
         &self.text[start..decode_offset(&ends[index])]
     }
+}
+
+/// `find_code` returns the first of some codes, which are not empty, whose value is at least a key.
+fn find_code_ranges<Key>(
+    mut codes: Range<usize>,
+    key_ranges: impl Iterator<Item = (Key, Option<Key>)>,
+    mut find_code: impl FnMut(Key, Range<usize>) -> usize,
+) -> Vec<Range<usize>> {
+    let mut advance = |key: Option<Key>| {
+        codes.start = key
+            .filter(|_| !codes.is_empty())
+            .map_or(codes.end, |key| find_code(key, codes.clone()));
+        codes.start
+    };
+    let ranges = key_ranges.map(|(start, end)| advance(Some(start))..advance(end));
+    ranges.filter(|range| !range.is_empty()).collect()
+}
+
+/// The first of `codes` for which `is_before` is false.
+#[inline]
+fn find_partition(mut codes: Range<usize>, is_before: impl Fn(usize) -> bool) -> usize {
+    while !codes.is_empty() {
+        let middle = codes.start.midpoint(codes.end);
+        codes = if is_before(middle) { middle + 1..codes.end } else { codes.start..middle };
+    }
+    codes.start
+}
+
+/// As [`find_partition`], by an exponential search from `code`, which is one of `codes`.
+#[inline]
+fn find_partition_near(
+    mut code: usize,
+    mut codes: Range<usize>,
+    is_before: impl Fn(usize) -> bool,
+) -> usize {
+    let mut step = 1;
+    while codes.contains(&code) {
+        (codes, code) = match is_before(code) {
+            true => (code + 1..codes.end, code + step),
+            false => (codes.start..code, code.wrapping_sub(step)),
+        };
+        step *= 2;
+    }
+    find_partition(codes, is_before)
 }
 
 #[inline]

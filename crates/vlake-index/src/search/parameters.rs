@@ -141,7 +141,7 @@ impl StopParameters {
             rank_multiple: 11.0,
             noise_deviation_count: 1.5,
             max_deficit: 0.15,
-            sparse_range: (0.1, 0.003),
+            sparse_range: (0.03, 0.003),
         },
         branch: LevelRule {
             initial: ByNovelty(8.0, 31.0),

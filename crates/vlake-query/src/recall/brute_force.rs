@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use vlake_catalog::Snapshot;
-use vlake_core::{FileId, Result};
+use vlake_core::{FileId, Metric, Neighbor, Result, RowIdRef};
 use vlake_storage::Store;
-use vlake_table::{NeighborScan, Reader, TestQuery};
+use vlake_table::{NeighborScan, Reader, Selection, TestQuery, VectorBatch};
 
 use crate::admission::Context;
 
@@ -14,6 +14,52 @@ const READ_SIZE_BYTES: u64 = 1 << 20;
 /// Decoded rows of this size stay in the L2 cache.
 const BATCH_SIZE_BYTES: usize = 512 << 10;
 const FILE_PAGE_SIZE: FileId = 1024;
+
+/// One scan for each distinct filter of some queries.
+struct Scans(Vec<QueryGroup>);
+
+struct QueryGroup {
+    selection: Selection,
+    query_indexes: Vec<usize>,
+    scan: NeighborScan,
+}
+
+impl Scans {
+    fn new(metric: Metric, queries: &[TestQuery]) -> Self {
+        let (mut groups, mut remaining) = (Vec::new(), Vec::from_iter(0..queries.len()));
+        while let Some(&first) = remaining.first() {
+            let selection = queries[first].selection.clone();
+            let is_member = |index: &mut usize| {
+                queries[*index].selection.get_filter() == selection.get_filter()
+            };
+            let query_indexes = Vec::from_iter(remaining.extract_if(.., is_member));
+            let members = Vec::from_iter(query_indexes.iter().map(|&index| queries[index].clone()));
+            groups.push(QueryGroup {
+                selection,
+                query_indexes,
+                scan: NeighborScan::new(metric, &members),
+            });
+        }
+        Self(groups)
+    }
+
+    /// Returns the result of [`NeighborScan::scan_rows`] for each group.
+    fn scan_batch(
+        &self,
+        file_id: FileId,
+        batch: &VectorBatch,
+        is_live: impl Fn(RowIdRef<'_>, u32) -> bool,
+    ) -> Vec<Vec<(usize, Neighbor)>> {
+        let scan_group = |QueryGroup { selection, scan, .. }: &QueryGroup| {
+            let rows = batch.get_rows();
+            let is_match =
+                selection.create_matcher(batch.get_attributes(), rows.start, rows.len())?;
+            let rows = batch.iter().filter(|&(row, id, _)| is_match(id, row) && is_live(id, row));
+            Some(scan.scan_rows(rows.map(|(row, id, vector)| (file_id, row, id, vector))))
+        };
+        self.0.iter().map(|group| scan_group(group).unwrap_or_default()).collect()
+    }
+}
 
 /// About the number of reads of a scan of all files.
 pub(super) fn estimate_read_count(snapshot: &Snapshot) -> u64 {
@@ -46,10 +92,13 @@ pub(super) async fn scan_new_files(
     // Deleted rows would displace live ones.
     TestQuery::retain_live_rows(queries, snapshot, covered_end).await?;
     let (metric, scanned_queries) = (snapshot.get_settings().metric, queries.to_vec());
-    let scan = context.compute(move || NeighborScan::new(metric, &scanned_queries)).await;
+    let scan = context.compute(move || Scans::new(metric, &scanned_queries)).await;
+    let needs_attributes = queries.iter().any(|query| query.selection.needs_attributes());
+    let attributes = if needs_attributes { &snapshot.get_attributes()[..] } else { &[] };
     let reader =
-        Reader::new(context.resources.environment.clone(), store.clone(), snapshot.get_settings());
-    let (scan, mut found, mut read_count) = (Arc::new(scan), Vec::new(), 0);
+        Reader::new(context.resources.environment.clone(), store.clone(), snapshot.get_settings())
+            .with_attributes(attributes);
+    let (mut found, scan, mut read_count) = (vec![Vec::new(); scan.0.len()], Arc::new(scan), 0);
     while scanned_end < end && read_count <= max_read_count {
         let file_ids = scanned_end..end.min(scanned_end.saturating_add(FILE_PAGE_SIZE));
         let mut deletion_vectors = snapshot.get_deletion_vectors(file_ids.clone()).await?;
@@ -59,8 +108,11 @@ pub(super) async fn scan_new_files(
                 scanned_end = file_id;
                 break;
             }
-            let _buffers =
-                context.reserve_read_buffers(Reader::estimate_read_memory_bytes(&file)).await?;
+            let attribute_bytes =
+                needs_attributes.then(|| Reader::estimate_attribute_memory_bytes(&file, 1));
+            let size_bytes =
+                Reader::estimate_read_memory_bytes(&file) + attribute_bytes.unwrap_or(0);
+            let _buffers = context.reserve_read_buffers(size_bytes).await?;
             let deleted_rows = Arc::new(deletion_vectors.remove(&file_id).unwrap_or_default());
             let mut batches = reader.stream_rows(&file, 0..file.row_count, BATCH_SIZE_BYTES)?;
             while let Some(batch) = batches.fetch_next().await? {
@@ -68,20 +120,24 @@ pub(super) async fn scan_new_files(
                 let deleted_rows = deleted_rows.clone();
                 let scan_batch = move || {
                     let batch = batch.decode()?;
-                    let live_rows = batch.iter().filter(|&(row, id, _)| {
+                    let is_live = |id: RowIdRef<'_>, row| {
                         !deleted_rows.contains(row) && !snapshot.is_hidden(id, file_id, row)
-                    });
-                    let rows = live_rows.map(|(row, id, vector)| (file_id, row, id, vector));
-                    Result::<_>::Ok(scan.scan_rows(rows))
+                    };
+                    Result::<_>::Ok(scan.scan_batch(file_id, &batch, is_live))
                 };
-                found.extend(context.compute(scan_batch).await?);
+                for (found, more) in found.iter_mut().zip(context.compute(scan_batch).await?) {
+                    found.extend(more);
+                }
             }
             let file_read_count = file.size_bytes.div_ceil(READ_SIZE_BYTES);
             context.count_reads(file_read_count);
             read_count += file_read_count;
         }
-        scan.retain_nearest(&mut found);
+        scan.0.iter().zip(&mut found).for_each(|(group, found)| group.scan.retain_nearest(found));
     }
-    TestQuery::complete_scan(queries, found, scanned_end);
+    let found = scan.0.iter().zip(found).flat_map(|(group, found)| {
+        found.into_iter().map(|(index, neighbor)| (group.query_indexes[index], neighbor))
+    });
+    TestQuery::complete_scan(queries, found.collect(), scanned_end);
     Ok(true)
 }

@@ -28,6 +28,7 @@ impl Evaluator<'_> {
         initial_effort: f32,
         may_decrease: bool,
     ) -> Result<MeasuredRecall> {
+        queries.retain(|query| self.can_search(query));
         self.retain_indexed_rows(&mut queries).await?;
         let scanned_ends = queries.iter().filter(|query| query.is_stored_row);
         let file_id_end = scanned_ends.map(TestQuery::get_file_id_end).max().unwrap_or(0);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use vlake_catalog::QueryClass;
 use vlake_core::{Neighbor, Result};
+use vlake_filter::ID_ATTRIBUTE;
 use vlake_index::{PROMISED_K, RowOptions, StopParameters};
 use vlake_table::TestQuery;
 
@@ -27,7 +28,8 @@ const MAX_REFERENCE_ROW_COUNT: usize = 64 * PROMISED_K;
 pub(super) fn list_classes<'a>(
     queries: impl Iterator<Item = &'a TestQuery>,
 ) -> Vec<(QueryClass, Vec<usize>)> {
-    let mut queries = Vec::from_iter(queries.enumerate());
+    let (filtered, mut queries): (Vec<_>, Vec<_>) =
+        queries.enumerate().partition(|(_, query)| query.selection.get_filter().is_some());
     let get_distance = |query: &TestQuery| query.get_kth_distance(PROMISED_K);
     queries.sort_by(|left, right| get_distance(left.1).total_cmp(&get_distance(right.1)));
     let [stored, mut live] = [true, false].map(|is_stored_row| {
@@ -42,6 +44,7 @@ pub(super) fn list_classes<'a>(
         (QueryClass::StoredDense, dense),
         (QueryClass::Live, live),
         (QueryClass::LiveDistant, far),
+        (QueryClass::Filtered, filtered.into_iter().map(|(index, _)| index).collect()),
     ];
     classes.into_iter().filter(|(_, indexes)| indexes.len() >= MIN_CLASS_SIZE).collect()
 }
@@ -57,6 +60,21 @@ pub(super) struct Evaluator<'a> {
 }
 
 impl Evaluator<'_> {
+    /// Whether the index has the attributes that the filter of `query` reads. They may have changed since
+    /// it was sampled.
+    pub fn can_search(&self, query: &TestQuery) -> bool {
+        let snapshot = &self.index.snapshot;
+        let is_indexed = |id| {
+            let exists =
+                id == ID_ATTRIBUTE || snapshot.get_attributes().iter().any(|it| it.id == id);
+            exists && snapshot.is_attribute_indexed(id)
+        };
+        query
+            .selection
+            .get_filter()
+            .is_none_or(|filter| filter.list_attribute_ids().into_iter().all(is_indexed))
+    }
+
     /// Leaves `queries` only the rows that the index should find.
     pub async fn retain_indexed_rows(&self, queries: &mut [TestQuery]) -> Result<()> {
         TestQuery::retain_live_rows(queries, &self.index.snapshot, self.index.covered_end).await
@@ -113,7 +131,8 @@ impl Evaluator<'_> {
         (effort, parameters): (f32, &'static StopParameters),
     ) -> Result<Vec<Neighbor>> {
         let Self { searcher, context, table, index, .. } = *self;
-        let effort = (effort, parameters, RowOptions::default());
+        let filter = query.selection.get_filter().cloned();
+        let effort = (effort, parameters, RowOptions { filter, returns_attributes: false });
         let answer = search_index(&searcher.peers, context, table, index, &query.vector, k, effort);
         Ok(answer.await?.neighbors)
     }

@@ -126,6 +126,9 @@ impl RecallMonitor {
         };
         let Some(index) = &view.index else { return Ok(()) };
         let evaluator = Evaluator { searcher, context, table, view: &view, index };
+        if !evaluator.can_search(&query) {
+            return Ok(());
+        }
         evaluator.retain_indexed_rows(std::slice::from_mut(&mut query)).await?;
         let recall = evaluator.measure_recall(&mut query, index.generation.search_effort).await?;
         drop(view);

@@ -50,7 +50,7 @@ pub(super) struct Samples(BTreeMap<TableKey, TableSamples>);
 pub(super) struct TableSamples {
     table: Weak<TableState>,
     /// Oldest first. The monitor has not taken the last `unmeasured_count`.
-    recent_queries: VecDeque<Arc<[f32]>>,
+    recent_queries: VecDeque<TestQuery>,
     unmeasured_count: usize,
     /// That of `recent_queries`.
     purge_epoch: PurgeEpoch,
@@ -103,20 +103,19 @@ impl Samples {
         let candidates = self.0.values_mut().filter(|samples| samples.unmeasured_count > 0);
         let samples = candidates.max_by_key(|samples| samples.unmeasured_count)?;
         let count = std::mem::take(&mut samples.unmeasured_count).min(samples.recent_queries.len());
-        let vectors = samples.recent_queries.iter().rev().take(count);
-        let vectors = vectors.step_by(count.div_ceil(max_count).max(1));
-        let queries = vectors.map(|vector| TestQuery::new(vector.clone(), false)).collect();
+        let queries = samples.recent_queries.iter().rev().take(count);
+        let queries = queries.step_by(count.div_ceil(max_count).max(1)).cloned().collect();
         Some((samples.table.upgrade()?, queries))
     }
 
-    fn add_query(&mut self, table: &Arc<TableState>, snapshot: &Snapshot, vector: Arc<[f32]>) {
+    fn add_query(&mut self, table: &Arc<TableState>, snapshot: &Snapshot, query: TestQuery) {
         let samples = self.get_table_samples(snapshot);
         samples.table = Arc::downgrade(table);
         if samples.purge_epoch != get_purge_epoch(snapshot) {
             samples.purge_epoch = get_purge_epoch(snapshot);
             samples.recent_queries.clear();
         }
-        samples.recent_queries.push_back(vector);
+        samples.recent_queries.push_back(query);
         samples.unmeasured_count += 1;
         if samples.recent_queries.len() > MAX_RECENT_QUERY_COUNT {
             samples.recent_queries.pop_front();
@@ -133,11 +132,11 @@ impl Samples {
 
 impl RecallMonitor {
     pub(super) async fn run_sampler(self: Arc<Self>) {
-        while let Some((table, vector)) = self.searcher.sampler.take_query().await {
+        while let Some((table, query)) = self.searcher.sampler.take_query().await {
             if let Ok(head) = table.handle.get_cached_head()
-                && validate_vector(head.get_settings(), &vector).is_ok()
+                && validate_vector(head.get_settings(), &query.vector).is_ok()
             {
-                self.samples.lock().add_query(&table, &head, vector);
+                self.samples.lock().add_query(&table, &head, query);
                 self.sample_added.notify_one();
             }
             drop(table);
@@ -171,7 +170,7 @@ pub(super) fn register_service(monitor: &Arc<RecallMonitor>) {
         let samples = monitor.samples.lock();
         let recent = samples.0.get(&key).filter(|samples| samples.purge_epoch == purge_epoch);
         let recent = recent.into_iter().flat_map(|samples| &samples.recent_queries);
-        Ok(recent.rev().take(max_count).cloned().collect())
+        Ok(recent.rev().take(max_count).map(|query| query.vector.clone()).collect())
     };
     monitor.searcher.peers.register_handler(&LIST_QUERIES, monitor, list_queries);
 }

@@ -100,7 +100,7 @@ async fn search_newest_snapshot(
     let value_count =
         table.handle.get_cached_head().map_or(0, |head| count_uncovered_values(&head));
     let _cost_permit = context.admit_scans(value_count, 1)?;
-    searcher.sampler.sample_query(table, vector);
+    searcher.sampler.sample_query(table, vector, &parameters.criteria);
     let (view, answer) =
         search_fresh_head(searcher, context, table, vector, &parameters.criteria).await?;
     let outcome = async {
@@ -282,7 +282,7 @@ async fn search_vectors(
         };
     }
     if let Some(vector) = vectors.first().filter(|_| !parameters.criteria.is_exact) {
-        searcher.sampler.sample_query(table, vector);
+        searcher.sampler.sample_query(table, vector, &parameters.criteria);
     }
     let results = outcomes.into_iter().map(|outcome| outcome.results).collect();
     let (snapshot, generation) = describe_snapshot(snapshot);

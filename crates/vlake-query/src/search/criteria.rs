@@ -21,6 +21,7 @@ pub(crate) struct Goal {
 pub(super) struct Criteria {
     pub k: usize,
     filter: Option<Filter>,
+    filter_size_bytes: usize,
     pub columns: Vec<String>,
     /// Brute force reads attributes from the data files, and so has those that the index lacks.
     pub is_exact: bool,
@@ -34,16 +35,24 @@ impl Criteria {
         columns: Vec<String>,
         is_exact: bool,
     ) -> Result<Self> {
+        let filter_size_bytes = filter.as_ref().map_or(0, String::len);
         let filter = match filter {
             None => None,
             Some(text) if text.len() <= MAX_INLINE_FILTER_SIZE_BYTES => Some(Filter::parse(&text)?),
             Some(text) => Some(Box::pin(context.compute(move || Filter::parse(&text))).await?),
         };
-        Ok(Self { k, filter, columns, is_exact })
+        Ok(Self { k, filter, filter_size_bytes, columns, is_exact })
     }
 
     pub fn bind(&self, snapshot: &Snapshot) -> Result<Goal> {
         Ok(Goal { k: self.k, selection: self.bind_selection(snapshot)? })
+    }
+
+    /// For the recall monitor, which keeps thousands of samples. It measures a search with a long or invalid
+    /// filter as one without.
+    pub fn bind_sample(&self, snapshot: &Snapshot) -> Selection {
+        let is_short = self.filter_size_bytes <= MAX_INLINE_FILTER_SIZE_BYTES;
+        is_short.then(|| self.bind_selection(snapshot).ok()).flatten().unwrap_or_default()
     }
 
     fn bind_selection(&self, snapshot: &Snapshot) -> Result<Selection> {

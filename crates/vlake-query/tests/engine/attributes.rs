@@ -9,7 +9,7 @@ use vlake_core::{ErrorKind, Result};
 
 use crate::harness::{K, TABLE, TestCluster, list_ids};
 
-async fn set_attributes(cluster: &TestCluster, names: &[&str]) -> Result<TableStatus> {
+pub async fn set_attributes(cluster: &TestCluster, names: &[&str]) -> Result<TableStatus> {
     let attributes = Some(names.iter().map(|&name| name.into()).collect());
     let request = UpdateTableRequest { attributes, ..Default::default() };
     cluster.writer.node.update_table(TABLE, request, None).await

@@ -3,6 +3,7 @@
 mod attributes;
 mod caches;
 mod failures;
+mod filters;
 mod harness;
 mod load;
 mod lookups;

@@ -75,7 +75,7 @@ async fn publish_index_that_lacks_rows(cluster: &mut TestCluster) {
     table.commit(&head, Operation::PublishGeneration { build_id, output }).await.unwrap();
 }
 
-fn enable_monitor(options: &mut NodeOptions) {
+pub fn enable_monitor(options: &mut NodeOptions) {
     options.query.monitor_cpu_share = 0.5;
     options.query.calibration_interval = Duration::from_secs(20);
 }

@@ -6,6 +6,7 @@ mod scan;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crate::Selection;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_catalog::{Snapshot, TableSettings};
@@ -48,6 +49,9 @@ pub struct TestQuery {
     pub vector: Arc<[f32]>,
     /// A stored row finds itself, which a real query would not. So its nearest row does not count.
     pub is_stored_row: bool,
+    /// Only matching rows count. A stored ground truth has no such query.
+    #[serde(skip)]
+    pub selection: Selection,
     /// Nearest first. Includes every live row that is nearer than `radius` in the files below
     /// `file_id_end`.
     neighbors: Vec<Neighbor>,
@@ -57,7 +61,14 @@ pub struct TestQuery {
 
 impl TestQuery {
     pub fn new(vector: Arc<[f32]>, is_stored_row: bool) -> Self {
-        Self { vector, is_stored_row, neighbors: Vec::new(), file_id_end: 0, radius: f64::INFINITY }
+        Self {
+            vector,
+            is_stored_row,
+            selection: Selection::default(),
+            neighbors: Vec::new(),
+            file_id_end: 0,
+            radius: f64::INFINITY,
+        }
     }
 
     /// The files below this id have been scanned for the query.
