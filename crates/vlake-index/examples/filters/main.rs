@@ -199,8 +199,8 @@ fn main() -> Result<()> {
 fn every_class_of_filters_has_the_promised_recall_and_selective_ones_scan_little() {
     let arguments = ["filters", "400000x64:5", "--cluster-rows", "400", "--queries", "80"];
     let (table, cases) = prepare_cases(&Arguments::parse_from(arguments)).unwrap();
-    // The second lists a few shards at a time, as a search of a far larger table does.
-    for change in ["", "/filter/listed_cluster_count=0,/filter/listed_shard_count=2"] {
+    // The second avoids the listing for as long as the search of a table with 300 times the rows does.
+    for change in ["", "/filter/opening_cost=25"] {
         let (parameters, mut unfiltered_cell_count) = (create_parameters(change).unwrap(), 0);
         for case @ Case { name, .. } in &cases {
             let (recall, Work { cell_count, .. }) = case.measure(&table, &parameters);

@@ -102,6 +102,8 @@ fn descend_once(tables: &[Table], parameters: &mut Value, step: f64, fixed_names
     };
     let mut loss = compute_total_loss(parameters);
     let mut pointers = list_pointers(parameters, "");
+    // No class here has a filter.
+    pointers.retain(|pointer| !pointer.starts_with("/filter/"));
     pointers.retain(|pointer| !fixed_names.iter().any(|name| pointer.contains(name)));
     for pointer in pointers {
         // An exponent changes a target by much more than a factor does.
@@ -131,7 +133,8 @@ fn list_pointers(value: &Value, prefix: &str) -> Vec<String> {
     let children: Vec<(String, &Value)> = match value {
         Value::Object(fields) => fields.iter().map(|(name, child)| (name.clone(), child)).collect(),
         Value::Array(items) => (0..).map(|index: u32| index.to_string()).zip(items).collect(),
-        _ => return vec![prefix.into()],
+        Value::Number(_) => return vec![prefix.into()],
+        _ => Vec::new(),
     };
     let list_child = |(name, child)| list_pointers(child, &format!("{prefix}/{name}"));
     children.into_iter().flat_map(list_child).collect()

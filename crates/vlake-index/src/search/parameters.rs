@@ -25,23 +25,20 @@ pub(super) struct LevelRule {
     pub multiplier: ByNovelty,
     pub effort_exponent: f32,
     pub flatness_exponent: f32,
+    /// Whether the rule applies to the nodes with matches alone, although the level has the others too.
+    pub counts_matching_nodes: bool,
 }
 
 /// The constants of searches with a filter. The example `filters` measures them, and
 /// journal/filtered-search.md has its results.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct FilterRule {
-    /// A search lists the clusters with matches if a lower share of its seed round's clusters have one.
+    /// A search lists the clusters with matches if a lower share of its clusters have one, and if that is
+    /// cheaper than going on.
     pub min_cluster_share: f32,
-    /// The first listing covers at least this many clusters and shards. The listings go on until that many
-    /// shards have matches.
-    pub listed_cluster_count: f32,
-    pub listed_shard_count: f32,
-    /// They also go on until they have this many clusters for each that the stop rule asks for, and this
-    /// multiple of the mean rank of the best rows' shards.
-    pub listed_clusters_per_probe: f32,
-    pub shard_rank_multiple: f32,
-    /// The round after the listings scans all matches up to the first number, and otherwise the second.
+    /// The cost of opening the clusters that a search needs if all have matches, where listing one costs 1.
+    pub opening_cost: f32,
+    /// The round after the listing scans all matches up to the first number, and otherwise the second.
     pub exhaustive_row_count: f32,
     pub seed_row_count: f32,
     /// Skew is 1 if the share of matches next to the query lies this far below that in the opened clusters,
@@ -51,7 +48,7 @@ pub(super) struct FilterRule {
     /// At a skew of 1, each level visits at least this multiple of the mean rank. Every query of such a
     /// filter is hard, so no easy ones make up for its misses.
     pub rank_multiple: f32,
-    /// Sparsity rises from 0 to 1 over this range of the share of matches. A seed round then has too few rows
+    /// Sparsity rises from 0 to 1 over this range of the matches in a cluster. A seed round then has too few rows
     /// to predict the ranks.
     pub sparse_range: (f32, f32),
     /// [`StopParameters::min_growth`] at a skew or sparsity of 1.
@@ -131,17 +128,14 @@ impl StopParameters {
     pub const FITTED: Self = Self {
         filter: FilterRule {
             min_cluster_share: 0.5,
-            listed_cluster_count: 4096.0,
-            listed_shard_count: 8.0,
-            listed_clusters_per_probe: 2.0,
-            shard_rank_multiple: 4.0,
+            opening_cost: 8000.0,
             exhaustive_row_count: 600.0,
             seed_row_count: 200.0,
             min_growth: 0.4,
             rank_multiple: 11.0,
             noise_deviation_count: 1.5,
             max_deficit: 0.15,
-            sparse_range: (0.03, 0.003),
+            sparse_range: (60.0, 6.0),
         },
         branch: LevelRule {
             initial: ByNovelty(8.0, 31.0),
@@ -149,6 +143,7 @@ impl StopParameters {
             multiplier: ByNovelty(7.5, 39.0),
             effort_exponent: 0.5,
             flatness_exponent: 0.2,
+            counts_matching_nodes: false,
         },
         cluster: LevelRule {
             initial: ByNovelty(10.0, 29.2),
@@ -156,6 +151,7 @@ impl StopParameters {
             multiplier: ByNovelty(12.5, 13.1),
             effort_exponent: 0.55,
             flatness_exponent: 0.65,
+            counts_matching_nodes: true,
         },
         cell: LevelRule {
             initial: ByNovelty(90.0, 95.0),
@@ -163,6 +159,7 @@ impl StopParameters {
             multiplier: ByNovelty(18.0, 30.0),
             effort_exponent: 1.0,
             flatness_exponent: 0.59,
+            counts_matching_nodes: false,
         },
         groups_per_cluster: ByNovelty(2.0, 1.0),
         centroid_deviation_count: 1.1,

@@ -138,11 +138,10 @@ impl<'a> Search<'a> {
     /// Returns `None` when the search is complete.
     pub fn plan_round(&mut self, query: &mut Query<'_>) -> Option<Round> {
         query.set_stretch(self.stretch);
-        self.check_match_share(query);
+        if let Some(round) = self.plan_listing_round(query) {
+            return Some(round);
+        }
         if self.round_count == 0 {
-            if let Some(round) = self.plan_listing_round(query, 0) {
-                return Some(round);
-            }
             let mut clusters = self.router.find_seed_clusters(query, &self.rule);
             if let Some(stretch) =
                 choose_stretch(query.model, self.router.get_clusters(), &clusters)
@@ -255,6 +254,11 @@ impl<'a> Search<'a> {
 
     /// Routes the query again with the length `stretch`, and returns its first clusters.
     fn restart(&mut self, query: &mut Query<'_>, stretch: f32) -> Vec<u32> {
+        self.discard_rounds(query, stretch);
+        self.router.find_seed_clusters(query, &self.rule)
+    }
+
+    fn discard_rounds(&mut self, query: &mut Query<'_>, stretch: f32) {
         query.set_stretch(stretch);
         let mut search =
             Self::with_parameters(query, self.k, self.rule.effort, self.rule.parameters)
@@ -272,7 +276,6 @@ impl<'a> Search<'a> {
         };
         // Only a query that is far from all rows is stretched.
         self.rule.novelty = f32::from(stretch != 1.0);
-        self.router.find_seed_clusters(query, &self.rule)
     }
 
     fn get_sample_count(&self) -> usize {
@@ -354,10 +357,6 @@ impl<'a> Search<'a> {
             samples,
             self.hidden_keys.len(),
         );
-        if let Some(round) = self.plan_listing_round(query, sample_count) {
-            return Some(round);
-        }
-        let samples = &self.samples[..sample_count.min(self.samples.len())];
         let threshold = self.candidates.get(self.rule.k - 1).map_or(f32::MIN, |last| last.key);
         let outlying_nodes =
             self.router.find_outlying_nodes(query, &self.rule, &self.outlying_clusters, threshold);

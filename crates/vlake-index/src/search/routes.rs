@@ -40,7 +40,7 @@ impl Routes {
     ) -> Vec<u32> {
         match self {
             Self::Tree(router) => router.find_pending_clusters(query, rule, samples),
-            Self::Matches(router) => router.find_pending_clusters(query, rule, samples),
+            Self::Matches(router) => router.find_pending_clusters(rule, samples),
         }
     }
 
@@ -62,7 +62,7 @@ impl Routes {
     pub fn is_exhausted(&self) -> bool {
         match self {
             Self::Tree(router) => router.is_exhausted(),
-            Self::Matches(router) => router.is_exhausted(),
+            Self::Matches(router) => router.clusters.is_exhausted(),
         }
     }
 
@@ -76,7 +76,7 @@ impl Routes {
     pub fn find_seed_clusters(&mut self, query: &Query<'_>, rule: &StopRule<'_>) -> Vec<u32> {
         match self {
             Self::Tree(router) => router.find_seed_clusters(query, rule),
-            Self::Matches(router) => router.find_pending_clusters(query, rule, &[]),
+            Self::Matches(router) => router.find_seed_clusters(query, rule),
         }
     }
 

@@ -58,6 +58,8 @@ pub(super) struct StopRule<'a> {
     pub novelty: f32,
     /// Multiplies all targets. It grows while the search has fewer than `k` live rows.
     pub shortage_factor: f32,
+    /// The share of the routed clusters that have a match for the search's filter.
+    pub cluster_share: f32,
     /// From 0 to 1: how much rarer a filter's matches are next to the query than in the opened clusters.
     skew: f32,
     /// From 0 to 1: how rare they are in those.
@@ -65,6 +67,8 @@ pub(super) struct StopRule<'a> {
     is_dot: bool,
     has_projection: bool,
     cluster_count: f32,
+    /// The target sizes of a cluster and of a cell.
+    row_counts: (usize, usize),
     flatness: f32,
     drift: f32,
     concentration: f32,
@@ -80,11 +84,13 @@ impl<'a> StopRule<'a> {
             k: k.max(PROMISED_K),
             novelty: 0.0,
             shortage_factor: 1.0,
+            cluster_share: 1.0,
             skew: 0.0,
             sparsity: 0.0,
             is_dot: query.is_dot(),
             has_projection: query.model.transform.scan_space.get_outside_share() > 0.0,
             cluster_count: query.model.get_cluster_count() as f32,
+            row_counts: (query.model.options.cluster_row_count, query.model.options.cell_row_count),
             flatness: 1.0,
             drift: 0.0,
             concentration: 0.0,
@@ -136,15 +142,17 @@ impl<'a> StopRule<'a> {
         self.hidden_ratio = hidden_count as f32 / self.k as f32;
     }
 
-    /// A filter matches `share` of the rows of the opened clusters, and `near_share` of the
-    /// `near_row_count` rows that are nearest to the query.
-    pub fn measure_matches(&mut self, share: f32, near_share: f32, near_row_count: f32) {
+    /// A filter matches `share` of the rows of the opened clusters, and `near_share` of those of the
+    /// `near_cell_count` cells that are nearest to the query.
+    pub fn measure_matches(&mut self, share: f32, near_share: f32, near_cell_count: usize) {
         let FilterRule { noise_deviation_count, max_deficit, sparse_range, .. } =
             self.parameters.filter;
-        let deviation = (share * (1.0 - share) / near_row_count).sqrt();
+        let (cluster_row_count, cell_row_count) = self.row_counts;
+        let deviation = (share * (1.0 - share) / (near_cell_count * cell_row_count) as f32).sqrt();
         let deficit = (share - near_share - noise_deviation_count * deviation) / share;
         self.skew = compute_ramp(deficit, 0.0, max_deficit);
-        self.sparsity = compute_ramp(-share.ln(), -sparse_range.0.ln(), -sparse_range.1.ln());
+        let match_count = share * cluster_row_count as f32;
+        self.sparsity = compute_ramp(-match_count.ln(), -sparse_range.0.ln(), -sparse_range.1.ln());
     }
 
     /// `excess_sum` is how far the samples lie above the means of their clusters.
@@ -197,6 +205,8 @@ impl<'a> StopRule<'a> {
     pub fn compute_target(&self, rule: &LevelRule, mean_rank: f32) -> f32 {
         let parameters = self.parameters;
         let rank_exponent = self.interpolate(parameters.rank_exponent);
+        let node_share = if rule.counts_matching_nodes { self.cluster_share } else { 1.0 };
+        let mean_rank = mean_rank * node_share;
         let ranked_count = self.interpolate(rule.multiplier) * mean_rank.powf(rank_exponent);
         let ByNovelty(familiar, novel) = rule.size_exponent;
         let size_exponent = familiar + self.novelty * (novel - familiar);
@@ -215,6 +225,7 @@ impl<'a> StopRule<'a> {
             * parameters.drift_factor.powf(self.drift)
             * self.flatness.powf(rule.flatness_exponent * flatness_weight)
             * self.shortage_factor
+            / node_share
     }
 
     /// A round after the second runs only if a target exceeds the work so far by this share.

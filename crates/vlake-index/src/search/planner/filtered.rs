@@ -1,7 +1,7 @@
 //! The rounds that only a search with a filter has. See journal/filtered-search.md.
 //!
-//! Such a search begins like any other. If most clusters of its seed round have no match, it starts again
-//! with a [`MatchRouter`], and *listing* rounds tell that which clusters have one.
+//! Such a search begins like any other. If too few of the clusters that it opens have a match, a *listing*
+//! round finds all that have one, and the search starts again with a [`MatchRouter`].
 
 use std::cmp::Reverse;
 
@@ -15,18 +15,24 @@ use crate::search::ranking::Node;
 use crate::search::round::{Probe, Round};
 use crate::search::round_filter::{MatchReport, OVERLAY_ORDINAL, RoundFilter};
 use crate::search::routes::Routes;
-use crate::{ClusterId, IndexOptions};
+use crate::{ClusterId, ShardId};
 
 /// What a search has learned about its filter. It outlives a restart.
 #[derive(Default)]
 pub(super) struct FilterState {
     /// The clusters of the last round, in the order in which rounds have opened them. `None` for a listing.
     probed_clusters: Option<Vec<ClusterId>>,
-    /// The share of those that have matches.
-    cluster_share: f32,
+    /// The share of those that have matches. It is never zero.
+    last_cluster_share: f32,
+    /// The highest such share of any round, less its standard deviation. Matches that surround the query
+    /// keep it high, however rare they are elsewhere.
+    min_cluster_share: f32,
     /// The share of matching rows among those nearest to the query, from the first round.
     near_share: Option<f32>,
 }
+
+/// Reporting and scoring a cluster with matches costs this many times as much as listing one without.
+const LISTED_CLUSTER_COST: f32 = 3.0;
 
 /// [`FilterState::near_share`] is about as precise as the share in this many cells.
 const NEAR_CELL_COUNT: usize = 7 * BEST_CELL_COUNT;
@@ -47,20 +53,23 @@ impl Search<'_> {
     pub(super) fn add_matches(&mut self, mut report: MatchReport) -> bool {
         let state = &mut self.filter_state;
         let Some(clusters) = &state.probed_clusters else {
-            if let Routes::Matches(router) = &mut self.router {
-                router.listing.add_report(report);
-            }
+            self.router = Routes::Matches(MatchRouter::new(Listing::new(report)));
             return true;
         };
         // The sum must not depend on the order of the owners' answers.
         report.clusters.sort_by_key(|count| count.cluster);
         let share =
             report.clusters.iter().map(|it| it.base_share).sum::<f32>() / clusters.len() as f32;
-        state.cluster_share = report.clusters.len() as f32 / clusters.len() as f32;
+        if let Routes::Tree(_) = self.router {
+            let (matching_count, count) = (report.clusters.len() as f32, clusters.len() as f32);
+            state.last_cluster_share = (matching_count + 0.5) / (count + 0.5);
+            state.min_cluster_share =
+                state.min_cluster_share.max((matching_count - matching_count.sqrt()) / count);
+            self.rule.cluster_share = state.last_cluster_share.max(state.min_cluster_share);
+        }
         let near_share =
             *state.near_share.get_or_insert_with(|| measure_near_share(clusters, &report));
-        let near_row_count = NEAR_CELL_COUNT * IndexOptions::default().cell_row_count;
-        self.rule.measure_matches(share, near_share, near_row_count as f32);
+        self.rule.measure_matches(share, near_share, NEAR_CELL_COUNT);
         false
     }
 
@@ -85,34 +94,31 @@ impl Search<'_> {
         Some(RoundFilter { predicate, is_listing: false, listed_rows, matches: None })
     }
 
-    /// Starts again among the clusters with matches, if the last round has shown that they are rare.
-    pub(super) fn check_match_share(&mut self, query: &mut Query<'_>) {
+    /// Whether listing the clusters with matches costs less than opening others on the way to them.
+    fn should_list_clusters(&self, query: &Query<'_>) -> bool {
         if self.options.filter.is_none()
             || self.round_count == 0
             || matches!(self.router, Routes::Matches(_))
         {
-            return;
+            return false;
         }
-        let is_rare = self.round_count == 1
-            && self.filter_state.cluster_share < self.rule.parameters.filter.min_cluster_share;
-        if is_rare || self.candidates.len() < self.rule.k {
-            self.router = Routes::Matches(MatchRouter::new(Listing::new(
-                query,
-                &self.rule,
-                &self.outlying_clusters,
-            )));
-            self.restart(query, 1.0);
-        }
+        let (state, parameters) = (&self.filter_state, &self.rule.parameters.filter);
+        let share = if self.candidates.len() < self.rule.k {
+            state.last_cluster_share
+        } else {
+            self.rule.cluster_share
+        };
+        let listing_cost =
+            query.model.get_cluster_count() as f32 * (1.0 + LISTED_CLUSTER_COST * share);
+        share < parameters.min_cluster_share && listing_cost < parameters.opening_cost / share
     }
 
-    /// Returns the round that lists further shards, if the stop rule needs them.
-    pub(super) fn plan_listing_round(
-        &mut self,
-        query: &Query<'_>,
-        sample_count: usize,
-    ) -> Option<Round> {
-        let Routes::Matches(router) = &mut self.router else { return None };
-        let samples = &self.samples[..sample_count.min(self.samples.len())];
+    /// Starts again with a listing round, if the last round has shown that few clusters have matches.
+    pub(super) fn plan_listing_round(&mut self, query: &mut Query<'_>) -> Option<Round> {
+        let predicate =
+            self.options.filter.as_ref().filter(|_| self.should_list_clusters(query))?.clone();
+        self.discard_rounds(query, 1.0);
+        self.filter_state.probed_clusters = None;
         let create_probe = |shard| Probe {
             cluster: query.model.get_shard_clusters(shard).start,
             node: 0,
@@ -120,13 +126,8 @@ impl Search<'_> {
             is_new: false,
             has_listed_rows: false,
         };
-        let probes = Vec::from_iter(
-            router.take_pending_shards(query, &self.rule, samples).into_iter().map(create_probe),
-        );
-        let predicate = self.options.filter.clone().filter(|_| !probes.is_empty())?;
-        self.filter_state.probed_clusters = None;
         Some(Round {
-            probes,
+            probes: (0..query.model.get_shard_count() as ShardId).map(create_probe).collect(),
             filter: Some(RoundFilter {
                 predicate,
                 is_listing: true,
