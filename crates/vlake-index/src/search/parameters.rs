@@ -135,7 +135,7 @@ impl StopParameters {
             rank_multiple: 11.0,
             noise_deviation_count: 1.5,
             max_deficit: 0.15,
-            sparse_range: (60.0, 6.0),
+            sparse_range: (400.0, 10.0),
         },
         branch: LevelRule {
             initial: ByNovelty(8.0, 31.0),

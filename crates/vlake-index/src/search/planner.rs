@@ -19,7 +19,6 @@ use super::bound::{compute_hidden_deviation_count, widen_failed_bound};
 use super::calibration::PROMISED_K;
 use super::cell_ranks::CellRanks;
 use super::forecast::{CellMoments, Forecast};
-use super::match_router::MatchRouter;
 use super::parameters::StopParameters;
 use super::query::Query;
 use super::ranking::{Node, Ranking};
@@ -265,7 +264,7 @@ impl<'a> Search<'a> {
                 .with_outlying_clusters(self.outlying_clusters.clone())
                 .with_row_options(self.options.clone());
         if let Routes::Matches(router) = &mut self.router {
-            search.router = Routes::Matches(MatchRouter::new(std::mem::take(&mut router.listing)));
+            search.route_among(std::mem::take(&mut router.listing));
         }
         let min_deviation_count = self.min_deviation_count;
         *self = Self {

@@ -66,7 +66,8 @@ pub(super) struct StopRule<'a> {
     sparsity: f32,
     is_dot: bool,
     has_projection: bool,
-    cluster_count: f32,
+    /// Of the clusters that the search routes among.
+    pub cluster_count: f32,
     /// The target sizes of a cluster and of a cell.
     row_counts: (usize, usize),
     flatness: f32,
@@ -210,7 +211,8 @@ impl<'a> StopRule<'a> {
         let ranked_count = self.interpolate(rule.multiplier) * mean_rank.powf(rank_exponent);
         let ByNovelty(familiar, novel) = rule.size_exponent;
         let size_exponent = familiar + self.novelty * (novel - familiar);
-        let initial_count = self.interpolate(rule.initial) * self.cluster_count.powf(size_exponent);
+        let initial_count =
+            self.interpolate(rule.initial) * (self.cluster_count * node_share).powf(size_exponent);
         // Calibration on stored rows says little about a novel query, and never that it needs less.
         let novel_effort = (self.effort / parameters.novel_base_effort).max(1.0);
         let novel_effort = novel_effort.powf(parameters.novel_effort_exponent);

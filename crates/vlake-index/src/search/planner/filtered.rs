@@ -53,7 +53,7 @@ impl Search<'_> {
     pub(super) fn add_matches(&mut self, mut report: MatchReport) -> bool {
         let state = &mut self.filter_state;
         let Some(clusters) = &state.probed_clusters else {
-            self.router = Routes::Matches(MatchRouter::new(Listing::new(report)));
+            self.route_among(Listing::new(report));
             return true;
         };
         // The sum must not depend on the order of the owners' answers.
@@ -94,6 +94,11 @@ impl Search<'_> {
         Some(RoundFilter { predicate, is_listing: false, listed_rows, matches: None })
     }
 
+    pub(super) fn route_among(&mut self, listing: Listing) {
+        self.rule.cluster_count = listing.clusters.len() as f32;
+        self.router = Routes::Matches(MatchRouter::new(listing));
+    }
+
     /// Whether listing the clusters with matches costs less than opening others on the way to them.
     fn should_list_clusters(&self, query: &Query<'_>) -> bool {
         if self.options.filter.is_none()
@@ -103,14 +108,16 @@ impl Search<'_> {
             return false;
         }
         let (state, parameters) = (&self.filter_state, &self.rule.parameters.filter);
-        let share = if self.candidates.len() < self.rule.k {
-            state.last_cluster_share
-        } else {
-            self.rule.cluster_share
-        };
+        // A search that has its rows after a wide round is nearly complete.
+        let (share, is_early) = (
+            state.last_cluster_share,
+            self.round_count == 1 || self.candidates.len() < self.rule.k,
+        );
         let listing_cost =
             query.model.get_cluster_count() as f32 * (1.0 + LISTED_CLUSTER_COST * share);
-        share < parameters.min_cluster_share && listing_cost < parameters.opening_cost / share
+        is_early
+            && share < parameters.min_cluster_share
+            && listing_cost < parameters.opening_cost / share
     }
 
     /// Starts again with a listing round, if the last round has shown that few clusters have matches.
