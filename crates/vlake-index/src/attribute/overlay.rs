@@ -9,6 +9,8 @@ use crate::{ClusterId, Entry};
 /// A group is merged into the one before it unless that is this many times larger. A filter then visits
 /// few groups, and a row is merged about a dozen times.
 const MERGE_RATIO: usize = 8;
+/// Bounds the memory and the time of a merge if the values are long or many.
+const MAX_MERGED_SIZE_BYTES: usize = 4 << 20;
 
 /// A clone shares the groups. How the rows are divided among them does not affect a filter's matches.
 #[derive(Clone)]
@@ -100,6 +102,8 @@ impl OverlayGroup {
         let (row_count, newer_row_count) = (self.columns.row_count, newer.columns.row_count);
         row_count < MERGE_RATIO * newer_row_count
             && row_count + newer_row_count <= MAX_GROUP_ROW_COUNT
+            && self.columns.get_size_bytes() + newer.columns.get_size_bytes()
+                <= MAX_MERGED_SIZE_BYTES
     }
 
     /// A cluster's rows in `newer` directly follow its rows in `self`.

@@ -101,6 +101,9 @@ impl Matches {
     }
 
     pub fn merge(&mut self, other: Self) {
+        if self.parts.is_empty() {
+            return *self = other;
+        }
         let offset = self.words.len() as u32;
         self.words.extend(other.words);
         self.parts.extend(other.parts.into_iter().map(|part| MatchedPart {

@@ -85,17 +85,19 @@ impl RoundFilter {
         }
     }
 
-    /// The conditions and comparisons of the predicate.
-    pub fn count_leaves(&self) -> usize {
-        fn count_leaves(predicate: &Predicate) -> usize {
+    /// What evaluating the predicate for one row costs at most, in scanned vector components.
+    pub fn estimate_row_work(&self) -> u64 {
+        fn estimate_work(predicate: &Predicate) -> u64 {
             match predicate {
                 Predicate::And(operands) | Predicate::Or(operands) => {
-                    operands.iter().map(count_leaves).sum()
+                    operands.iter().map(estimate_work).sum()
                 }
-                _ => 1,
+                Predicate::Condition { .. } => 4,
+                // It has no postings, and decodes two values.
+                Predicate::Comparison(_) => 400,
             }
         }
-        count_leaves(&self.predicate)
+        estimate_work(&self.predicate)
     }
 }
 

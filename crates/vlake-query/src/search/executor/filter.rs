@@ -5,14 +5,15 @@ use std::sync::Arc;
 use futures::future;
 use vlake_core::{Error, Result};
 use vlake_filter::{AttributeId, ID_ATTRIBUTE};
-use vlake_index::{IndexedColumn, Matches, Query, Round, RoundResult, ShardId};
+use vlake_index::{IndexedColumn, Matches, Query, Round, RoundFilter, RoundResult, ShardId};
 
 use super::Executor;
 use crate::admission::Context;
 use crate::cache::{Overlays, Shard, get_range_size};
 
-/// Evaluating one condition for a row costs at most as much as scanning this many vector components.
-const ROW_COST_VALUE_COUNT: u64 = 4;
+/// The most work of one job on resident columns, in vector components. A search can be cancelled only
+/// between its jobs, and a shard that exceeds this takes one job for each group.
+const MAX_JOB_VALUE_COUNT: u64 = 1 << 30;
 
 impl Executor {
     /// See [`Self::execute_in_memory`].
@@ -27,11 +28,14 @@ impl Executor {
             let shard = self.resolve_shard(&resolved, self.model.get_shard_clusters(shard).start);
             shard.is_some_and(|shard| round.is_listing() || shard.refines.is_some())
         };
-        if !(round.list_shards(&self.model).all(is_whole) && self.is_matched_inline(context, round))
+        if !(round.list_shards(&self.model).all(is_whole)
+            && context.is_inline(self.estimate_matching_work(round)))
         {
             return None;
         }
-        let (matches, mut round) = (self.find_resident_matches(round)?, round.clone());
+        let (matches, missing_shards) =
+            self.match_resident_shards(round, &self.list_matched_shards(round));
+        let mut round = missing_shards.is_empty().then(|| round.clone())?;
         let mut result = round.apply_matches(matches);
         if !round.probes.is_empty() {
             result.merge(
@@ -48,11 +52,21 @@ impl Executor {
         round: Round,
     ) -> Result<RoundResult> {
         let round = Arc::new(round);
-        let find_matches = |executor: &Self, round: &Round| executor.find_resident_matches(round);
-        let matches = match self.run_matching(context, &round, find_matches).await {
-            Some(matches) => matches,
-            None => self.load_matches(context, &round).await?,
-        };
+        let (mut matches, mut missing_shards) =
+            (Matches::default(), self.list_matched_shards(&round));
+        let shard_work = self.estimate_matching_work(&round) / missing_shards.len().max(1) as u64;
+        if let job_shard_count @ 1.. = (MAX_JOB_VALUE_COUNT / shard_work.max(1)) as usize {
+            for shards in std::mem::take(&mut missing_shards).chunks(job_shard_count) {
+                let shards = shards.to_vec();
+                let job = move |executor: &Self, round: &Round| {
+                    executor.match_resident_shards(round, &shards)
+                };
+                let (more_matches, more_shards) = self.run_matching(context, &round, job).await;
+                matches.merge(more_matches);
+                missing_shards.extend(more_shards);
+            }
+        }
+        matches.merge(self.load_matches(context, &round, missing_shards).await?);
         let mut round = Arc::unwrap_or_clone(round);
         let mut result = round.apply_matches(matches);
         if !round.probes.is_empty() {
@@ -62,20 +76,22 @@ impl Executor {
     }
 
     /// The shards on which `round` evaluates its filter.
-    fn list_matched_shards(&self, round: &Round) -> impl Iterator<Item = ShardId> {
+    fn list_matched_shards(&self, round: &Round) -> Vec<ShardId> {
         let is_matched =
             |&shard: &ShardId| round.matches_clusters(self.model.get_shard_clusters(shard));
-        round.list_shards(&self.model).filter(is_matched)
+        round.list_shards(&self.model).filter(is_matched).collect()
     }
 
-    fn is_matched_inline(&self, context: &Context<'_>, round: &Round) -> bool {
-        let (model, filter) = (&self.model, round.filter.as_ref());
-        let part_count =
-            if round.is_listing() { model.get_shard_count() } else { model.get_cluster_count() };
+    /// At most, in vector components.
+    fn estimate_matching_work(&self, round: &Round) -> u64 {
+        let part_count = if round.is_listing() {
+            self.model.get_shard_count()
+        } else {
+            self.model.get_cluster_count()
+        };
         let row_count =
-            self.index.snapshot.get_row_count() * round.probes.len() as u64 / part_count as u64;
-        let leaf_count = filter.map_or(0, |filter| filter.count_leaves() as u64);
-        context.is_inline(ROW_COST_VALUE_COUNT * leaf_count * row_count)
+            self.index.snapshot.get_row_count() / part_count as u64 * round.probes.len() as u64;
+        row_count.saturating_mul(round.filter.as_ref().map_or(0, RoundFilter::estimate_row_work))
     }
 
     /// Runs `job` in the calling task if it is short.
@@ -85,34 +101,40 @@ impl Executor {
         round: &Arc<Round>,
         job: impl FnOnce(&Self, &Round) -> T + Send + 'static,
     ) -> T {
-        if self.is_matched_inline(context, round) {
+        if context.is_inline(self.estimate_matching_work(round)) {
             return job(self, round);
         }
         let (executor, round) = (self.clone(), round.clone());
         context.compute(move || job(&executor, &round)).await
     }
 
-    /// Returns `None` if a column or an overlay is not in memory.
-    fn find_resident_matches(&self, round: &Round) -> Option<Matches> {
+    /// Also returns the shards of which a column or an overlay is not in memory, and which it has left out.
+    fn match_resident_shards(
+        &self,
+        round: &Round,
+        shard_ids: &[ShardId],
+    ) -> (Matches, Vec<ShardId>) {
         let (resolved, attribute_ids) = (self.index.resolved.load(), list_attribute_ids(round));
-        let mut matches = Matches::default();
-        for shard in self.list_matched_shards(round) {
+        let (mut matches, mut groups) = (Matches::default(), Vec::new());
+        let mut match_shard = |shard_id: ShardId| {
             let shard =
-                self.resolve_shard(&resolved, self.model.get_shard_clusters(shard).start)?;
+                self.resolve_shard(&resolved, self.model.get_shard_clusters(shard_id).start);
+            let shard = shard.filter(|shard| self.has_usable_overlays(shard, &attribute_ids))?;
+            groups.clear();
             for group_index in list_groups(shard, round).ok()? {
                 let (group, missing) =
                     shard.resolve_group(&self.index.loader, group_index, &attribute_ids);
-                if !missing.is_empty() {
-                    return None;
-                }
-                matches.add_group(round, shard.get_group_segments(group_index), &group);
+                groups.push(missing.is_empty().then_some((group_index, group))?);
             }
-            if !self.has_usable_overlays(shard, &attribute_ids) {
-                return None;
+            for (group_index, group) in &groups {
+                matches.add_group(round, shard.get_group_segments(*group_index), group);
             }
             self.match_overlays(round, &shard.overlays, &mut matches);
-        }
-        Some(matches)
+            Some(())
+        };
+        let missing_shards =
+            shard_ids.iter().copied().filter(|&shard_id| match_shard(shard_id).is_none()).collect();
+        (matches, missing_shards)
     }
 
     /// Resident overlays have no column of ids.
@@ -130,7 +152,12 @@ impl Executor {
     }
 
     /// Holds the columns of a group only while it evaluates them, within the read budget.
-    async fn load_matches(&self, context: &Context<'_>, round: &Arc<Round>) -> Result<Matches> {
+    async fn load_matches(
+        &self,
+        context: &Context<'_>,
+        round: &Arc<Round>,
+        shard_ids: Vec<ShardId>,
+    ) -> Result<Matches> {
         let attribute_ids = &list_attribute_ids(round);
         let match_shard = async |shard_id: ShardId| {
             let shard = &self.index.load_shard(context, shard_id as usize).await?;
@@ -142,7 +169,7 @@ impl Executor {
             let (groups, overlays) = future::try_join(groups, overlays).await?;
             Result::<_>::Ok(groups.into_iter().chain([overlays]))
         };
-        let shards: Vec<_> = self.list_matched_shards(round).map(match_shard).collect();
+        let shards: Vec<_> = shard_ids.into_iter().map(match_shard).collect();
         let mut merged = Matches::default();
         future::try_join_all(shards)
             .await?
