@@ -9,6 +9,8 @@ use crate::{ClusterId, Entry};
 /// A group is merged into the one before it unless that is this many times larger. A filter then visits
 /// few groups, and a row is merged about a dozen times.
 const MERGE_RATIO: usize = 8;
+/// A smaller group costs a filter more for its dictionaries than for its rows, so it is always merged.
+const MIN_GROUP_ROW_COUNT: usize = 256;
 /// Bounds the memory and the time of a merge if the values are long or many.
 const MAX_MERGED_SIZE_BYTES: usize = 4 << 20;
 
@@ -100,7 +102,7 @@ impl OverlayAttributes {
 impl OverlayGroup {
     fn should_merge(&self, newer: &Self) -> bool {
         let (row_count, newer_row_count) = (self.columns.row_count, newer.columns.row_count);
-        row_count < MERGE_RATIO * newer_row_count
+        row_count < MIN_GROUP_ROW_COUNT.max(MERGE_RATIO * newer_row_count)
             && row_count + newer_row_count <= MAX_GROUP_ROW_COUNT
             && self.columns.get_size_bytes() + newer.columns.get_size_bytes()
                 <= MAX_MERGED_SIZE_BYTES
