@@ -51,6 +51,8 @@ pub(super) struct FilterRule {
     /// Sparsity rises from 0 to 1 over this range of the matches in a cluster. A seed round then has too few rows
     /// to predict the ranks.
     pub sparse_range: (f32, f32),
+    /// As `rank_multiple`, at a sparsity of 1.
+    pub sparse_rank_multiple: f32,
     /// [`StopParameters::min_growth`] at a skew or sparsity of 1.
     pub min_growth: f32,
 }
@@ -136,6 +138,7 @@ impl StopParameters {
             noise_deviation_count: 1.5,
             max_deficit: 0.15,
             sparse_range: (400.0, 10.0),
+            sparse_rank_multiple: 7.0,
         },
         branch: LevelRule {
             initial: ByNovelty(8.0, 31.0),

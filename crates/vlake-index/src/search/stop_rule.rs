@@ -220,8 +220,10 @@ impl<'a> StopRule<'a> {
         let flatness_weight = 1.0 - (1.0 - parameters.novel_flatness_weight) * self.novelty;
         let hidden_factor =
             (1.0 + self.hidden_ratio / parameters.hidden_rows_per_effort).powf(HIDDEN_EXPONENT);
-        let ranked_count =
-            ranked_count.max(self.skew * parameters.filter.rank_multiple * mean_rank);
+        let FilterRule { rank_multiple, sparse_rank_multiple, .. } = parameters.filter;
+        let min_multiple =
+            f32::max(self.skew * rank_multiple, self.sparsity * sparse_rank_multiple);
+        let ranked_count = ranked_count.max(min_multiple * mean_rank);
         ranked_count.max(initial_count)
             * (effort * hidden_factor).powf(rule.effort_exponent)
             * parameters.drift_factor.powf(self.drift)
