@@ -176,10 +176,10 @@ impl Writer {
             let (Write::Append { content, .. } | Write::Upsert { content, .. }) = &write else {
                 return Ok(None);
             };
-            // The cluster's queue comes first, so that a write does not wait out both.
-            let upload_permit =
-                table.admit_write(content.len() as u64, timer.get_deadline()).await?;
-            Ok(Some((upload_permit, self.store.admit_call(content.len()).await?)))
+            // The node's queue comes first, so that the committer counts only writes that are uploading.
+            let store_permit = self.store.admit_call(content.len()).await?;
+            let upload_permit = table.admit_write(content.len() as u64, timer.get_deadline());
+            Ok(Some((store_permit, upload_permit.await?)))
         };
         let admit = admit.map(|permits| match permits {
             Err(refusal) if key.is_none() => Err(Err(refusal)),
