@@ -472,33 +472,33 @@ fn recall_holds_while_the_results_of_a_query_are_deleted_again_and_again() {
     let generator = Generator::new(2, 64);
     let rows = generator.generate_rows(Stream::Base, 0..100_000);
     let queries = generator.generate_rows(Stream::Query, 0..100);
-    // Fine codes order the rows as a rescore would. At this dimension, the scan codes are the usual ones.
-    let index = build_index_with(
-        Metric::Cosine,
-        rows.as_slice().unwrap(),
-        64,
-        FileId::MAX,
-        Training { precision: 1, ..Training::default() },
-    );
     let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, 300, |_, _| true);
-    let mut match_count = 0;
-    for (query_index, query) in queries.outer_iter().enumerate() {
-        let nearest: Vec<usize> = truth.get_ids(query_index).map(|id| id as usize).collect();
-        let mut deleted = HashSet::<usize>::new();
-        for step in 1..=STEP_COUNT {
-            let is_hidden = |number| deleted.contains(&number);
-            let request = Request { effort: 0.6, is_hidden: &is_hidden, ..REQUEST };
-            let neighbors = run_search(&index, query.as_slice().unwrap(), request).0;
-            let found: HashSet<_> =
-                neighbors.iter().map(|row| parse_number((&row.id).into())).collect();
-            // As a rescore would, take the nearest 10 of the rows found.
-            let live: Vec<&usize> =
-                nearest.iter().filter(|number| !deleted.contains(*number)).collect();
-            if step == STEP_COUNT {
-                match_count += live[..10].iter().filter(|number| found.contains(**number)).count();
+    // Fine codes order the rows as a rescore would. At the default precision, a search is rescored only
+    // if its codes cost it more than 2.2% of the recall.
+    for (precision, min_match_count) in [(0, 985 - 22), (1, 985)] {
+        let training = Training { precision, ..Training::default() };
+        let index =
+            build_index_with(Metric::Cosine, rows.as_slice().unwrap(), 64, FileId::MAX, training);
+        let mut match_count = 0;
+        for (query_index, query) in queries.outer_iter().enumerate() {
+            let nearest: Vec<usize> = truth.get_ids(query_index).map(|id| id as usize).collect();
+            let mut deleted = HashSet::<usize>::new();
+            for step in 1..=STEP_COUNT {
+                let is_hidden = |number| deleted.contains(&number);
+                let request = Request { effort: 0.6, is_hidden: &is_hidden, ..REQUEST };
+                let neighbors = run_search(&index, query.as_slice().unwrap(), request).0;
+                let found: HashSet<_> =
+                    neighbors.iter().map(|row| parse_number((&row.id).into())).collect();
+                // As a rescore would, take the nearest 10 of the rows found.
+                let live: Vec<&usize> =
+                    nearest.iter().filter(|number| !deleted.contains(*number)).collect();
+                if step == STEP_COUNT {
+                    match_count +=
+                        live[..10].iter().filter(|number| found.contains(**number)).count();
+                }
+                deleted.extend(live.into_iter().filter(|number| found.contains(*number)).take(10));
             }
-            deleted.extend(live.into_iter().filter(|number| found.contains(*number)).take(10));
         }
+        assert!(match_count >= min_match_count, "precision {precision}: {match_count} of 1000");
     }
-    assert!(match_count >= 985, "{match_count} of 1000");
 }

@@ -142,8 +142,8 @@ async fn reads_of_entries_from_the_store_do_not_grow_with_the_number_of_deltas()
         entry_read_counts.push(read_count.load(Ordering::Relaxed));
     }
     assert!(entry_read_counts[0] > 0);
-    // The second table has 15 times the deltas.
-    assert!(entry_read_counts[1] < 4 * entry_read_counts[0], "{entry_read_counts:?}");
+    // The second table has 15 times the deltas, in which a third as many rows share a block.
+    assert!(2 * entry_read_counts[1] < 7 * entry_read_counts[0], "{entry_read_counts:?}");
 }
 
 #[tokio::test(start_paused = true)]
