@@ -175,9 +175,37 @@ impl Table {
         {
             return Ok(None);
         }
-        let key = CommitKey { key: Key::for_pending_write(receipt.first_file_id), content_hash: 0 };
+        let key = create_pending_key(receipt);
         let (_, found) = self.search_head(seen, &key, &[], receipt.snapshot - 1).await?;
         Ok(Some(found.unwrap_or(receipt)))
+    }
+
+    /// As [`Self::find_visible_receipt`] for a table that has been dropped since. Fails with
+    /// `TableNotFound` if the rows never became visible.
+    pub async fn find_receipt_before_drop(&self, receipt: Receipt) -> Result<Receipt> {
+        let log = &self.inner.log;
+        let search_last_state = async {
+            self.refresh_head().await?;
+            let head = self.inner.head.get();
+            let mut drop_id = head.snapshot.map_or(head.id, |it| it.get_created_snapshot() - 1);
+            while let Body::DropTable { created_snapshot, .. } = log.read(drop_id).await?.body
+                && created_snapshot > receipt.snapshot
+            {
+                drop_id = created_snapshot - 1;
+            }
+            let (state, key) =
+                (log.load_state(drop_id - 1, None).await?, create_pending_key(receipt));
+            if state.pending.find_write(receipt.first_file_id).is_some() {
+                return Result::<_>::Ok(None);
+            }
+            let found = search_key_index(&log.objects, &state, &key, &[], receipt.snapshot - 1);
+            Ok(Some(found.await?.unwrap_or(receipt)))
+        };
+        let found = search_last_state.await.map_err(|error| {
+            let message = format!("table was dropped after snapshot {}", receipt.snapshot);
+            Error::unavailable(message).with_source(error)
+        })?;
+        found.ok_or_else(|| create_table_not_found_error(self.get_name()))
     }
 
     /// Returns the snapshot that it searched, and the receipt if `key` was committed after snapshot
@@ -229,6 +257,11 @@ impl Table {
         }
         Ok(None)
     }
+}
+
+/// The key under which the snapshot that made a pending write visible is recorded.
+fn create_pending_key(receipt: Receipt) -> CommitKey {
+    CommitKey { key: Key::for_pending_write(receipt.first_file_id), content_hash: 0 }
 }
 
 async fn search_key_index(

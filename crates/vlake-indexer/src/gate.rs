@@ -14,7 +14,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use vlake_catalog::{BacklogLimits, Operation, PendingWrite, Receipt, Snapshot, Table, WriteRoute};
 use vlake_cluster::Cluster;
 use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Resource, Result, SnapshotId};
@@ -31,10 +31,11 @@ use crate::resources::REQUEST_CONCURRENCY;
 const RESERVED_BUDGET_INTERVAL: Duration = Duration::from_secs(8);
 /// The reserved rate of this long may be used at once, and half of it by one write.
 const RESERVED_BURST_DURATION: Duration = Duration::from_secs(2);
-/// Together they leave a write within the budget the promised 3 s. Both grow with its size at the
+/// Together they leave a write within the budget the promised 3 s. The first two grow with its size at the
 /// rate below.
 const ROOM_TIMEOUT: Duration = Duration::from_millis(700);
 const PENDING_TIMEOUT: Duration = Duration::from_millis(1900);
+const RELEASE_TIMEOUT: Duration = Duration::from_millis(300);
 const TIMEOUT_VALUES_PER_SECOND: f64 = 1e6;
 /// Uncovered and queued rows together stay within this many budgets of the exact scan: one for the
 /// delta that is being built, and one for the next. A longer queue would only add latency.
@@ -96,10 +97,24 @@ impl IndexGate {
             Deadline::start_call().run_operation("write", table.refresh_head()).await?;
         }
         let head = table.get_cached_head().ok();
-        let Some(seen) = head.filter(|head| head.get_created_snapshot() <= receipt.snapshot) else {
-            // The table was dropped after the commit.
-            return Ok(receipt);
-        };
+        if let Some(seen) = head.filter(|head| head.get_created_snapshot() <= receipt.snapshot) {
+            match self.wait_until_visible(table, seen, receipt, is_deferred, arrived_at).await {
+                Err(error) if error.kind() == ErrorKind::TableNotFound => {}
+                result => return result,
+            }
+        }
+        table.find_receipt_before_drop(receipt).await
+    }
+
+    /// `seen` includes the commit of `receipt`.
+    async fn wait_until_visible(
+        &self,
+        table: &Table,
+        seen: Snapshot,
+        receipt: Receipt,
+        is_deferred: bool,
+        arrived_at: Instant,
+    ) -> Result<Receipt> {
         let write = seen.get_pending_writes().find_write(receipt.first_file_id);
         if is_deferred && write.is_none_or(|write| write.is_acknowledged) {
             return Ok(receipt);
@@ -113,23 +128,24 @@ impl IndexGate {
                 (Instant::now(), extend_timeout(PENDING_TIMEOUT, &seen, write.row_count));
             // A commit that was slow, as after a lost forward, leaves less time to wait.
             let release_at = started_at.min(arrived_at + ROOM_TIMEOUT) + timeout;
+            let deadline = match is_bulk {
+                true => Deadline::NONE,
+                false => Deadline::expire_after(release_at + RELEASE_TIMEOUT - started_at),
+            };
+            let release = || release_write(table, &seen, write, deadline);
             tokio::select! {
                 biased;
                 head = wait_for_head(table, &seen, is_visible) => drop(head?),
-                () = self.wait_for_stall(&seen, is_bulk) => release_write(table, &seen, write).await?,
-                () = tokio::time::sleep_until(release_at), if !is_bulk => release_write(table, &seen, write).await?,
+                () = self.wait_for_stall(&seen, is_bulk) => release().await?,
+                () = sleep_until(release_at), if !is_bulk => release().await?,
             }
             if !is_bulk {
                 let is_late = started_at.elapsed() > timeout.mul_f64(TARGET_TIMEOUT_SHARE);
                 self.adapt_queue_limit(count_values(&seen, write.row_count), is_late);
             }
         }
-        match table.find_visible_receipt(&seen, receipt).await {
-            Err(error) if error.kind() == ErrorKind::TableNotFound && write.is_none() => {
-                Ok(receipt)
-            }
-            found => found?.ok_or_else(|| Error::internal("a released write is still pending")),
-        }
+        let found = table.find_visible_receipt(&seen, receipt).await?;
+        found.ok_or_else(|| Error::internal("a released write is still pending"))
     }
 
     /// Returns a snapshot in which all writes that are pending in `seen` are visible.
@@ -148,7 +164,8 @@ impl IndexGate {
             () = self.wait_for_stall(seen, true) => {}
         }
         let writes = stream::iter(list_writes(&get_head(table, seen)?));
-        let releases = writes.map(|write| async move { release_write(table, seen, &write).await });
+        let releases = writes
+            .map(|write| async move { release_write(table, seen, &write, Deadline::NONE).await });
         releases.buffer_unordered(REQUEST_CONCURRENCY).try_collect::<()>().await?;
         Ok(get_head(table, seen)?.get_id())
     }
@@ -328,8 +345,14 @@ async fn wait_for_head(
     }
 }
 
-/// Makes `write` visible without an index, unless it is visible already.
-async fn release_write(table: &Table, seen: &Snapshot, write: &PendingWrite) -> Result<()> {
+/// Makes `write` visible without an index, unless it is visible already. `deadline` limits only the wait
+/// for a committer.
+async fn release_write(
+    table: &Table,
+    seen: &Snapshot,
+    write: &PendingWrite,
+    deadline: Deadline,
+) -> Result<()> {
     // The write is saved, so no failure may look like a refusal.
     let explain = |error: Error| match error.kind() {
         ErrorKind::TableNotFound => error,
@@ -341,7 +364,7 @@ async fn release_write(table: &Table, seen: &Snapshot, write: &PendingWrite) -> 
         let file_ids = if write.is_deferred { write.file_ids.clone() } else { 0..0 };
         let files = head.get_files(file_ids).await.map_err(explain)?;
         let operation = Operation::ReleaseWrite { first_file_id: write.file_ids.start, files };
-        match table.commit(&head, operation).await {
+        match table.commit_with_deadline(&head, operation, None, deadline).await {
             Ok(_) => metrics::counter!("vlake_released_rows_total").increment(write.row_count),
             // It is visible already, or the same log entry has registered a build.
             Err(error) if error.kind() == ErrorKind::Conflict => {}

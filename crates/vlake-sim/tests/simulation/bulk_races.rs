@@ -7,8 +7,8 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use vlake_api::RowFormat;
 use vlake_catalog::Snapshot;
-use vlake_core::{RowId, SnapshotId};
-use vlake_sim::{Config, Query, Simulation, StoreCondition, TABLE, Write};
+use vlake_core::{ErrorKind, RowId, SnapshotId};
+use vlake_sim::{Config, Machine, Query, Simulation, StoreCondition, TABLE, Write};
 use vlake_table::WriteOptions;
 
 use crate::support::*;
@@ -265,6 +265,32 @@ fn deferred_repetition_of_a_pending_append_returns_only_when_it_is_visible() {
             assert_eq!(response.results.len(), LOADED_IDS.count());
             assert_eq!(first?.snapshot, repeated?.snapshot);
             Ok(())
+        });
+    }
+}
+
+#[test]
+fn write_whose_table_is_dropped_before_its_response_succeeds_only_if_it_was_visible() {
+    for (ids, is_visible) in [(QUEUED_IDS, false), (1000..1002, true)] {
+        run_scenario(limit_backlog, async |simulation| {
+            let (_delta_trap, _delta_hold) =
+                hold_request(simulation, match_put("/staged/", ".delta"));
+            // The put takes effect, and its machine learns of that only after the drop.
+            let trap = pause_after_request(simulation, match_commit(".parquet"));
+            let write = Write::Append(simulation.generate_rows(ids.clone()));
+            let drop_table = async {
+                let (committer, _) = trap.wait_for_hit().await?;
+                let writer = simulation.get_machine(0);
+                writer.pause();
+                simulation.recreate_table(|| simulation.get_machine(3)).await;
+                [committer, writer].iter().for_each(Machine::resume);
+                anyhow::Ok(())
+            };
+            let writer = simulation.get_machine(0);
+            let (result, dropped) = futures::join!(writer.write_once(write), drop_table);
+            let expected = if is_visible { None } else { Some(ErrorKind::TableNotFound) };
+            assert_eq!(result.err().map(|error| error.kind()), expected);
+            dropped
         });
     }
 }
