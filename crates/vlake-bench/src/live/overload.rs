@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -10,7 +11,8 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until};
-use vlake_client::{Client, ClientError, CreateTableRequest, RowFormat};
+use vlake_client::{Client, ClientError, RowFormat};
+use vlake_workload::RowSource;
 use vlake_workload::live::{
     LiveTable, LoadOptions, Report, SearchSummary, Window, summarize_windows,
 };
@@ -104,25 +106,28 @@ async fn run_searches(table: &mut LiveTable, options: &LoadOptions) -> Result<Re
     Ok(report)
 }
 
-/// Appends one file of `--file-rows` rows again and again to a table of its own.
+/// Appends files of `--file-rows` new rows to the table. A data set that runs out of rows starts again.
 async fn measure_appends(
     arguments: &Arguments,
     clients: &[Client],
     duration: Duration,
 ) -> Result<Overload> {
-    let (dataset, mut content) = (arguments.data.open_dataset()?, Vec::new());
-    write_parquet(&dataset, 0..arguments.file_rows.get(), FloatType::Float32, &mut content)?;
-    let (content, table) =
-        (bytes::Bytes::from(content), format!("{}-appends", arguments.target.table));
-    clients[0].create_table(&CreateTableRequest::new(&table, dataset.get_dimension())).await?;
+    let (dataset, table) = (Arc::new(arguments.data.open_dataset()?), &arguments.target.table);
+    let initial_status = clients[0].get_table_status(table).await?;
+    let (file_row_count, next_row) =
+        (arguments.file_rows.get(), Cell::new(initial_status.row_count as usize));
     let accepted_count = Cell::new(0);
     let append = |index: usize| {
-        let (client, table, content) =
-            (clients[index % clients.len()].clone(), table.clone(), content.clone());
-        let call =
-            tokio::spawn(
-                async move { client.append(&table, RowFormat::Parquet, content, None).await },
-            );
+        let (client, table, dataset) =
+            (clients[index % clients.len()].clone(), table.clone(), dataset.clone());
+        let start = next_row.replace(next_row.get() + file_row_count)
+            % (dataset.get_row_count() - file_row_count + 1);
+        let call = tokio::spawn(async move {
+            let (rows, mut content) = (start..start + file_row_count, Vec::new());
+            write_parquet(&*dataset, rows, FloatType::Float32, &mut content)
+                .expect("a Vec takes any file");
+            client.append(&table, RowFormat::Parquet, content.into(), None).await
+        });
         let accepted_count = &accepted_count;
         async move {
             let result = call.await.expect("the client does not panic");
@@ -135,13 +140,14 @@ async fn measure_appends(
     let peak_rate = measure_append_rate(writer_count, duration, append).await?;
     let mut overload = Overload::new(peak_rate, &offer_appends(peak_rate, duration, append).await);
     overload.later_peak_rate = Some(measure_append_rate(writer_count, duration, append).await?);
-    let (file_count, accepted_count) =
-        (clients[0].get_table_status(&table).await?.file_count, accepted_count.get());
+    let (file_count, accepted_count) = (
+        clients[0].get_table_status(table).await?.file_count - initial_status.file_count,
+        accepted_count.get(),
+    );
     ensure!(
         (accepted_count..=accepted_count + overload.failed_count).contains(&file_count),
-        "{accepted_count} appends were accepted, but the table has {file_count} files"
+        "{accepted_count} appends were accepted, but the table has {file_count} more files"
     );
-    clients[0].drop_table(&table).await?;
     Ok(overload)
 }
 
