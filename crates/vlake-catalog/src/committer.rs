@@ -296,6 +296,7 @@ impl Table {
         backoff: &mut Backoff,
     ) -> Result<bool> {
         let (id, head, started_at) = (entry.snapshot, &self.inner.head, Instant::now());
+        self.announce_put(id);
         let put = self.put_with_hedge(&entry, streak.mean_put_duration).await;
         let is_won = matches!(put, Ok(true));
         streak.record_put(started_at, is_won);

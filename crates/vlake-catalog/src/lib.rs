@@ -24,6 +24,7 @@ mod checkpoint;
 mod columns;
 mod command;
 mod committer;
+mod entry_locks;
 mod files;
 mod format_v1;
 mod forward;

@@ -19,6 +19,7 @@ use vlake_storage::PutOutcome;
 
 use crate::apply::apply;
 use crate::command::{Change, Command, Payload, StoredCommand};
+use crate::entry_locks::EntryLocks;
 use crate::keys::CommitKey;
 use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::state::{CheckpointRef, Identity, State};
@@ -85,6 +86,7 @@ pub(crate) struct LoadedEntry {
 pub(crate) struct Log {
     pub table: Arc<str>,
     pub objects: Arc<Objects>,
+    pub locks: Arc<EntryLocks>,
 }
 
 impl Log {
@@ -93,8 +95,7 @@ impl Log {
     }
 
     pub async fn read_if_present(&self, id: SnapshotId) -> Result<Option<Entry>> {
-        // A read would take the lock that the entry's put needs. `contains` takes none.
-        if self.objects.store.has_blocking_reads() && !self.contains(id).await? {
+        if self.must_avoid_lock(id) && !self.contains(id).await? {
             return Ok(None);
         }
         self.fetch_entry(id).await
@@ -116,7 +117,17 @@ impl Log {
 
     pub async fn contains(&self, id: SnapshotId) -> Result<bool> {
         let path = self.get_path(id);
-        Ok(self.run_request(&path, self.objects.store.head(&path)).await?.is_some())
+        let store = &self.objects.store;
+        let head = if self.must_avoid_lock(id) {
+            store.head_without_lock(&path)
+        } else {
+            store.head(&path)
+        };
+        Ok(self.run_request(&path, head).await?.is_some())
+    }
+
+    fn must_avoid_lock(&self, id: SnapshotId) -> bool {
+        self.objects.store.has_blocking_reads() && self.locks.is_contended(id)
     }
 
     /// The store's timestamp of an existing entry. It may be older than the commit.

@@ -13,7 +13,7 @@ use vlake_core::{Deadline, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::log::Entry;
-use crate::{Catalog, Table, forward, write_permit};
+use crate::{Catalog, Table, entry_locks, forward, write_permit};
 
 const ANNOUNCE: Service<(String, Update), ()> = Service::new("catalog.announce.v2");
 /// Takes the caller's cached head, and answers after a probe that started later.
@@ -66,6 +66,7 @@ impl Peers {
 }
 
 pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
+    entry_locks::register_service(cluster, catalog);
     forward::register_service(cluster, catalog);
     write_permit::register_services(cluster, catalog);
     let get_catalog = catalog.create_weak_accessor();

@@ -16,6 +16,7 @@ use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, Result, SnapshotId};
 
 use crate::committer::Committer;
+use crate::entry_locks::EntryLocks;
 use crate::gc::Collector;
 use crate::head::HeadCache;
 use crate::log::{Body, Log};
@@ -62,7 +63,8 @@ pub struct SnapshotSummary {
 impl Table {
     pub(crate) fn new(name: &str, objects: Arc<Objects>, cluster: Option<Cluster>) -> Self {
         objects.table_count.fetch_add(1, Ordering::Relaxed);
-        let log = Log { table: name.into(), objects };
+        let log =
+            Log { table: name.into(), objects, locks: Arc::new(EntryLocks::new(cluster.clone())) };
         let (count, lifecycle) = (OLD_SNAPSHOT_COUNT, DefaultLifecycle::default());
         let inner = TableInner {
             peers: cluster.map(|cluster| Peers::new(cluster, name)),

@@ -219,6 +219,10 @@ async fn wait_until(deadline: Instant) {
     }
 }
 
+fn describe_head(object: &Option<ObjectMetadata>) -> Outcome {
+    object.as_ref().map_or(Outcome::Missed, |_| transfer(0))
+}
+
 fn transfer(size_bytes: usize) -> Outcome {
     Outcome::Transferred { size_bytes }
 }
@@ -239,10 +243,12 @@ impl Store for InstrumentedStore {
     }
 
     async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>> {
-        self.run_plain(RequestKind::Head, path, self.shared.inner.head(path), |object| {
-            object.as_ref().map_or(Outcome::Missed, |_| transfer(0))
-        })
-        .await
+        self.run_plain(RequestKind::Head, path, self.shared.inner.head(path), describe_head).await
+    }
+
+    async fn head_without_lock(&self, path: &str) -> Result<Option<ObjectMetadata>> {
+        let head = self.shared.inner.head_without_lock(path);
+        self.run_plain(RequestKind::Head, path, head, describe_head).await
     }
 
     async fn put(&self, path: &str, content: Bytes) -> Result<()> {

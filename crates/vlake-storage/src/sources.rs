@@ -140,6 +140,10 @@ impl Store for SourcedStore {
         self.store.get_min_part_size_bytes()
     }
 
+    async fn head_without_lock(&self, path: &str) -> Result<Option<ObjectMetadata>> {
+        self.store.head_without_lock(path).await
+    }
+
     fn expect_put_if_absent(&self, path: &str) {
         self.store.expect_put_if_absent(path);
     }

@@ -58,6 +58,11 @@ pub trait Store: Send + Sync + 'static {
     /// Returns `None` if the object is absent.
     async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>>;
 
+    /// As [`Store::head`], but never keeps a write waiting. With blocking reads, it costs the store far more.
+    async fn head_without_lock(&self, path: &str) -> Result<Option<ObjectMetadata>> {
+        self.head(path).await
+    }
+
     /// Creates or replaces an object, durably.
     async fn put(&self, path: &str, content: Bytes) -> Result<()>;
 
@@ -78,7 +83,6 @@ pub trait Store: Send + Sync + 'static {
     }
 
     /// Whether overlapping reads of a path, even an absent one, can keep a write to it waiting.
-    /// [`Store::head`] never does.
     fn has_blocking_reads(&self) -> bool {
         false
     }

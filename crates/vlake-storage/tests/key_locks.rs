@@ -86,14 +86,17 @@ async fn minio_keeps_every_entry_that_is_probed_during_its_put() {
             let path = format!("log/{index}");
             let outcome = store.put_if_absent(&path, path.clone().into()).await.unwrap();
             assert_eq!(outcome, PutOutcome::Created);
-            assert!(store.head(&path).await.unwrap().is_some(), "{path} is not visible");
+            assert!(
+                store.head_without_lock(&path).await.unwrap().is_some(),
+                "{path} is not visible"
+            );
             next_index.set(index + 1);
         }
     };
     let probe_next_entry = async |_| {
         while let index @ ..ENTRY_COUNT = next_index.get() {
             let path = format!("log/{index}");
-            if store.head(&path).await.unwrap().is_some() {
+            if store.head_without_lock(&path).await.unwrap().is_some() {
                 assert_eq!(store.get(&path).await.unwrap(), path);
             }
         }

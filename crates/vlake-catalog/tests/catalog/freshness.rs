@@ -122,7 +122,7 @@ async fn few_nodes_of_a_large_cluster_probe_the_store_and_all_stay_fresh() {
 }
 
 /// As on MinIO, a read holds a shared lock on its key, even an absent one, and a put that meets one
-/// tries again after 250 ms. `head` takes no lock.
+/// tries again after 250 ms. A put needs the lock only after its upload, and a listing needs none.
 #[tokio::test(start_paused = true)]
 async fn probes_and_commits_do_not_delay_each_other_on_a_store_whose_reads_block_writes() {
     for read_time in [20, 300].map(Duration::from_millis) {
@@ -139,12 +139,17 @@ async fn probes_and_commits_do_not_delay_each_other_on_a_store_whose_reads_block
                 let lock = locks.lock().entry(request.path.to_owned()).or_default().clone();
                 let (kind, conflict_count) = (request.kind, conflict_count.clone());
                 let hold_lock = async move {
-                    while kind == RequestKind::PutIfAbsent && lock.try_write().is_err() {
-                        conflict_count.fetch_add(1, Ordering::Relaxed);
-                        sleep(Duration::from_millis(250)).await;
-                    }
-                    let _guard = (kind == RequestKind::Get).then(|| lock.try_read());
+                    let guard = (kind == RequestKind::Get).then(|| lock.try_read());
                     sleep(read_time).await;
+                    drop(guard);
+                    if kind == RequestKind::PutIfAbsent {
+                        // An upload takes longer than a read.
+                        sleep(read_time / 4).await;
+                        while lock.try_write().is_err() {
+                            conflict_count.fetch_add(1, Ordering::Relaxed);
+                            sleep(Duration::from_millis(250)).await;
+                        }
+                    }
                 };
                 request.path.contains("/log/").then(|| Fault::PauseBefore(hold_lock.boxed()))
             });
@@ -158,7 +163,7 @@ async fn probes_and_commits_do_not_delay_each_other_on_a_store_whose_reads_block
             };
             join_all((0..600).map(search)).await;
         };
-        let append_files = async {
+        let append_files = async || {
             for id in 0..4 {
                 sleep(Duration::from_millis(500)).await;
                 let (operation, started_at) = (writer.stage_append(&[id]).await, Instant::now());
@@ -167,7 +172,19 @@ async fn probes_and_commits_do_not_delay_each_other_on_a_store_whose_reads_block
                 assert_eq!(nodes[id as usize].get_head().await.get_id(), snapshot);
             }
         };
-        join(join_all(nodes.iter().map(run_searches)), append_files).await;
+        let load = || join(join_all(nodes.iter().map(run_searches)), append_files());
+        load().await;
+        let count_requests = |kind| -> u64 {
+            nodes.iter().map(|node| node.store.get_totals(kind).request_count).sum()
+        };
+        let [listing_count, read_count] = [RequestKind::Head, RequestKind::Get].map(count_requests);
+        assert!(listing_count < read_count, "{listing_count} listings and {read_count} reads");
+
+        // The probing nodes now get no message from the writer.
+        let partition = Partition { blocks_incoming: true, blocks_outgoing: true };
+        writer.cluster.as_ref().unwrap().set_partition(partition);
+        sleep(Duration::from_secs(2)).await;
+        load().await;
         assert_eq!(conflict_count.load(Ordering::Relaxed), 0);
     }
 }

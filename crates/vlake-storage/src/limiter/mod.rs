@@ -162,6 +162,13 @@ impl Store for LimitedStore {
         .await
     }
 
+    async fn head_without_lock(&self, path: &str) -> Result<Option<ObjectMetadata>> {
+        self.run_on_path(path, describe_lookup(0), |store, path| async move {
+            store.head_without_lock(&path).await
+        })
+        .await
+    }
+
     async fn put(&self, path: &str, content: Bytes) -> Result<()> {
         if content.len() > MAX_PUT_SIZE_BYTES {
             let (environment, store) = (&self.limiter.environment, Arc::new(self.clone()));

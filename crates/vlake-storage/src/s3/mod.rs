@@ -146,10 +146,7 @@ impl Store for S3Store {
 
     /// Reads the first byte, because the response to a HEAD request has no error code.
     async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>> {
-        if self.has_blocking_reads() {
-            return self.head_by_listing(path).await;
-        }
-        let (client, key) = (&self.client, self.get_key(path)?);
+        let (client, key) = (self.client.clone(), self.get_key(path)?);
         let head = async move {
             match client.get_opts(&key, GetOptions::new().with_range(Some(0..1))).await {
                 Ok(response) => {
@@ -163,8 +160,16 @@ impl Store for S3Store {
                 Err(error) => Err(error),
             }
         };
-        let object = ignore_absence(path, head.await)?;
+        let object = ignore_absence(path, self.run_to_completion(head).await)?;
         Ok(object.map(|object| describe_object(path, object.size, object.last_modified)))
+    }
+
+    async fn head_without_lock(&self, path: &str) -> Result<Option<ObjectMetadata>> {
+        if self.has_blocking_reads() {
+            self.head_by_listing(path).await
+        } else {
+            self.head(path).await
+        }
     }
 
     async fn put(&self, path: &str, content: Bytes) -> Result<()> {
