@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use vlake_vector::compute_dot;
 
 /// Rarity rises from 0 to 1 over this range of a query's kurtosis, relative to that of most rows.
-const MIN_KURTOSIS_RATIO: f32 = 1.5;
-const MAX_KURTOSIS_RATIO: f32 = 2.5;
+const MIN_KURTOSIS_RATIO: f32 = 1.3;
+const MAX_KURTOSIS_RATIO: f32 = 2.0;
 /// This share of the rows count as usual queries, for which calibration allows.
 const USUAL_ROW_SHARE: f32 = 0.75;
 

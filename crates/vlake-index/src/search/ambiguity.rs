@@ -5,8 +5,10 @@ use super::query::Query;
 use super::round::{Candidate, Sample};
 use super::stop_rule::StopRule;
 
-/// A row is rescored up to this many deviations of the codes' errors below the k-th.
-pub(super) const CODE_DEVIATION_COUNT: f32 = 4.0;
+/// A row is rescored up to this many deviations of the codes' errors below the k-th row's true score.
+const ROW_DEVIATION_COUNT: f32 = 3.0;
+/// The same below the k-th row's estimate, if that is the best of as many rows as a search keeps.
+pub(super) const CODE_DEVIATION_COUNT: f32 = 7.0;
 /// Codes may cost this much recall before a query is rescored. The scores of a novel query are always
 /// close together, and most such queries must not wait for the store.
 const MAX_CODE_RECALL_LOSS: ByNovelty = ByNovelty(0.022, 0.03);
@@ -17,7 +19,7 @@ const MAX_GROUP_RECALL_LOSS: ByNovelty = ByNovelty(0.055, 0.07);
 const LOGISTIC_SLOPE: f32 = 1.7;
 
 /// Whether the codes' errors cost the top `k` too much recall. `samples` and `candidates` are sorted best
-/// first. Rows with equal keys are copies, and any of them is a right result.
+/// first. Rows with equal scores are copies, and any of them is a right result.
 pub(super) fn is_ambiguous(
     query: &Query<'_>,
     samples: &[Sample],
@@ -42,8 +44,12 @@ pub(super) fn is_ambiguous(
 pub(super) fn retain_ambiguous(candidates: &mut Vec<Candidate>, k: usize) {
     let deviation = candidates[..k].iter().map(|row| row.deviation).fold(0.0, f32::max);
     let threshold = candidates[k - 1].key;
-    candidates
-        .retain(|row| row.key + CODE_DEVIATION_COUNT * row.deviation.max(deviation) >= threshold);
+    let is_within =
+        |row: &Candidate, count: f32| row.key + count * row.deviation.max(deviation) >= threshold;
+    // The more rows tie with the k-th, the farther its estimate lies above its true score.
+    let tied_count = candidates.iter().filter(|row| is_within(row, ROW_DEVIATION_COUNT)).count();
+    let count = ROW_DEVIATION_COUNT + (2.0 * (tied_count as f32 / k as f32).ln()).sqrt();
+    candidates.retain(|row| is_within(row, count));
 }
 
 /// The mean number of wrong results of a query whose rows are as dense as `samples`. They start at the
@@ -66,11 +72,11 @@ fn estimate_group_loss(results: &[Candidate], others: &[Candidate], tie_width: f
         1.0 / (1.0 + (LOGISTIC_SLOPE * (result.key - other.key + tie_width) / deviation).exp())
     };
     let count_exits = |result: &Candidate| {
-        let other = others.iter().find(|other| other.key != result.key);
+        let other = others.iter().find(|other| other.score != result.score);
         Some(compute_swap_probability(result, other?))
     };
     let count_entries = |other: &Candidate| {
-        let result = results.iter().rfind(|result| result.key != other.key);
+        let result = results.iter().rfind(|result| result.score != other.score);
         Some(compute_swap_probability(result?, other))
     };
     let exit_count: f32 = results.iter().filter_map(count_exits).sum();

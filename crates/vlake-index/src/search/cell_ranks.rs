@@ -44,11 +44,7 @@ impl CellRanks {
         forecast: Option<Forecast>,
     ) -> Self {
         let list_priorities = |(weight, cells): &(f32, Vec<Node>)| {
-            let mut priorities: Vec<_> =
-                cells.iter().map(|&cell| ranking.compute_priority(cell)).collect();
-            // Cells of copies of one row count once, or a check would require all of them.
-            priorities.dedup();
-            (*weight, priorities)
+            (*weight, cells.iter().map(|&cell| ranking.compute_priority(cell)).collect())
         };
         let sampled_priorities = sampled_cells.iter().map(list_priorities).collect();
         Self { ranking, sampled_priorities, forecast }
@@ -80,7 +76,7 @@ impl CellRanks {
     /// The least number of cells that the search must scan, whatever its effort. `samples` are sorted best
     /// first.
     pub fn count_required_cells(
-        &self,
+        mut self,
         query: &Query<'_>,
         clusters: &Frontier,
         moments: &CellMoments,
@@ -104,9 +100,10 @@ impl CellRanks {
         // `max` replaces the NaN of a search without moments.
         let surprise = (excess_sum / lift_deviation_sum).max(0.0);
         let rank_factor = HEAVY_TAIL_RANK_FACTOR * (surprise / HEAVY_TAIL_SURPRISE).powi(3);
-        f32::max(
-            NEEDED_CELL_FACTOR * self.estimate_mean_rank(&results, shift),
-            rank_factor.min(MAX_HEAVY_TAIL_RANK_FACTOR) * self.estimate_mean_rank(&results, 0.0),
-        )
+        let tail_count =
+            rank_factor.min(MAX_HEAVY_TAIL_RANK_FACTOR) * self.estimate_mean_rank(&results, 0.0);
+        // Cells of copies of one row count once, or all of them would be needed.
+        self.sampled_priorities.iter_mut().for_each(|(_, priorities)| priorities.dedup());
+        tail_count.max(NEEDED_CELL_FACTOR * self.estimate_mean_rank(&results, shift))
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use vlake_core::{FileId, ReadMode, RowIdRef};
 use vlake_vector::{
     DistanceFunction, Hits, ScaledCode, compute_decoded_dot, compute_decoded_squared_distance,
-    compute_dot, prefetch, prefetch_ends, prefetch_line,
+    compute_dot, compute_dot_f64, prefetch, prefetch_ends, prefetch_line,
 };
 
 use super::ambiguity::CODE_DEVIATION_COUNT;
@@ -300,6 +300,19 @@ impl<'a> Refiner<'a> {
                 let function = DistanceFunction::new(query.model.transform.metric, &query.vector);
                 let distance = function.compute_distance(&values[..query.vector.len()]);
                 return query.distance_scale.get_score(distance);
+            }
+            // Rows with fine codes can be nearer to each other than an `f32` score resolves.
+            detail @ Detail::Fine(_) => {
+                values.clear();
+                values.resize(point.len(), 0.0);
+                detail.subtract_from(residual.scale, values);
+                residual.negate().add_to(values);
+                centroid.negate().add_to(values);
+                if query.is_dot() {
+                    return -compute_dot_f64(point, values);
+                }
+                values.iter_mut().zip(point).for_each(|(value, point)| *value += point);
+                return -compute_dot_f64(values, values) / 2.0;
             }
             detail if query.is_dot() => {
                 values.clear();

@@ -104,7 +104,7 @@ async fn few_rows_that_answer_all_queries() {
 
 #[tokio::test(start_paused = true)]
 async fn scores_that_rounding_or_the_codes_cannot_order() {
-    check_seeds([610, 2198, 2246, 2810]).await;
+    check_seeds([610, 2198, 2246, 6239]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -113,8 +113,8 @@ async fn centroids_far_outside_the_scan_space() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn overlays_with_better_rows_than_the_best_cells() {
-    check_seeds([6003]).await;
+async fn cells_of_unlike_radii_that_rank_in_the_wrong_order() {
+    check_seeds([6003, 6398]).await;
 }
 
 #[tokio::test(start_paused = true)]
