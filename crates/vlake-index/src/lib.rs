@@ -23,9 +23,9 @@ pub use run::{
     SegmentDirectory, SegmentInfo, SegmentReader,
 };
 pub use search::{
-    Calibration, Matches, MissingSections, PROMISED_K, Part, Probe, Query, Refine, Round,
-    RoundFilter, RoundResult, RowOptions, Rows, Search, Selection, StopParameters, TARGET_RECALL,
-    Trial, WorkCounts,
+    Calibration, MIN_EFFORT, Matches, MissingSections, PROMISED_K, Part, Probe, Query, Refine,
+    Round, RoundFilter, RoundResult, RowOptions, Rows, Search, Selection, StopParameters,
+    TARGET_RECALL, Trial, WorkCounts,
 };
 
 pub type ClusterId = u32;

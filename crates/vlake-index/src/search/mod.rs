@@ -36,7 +36,7 @@ mod stop_rule;
 mod stretch;
 
 pub(crate) use self::assignment::find_nearest_clusters;
-pub use self::calibration::{Calibration, PROMISED_K, TARGET_RECALL, Trial};
+pub use self::calibration::{Calibration, MIN_EFFORT, PROMISED_K, TARGET_RECALL, Trial};
 pub use self::matches::Matches;
 pub use self::parameters::StopParameters;
 pub use self::planner::Search;

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use vlake_catalog::{Generation, MeasuredRecall, ObjectKind, ObjectRef, Operation, Snapshot};
 use vlake_cluster::{Member, Role, Service};
 use vlake_core::{Error, Priority, Result};
-use vlake_index::StopParameters;
+use vlake_index::{MIN_EFFORT, StopParameters};
 use vlake_table::GroundTruth;
 
 use super::brute_force::scan_new_files;
@@ -72,7 +72,7 @@ impl RecallMonitor {
             self.read_ground_truth(context, &view.snapshot, &generation).await?.queries;
         queries.extend(self.samples.lock().list_measured_queries(&view.snapshot));
         let current = view.snapshot.get_generation();
-        let initial_effort = current.map_or(generation.search_effort, |it| it.search_effort);
+        let initial_effort = current.map_or(MIN_EFFORT, |it| it.search_effort);
         let index =
             &Arc::new(IndexView::new(&searcher.cache, &view.snapshot, Arc::new(generation), true));
         let evaluator = Evaluator { searcher, context, table, view, index };

@@ -20,6 +20,8 @@ const FORMAT: Format = Format { name: "ground truth", magic: *b"VLGT", version: 
 
 /// The rows that a scan keeps for each query: the promised ten, and a reserve for deletes.
 const NEIGHBOR_COUNT: usize = 24;
+/// Among embeddings without groups, the fifth row has 0.8 to 0.95 of the distance of the 24th.
+const NEAR_DUPLICATE_DISTANCE_RATIO: f64 = 0.7;
 /// Deletion vectors are read for this many files at a time.
 const FILE_PAGE_SIZE: FileId = 1 << 14;
 
@@ -110,6 +112,15 @@ impl TestQuery {
         }
         let pair_count = queries.len() * queries.len().saturating_sub(1) / 2;
         common_count as f64 / (k * pair_count).max(1) as f64
+    }
+
+    /// Whether half of the `k` nearest rows are much nearer than the farthest known one.
+    pub fn has_near_duplicates(&self, k: usize) -> bool {
+        let get_magnitude = |row: &Neighbor| row.distance.abs();
+        let middle = self.neighbors.get(k / 2).map_or(0.0, get_magnitude);
+        let farthest = self.neighbors.last().map_or(0.0, get_magnitude);
+        // Under dot, a nearer row has the larger magnitude.
+        middle.min(farthest) <= NEAR_DUPLICATE_DISTANCE_RATIO * middle.max(farthest)
     }
 
     /// Records rows with their exact distances.
