@@ -49,6 +49,8 @@ const MAX_USUAL_EFFORT: f32 = 2.0;
 const STRICT_DEVIATION_COUNT: f32 = 0.3;
 /// The bound gets this many more deviations if all results are in one cell.
 const CONCENTRATED_DEVIATION_COUNT: f32 = 1.0;
+/// In that case a better cell would replace them all, so a further round needs only this share of the growth.
+const CONCENTRATED_GROWTH_FACTOR: f32 = 0.2;
 
 pub(super) struct StopRule<'a> {
     pub parameters: &'a StopParameters,
@@ -236,6 +238,7 @@ impl<'a> StopRule<'a> {
     pub fn get_min_growth(&self) -> f32 {
         ByNovelty(self.parameters.min_growth, self.parameters.filter.min_growth)
             .interpolate(self.skew.max(self.sparsity))
+            * CONCENTRATED_GROWTH_FACTOR.powf(self.concentration)
     }
 
     pub fn interpolate(&self, values: ByNovelty) -> f32 {
