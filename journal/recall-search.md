@@ -27,11 +27,11 @@ builds. With the fixes, both classes had 0.991 or more. So real groups of near-d
 | Arguments | Table and queries | Found | Cause | Checked again |
 | --- | --- | --- | --- | --- |
 | `--seeds 101 102 --values 40000000` | One-hot fields from two offset sources, cosine. A region is deleted, and its rows are the queries | 0.77 to 0.81 | Thousands of rows lay within the error of the 8-bit codes | 0.998 |
-| `--seeds 33 34 --values 10000000` | Probabilities from two offset sources, `dot`. A region is appended, and the queries are ordinary | 0.90 to 0.99 | While the rows were in overlays, 5 to 10% of the queries found none of their neighbors | 0.963 to 0.979. **Still open:** queries from the appended region had 0.914 to 0.962 in four runs, and averages of two rows 0.934 in one |
+| `--seeds 33 34 --values 10000000` | Probabilities from two offset sources, `dot`. A region is appended, and the queries are ordinary | 0.90 to 0.99 | While the rows were in overlays, 5 to 10% of the queries found none of their neighbors | 0.963 to 0.979. Queries from the appended region had 0.914 to 0.962 until [a later fix](self-checks.md) |
 | `--seeds 4 5 --data TEXT --values 100000000` | 97% of the rows are zero after dimension 96, `dot`. The queries are isotropic noise | 0.83 | Too few cells were scanned for rows outside the scan space | 0.991 |
 
 After these fixes, 119 new tables had one miss: seeds 200 to 249 and 300 to 348 with `--values 20000000`, and 30 to 49 on image copies.
-**It is still open.** Seed 236 has uniform rows at two scales, mostly zero-padded, under `l2`. Averages of two rows had 0.922 in one
+Seed 236, which was [fixed later](self-checks.md), has uniform rows at two scales, mostly zero-padded, under `l2`. Averages of two rows had 0.922 in one
 build, and 0.973 and 0.993 in two more.
 
 In all these cases, the status reported 0.97 or more for stored rows, and was right: the failing queries were of a class that no client had sent

@@ -97,22 +97,10 @@ searches were slower in all four pairs. The seed call stays: a forwarded search 
 many shards when a node joins. **Wrong guess:** that viral traffic would overload the home node. With 35 branches on 8 nodes a region holds
 little of a search, so larger tables may show both effects more.
 
-## Open recall misses
+## Recall misses
 
-`VLAKE_RECALL_SEEDS=609..610 cargo test --workspace --test recall random_dist` runs one seed. Of 240 seeds that nothing was fitted to
-(700 to 779, 800 to 879 and 1000 to 1079), five fail. [The independent search](recall-search.md) has two more tables.
-
-| Seeds | Table or queries | Recall@10 |
-| --- | --- | --- |
-| 826; 873 | `dot`, all kinds of queries in the first | 0.919 to 0.945; 0.905 to 0.924 |
-| 844; 854; 1007 | Queries on rarely used dimensions | 0.930; 0.896; 0.918 |
-| 609, from an earlier range | The same | 0.870 |
-| 610, from an earlier range | Limited by the error bound and the precision, not by the stop rule | 0.946 |
-
-In seed 609, such queries have a cell bonus of 3 to 7, and ordinary ones 0.5 to 1.2. After the second round the target is about twice the
-scanned rows, but a `min_growth` of 1.4 permits no third round. A `min_growth` of 0.2 gives 0.965, and 1.5 times the cells give 0.959. Both
-cost every other search, so a growth that follows the measured bonus is next. **Wrong guess:** that a lower bound on the spread, from the
-triangle inequality, would fix it. The result was the same 0.870.
+Five of 240 seeds that nothing was fitted to had a class below 0.95. [The checks of a search](self-checks.md) fixed them.
+**Wrong guess:** that a lower bound on the spread of the cells, from the triangle inequality, would help seed 609. The result was the same 0.870.
 
 ## Cost on one node
 

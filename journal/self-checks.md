@@ -1,0 +1,77 @@
+# A search that checks its own pruning
+
+## Problem
+
+After [the first fixes](scan-bound.md), about 2% of the property test's random tables still had a class of queries below 0.95, down to
+0.81. Calibration could not see them: it measures stored rows and past searches, and these classes were neither.
+
+## Method
+
+A throwaway program built each table in memory and named the step that lost each true neighbor: an unopened cluster, an unscanned cell, the
+bound, or the order of the codes. It ran 1,000 seeds of the property test, about 100 seeds with eight times the rows, and 200 tables of
+`benchmarks/find_recall_failures.py`. 35 of these 1,300 tables missed. Each fix was tried on those, and for its cost on four ordinary tables:
+generated 1M x 64 and 300,000 x 768, real text (375,000 x 384) and real text-to-image (33,000 x 768). Cost is the model of
+`fit_stop_rule`, at a stored-like recall of 0.965. Each figure is one run of 100 to 2,000 queries.
+
+## What lost the rows
+
+| Seeds | Step and cause | Fix | Recall before | After | Ordinary cost |
+| --- | --- | --- | --- | --- | --- |
+| 2056, 2155, 2246 | Bound. With one huge component, rounding dominates, and a whole cluster gets one draw of it | The rounding error counts four times, not twice | 0.926 to 0.975 | 0.998 to 1 | 1% |
+| 4479 | Bound. It ignored the centroid's part outside the scan space | The row's offset includes it | 0.297 in the delete loop | 1 | None |
+| 844, 1007, 2392 | Bound. Sparse rows have their match outside the scan space | Rarity, below | 0.81 to 0.94 | 0.96 to 0.99 | None |
+| 6001, 5191 | Bound, in the delete loop | Its failure probability falls as the deleted rows to the power of -1.8, not -1.3 | 0.951; 0.955 | 0.974 to 0.995 | Only among deleted rows |
+| 609, 854, 2288, 2645 | Cells. A row on rare dimensions is one of 32 in its cell, and hardly moves the mean | Rarity | 0.84 to 0.93 | Above 0.968 | None |
+| Script: 469, 564 | Cells. Heavy tails, or samples that are copies of a few rows | Surprise, below | 0.889; 0.920 | 0.98 to 0.99 | 4% on text and at 768-d |
+| Script: 33 | Cells. The error of a cell's code exceeded the gaps between cells | Cells within 2.5 deviations of that error are needed | 0.894 | 0.993 | 1% of a cross-modal search |
+| Script: 236 | Cells. Cells of one row gave a bonus of 0, so wide cells ranked last | A least bonus, that of isotropic rows | 0.901 | 0.98 to 0.99 in three builds | None |
+| 6003 | Cells. Overlays held the best rows, which have no rank, so the rule saw no need to go on | Their share counts as drift | 0.85 | 0.99 | None |
+| 3043, 3069 | Cells under `dot`. The longest rows win, and a root mean square hides them | A power mean of higher order as the radius | 0.978; 0.932 | 0.994; 0.953 | A gain of 0 to 8% |
+| 3492 | Clusters. A group is found or missed whole, and `min_growth` stopped at half of the target | Results in one cell lower `min_growth`, and widen the bound and the check of the cells | 0.954 | 0.987 | 3% of a cross-modal search at 768-d |
+| 610, 2198 | Codes. Rounded rows tie in clumps, which the mean density hides | The loss is also estimated from the actual gaps, for all rows | 0.934; 0.936 | 0.976; 0.988 | 2% of cross-modal searches at 768-d are rescored |
+| 2810, 6028 | Codes. Distinct rows had equal `f32` scores, and counted as copies | Fine codes are scored in `f64`, and a score's deviation includes its rounding | 0.921; 0.955 | Above 0.99 | None in the counts |
+| 6239 | Codes. The tenth of hundreds of tied estimates lies far above its true score | The window of the rescore grows with the ties | 0.851 in the delete loop | Above 0.99 | None |
+| 826, 873 | Calibration. Under `dot` with a large offset, all queries are one query | The least effort follows the overlap of the queries' neighbors, and an effort above 2 also tightens the codes' limits | 0.905 to 0.945 | Above 0.99 | None |
+
+Two smaller changes add margin on rows without structure. A novel query's narrower bound now applies only with a projection, whose model
+overstates the error: that costs a 64-d cross-modal search 6%, and removes its loss of 0.005 in the bound. The rank's exponent rose from 0.7
+to 0.8, which costs 1%.
+
+## Heavy tails
+
+The rows of seed 609 that use the rare dimensions were spread over all cells. The found ones had a mean rank of a fifth of the scanned cells.
+
+| Option | Seed 609 | Ordinary cost | Verdict |
+| --- | --- | --- | --- |
+| None | 0.87 | | |
+| A `min_growth` of 0.5 | | 1 to 4%, 12% cross-modal, and up to 0.3 more rounds | No |
+| Always scan 7 times the mean rank | 0.989 | 20 to 33% | No |
+| Scan the cells whose gap to the k-th score is within 30% of the results' | 0.917 | 3 to 20% | No |
+| **Surprise**: scan 10 times the mean rank if the results lie about 9 deviations of the cells' means above their cells | 0.99 | 4% | Kept, but seeds 2288, 2473 and 2645 stayed at 0.87 to 0.91 |
+| Cells of their own for rows with a large Mahalanobis distance | Not built | A matrix product for each row of a build | |
+| The Cauchy-Schwarz bound for any query that lies mostly outside the scan space | Fixes sparse rows | Triples real text-to-image queries, which have over 70% there | No |
+| **Rarity**: the model has each dimension's kurtosis, and a query on heavy-tailed ones gets six times the targets and that bound | Above 0.968, also for those three | None | Kept |
+
+**Wrong guess:** that a search can always see its own loss. If rare rows fill a few cells and are scattered over the others, the found ones have
+the first ranks, exactly as for a query near a group. Only the model knows the difference. Real and generated embeddings have a kurtosis
+ratio of 0.93 to 0.99, and the failing classes 2.6 to 14. The ratio is relative to the table's own rows, so that a table of sparse vectors does not pay
+for every query. Rarity sees only the table's axes; surprise does not depend on them.
+
+**Wrong guess:** that late ranks identify a failing query. The hardest fifth of ordinary queries has the same ranks, and the rule gives those up on purpose.
+
+**Wrong guess:** that the cells of copies should count once in every rank. They still use up the target, so seed 6398 fell from 0.998 to 0.862.
+
+Promoting narrow cells whose mean reaches the k-th score, and a higher power mean for clusters, changed no failing class.
+
+## Calibration
+
+A class of made-up queries, each value from another row, was tried as a stand-in for unseen classes. It had 0.984 on the table where foreign queries had
+0.932, and its searches cost up to 25 times a stored-like one. It was not built.
+
+That class does show why novel queries keep their fixed effort. On 1M x 64, half of it gives cross-modal queries 0.966 in place of 0.989, for a third less
+cost, but takes the made-up class from 0.973 to 0.925. An effort that is calibrated on one novel class would break the promise for the next. It would have
+to apply only to queries in the direction of the measured ones.
+
+A first generation used to keep an effort of 1, and narrow tables then had a recall of 0.99. Calibration now starts from the least effort. On 169 tables
+of up to 310,000 rows, an effort of 0.42 with a target of 0.97 for stored rows added one miss to two, at 0.945. So an effort below 1 needs 0.975 until live queries
+are known, and is not chosen if the stored rows have near-duplicates that real queries may lack.
