@@ -74,4 +74,6 @@ to apply only to queries in the direction of the measured ones.
 
 A first generation used to keep an effort of 1, and narrow tables then had a recall of 0.99. Calibration now starts from the least effort. On 169 tables
 of up to 310,000 rows, an effort of 0.42 with a target of 0.97 for stored rows added one miss to two, at 0.945. So an effort below 1 needs 0.975 until live queries
-are known, and is not chosen if the stored rows have near-duplicates that real queries may lack.
+are known, and is not chosen if the stored rows have near-duplicates that real queries may lack. A table that then doubled without a rebuild had 0.937 for its old topics,
+so such an effort also returns to 1 in clusters that have outgrown their training, among drifted rows, and under a selective filter.
+That class had only 0.951 at an effort of 1, so grown clusters also count as half of the drift.

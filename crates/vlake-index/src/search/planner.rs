@@ -356,6 +356,9 @@ impl<'a> Search<'a> {
             samples,
             self.hidden_keys.len(),
         );
+        let cells_per_cluster =
+            self.work.opened_cell_count as f32 / self.get_probed_cluster_count() as f32;
+        self.rule.measure_growth(query, cells_per_cluster);
         let threshold = self.candidates.get(self.rule.k - 1).map_or(f32::MIN, |last| last.key);
         let outlying_nodes =
             self.router.find_outlying_nodes(query, &self.rule, &self.outlying_clusters, threshold);
@@ -367,7 +370,6 @@ impl<'a> Search<'a> {
 
         let rows: Vec<_> = samples.iter().filter_map(|row| Some((row.key, row.cell?))).collect();
         let ranking = self.rule.measure_cell_ranking(query, &rows, threshold);
-        let cells_per_cluster = self.work.opened_cell_count as f32 / opened_nodes.len() as f32;
         let create_forecast = |nodes: &[u32]| {
             let nodes = nodes.iter().map(|&node| clusters.get_node(node));
             Forecast::new(query, &self.moments, cells_per_cluster, &ranking, nodes)

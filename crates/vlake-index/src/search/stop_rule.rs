@@ -36,6 +36,12 @@ const OUTLIER_END: f32 = 0.5;
 const OVERLAY_START: f32 = 0.4;
 const OVERLAY_END: f32 = 0.8;
 
+/// Growth rises from 0 to 1 over this range of the opened clusters' size, relative to that in training.
+const GROWTH_START: f32 = 1.4;
+const GROWTH_END: f32 = 1.9;
+/// The added cells use up a part of the target, so full growth counts as this much drift.
+const GROWTH_DRIFT: f32 = 0.5;
+
 /// The share of the rows that a search misses falls as the effort to the power of minus one over this.
 const HIDDEN_EXPONENT: f32 = 0.75;
 
@@ -74,6 +80,7 @@ pub(super) struct StopRule<'a> {
     row_counts: (usize, usize),
     flatness: f32,
     drift: f32,
+    growth: f32,
     concentration: f32,
     /// The number of deleted rows that are nearer than the k-th, per k.
     hidden_ratio: f32,
@@ -96,6 +103,7 @@ impl<'a> StopRule<'a> {
             row_counts: (query.model.options.cluster_row_count, query.model.options.cell_row_count),
             flatness: 1.0,
             drift: 0.0,
+            growth: 0.0,
             concentration: 0.0,
             hidden_ratio: 0.0,
         }
@@ -158,6 +166,15 @@ impl<'a> StopRule<'a> {
         self.sparsity = compute_ramp(-match_count.ln(), -sparse_range.0.ln(), -sparse_range.1.ln());
     }
 
+    /// `cells_per_cluster` is the mean of the opened clusters.
+    pub fn measure_growth(&mut self, query: &Query<'_>, cells_per_cluster: f32) {
+        let options = &query.model.options;
+        let trained_count = options.cluster_row_count as f32 / options.cell_row_count as f32;
+        // Results in one cell, such as copies that make a cluster large, are not harder to find.
+        self.growth = compute_ramp(cells_per_cluster / trained_count, GROWTH_START, GROWTH_END)
+            * (1.0 - self.concentration);
+    }
+
     /// `excess_sum` is how far the samples lie above the means of their clusters.
     fn compute_flatness(&self, best_samples: &[Sample], excess_sum: f32) -> f32 {
         let StopParameters { flat_slope, max_flatness, max_flatness_of_k, .. } = *self.parameters;
@@ -218,7 +235,10 @@ impl<'a> StopRule<'a> {
         // Calibration on stored rows says little about a novel query, and never that it needs less.
         let novel_effort = (self.effort / parameters.novel_base_effort).max(1.0);
         let novel_effort = novel_effort.powf(parameters.novel_effort_exponent);
-        let effort = self.interpolate(ByNovelty(self.effort, novel_effort));
+        // An effort below 1 holds only for searches like those that calibration has measured.
+        let unfamiliarity = self.growth.max(self.drift).max(self.skew).max(self.sparsity).min(1.0);
+        let familiar_effort = self.effort.max(self.effort.powf(1.0 - unfamiliarity));
+        let effort = self.interpolate(ByNovelty(familiar_effort, novel_effort));
         let flatness_weight = 1.0 - (1.0 - parameters.novel_flatness_weight) * self.novelty;
         let hidden_factor =
             (1.0 + self.hidden_ratio / parameters.hidden_rows_per_effort).powf(HIDDEN_EXPONENT);
@@ -228,7 +248,7 @@ impl<'a> StopRule<'a> {
         let ranked_count = ranked_count.max(min_multiple * mean_rank);
         ranked_count.max(initial_count)
             * (effort * hidden_factor).powf(rule.effort_exponent)
-            * parameters.drift_factor.powf(self.drift)
+            * parameters.drift_factor.powf(self.drift.max(GROWTH_DRIFT * self.growth))
             * self.flatness.powf(rule.flatness_exponent * flatness_weight)
             * self.shortage_factor
             / node_share
