@@ -108,3 +108,10 @@ explained: the machine was overloaded, and the link's use was not recorded.
 The first rule held back the hedge of an upload whenever the class's limit had just fallen. A lost response lowers the limit too, so two of
 them delayed a put of 9 MiB for up to 25 s. The rule now asks whether the latest sample was late, which a full link causes and a lost
 response does not, and that put takes under 4 s again. The runs behind the proxy above were not repeated with this rule.
+
+## The slow builder was not the limiter's fault
+
+The simulator's builder with ten times the latency took 80 to over 120 s, against its limit of 120 s, and failed on 2 of 8 seeds. **Wrong guesses:** a
+threshold that follows the samples' jitter changed nothing, and neither did switching off both congestion signals (104 to 118 s). The node had
+memory for one large task, and each rebuild task and each fold reserved all of it, so they took turns. Reserving by the table's size for
+rebuild tasks alone gave 82 to 104 s, and for both 62 to 87 s. One seed of the eight still fails, because its first build is abandoned early.

@@ -19,6 +19,13 @@ pub fn estimate_entry_size_bytes(settings: &TableSettings) -> u64 {
     (point_dimension * size_of::<i16>() + ENTRY_OVERHEAD_BYTES) as u64
 }
 
+/// The size of the entries of all rows. No task reads more, so the tasks of a small table can run
+/// beside each other on a node whose memory holds only one large task.
+pub fn estimate_table_size_bytes(head: &Snapshot) -> u64 {
+    let row_count = head.get_row_count() + head.get_pending_writes().get_row_count();
+    (row_count + head.get_removed_row_count()) * estimate_entry_size_bytes(head.get_settings())
+}
+
 /// The files below `file_id_end`, and the rows of them that a build puts into its runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FilePrefix {

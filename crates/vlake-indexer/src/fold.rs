@@ -12,6 +12,7 @@ use vlake_index::ShardId;
 
 use crate::IndexerOptions;
 use crate::backlog::compute_backlog_limits;
+use crate::backlog::estimate_table_size_bytes;
 use crate::context::{Backoff, Context, NodeContext};
 use crate::merge::plan_merge;
 use crate::run::{Merger, write_base_run};
@@ -173,7 +174,8 @@ async fn fold_shard(
             .cloned()
             .ok_or_else(|| Error::conflict(format!("shard {shard} is folded already")))
     };
-    let resources = context.node.background.reserve(u64::MAX).await;
+    let resources =
+        context.node.background.reserve(estimate_table_size_bytes(&context.get_head()?)).await;
     let head = context.get_head()?;
     let generation = get_pending_generation(&head)?;
     let _lease = context.table.hold_fence(&head);

@@ -21,7 +21,7 @@ use vlake_core::envelope::Format;
 
 use super::claims::{Claim, Listing, read_listing};
 use super::{Phase, Rebuild, WORK};
-use crate::backlog::FilePrefix;
+use crate::backlog::{FilePrefix, estimate_table_size_bytes};
 use crate::resources::Resources;
 
 pub(super) const MARKER_FORMAT: Format =
@@ -134,11 +134,12 @@ impl<'a, T: Output> StepRunner<'a, T> {
                 reservation = None;
             } else if reservation.is_none() {
                 let (start, spill_store) = (next_start, self.rebuild.spills.get_store());
+                let size_bytes = estimate_table_size_bytes(&self.rebuild.context.get_head()?);
                 reservation = Some(Box::pin(async move {
                     if !start_interval.is_zero() {
                         sleep_until(start + start_interval).await;
                     }
-                    node.background.reserve_with_spill_store(u64::MAX, spill_store).await
+                    node.background.reserve_with_spill_store(size_bytes, spill_store).await
                 }));
             }
             tokio::select! {
