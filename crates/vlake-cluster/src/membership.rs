@@ -46,9 +46,18 @@ impl Cluster {
         timeout(self.shared.options.ping_timeout * JOIN_TIMEOUT_FACTOR, checks).await.ok();
     }
 
+    /// A heartbeat is early when that of a peer fails, to find out whether the store is at fault. If it
+    /// only rejects writes, as when it is full, the peers must keep serving their shards.
     pub(crate) async fn run_heartbeats(&self) {
+        let (options, mut started_at) = (&self.shared.options, Instant::now());
         loop {
-            sleep(self.shared.options.heartbeat_interval).await;
+            let wait_for_peer_failure = async {
+                while !self.shared.peers.lock().has_lost_heartbeat_after(started_at) {
+                    sleep(options.detection_interval).await;
+                }
+            };
+            timeout(options.heartbeat_interval, wait_for_peer_failure).await.ok();
+            started_at = Instant::now();
             self.exchange_heartbeats().await;
         }
     }

@@ -57,6 +57,10 @@ struct Peer {
     announcement: Option<Announcement>,
     /// The last evidence of a live heartbeat: a listing or the peer's own word.
     confirmed_at: Option<Instant>,
+    /// When the peer announced that its heartbeat fails.
+    heartbeat_lost_at: Option<Instant>,
+    /// Whether this node's heartbeat has succeeded since then, so that the fault is not the store's.
+    is_cut_off_from_store: bool,
     /// The start of the first call since the last response.
     unanswered_since: Option<Instant>,
     unreachable_since: Option<Instant>,
@@ -84,7 +88,16 @@ impl Peers {
         // After an outage of the store every heartbeat is old, so the first listing removes none.
         if self.local.has_heartbeat {
             self.peers.retain(|_, peer| peer.confirmed_at >= Some(listed_at));
+            for peer in self.peers.values_mut() {
+                peer.is_cut_off_from_store |=
+                    peer.heartbeat_lost_at.is_some_and(|lost_at| lost_at <= listed_at);
+            }
         }
+    }
+
+    /// Whether a peer has announced after `time` that its heartbeat fails.
+    pub fn has_lost_heartbeat_after(&self, time: Instant) -> bool {
+        self.peers.values().any(|peer| peer.heartbeat_lost_at > Some(time))
     }
 
     pub fn record_announcement(&mut self, announcement: Announcement) -> bool {
@@ -103,6 +116,11 @@ impl Peers {
                 }
             }
             _ => (peer.unreachable_since, peer.is_removed) = (None, false),
+        }
+        if announcement.has_heartbeat {
+            (peer.heartbeat_lost_at, peer.is_cut_off_from_store) = (None, false);
+        } else if !announcement.has_left {
+            peer.heartbeat_lost_at.get_or_insert_with(Instant::now);
         }
         peer.announcement = Some(announcement);
         true
@@ -207,7 +225,7 @@ impl Peers {
             let announcement = peer.announcement.as_ref().filter(|known| !known.has_left)?;
             Some(
                 announcement
-                    .to_member(announcement.has_heartbeat && peer.unreachable_since.is_none()),
+                    .to_member(!peer.is_cut_off_from_store && peer.unreachable_since.is_none()),
             )
         }));
         members.sort_by(|left, right| left.address.cmp(&right.address));

@@ -223,6 +223,25 @@ async fn outage_of_the_whole_store_moves_no_key() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn peers_stay_reachable_while_the_heartbeats_of_all_fail() {
+    let (fixture, mut nodes) = (Fixture::new(), Vec::new());
+    for index in 0..3 {
+        nodes.push(fixture.start_node(index).await);
+        // Their heartbeats then fail and recover at different times.
+        sleep(3 * SECOND / 2).await;
+    }
+    for has_outage in [true, false] {
+        nodes.iter().for_each(|node| node.store.set_outage(has_outage));
+        for _ in 0..3000 {
+            for node in &nodes {
+                assert!(nodes.iter().all(|peer| node.is_reachable(peer) == Some(true)));
+            }
+            sleep(SECOND / 100).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn idle_traffic_of_a_node_is_bounded_in_a_cluster_of_200() {
     let fixture = Fixture::new();
     let nodes = fixture.start_nodes(200).await;
