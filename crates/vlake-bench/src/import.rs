@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use vlake_storage::{S3Options, Store};
+use vlake_core::Environment;
+use vlake_storage::{LimitedStore, S3Options, Store, StoreClass};
 use vlake_workload::Dataset;
 
 use crate::data::{DataArguments, FloatType, PartArguments, write_parquet};
@@ -54,7 +55,9 @@ pub struct ImportFiles {
 
 impl ImportFiles {
     pub fn new(store: &Path, dataset: Arc<Dataset>, float_type: FloatType) -> Result<Self> {
-        Ok(Self { store: open_store(store)?, dataset, float_type })
+        // It repeats requests that fail or are late.
+        let store = LimitedStore::new(open_store(store)?, Environment::for_system(1));
+        Ok(Self { store: Arc::new(store).with_class(StoreClass::Write), dataset, float_type })
     }
 
     /// Returns the files' paths, relative to the store.

@@ -84,6 +84,8 @@ fn create_options(address: &str, roles: &[Role], scale: f64) -> NodeOptions {
     let scale_size = |size: &mut u64| *size = (*size as f64 * scale) as u64;
     let mut options = NodeOptions::new(address, roles, 8 << 30);
     options.cluster.zone = Some("a".into());
+    // Its bursts would otherwise count in the CPU time of the few searches of a day.
+    options.query.monitor_cpu_share *= scale;
     options.catalog.staging_grace = STAGING_GRACE;
     options.indexer.delta_interval = DELTA_INTERVAL;
     scale_size(&mut options.indexer.max_merge_size_bytes);
