@@ -40,8 +40,10 @@ const TIMEOUT_VALUES_PER_SECOND: f64 = 1e6;
 /// Uncovered and queued rows together stay within this many budgets of the exact scan: one for the
 /// delta that is being built, and one for the next. A longer queue would only add latency.
 const MAX_UNINDEXED_BUDGET_COUNT: u64 = 2;
-/// For this long after a table's writes have exceeded the scan's budget, all of them are queued.
-/// Otherwise a load would keep that budget full, and every search would scan it.
+/// A write that finds one part in this many of the scan's budget in use belongs to a load. The whole
+/// budget costs a search several times as much as the index does.
+const LOAD_BUDGET_DIVISOR: u64 = 4;
+/// For this long after such a write, all writes to the table are queued.
 const LOAD_DURATION: Duration = Duration::from_secs(2);
 /// A release costs every search, so the queue for writes with a timeout follows their waits. Its
 /// limit, in budgets, shrinks while they take over this share of the timeout, and grows otherwise.
@@ -228,7 +230,7 @@ impl IndexGate {
             && unindexed + unfolded <= max_delta_row_count
             && head.get_row_count() + queued <= compute_model_capacity(&self.options, head);
 
-        if !has_room || unindexed + row_count > budget {
+        if !has_room || unindexed > budget / LOAD_BUDGET_DIVISOR || unindexed + row_count > budget {
             self.record_load(head);
         }
         let mut loads = self.loads.lock();

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio::task::yield_now;
 use tokio::time::timeout;
 use vlake_api::{MAX_BODY_SIZE_BYTES, MAX_DELETE_ID_COUNT};
 use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Reservation, Result};
@@ -87,6 +89,9 @@ pub struct BodyBudgets {
     responses: MemoryBudget,
     waiting_responses: Semaphore,
     discards: Arc<Semaphore>,
+    /// An upload copies one chunk for each turn, and the I/O threads then run their other tasks. So
+    /// a search waits for a few chunks, and not for all uploads.
+    upload_turns: Semaphore,
 }
 
 pub async fn read_body(
@@ -119,7 +124,13 @@ pub async fn read_body(
             // Only the pages that get written become resident.
             content.reserve_exact(size_bytes - content.len());
         }
-        content.extend_from_slice(&chunk);
+        if content.len() < SMALL_BODY_SIZE_BYTES {
+            content.extend_from_slice(&chunk);
+        } else {
+            let _turn = budgets.upload_turns.acquire().await;
+            content.extend_from_slice(&chunk);
+            yield_now().await;
+        }
         let Some(next_chunk) = read_chunk(body).await? else { break };
         (required_size, chunk) = (content.len() + next_chunk.len(), next_chunk);
         check_body_size(required_size, &budgets.others)?;
@@ -135,6 +146,7 @@ impl BodyBudgets {
             responses: create_request_budget(plan.response_bytes),
             waiting_responses: Semaphore::new(MAX_WAITING_RESPONSE_COUNT),
             discards: Arc::new(Semaphore::new(MAX_DISCARD_COUNT)),
+            upload_turns: Semaphore::new(Handle::current().metrics().num_workers().div_ceil(2)),
         }
     }
 
