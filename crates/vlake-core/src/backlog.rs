@@ -33,6 +33,10 @@ impl Backlog {
         work.await
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.count.load(Ordering::SeqCst) == 0
+    }
+
     pub fn is_full(&self) -> bool {
         self.count.load(Ordering::SeqCst) >= self.max_count
     }

@@ -33,6 +33,8 @@ pub enum Priority {
 pub struct Compute {
     pools: Option<Arc<Pools>>,
     job_delay: Option<Arc<JobDelay>>,
+    /// Overrides the priority of every job.
+    fixed_priority: Option<Priority>,
 }
 
 /// Takes the simulated time of a job that has recorded this much work.
@@ -57,7 +59,7 @@ impl Pools {
 impl Compute {
     /// Runs all work in the calling task, which keeps a simulation deterministic.
     pub fn inline() -> Self {
-        Self { pools: None, job_delay: None }
+        Self { pools: None, job_delay: None, fixed_priority: None }
     }
 
     /// As [`Self::inline`], but a job returns only after `job_delay`, which gets its priority and
@@ -65,7 +67,7 @@ impl Compute {
     pub fn simulated(
         job_delay: impl Fn(Priority, u64) -> BoxFuture<'static, ()> + Send + Sync + 'static,
     ) -> Self {
-        Self { pools: None, job_delay: Some(Arc::new(job_delay)) }
+        Self { job_delay: Some(Arc::new(job_delay)), ..Self::inline() }
     }
 
     pub fn with_threads(thread_count: usize) -> Self {
@@ -83,7 +85,12 @@ impl Compute {
             .expect("threads can be created");
         let (idle_completed_count, fallback_end) = Default::default();
         let pools = Pools { foreground, background, idle, idle_completed_count, fallback_end };
-        Self { pools: Some(Arc::new(pools)), job_delay: None }
+        Self { pools: Some(Arc::new(pools)), ..Self::inline() }
+    }
+
+    /// The same pools, on which every job has `priority`.
+    pub fn with_priority(&self, priority: Priority) -> Self {
+        Self { fixed_priority: Some(priority), ..self.clone() }
     }
 
     /// The number of jobs of one priority that run at once.
@@ -97,6 +104,7 @@ impl Compute {
         priority: Priority,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        let priority = self.fixed_priority.unwrap_or(priority);
         let Some(pools) = &self.pools else {
             let Some(job_delay) = &self.job_delay else { return job() };
             let (output, value_count) = measure_cpu_work(job);

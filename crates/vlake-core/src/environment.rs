@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 
-use crate::{Compute, SearchActivity};
+use crate::{Compute, Priority, SearchActivity};
 
 /// The machine that a node runs on. The simulator's host can pause or end all of a node's tasks
 /// and skew its clock.
@@ -94,6 +94,11 @@ impl Environment {
 
     pub fn get_compute(&self) -> &Compute {
         &self.compute
+    }
+
+    /// See [`Compute::with_priority`].
+    pub fn with_priority(&self, priority: Priority) -> Self {
+        Self { compute: self.compute.with_priority(priority), ..self.clone() }
     }
 
     pub fn get_search_activity(&self) -> &Arc<SearchActivity> {

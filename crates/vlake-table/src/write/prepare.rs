@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use vlake_api::MAX_DELETE_ID_COUNT;
 use vlake_catalog::{ColumnSet, DataFile, Operation, Snapshot};
 use vlake_core::{
-    CallTimer, Deadline, Error, ErrorKind, Priority, Result, RowFormat, RowId, RowIdRef,
+    CallTimer, Compute, Deadline, Error, ErrorKind, Priority, Result, RowFormat, RowId, RowIdRef,
 };
 
 use super::input::{MeasuredRows, estimate_memory_bytes};
@@ -76,8 +76,11 @@ impl Writer {
             Write::Append { format, content } | Write::Upsert { format, content } => {
                 let size_bytes = content.len();
                 // A compressed body says little about the cost of decoding it.
-                let decode =
-                    timer.run_as_work(self.prepare_rows(&rules, format, content, is_upsert));
+                let decode = |priority| {
+                    timer.run_as_work(
+                        self.prepare_rows(priority, &rules, format, content, is_upsert),
+                    )
+                };
                 let is_serving = self.environment.get_search_activity().is_serving();
                 let rows = self.cpu_queue.run_in_turn(size_bytes, is_serving, decode).await;
                 let rows = rows.map_err(convert_input_error)?;
@@ -100,14 +103,16 @@ impl Writer {
 
     async fn prepare_rows(
         &self,
+        priority: Priority,
         rules: &InputRules,
         format: RowFormat,
         content: Bytes,
         is_upsert: bool,
     ) -> Result<PreparedRows> {
-        let compute = self.environment.get_compute();
+        let environment = self.environment.with_priority(priority);
+        let compute = environment.get_compute();
         let mut memory = MemoryShare::new(&self.memory_budget);
-        let content = self.convert_rows(rules, format, content, &mut memory).await?;
+        let content = self.convert_rows(compute, rules, format, content, &mut memory).await?;
         let base_bytes = memory.get_size_bytes();
         let validation = Validation {
             compute,
@@ -118,7 +123,7 @@ impl Writer {
         };
         let file = validation.run(&mut memory).await?;
 
-        let reader = Reader::new(self.environment.clone(), self.store.clone(), &rules.settings);
+        let reader = Reader::new(environment.clone(), self.store.clone(), &rules.settings);
         let measure_rows =
             |residency| reader.estimate_loaded_size_bytes(file.row_count.into(), residency);
         let index_size_bytes = measure_rows(Residency::Codes);
@@ -153,12 +158,12 @@ impl Writer {
 
     async fn convert_rows(
         &self,
+        compute: &Compute,
         rules: &InputRules,
         format: RowFormat,
         content: Bytes,
         memory: &mut MemoryShare,
     ) -> Result<Bytes> {
-        let compute = self.environment.get_compute();
         let (input, options) = (content.clone(), self.options.clone());
         let estimate = move || estimate_memory_bytes(format, &input, &options);
         memory.grow_to(compute.run(Priority::Foreground, estimate).await?).await?;
