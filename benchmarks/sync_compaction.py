@@ -6,7 +6,7 @@ load is open-loop, and latency counts from the scheduled time. The script prints
 phase; a phase named "sync" lasts until the new version is visible. A sample of the answers is
 compared with brute force.
 
-    benchmarks/sync_compaction.py target/release/vlake --rows 2000000 --rate 1000
+    benchmarks/sync_compaction.py target/release/vlake --data data/synthetic --rate 1000
 """
 
 import argparse
@@ -39,13 +39,6 @@ WINDOW_SECONDS = 2
 Answer = tuple[float, float, NDArray[np.float32], Any]
 
 
-def create_vectors(arguments: argparse.Namespace) -> NDArray[np.float32]:
-    rng = np.random.default_rng(arguments.seed)
-    centers = rng.standard_normal((20_000, arguments.dimension), np.float32)
-    vectors = rng.standard_normal((arguments.rows, arguments.dimension), np.float32) * 0.7
-    return np.asarray(vectors + centers[rng.zipf(1.1, arguments.rows) % len(centers)], np.float32)
-
-
 def write_source(directory: Path, vectors: NDArray[np.float32], file_count: int) -> None:
     for ids in np.array_split(np.arange(len(vectors)), file_count // PARTITION_COUNT):
         column = fixed_size_list_array(Array.from_numpy(vectors[ids].ravel()), vectors.shape[1])
@@ -71,7 +64,7 @@ def run_client(address: str, queries: NDArray[np.float32], rate: float, pipe: An
         while not pipe.poll():
             scheduled_time += rng.exponential(CLIENT_THREAD_COUNT / rate)
             query = queries[int(len(queries) ** rng.random()) - 1]
-            query = query + rng.standard_normal(len(query), np.float32) * np.float32(0.3)
+            query = query + rng.standard_normal(len(query), np.float32) * query.std() * 0.05
             body = json.dumps({"vector": base64.b64encode(query.data).decode(), "k": K})
             time.sleep(max(0, scheduled_time - time.time()))
             connection.request("POST", "/v1/tables/items/search", body.encode())
@@ -112,7 +105,8 @@ def report_phase(name: str, answers: list[Answer], vectors: NDArray[np.float32])
 
 
 def run_benchmark(stack: ExitStack, arguments: argparse.Namespace, directory: Path) -> None:
-    vectors, source = create_vectors(arguments), directory / "source"
+    vectors, source = np.load(arguments.data / "base.npy"), directory / "source"
+    queries = np.load(arguments.data / "queries.npy")
     write_source(source, vectors, arguments.files)
 
     def start_node(roles: str) -> str:
@@ -128,13 +122,13 @@ def run_benchmark(stack: ExitStack, arguments: argparse.Namespace, directory: Pa
         subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
 
     url, _ = start_node("query,ingest"), start_node("index")
-    run_command("create-table", "items", "--dimension", arguments.dimension, "--metric", "l2")
+    run_command("create-table", "items", "--dimension", vectors.shape[1], "--metric", "l2")
     run_command("sync", "items", "--delta", source)
     context, pipes = multiprocessing.get_context("spawn"), []
     for _ in range(CLIENT_PROCESS_COUNT):
         pipe, client_pipe = context.Pipe()
         rate = arguments.rate / CLIENT_PROCESS_COUNT
-        client_arguments = (url.removeprefix("http://"), vectors[:20_000], rate, client_pipe)
+        client_arguments = (url.removeprefix("http://"), queries, rate, client_pipe)
         context.Process(target=run_client, args=client_arguments, daemon=True).start()
         pipes.append(pipe)
     time.sleep(5)
@@ -163,12 +157,10 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument("binary")
-    parser.add_argument("--rows", type=int, default=2_000_000)
-    parser.add_argument("--dimension", type=int, default=64)
+    parser.add_argument("--data", type=Path, required=True, help="has base.npy and queries.npy")
     parser.add_argument("--files", type=int, default=1000)
     parser.add_argument("--rate", type=float, default=1000, help="searches a second")
     parser.add_argument("--seconds", type=float, default=20, help="the length of a quiet phase")
-    parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
         run_benchmark(stack, arguments, Path(directory))

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, QueryBuilder, write_deltalake
 from lake_support import (
+    DIMENSION,
     S3_ENDPOINT,
     S3_VARIABLES,
     assert_equal_rows,
@@ -156,6 +157,20 @@ def test_partition_columns_keep_their_types(lake):
     table.sync(delta=directory)
     expected = {name: value for name, (_, value) in values.items()}
     assert search_rows(table, list(values)) == [{"id": 1} | expected]
+
+
+def test_filter_sees_partition_values_and_deletion_vectors(lake):
+    directory = lake.warehouse / "filtered"
+    table = lake.connection.create_table("filtered", DIMENSION, metric="l2", attributes=["tenant"])
+    options = {"partition_by": ["tenant"], "configuration": DELETION_VECTORS}
+    write_deltalake(directory, create_tenant_rows(range(300)), **options)
+    for deleted_ids in [[1], [1, 4]]:
+        set_delta_deletion_vectors(directory, deleted_ids)
+        table.sync(delta=directory)
+        expected = [{"id": id, "tenant": "07"} for id in range(1, 300, 3) if id not in deleted_ids]
+        assert search_rows(table, ["tenant"], filter="tenant = '07'") == expected
+        table.wait_until_indexed()
+        assert search_rows(table, ["tenant"], filter="tenant = '07'") == expected
 
 
 def test_null_vectors_are_refused_or_skipped_and_deletes_keep_their_positions(lake):
