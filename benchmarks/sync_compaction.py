@@ -4,7 +4,8 @@
 The source has ten partitions of small files. One partition is compacted, and then all of them. The
 load is open-loop, and latency counts from the scheduled time. The script prints one line for each
 phase; a phase named "sync" lasts until the new version is visible. A sample of the answers is
-compared with brute force.
+compared with brute force. It needs 8 cores: 3 for the query node, 2 for the index node, and the
+others for the clients and the compaction.
 
     benchmarks/sync_compaction.py target/release/vlake --data data/synthetic --rate 1000
 """
@@ -109,9 +110,10 @@ def run_benchmark(stack: ExitStack, arguments: argparse.Namespace, directory: Pa
     queries = np.load(arguments.data / "queries.npy")
     write_source(source, vectors, arguments.files)
 
-    def start_node(roles: str) -> str:
-        command = [arguments.binary, "serve", "--store", directory / "store", "--source", source]
-        command += ["--roles", roles, "--threads", "3", "--memory-limit", "6GiB"]
+    def start_node(roles: str, cores: list[int]) -> str:
+        command = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+        command += [arguments.binary, "serve", "--store", directory / "store", "--source", source]
+        command += ["--roles", roles, "--memory-limit", "6GiB"]
         command += ["--listen", "127.0.0.1:0", "--log-level", "warn", "--exit-on-stdin-close"]
         node = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         assert stack.enter_context(node) and node.stdout is not None
@@ -121,7 +123,9 @@ def run_benchmark(stack: ExitStack, arguments: argparse.Namespace, directory: Pa
         command = (arguments.binary, *command, "--url", url)
         subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
 
-    url, _ = start_node("query,ingest"), start_node("index")
+    cores = sorted(os.sched_getaffinity(0))
+    url, _ = start_node("query,ingest", cores[:3]), start_node("index", cores[3:5])
+    os.sched_setaffinity(0, cores[5:])
     run_command("create-table", "items", "--dimension", vectors.shape[1], "--metric", "l2")
     run_command("sync", "items", "--delta", source)
     context, pipes = multiprocessing.get_context("spawn"), []

@@ -126,6 +126,33 @@ def test_sync_catches_up_after_a_vacuum_and_a_cleanup_of_the_log(lake):
     assert lake.run_command("verify", table.name).returncode == 0
 
 
+def test_backup_of_a_following_table_survives_restores_and_vacuums(lake, tmp_path):
+    directory = lake.store / "in/saved"
+    table = lake.connection.create_table("saved", DIMENSION, metric="l2", attributes=["tenant"])
+    options = {"partition_by": ["tenant"], "configuration": DELETION_VECTORS}
+    write_deltalake(directory, create_tenant_rows(range(300)), **options)
+    steps = [
+        (lambda: set_delta_deletion_vectors(directory, [1, 2]), True),
+        (lambda: DeltaTable(directory).restore(0), True),
+        # No backup copies the files of this version before the vacuum deletes them.
+        (lambda: DeltaTable(directory).delete("id = 4"), False),
+        (lambda: DeltaTable(directory).delete("id = 7"), False),
+        (lambda: vacuum(DeltaTable(directory)), True),
+    ]
+    for step, is_saved in steps:
+        step()
+        table.sync(delta=directory)
+        table.wait_until_indexed()
+        if is_saved:
+            table.backup(tmp_path / "copy")
+    with run_lake(tmp_path / "copy", lake.warehouse) as restored_lake:
+        restored_table = restored_lake.connection.open_table("saved")
+        assert restored_table.get_status().source == table.get_status().source
+        assert_equal_rows(restored_table, read_delta(directory)[1])
+        assert len(search_rows(restored_table, filter="tenant = '07'")) == 98
+        assert restored_lake.run_command("verify", "saved").returncode == 0
+
+
 def test_source_that_was_created_again_replaces_the_rows(lake):
     directory, table = lake.warehouse / "again", lake.create_table("again")
     for ids in [[1], [2]]:
