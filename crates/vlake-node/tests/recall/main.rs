@@ -160,6 +160,17 @@ async fn tables_with_few_rows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replacement_of_all_files_after_sampled_searches() {
+    let data = Data::generate(41, ROW_COUNT);
+    let table = TestTable::build_monitored(Metric::L2, data.rows.clone()).await;
+    table.send_traffic(&data.queries).await;
+    let recall = table.replace_files().await.recall.unwrap();
+    assert!(recall.classes.iter().any(|class| class.name.starts_with("live")), "{recall:?}");
+    assert!(recall.meets_target && recall.precision == 0, "{recall:?}");
+    data.check_recall("replaced files", &table).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn every_k() {
     let data = Data::generate(14, ROW_COUNT);
     let table = TestTable::build(Metric::Cosine, data.rows).await;

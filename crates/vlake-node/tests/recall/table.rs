@@ -13,6 +13,7 @@ use vlake_core::{Environment, Metric, RowId};
 use vlake_index::Model;
 use vlake_node::{Node, NodeOptions};
 use vlake_storage::{MemoryStore, Store};
+use vlake_table::{FileChange, WriteOptions};
 use vlake_workload::live::create_record_batch;
 use vlake_workload::ndarray::{ArrayView1, Axis};
 use vlake_workload::{GroundTruth, Vectors};
@@ -123,6 +124,19 @@ impl TestTable {
             self.node.delete("t", chunk.to_vec(), None).await.unwrap();
         }
         self.deleted_ids.extend(ids);
+    }
+
+    /// Replaces every file by a copy, which becomes visible with a rebuild. Returns the status then.
+    pub async fn replace_files(&self) -> TableStatus {
+        let files = self.node.list_files("t", Default::default()).await.unwrap().files;
+        let paths: Vec<String> = files.into_iter().map(|file| file.path).collect();
+        let copies: Vec<String> = (0..paths.len()).map(|index| format!("copy{index}")).collect();
+        for (path, copy) in paths.iter().zip(&copies) {
+            self.store.put(copy, self.store.get(path).await.unwrap()).await.unwrap();
+        }
+        let options = WriteOptions { is_deferred: true, ..WriteOptions::default() };
+        self.node.change_files("t", FileChange::from_paths(copies, paths), options).await.unwrap();
+        self.wait_until(|status| status.pending_row_count == 0).await
     }
 
     pub async fn rebuild(&self) {

@@ -77,6 +77,10 @@ impl Evaluator<'_> {
 
     /// Leaves `queries` only the rows that the index should find.
     pub async fn retain_indexed_rows(&self, queries: &mut [TestQuery]) -> Result<()> {
+        // The files that a build has skipped are visible until it is published.
+        if let Some(build) = self.index.snapshot.get_build().filter(|_| self.index.is_pending) {
+            queries.iter_mut().for_each(|query| query.forget_files(&build.skipped_files));
+        }
         TestQuery::retain_live_rows(queries, &self.index.snapshot, self.index.covered_end).await
     }
 

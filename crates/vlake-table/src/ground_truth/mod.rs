@@ -9,6 +9,7 @@ use std::sync::Arc;
 use crate::Selection;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use vlake_catalog::FileSet;
 use vlake_catalog::{Snapshot, TableSettings};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Metric, Neighbor, Result};
@@ -167,6 +168,10 @@ impl TestQuery {
     fn find_distance(&self, row: &Neighbor) -> Option<f64> {
         let is_same = |known: &&Neighbor| (known.file_id, known.row) == (row.file_id, row.row);
         self.neighbors.iter().find(is_same).map(|known| known.distance)
+    }
+
+    pub fn forget_files(&mut self, files: &FileSet) {
+        self.neighbors.retain(|row| !files.contains(row.file_id));
     }
 
     /// Forgets the rows that `snapshot` has deleted, and those from `file_id_end` on.
