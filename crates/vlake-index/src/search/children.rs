@@ -144,20 +144,23 @@ impl Children {
         };
         self.coded.reserve(count_nodes(true).next_multiple_of(BLOCK_ROW_COUNT));
         self.scored.reserve(count_nodes(false));
-        self.span_indexes.reserve(count_nodes(false));
+        self.span_indexes.reserve(self.scored.scores.capacity() - self.span_indexes.len());
         self.spans.reserve(parents.len());
         visit_with_prefetch(
             &families,
             |(level, (indexes, blocks))| {
                 prefetch_line(&level.centroids.radii[indexes.start]);
-                blocks.first().into_iter().for_each(prefetch_line);
-            },
-            |(level, (indexes, blocks))| match level.has_codes() {
-                true => {
-                    prefetch(&blocks[..blocks.len().min(MAX_PREFETCH_SIZE_BYTES)]);
-                    prefetch(bytemuck::cast_slice(&level.centroids.radii[indexes.clone()]));
+                match blocks.first() {
+                    Some(byte) => prefetch_line(byte),
+                    None => prefetch_line(&level.centroids.codes.get_row(indexes.start).code[0]),
                 }
-                false => level.centroids.prefetch(indexes.clone()),
+            },
+            |(level, (indexes, blocks))| {
+                prefetch(bytemuck::cast_slice(&level.centroids.radii[indexes.clone()]));
+                match level.has_codes() {
+                    true => prefetch(&blocks[..blocks.len().min(MAX_PREFETCH_SIZE_BYTES)]),
+                    false => level.centroids.prefetch(indexes.clone()),
+                }
             },
             |number, (level, (indexes, blocks))| {
                 self.add_family(scorer, &parents[number], level, indexes.clone(), blocks)

@@ -29,10 +29,13 @@ impl Frontier {
         self.visited_nodes.clear();
     }
 
-    /// For `node_count` more nodes.
+    /// For `node_count` more nodes. It leaves room for as many again, because a larger target often follows.
     pub fn reserve(&mut self, node_count: usize) {
-        self.scores.reserve(node_count);
-        self.radii.reserve(node_count);
+        if self.scores.capacity() < self.scores.len() + node_count {
+            for values in [&mut self.scores, &mut self.radii, &mut self.priorities] {
+                values.reserve(2 * node_count);
+            }
+        }
     }
 
     pub fn get_node(&self, node: u32) -> Node {
