@@ -43,7 +43,7 @@ const MAX_SHORT_CODE_DIMENSION: usize = 192;
 const MIN_CODED_SIZE_BYTES: usize = 1536 << 10;
 /// A cluster's scale, sum, norm, radius, flag, id and location.
 const CLUSTER_OVERHEAD_BYTES: usize = 29;
-const MAX_SEGMENT_ROW_COUNT: usize = 16_384;
+pub(crate) const MAX_SEGMENT_ROW_COUNT: usize = 16_384;
 const MAX_SEGMENT_ENTRY_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

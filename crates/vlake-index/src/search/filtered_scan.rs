@@ -15,6 +15,7 @@ use super::refine::Source;
 use super::round_filter::{OVERLAY_ORDINAL, RoundFilter};
 use crate::ScanSection;
 use crate::attribute::WORD_ROW_COUNT;
+use crate::model::MAX_SEGMENT_ROW_COUNT;
 use crate::run::MAX_CELL_ROW_COUNT;
 
 /// See [`RoundFilter::measure_best_cells`].
@@ -50,17 +51,28 @@ impl RoundFilter {
         priorities: &mut [f32],
     ) {
         let words = self.get_words(probe_index, scan.ordinal);
-        let get_row = |&[low, high, ..]: &[u8; 4]| usize::from(u16::from_le_bytes([low, high]));
+        // The first match from each word on. The loops have no branch, because matches are unpredictable.
+        let mut next_rows = [u16::MAX; MAX_SEGMENT_ROW_COUNT / WORD_ROW_COUNT + 1];
+        let find_next_row = |row: usize, bits: u64, later_row: u16| {
+            select_unpredictable(bits == 0, later_row, (row as u32 + bits.trailing_zeros()) as u16)
+        };
+        let words = &words[..words.len().min(next_rows.len() - 1)];
+        for (index, &word) in words.iter().enumerate().rev() {
+            next_rows[index] = find_next_row(index * WORD_ROW_COUNT, word, next_rows[index + 1]);
+        }
+        let get_row = |&[low, high, ..]: &[u8; 4]| u16::from_le_bytes([low, high]);
         for (priority, [start, end]) in priorities.iter_mut().zip(scan.get_starts().array_windows())
         {
-            let (start, end) = (get_row(start), get_row(end));
-            let mut bits = read_bits(words, start..end);
-            if end - start > WORD_ROW_COUNT {
-                (start..end)
-                    .step_by(WORD_ROW_COUNT)
-                    .for_each(|row| bits |= read_bits(words, row..end));
-            }
-            *priority = select_unpredictable(bits == 0, f32::NEG_INFINITY, *priority);
+            let (start, index) =
+                (usize::from(get_row(start)), usize::from(get_row(start)) / WORD_ROW_COUNT);
+            let bits = words.get(index).map_or(0, |word| word >> (start % WORD_ROW_COUNT));
+            let later_row = next_rows[(index + 1).min(next_rows.len() - 1)];
+            let is_empty = find_next_row(start, bits, later_row) >= get_row(end);
+            *priority = f32::from_bits(select_unpredictable(
+                is_empty,
+                f32::NEG_INFINITY.to_bits(),
+                priority.to_bits(),
+            ));
         }
     }
 
