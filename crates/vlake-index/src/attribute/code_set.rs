@@ -30,7 +30,7 @@ impl<'a> CodeSet<'a> {
 
     /// Whether the set has every row of a column of `row_count` rows.
     pub fn is_complete(&self, row_count: usize) -> bool {
-        self.posting_count == row_count && !matches!(self.column.get_codes(), Codes::None)
+        self.posting_count == row_count && !matches!(self.column.codes, Codes::None)
     }
 
     /// See [`super::Condition::mark_rows`].
@@ -50,13 +50,9 @@ impl<'a> CodeSet<'a> {
         let posting_cost: usize = postings.clone().map(estimate_cost).sum();
         let is_compared =
             word_count * WORD_ROW_COUNT.min(COMPARISON_COST * self.ranges.len()) < posting_cost;
-        match self.column.get_codes() {
-            Codes::Narrow(codes) if is_compared => {
-                self.compare_codes(codes, u16::from, spans, words)
-            }
-            Codes::Wide(codes) if is_compared => {
-                self.compare_codes(codes, u16::from_le_bytes, spans, words)
-            }
+        match &self.column.codes {
+            Codes::Narrow(codes) if is_compared => self.compare_codes(codes, spans, words),
+            Codes::Wide(codes) if is_compared => self.compare_codes(codes, spans, words),
             _ => {
                 let postings: Vec<_> = postings.collect();
                 mark_postings(&postings, spans, words);
@@ -64,10 +60,9 @@ impl<'a> CodeSet<'a> {
         }
     }
 
-    fn compare_codes<Code: Copy + Default>(
+    fn compare_codes<Code: Copy + Default + Into<u16>>(
         &self,
         codes: &[Code],
-        widen: impl Fn(Code) -> u16 + Copy,
         spans: &Spans,
         words: &mut [u64],
     ) {
@@ -79,7 +74,7 @@ impl<'a> CodeSet<'a> {
         if COMPARISON_COST * self.ranges.len() > WORD_ROW_COUNT {
             let mut is_member = vec![0; self.column.dictionary.count_values()];
             self.ranges.iter().for_each(|range| is_member[range.clone()].fill(1));
-            let look_up = |code| is_member[usize::from(widen(code))];
+            let look_up = |code: Code| is_member[usize::from(code.into())];
             return indexes
                 .for_each(|index| words[index] = pack_flags(get_chunk(index).map(look_up)));
         }
@@ -91,7 +86,7 @@ impl<'a> CodeSet<'a> {
                     for range in &self.ranges {
                         let (first, max_offset) = (range.start as u16, (range.len() - 1) as u16);
                         for (flag, &code) in flags.iter_mut().zip(chunk) {
-                            *flag |= u8::from(widen(code).wrapping_sub(first) <= max_offset);
+                            *flag |= u8::from(code.into().wrapping_sub(first) <= max_offset);
                         }
                     }
                     words[index] = pack_flags(flags);

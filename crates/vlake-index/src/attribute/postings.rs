@@ -39,7 +39,7 @@ impl<'a> Postings<'a> {
             let (value, rows) = (dictionary.get_value(code), column.get_rows(code..code + 1));
             rows.iter().for_each(|row| self.push_value(value, new_rows[decode_row(row)]));
         }
-        if let Codes::None = column.get_codes() {
+        if let Codes::None = column.codes {
             let null_rows = column.get_rows(dictionary.get_null_codes());
             let is_list = |row: &usize| null_rows.binary_search_by_key(row, decode_row).is_err();
             self.list_rows.extend((0..new_rows.len()).filter(is_list).map(|row| new_rows[row]));
@@ -64,20 +64,8 @@ impl<'a> Postings<'a> {
             payload.extend_from_slice(cast_slice(&starts));
         }
         payload.extend_from_slice(cast_slice(&rows));
-        let mut code_size_bytes = 0;
-        if self.list_rows.is_empty() {
-            let mut codes = vec![0u16; row_count];
-            for (code, &[start, end]) in starts.array_windows().enumerate() {
-                let rows = &rows[start as usize..end as usize];
-                rows.iter().for_each(|&row| codes[usize::from(row)] = code as u16);
-            }
-            code_size_bytes = if value_count <= 1 << u8::BITS { 1 } else { 2 };
-            match code_size_bytes {
-                1 => payload.extend(codes.iter().map(|&code| code as u8)),
-                _ => payload.extend_from_slice(cast_slice(&codes)),
-            }
-        }
-        seal_section(&FORMAT, payload, cast_slice(&[rows.len() as u32, code_size_bytes]))
+        let has_lists = !self.list_rows.is_empty();
+        seal_section(&FORMAT, payload, cast_slice(&[rows.len() as u32, has_lists.into()]))
     }
 
     fn list_null_rows(&self, row_count: usize) -> Vec<u16> {

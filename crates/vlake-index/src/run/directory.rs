@@ -40,6 +40,13 @@ pub struct ColumnInfo {
     pub range: Range<u64>,
 }
 
+impl ColumnInfo {
+    /// At most, of the opened column: that has the code of each row too.
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.range.end - self.range.start + u64::from(self.row_count) * size_of::<u16>() as u64
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct SegmentDirectory {
     pub(super) segments: Vec<SegmentInfo>,

@@ -30,6 +30,10 @@ pub(crate) trait Section: Any + Send + Sync + Sized {
 
     fn get_range(info: &Self::Info) -> Range<u64>;
     fn open(model: &Model, info: &Self::Info, bytes: Bytes) -> Result<Self>;
+
+    fn get_memory_bytes(info: &Self::Info) -> u64 {
+        get_range_size(&Self::get_range(info))
+    }
 }
 
 impl Section for ScanSection {
@@ -217,7 +221,8 @@ impl Loader {
         info: &S::Info,
     ) -> Result<Arc<S>> {
         let range = S::get_range(info);
-        let (key, size_bytes) = ((key.clone(), Item::Offset(range.start)), get_range_size(&range));
+        let (key, size_bytes) =
+            ((key.clone(), Item::Offset(range.start)), S::get_memory_bytes(info));
         if let Some(section) = self.sections.get(&key) {
             return Ok(section);
         }

@@ -229,7 +229,7 @@ pub fn list_ids(results: &[SearchResult]) -> Vec<i64> {
 
 pub fn measure_index_bytes(snapshot: &Snapshot) -> u64 {
     // The column of ids is stored, but not resident.
-    const ID_COLUMN_BYTES_PER_ROW: u64 = 6;
+    const ID_COLUMN_BYTES_PER_ROW: u64 = 4;
     let bases = snapshot.get_generation().unwrap().bases.iter();
     bases.map(|base| base.object.size_bytes - ID_COLUMN_BYTES_PER_ROW * base.row_count).sum()
 }

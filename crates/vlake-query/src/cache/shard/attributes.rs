@@ -15,13 +15,17 @@ use vlake_index::{
 use super::Shard;
 use crate::admission::Context;
 use crate::cache::Item;
-use crate::cache::loader::{CONCURRENT_READ_COUNT, Loader, Section, get_range_size};
+use crate::cache::loader::{CONCURRENT_READ_COUNT, Loader, Section};
 
 impl Section for IndexedColumn {
     type Info = ColumnInfo;
 
     fn get_range(info: &ColumnInfo) -> Range<u64> {
         info.range.clone()
+    }
+
+    fn get_memory_bytes(info: &ColumnInfo) -> u64 {
+        info.get_memory_bytes()
     }
 
     fn open(_: &Model, info: &ColumnInfo, bytes: Bytes) -> Result<Self> {
@@ -36,7 +40,7 @@ fn list_resident_columns(group: &GroupInfo) -> impl Iterator<Item = &ColumnInfo>
 
 pub(super) fn measure_resident_columns(directory: &SegmentDirectory) -> u64 {
     let columns = directory.get_groups().iter().flat_map(list_resident_columns);
-    columns.map(|column| get_range_size(&column.range)).sum()
+    columns.map(ColumnInfo::get_memory_bytes).sum()
 }
 
 impl Shard {
@@ -90,7 +94,7 @@ impl Shard {
             loads.push(async move {
                 let mut loaded = self.create_group(group);
                 for info in list_resident_columns(group).filter(is_read).collect::<Vec<_>>() {
-                    let size_bytes = get_range_size(&info.range);
+                    let size_bytes = info.get_memory_bytes();
                     let _buffers = loader.reserve_buffers(context.priority, size_bytes).await;
                     let column = loader.read_section(context, model, &self.key, info).await?;
                     if is_resident {

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use futures::future;
 use vlake_core::{Error, Result};
 use vlake_filter::{AttributeId, ID_ATTRIBUTE};
-use vlake_index::{IndexedColumn, Matches, Query, Round, RoundFilter, RoundResult, ShardId};
+use vlake_index::{
+    ColumnInfo, IndexedColumn, Matches, Query, Round, RoundFilter, RoundResult, ShardId,
+};
 
 use super::Executor;
 use crate::admission::Context;
-use crate::cache::{Overlays, Shard, get_range_size};
+use crate::cache::{Overlays, Shard};
 
 /// The most work of one job on resident columns, in vector components. A search can be cancelled only
 /// between its jobs, and a shard that exceeds this takes one job for each group.
@@ -191,7 +193,7 @@ impl Executor {
         // Cached columns count too, because the cache may replace them while they are held.
         let columns = shard.directory.get_groups()[group_index].columns.iter();
         let columns = columns.filter(|column| attribute_ids.contains(&column.attribute_id));
-        let size_bytes: u64 = columns.map(|column| get_range_size(&column.range)).sum();
+        let size_bytes: u64 = columns.map(ColumnInfo::get_memory_bytes).sum();
         let _reservation = context.reserve_read_buffers(size_bytes as usize).await?;
         let (group, missing) = shard.resolve_group(loader, group_index, attribute_ids);
         let (mut group, mut loads) = (group.into_owned(), Vec::new());
