@@ -87,8 +87,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
         store.replace_content(path, changed.into());
         let node = start_node(&store, &[Role::Query]).await;
-        for exact in [false, true] {
-            let request = SearchRequest { exact, ..SearchRequest::new(vec![1.0; 4], 100) };
+        for (exact, filter) in [(false, None), (true, None), (false, Some("id >= '4'".into()))] {
+            let request = SearchRequest { exact, filter, ..SearchRequest::new(vec![1.0; 4], 100) };
             let result =
                 timeout(Duration::from_secs(60), node.search(TABLE, request)).await.unwrap();
             assert!(result.is_ok() || changes.len() >= 3);

@@ -14,7 +14,7 @@ use vlake_storage::DiskCache;
 
 use crate::attributes::set_attributes;
 use crate::harness::{BASE_ROW_COUNT, K, TABLE, TestCluster, TestNode, list_ids};
-use crate::recall::{commit_bad_effort, enable_monitor};
+use crate::recall::{enable_monitor, publish_index_that_lacks_rows};
 
 const ROW_COUNT: usize = BASE_ROW_COUNT + 1000;
 
@@ -199,15 +199,18 @@ async fn attributes_survive_folds_and_rebuilds_and_a_warm_node_reads_none_from_t
 }
 
 #[tokio::test(start_paused = true)]
-async fn monitor_measures_filtered_searches_as_a_class_and_raises_the_effort() {
+async fn monitor_measures_filtered_searches_against_their_matches_as_a_class() {
+    // A reference search cannot see lost rows, so it gets the sound index.
     for uses_brute_force in [true, false] {
         let recorder = PrometheusBuilder::new().build_recorder();
         let _guard = metrics::set_default_local_recorder(&recorder);
         let (mut cluster, indexer) = create_table().await;
         indexer.node.stop().await;
+        if uses_brute_force {
+            publish_index_that_lacks_rows(&mut cluster).await;
+        }
         // The monitor first decides after a quarter of its window.
         let window_size = 4 * cluster.queries.len();
-        let bad_effort = commit_bad_effort(&cluster).await.get_generation().unwrap().search_effort;
         let configure = |options: &mut NodeOptions| {
             enable_monitor(options);
             options.query.max_brute_force_read_count = if uses_brute_force { 100 } else { 0 };
@@ -215,9 +218,11 @@ async fn monitor_measures_filtered_searches_as_a_class_and_raises_the_effort() {
             options.query.table_discovery_interval = Duration::from_secs(3600);
         };
         let node = cluster.start_node("query", Role::Query, configure).await;
-        let (mut found_count, vectors) = (0, cluster.queries.clone());
-        for (vector, limit) in vectors.iter().zip([60, 80].iter().cycle()) {
-            let request = create_request(vector, &format!("remainder < {limit}"));
+        let mut found_count = 0;
+        // The lost rows have no remainder.
+        let filters = ["remainder < 30 OR remainder IS NULL", "remainder = 7"];
+        for (vector, filter) in cluster.queries.iter().zip(filters.iter().cycle()) {
+            let request = create_request(vector, filter);
             let search =
                 async |request| list_ids(&node.node.search(TABLE, request).await.unwrap().results);
             let expected = search(SearchRequest { exact: true, ..request.clone() }).await;
@@ -227,17 +232,17 @@ async fn monitor_measures_filtered_searches_as_a_class_and_raises_the_effort() {
         let text = recorder.handle().render();
         let line = text.lines().find(|line| line.starts_with("vlake_query_min_class_recall"));
         let actual: f64 = line.unwrap().rsplit(' ').next().unwrap().parse().unwrap();
-        let expected = found_count as f64 / (K * vectors.len()) as f64;
-        assert!(
-            expected < 0.9 && (actual - expected).abs() < 0.01,
-            "{actual}, expected {expected}"
-        );
-
-        cluster
-            .wait_for_head(|head| head.get_generation().unwrap().search_effort > bad_effort)
-            .await;
-        let status = cluster.writer.node.get_table_status(TABLE).await.unwrap().recall.unwrap();
-        let class = status.classes.iter().find(|class| class.name == "filtered").unwrap();
-        assert!(class.recall >= 0.95 && class.query_count == vectors.len() as u64, "{status:?}");
+        let expected = found_count as f64 / (K * cluster.queries.len()) as f64;
+        assert_eq!(expected < 0.75, uses_brute_force, "{expected}");
+        assert!((actual - expected).abs() < 0.005, "{actual}, expected {expected}");
+        if uses_brute_force {
+            // The low recall starts a calibration, which reports the class.
+            cluster
+                .wait_for_head(|head| head.get_generation().unwrap().calibration.recall.is_some())
+                .await;
+            let status = cluster.writer.node.get_table_status(TABLE).await.unwrap().recall.unwrap();
+            let class = status.classes.iter().find(|class| class.name == "filtered").unwrap();
+            assert!(!status.meets_target && (class.recall - expected).abs() < 0.02, "{status:?}");
+        }
     }
 }

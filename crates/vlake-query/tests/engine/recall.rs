@@ -42,7 +42,7 @@ async fn create_cluster() -> TestCluster {
 
 /// Appends half as many rows again, and publishes a copy of the index that claims to cover them. No
 /// search of that index finds them, whatever its effort.
-async fn publish_index_that_lacks_rows(cluster: &mut TestCluster) {
+pub async fn publish_index_that_lacks_rows(cluster: &mut TestCluster) {
     cluster.append_rows(BASE_ROW_COUNT..BASE_ROW_COUNT * 3 / 2).await;
     let (table, head) = (cluster.writer.open_table().await, cluster.get_head().await);
     let generation = head.get_generation().unwrap();
