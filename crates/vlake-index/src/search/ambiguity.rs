@@ -11,10 +11,10 @@ const ROW_DEVIATION_COUNT: f32 = 3.0;
 pub(super) const CODE_DEVIATION_COUNT: f32 = 7.0;
 /// Codes may cost this much recall before a query is rescored. The scores of a novel query are always
 /// close together, and most such queries must not wait for the store.
-const MAX_CODE_RECALL_LOSS: ByNovelty = ByNovelty(0.022, 0.03);
+const MAX_CODE_RECALL_LOSS: ByNovelty = ByNovelty(0.022, 0.033);
 /// The same for the rows that one search has found. It exceeds the loss from a pair of them, which
 /// ordinary tables have too often.
-const MAX_GROUP_RECALL_LOSS: ByNovelty = ByNovelty(0.055, 0.07);
+const MAX_GROUP_RECALL_LOSS: ByNovelty = ByNovelty(0.055, 0.08);
 /// A normal distribution function is near the logistic one of this times its argument.
 const LOGISTIC_SLOPE: f32 = 1.7;
 
