@@ -204,7 +204,7 @@ impl IndexerOptions {
                 index: IndexOptions {
                     cluster_row_count: cluster_row_count as usize,
                     cell_row_count: (cluster_row_count as usize / 4).clamp(4, 128),
-                    precision: 0,
+                    ..self.build.index
                 },
                 centroid_sample_count: 16,
                 refinement_round_count: 1,

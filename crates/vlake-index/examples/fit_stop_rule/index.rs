@@ -145,7 +145,8 @@ pub fn train_model(
     let chunk_count = (sample_row_count / CHUNK_ROW_COUNT).max(2);
     let read_sample = |index: usize| read_chunk(rows, index * row_count / chunk_count);
     let transform_rows = [read_sample(0), read_sample(chunk_count - 1)].concat();
-    let transform = Transform::train(Metric::Cosine, dimension, &transform_rows, queries, 0, 1);
+    let transform = Transform::train(Metric::Cosine, dimension, &transform_rows, queries, 0, 1)
+        .with_two_scan_bits(options.has_two_scan_bits);
     let width = transform.get_point_dimension();
     let chunks: Vec<CodeMatrix> = (0..chunk_count)
         .into_par_iter()

@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Parser;
 use serde_json::Value;
-use vlake_index::StopParameters;
+use vlake_index::{IndexOptions, StopParameters};
 
 use crate::index::vary_parameters;
 use crate::table::{Measurement, TARGET_RECALL, Table};
@@ -47,6 +47,9 @@ struct Arguments {
     /// The further queries from which each model learns its query axes, a fifth of them cross-modal.
     #[arg(long, default_value_t = 0)]
     live_queries: usize,
+    /// Gives scan codes two bits a dimension.
+    #[arg(long)]
+    two_scan_bits: bool,
     /// The least effort that calibration chooses.
     #[arg(long, default_value_t = 0.6)]
     min_effort: f32,
@@ -68,7 +71,9 @@ fn main() -> Result<()> {
         Some(path) => serde_json::from_slice(&std::fs::read(path)?)?,
         None => serde_json::to_value(StopParameters::FITTED)?,
     };
-    let build_table = |name: &String| Table::build(name, arguments.queries, arguments.live_queries);
+    let options = IndexOptions { has_two_scan_bits: arguments.two_scan_bits, ..Default::default() };
+    let build_table =
+        |name: &String| Table::build(name, arguments.queries, arguments.live_queries, &options);
     let mut tables = arguments.fit.iter().map(build_table).collect::<Result<Vec<_>>>()?;
     report_tables(&mut tables, &parameters, arguments.min_effort);
     for change in &arguments.vary {

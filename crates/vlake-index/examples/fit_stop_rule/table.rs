@@ -127,7 +127,12 @@ pub struct Table {
 
 impl Table {
     /// `name` is that of [`open_dataset`].
-    pub fn build(name: &str, query_count: usize, live_query_count: usize) -> Result<Self> {
+    pub fn build(
+        name: &str,
+        query_count: usize,
+        live_query_count: usize,
+        options: &IndexOptions,
+    ) -> Result<Self> {
         let (dataset, row_count) = open_dataset(name)?;
         let (rows, dimension) = (dataset.take_rows(row_count), dataset.get_dimension());
         let load_queries = |class: &Class, neighbor_count| {
@@ -148,7 +153,7 @@ impl Table {
             read_live_queries(QueryClass::InDistribution, live_query_count * 4 / 5),
             read_live_queries(QueryClass::CrossModal, live_query_count / 5),
         ];
-        let model = train_model(&rows, dimension, &live_queries.concat(), &IndexOptions::default());
+        let model = train_model(&rows, dimension, &live_queries.concat(), options);
         let index = Index::build(&rows, model);
         let query_count = queries[0].0.get_row_count();
         Ok(Self { name: name.into(), dimension, effort: 1.0, index, queries, query_count })

@@ -77,7 +77,7 @@ impl Model {
                 scan_space,
                 tails: Default::default(),
             },
-            options: IndexOptions { cluster_row_count, cell_row_count, precision: 0 },
+            options: IndexOptions { cluster_row_count, cell_row_count, ..Default::default() },
             root: Level::from_centroids(root),
             branches: self.branches.into_iter().map(upgrade_branch).collect(),
             cluster_ids,

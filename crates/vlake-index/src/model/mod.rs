@@ -56,11 +56,15 @@ pub struct IndexOptions {
     /// row keeps its fine code. At 2, every row keeps its vector instead. A rebuild raises it if the
     /// generation cannot reach the recall target, because it costs 2 to 6 times the bytes.
     pub precision: u8,
+    /// Gives scan codes two bits a dimension at precision 0 too. A 768-d search then refines a third to a fifth
+    /// of the rows. It is off because it doubles the resident bytes, and slows searches whose refine sections
+    /// are in RAM. Turn it on if those are read from the disk. See journal/scan-bits.md.
+    pub has_two_scan_bits: bool,
 }
 
 impl Default for IndexOptions {
     fn default() -> Self {
-        Self { cluster_row_count: 2000, cell_row_count: 32, precision: 0 }
+        Self { cluster_row_count: 2000, cell_row_count: 32, precision: 0, has_two_scan_bits: false }
     }
 }
 

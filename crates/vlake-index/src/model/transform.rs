@@ -95,6 +95,14 @@ impl Transform {
         transform
     }
 
+    /// Applies [`crate::IndexOptions::has_two_scan_bits`], which changes nothing else that is trained.
+    pub fn with_two_scan_bits(mut self, has_two_bits: bool) -> Self {
+        if has_two_bits && ScanCodec::is_valid(self.scan_space.dimension, 2) {
+            self.scan_space.bit_count = 2;
+        }
+        self
+    }
+
     /// The point of `query`, and under cosine also that at the greatest length that a search gives it.
     fn list_query_points(&self, query: &[f32]) -> Vec<Vec<f32>> {
         let mut points = vec![self.apply_to_query(query).0];

@@ -37,6 +37,7 @@ pub fn train_model(metric: Metric, rows: &[f32], dimension: usize, shard_map: Sh
 #[derive(Clone, Copy)]
 pub struct Training<'a> {
     pub precision: u8,
+    pub has_two_scan_bits: bool,
     pub queries: &'a [f32],
     pub branch_count: usize,
     pub cluster_row_count: usize,
@@ -45,7 +46,13 @@ pub struct Training<'a> {
 impl Default for Training<'_> {
     /// Six branches, so that routing does not open all of them at once.
     fn default() -> Self {
-        Self { precision: 0, queries: &[], branch_count: 6, cluster_row_count: 100 }
+        Self {
+            precision: 0,
+            has_two_scan_bits: false,
+            queries: &[],
+            branch_count: 6,
+            cluster_row_count: 100,
+        }
     }
 }
 
@@ -54,10 +61,14 @@ pub fn train_model_with(
     rows: &[f32],
     dimension: usize,
     shard_map: ShardMap,
-    Training { precision, queries, branch_count, cluster_row_count }: Training<'_>,
+    Training { precision, has_two_scan_bits, queries, branch_count, cluster_row_count }: Training<
+        '_,
+    >,
 ) -> Model {
-    let options = IndexOptions { cluster_row_count, cell_row_count: 25, precision };
-    let transform = Transform::train(metric, dimension, rows, queries, precision, 1);
+    let options =
+        IndexOptions { cluster_row_count, cell_row_count: 25, precision, has_two_scan_bits };
+    let transform = Transform::train(metric, dimension, rows, queries, precision, 1)
+        .with_two_scan_bits(has_two_scan_bits);
     let (points, point_dimension) = (transform.apply(rows), transform.get_point_dimension());
     let clustering = train_kmeans(&points, point_dimension, branch_count, 5, 1);
     let branches = (0..clustering.centroids.len() / point_dimension).map(|branch| {

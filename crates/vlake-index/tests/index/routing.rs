@@ -12,8 +12,13 @@ use crate::search::{REQUEST, Request, build_index_with, measure_searches, run_se
 const DIMENSION: usize = 320;
 const ROW_COUNT: usize = 12_000;
 /// Large branches, whose rows are assigned through their groups.
-const DEEP: Training<'_> =
-    Training { precision: 0, queries: &[], branch_count: 3, cluster_row_count: 2 };
+const DEEP: Training<'_> = Training {
+    precision: 0,
+    has_two_scan_bits: false,
+    queries: &[],
+    branch_count: 3,
+    cluster_row_count: 2,
+};
 /// Branches with and without groups.
 const WIDE: Training<'_> = Training { branch_count: 50, cluster_row_count: 1, ..DEEP };
 

@@ -360,7 +360,7 @@ fn dot_search_finds_new_rows_far_outside_the_radius_of_their_cluster() {
 }
 
 #[test]
-fn query_axes_halve_the_refined_rows_of_queries_with_an_offset() {
+fn query_axes_and_two_scan_bits_each_halve_the_refined_rows_of_queries_with_an_offset() {
     const DIMENSION: usize = 384;
     let generator = Generator::new(3, DIMENSION);
     let [rows, stored_like, cross_modal] =
@@ -370,14 +370,20 @@ fn query_axes_halve_the_refined_rows_of_queries_with_an_offset() {
     let queries = [&stored_like, &cross_modal].map(|queries| queries.split_at(100 * DIMENSION));
     let live_queries = [queries[0].1, queries[1].1].concat();
     for metric in [Metric::Cosine, Metric::Dot] {
-        let [before, after] = [&[][..], &live_queries].map(|live_queries| {
-            let training = Training { queries: live_queries, ..Training::default() };
+        let with_axes = Training { queries: &live_queries, ..Training::default() };
+        let with_bits = Training { has_two_scan_bits: true, ..Training::default() };
+        let [before, others @ ..] = [Training::default(), with_axes, with_bits].map(|training| {
             let index = build_index_with(metric, &rows, DIMENSION, 95, training);
             queries.map(|(queries, _)| measure_searches(&index, metric, &rows, queries))
         });
-        let summary = format!("{metric:?}: {before:?} and {after:?}");
-        assert!(after.iter().all(|(recall, _)| *recall >= 0.95), "{summary}");
-        assert!(after[0].1 * 10 < before[0].1 * 11 && after[1].1 * 2 < before[1].1, "{summary}");
+        for after in others {
+            let summary = format!("{metric:?}: {before:?} and {after:?}");
+            assert!(after.iter().all(|(recall, _)| *recall >= 0.95), "{summary}");
+            assert!(
+                after[0].1 * 10 < before[0].1 * 11 && after[1].1 * 2 < before[1].1,
+                "{summary}"
+            );
+        }
     }
 }
 

@@ -21,7 +21,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use vlake_catalog::{ObjectKind, ObjectRef};
 use vlake_core::Result;
-use vlake_index::{Branch, Model, Transform};
+use vlake_index::{Branch, IndexOptions, Model, Transform};
 use vlake_vector::{assign_points, train_kmeans};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -172,14 +172,15 @@ impl Rebuild {
         let settings = self.snapshot.get_settings();
         let (metric, dimension, seed) =
             (settings.metric, settings.dimension, self.plan.parameters.seed);
-        let precision = self.plan.parameters.options.index.precision;
+        let IndexOptions { precision, has_two_scan_bits, .. } = self.plan.parameters.options.index;
         let vectors = read_sections(resources, samples, ROOT_SECTION, dimension, 1).await?;
         let queries = self.list_live_queries().await.concat();
         let train = move || {
             let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
             let rows =
                 vectors.chunks_exact(dimension).sample(&mut rng, TRANSFORM_ROW_COUNT).concat();
-            let transform = Transform::train(metric, dimension, &rows, &queries, precision, seed);
+            let transform = Transform::train(metric, dimension, &rows, &queries, precision, seed)
+                .with_two_scan_bits(has_two_scan_bits);
             let points = transform.apply(&vectors);
             (Root { transform, centroids: Vec::new() }, points)
         };

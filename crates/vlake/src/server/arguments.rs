@@ -87,6 +87,9 @@ pub struct NodeArguments {
     #[arg(long, env = "VLAKE_SHARD_MAP", default_value = "neighboring")]
     #[arg(value_parser = parse_variant::<ShardMap>)]
     pub shard_map: ShardMap,
+    /// Double the resident scan codes of new generations, so that searches read far less from --cache-dir
+    #[arg(long, env = "VLAKE_TWO_SCAN_BITS", value_parser = BoolishValueParser::new())]
+    pub two_scan_bits: bool,
     /// Bearer tokens that allow every call. Off loopback, a token is required
     #[arg(long = "token", env = "VLAKE_TOKEN", value_name = "TOKEN", hide_env_values = true)]
     #[arg(value_delimiter = ',', value_parser = NonEmptyStringValueParser::new())]
@@ -149,6 +152,7 @@ impl NodeArguments {
                 self.max_rebuild_row_rate.and_then(|rate| format(&rate)),
             ),
             ("VLAKE_SHARD_MAP", format(&format_variant(self.shard_map))),
+            ("VLAKE_TWO_SCAN_BITS", format(&self.two_scan_bits)),
             ("VLAKE_TOKEN", join(self.tokens)),
             ("VLAKE_READ_TOKEN", join(self.read_tokens)),
             ("VLAKE_LOG_LEVEL", format(&self.log_level)),

@@ -159,6 +159,7 @@ async fn start_services(
     options.indexer.max_rebuild_row_rate =
         arguments.max_rebuild_row_rate.map(|rate| rate.get().into());
     options.indexer.build.shard_map = arguments.shard_map;
+    options.indexer.build.index.has_two_scan_bits = arguments.two_scan_bits;
     if let Some(limit) = arguments.index_cache_limit {
         options.query.memory_bytes = options.query.memory_bytes.min(limit.0.try_into()?);
     }
