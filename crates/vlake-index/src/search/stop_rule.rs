@@ -7,7 +7,7 @@
 //! the other rows from which the rank comes, and one among deleted rows or among rows that have
 //! *drifted* from the training rows.
 
-use super::calibration::PROMISED_K;
+use super::calibration::{MIN_EFFORT, PROMISED_K};
 use super::frontier::Frontier;
 use super::parameters::{ByNovelty, FilterRule, LevelRule, StopParameters};
 use super::query::Query;
@@ -237,7 +237,7 @@ impl<'a> StopRule<'a> {
         let novel_effort = novel_effort.powf(parameters.novel_effort_exponent);
         // An effort below 1 holds only for searches like those that calibration has measured.
         let unfamiliarity = self.growth.max(self.drift).max(self.skew).max(self.sparsity).min(1.0);
-        let familiar_effort = self.effort.max(self.effort.powf(1.0 - unfamiliarity));
+        let familiar_effort = self.effort / self.effort.clamp(MIN_EFFORT, 1.0).powf(unfamiliarity);
         let effort = self.interpolate(ByNovelty(familiar_effort, novel_effort));
         let flatness_weight = 1.0 - (1.0 - parameters.novel_flatness_weight) * self.novelty;
         let hidden_factor =
