@@ -90,7 +90,7 @@ pub struct BodyBudgets {
     waiting_responses: Semaphore,
     discards: Arc<Semaphore>,
     /// An upload copies one chunk for each turn, and the I/O threads then run their other tasks. So
-    /// a search waits for a few chunks, and not for all uploads.
+    /// a search waits for the page faults of a few chunks, and not for those of all uploads.
     upload_turns: Semaphore,
 }
 
@@ -111,7 +111,8 @@ pub async fn read_body(
     let mut required_size = declared_size;
     let mut chunk = Bytes::new();
     loop {
-        if required_size > content.capacity() {
+        let mut capacity = content.capacity();
+        if required_size > capacity {
             let is_declared = required_size == declared_size;
             let (size_bytes, budget) = budgets.select_size(required_size, is_declared, kind);
             if size_bytes > MAX_UNRESERVED_SIZE_BYTES {
@@ -121,14 +122,14 @@ pub async fn read_body(
                 drop(reservation);
                 reservation = Some(reserve_memory(size_bytes, budget).await?);
             }
-            // Only the pages that get written become resident.
-            content.reserve_exact(size_bytes - content.len());
+            capacity = size_bytes;
         }
-        if content.len() < SMALL_BODY_SIZE_BYTES {
-            content.extend_from_slice(&chunk);
-        } else {
-            let _turn = budgets.upload_turns.acquire().await;
-            content.extend_from_slice(&chunk);
+        let turn = (capacity > SMALL_BODY_SIZE_BYTES).then(|| budgets.upload_turns.acquire());
+        let turn = OptionFuture::from(turn).await;
+        // Only the pages that get written become resident.
+        content.reserve_exact(capacity - content.len());
+        content.extend_from_slice(&chunk);
+        if let Some(_turn) = turn {
             yield_now().await;
         }
         let Some(next_chunk) = read_chunk(body).await? else { break };
