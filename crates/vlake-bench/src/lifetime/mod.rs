@@ -180,6 +180,8 @@ async fn measure_lifetime(
         written_bytes: 0,
         store,
     };
+    // Its searches give the next build live queries, as every later build has them.
+    run.measure_fresh_build().await?;
     let first_cost = run.measure_fresh_build().await?;
     let mut days = vec![run.measure_day(0, LiveSearches::default()).await?];
     let row_count = (arguments.rows as f64 * DAILY_GROWTH / DAILY_COMMIT_COUNT as f64).ceil();
