@@ -70,6 +70,14 @@ impl Writer {
         let copy_size_bytes =
             MAX_COPY_SIZE_BYTES.min(capacity_bytes / MEMORY_DIVISOR / COPY_MEMORY_FACTOR);
         let memory_bytes = record.size_bytes as usize + COPY_MEMORY_FACTOR * copy_size_bytes;
+        if memory_bytes > capacity_bytes {
+            let message = format!(
+                "copying {:?} needs {memory_bytes} bytes, but the node's memory limit leaves \
+                 {capacity_bytes} for writes: send the purge to a larger node",
+                record.path
+            );
+            return Err(Error::new(ErrorKind::TooLarge, message));
+        }
         let _memory = self.memory_budget.reserve(memory_bytes).await;
 
         let (settings, options) = (head.get_settings().clone(), self.options.clone());
