@@ -29,6 +29,10 @@ still holds rows which the later purge must erase. So a purge also inspects ever
 
 A purge does not expire snapshots early. That would break the retention promise for other readers, and the owner can lower the retention.
 
+Purging 5,000 random rows from 1.5 million of 64 dimensions rewrote 1,184 of 1,200 files. It took 33 s with a retention of 5 s, and 58 s of
+the node's CPU, including about 50 searches a second. Their recall was 0.97, and 0.98 before. This was one run of the test profile with
+`--threads 4`, on a busy machine.
+
 ## The test
 
 The test plants random ids, vectors and column values, purges, and searches every file of the store and of two disk caches for them. The
@@ -37,3 +41,6 @@ The search finds only verbatim bytes, so it recognizes an index entry by its str
 
 One case needed a change outside the purge. If all rows were deleted, training fell back on a deleted row, and the model's mean was that row. It now
 trains on a constant vector.
+
+A node confirms its eviction only when no view of an earlier generation is left. That exposed an older leak in one simulator run: a warm-up
+hint that arrived after its build had ended kept its generation in memory until the next build. Such a hint is now refused.

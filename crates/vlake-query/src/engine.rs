@@ -125,14 +125,16 @@ impl QueryEngine {
     /// Has the query nodes load the result of a fold of `seen`'s generation.
     pub async fn warm_base(&self, seen: &Snapshot, shard: usize, base: &BaseRun) {
         let Some(generation) = seen.get_generation() else { return };
-        let change = Change::Base { model: generation.model.clone(), shard, base: base.clone() };
+        let (model, round) = (generation.model.clone(), generation.fold_round);
+        let change = Change::Base { model, round, shard, base: base.clone() };
         hints::send_change(&self.searcher.cache, seen, change).await;
     }
 
     /// Has the query nodes load the generation of `seen`'s build.
     pub async fn warm_generation(&self, seen: &Snapshot, generation: &Generation) {
-        hints::send_change(&self.searcher.cache, seen, Change::Generation(generation.clone()))
-            .await;
+        let build_id = seen.get_build().map(|build| build.id);
+        let change = Change::Generation { build_id, generation: generation.clone() };
+        hints::send_change(&self.searcher.cache, seen, change).await;
     }
 
     /// Returns up to `max_count` of the table's queries that the query nodes have sampled.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::{BuildOutput, Generation, MeasuredRecall, ObjectKind, ObjectRef, Operation};
-use vlake_core::Result;
+use vlake_core::{Error, Result};
 use vlake_index::{MAX_PRECISION, Model};
 use vlake_table::GroundTruth;
 
@@ -60,6 +60,9 @@ impl Rebuild {
     ) -> Result<Option<MeasuredRecall>> {
         let Some(observer) = &self.context.node.observer else { return Ok(None) };
         let head = self.context.get_head()?;
+        if head.get_build().is_none_or(|build| build.id != self.build.id) {
+            return Err(Error::conflict(format!("build {} has ended", self.build.id)));
+        }
         tokio::select! {
             biased;
             recall = observer.observe_generation(&head, generation) => Ok(recall),

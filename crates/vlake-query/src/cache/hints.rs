@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future;
 use serde::{Deserialize, Serialize};
-use vlake_catalog::{BaseRun, DataFile, DeltaRun, Generation, ObjectRef, Snapshot};
+use vlake_catalog::{BaseRun, DataFile, DeltaRun, FoldRound, Generation, ObjectRef, Snapshot};
 use vlake_cluster::{Address, Member, Role, Service, View};
 use vlake_core::{Error, Priority, Result, SnapshotId};
 
@@ -70,8 +70,8 @@ struct FileHint {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Change {
     Delta { model: ObjectRef, delta: DeltaRun },
-    Base { model: ObjectRef, shard: usize, base: BaseRun },
-    Generation(Generation),
+    Base { model: ObjectRef, round: Option<FoldRound>, shard: usize, base: BaseRun },
+    Generation { build_id: Option<SnapshotId>, generation: Generation },
 }
 
 pub(crate) fn register_services(cache: &Arc<Cache>) {
@@ -170,10 +170,14 @@ async fn receive_change(cache: Arc<Cache>, (origin, change): (Origin, Change)) -
         let folds = table.list_pending_folds();
         find_index(model)?.extend_resident_overlays(&context, &folds, next_delta).await
     };
+    // Nothing would release the view of a hint that arrives after its fold round or build has ended.
     match change {
         Change::Delta { model, delta } => extend_overlays(&model, Some(&delta)).await,
-        Change::Base { model, shard, base } => {
+        Change::Base { model, round, shard, base } => {
             let mut generation = Generation::clone(&find_index(&model)?.generation);
+            if generation.fold_round != round {
+                return Err(Error::conflict(format!("the fold round of shard {shard} has ended")));
+            }
             Arc::make_mut(&mut generation.bases)[shard] = base;
             let index = create_pending_index(generation);
             table.retain_pending_index(Some(shard), index.clone());
@@ -181,7 +185,10 @@ async fn receive_change(cache: Arc<Cache>, (origin, change): (Origin, Change)) -
             // Deltas may have been published during the load.
             extend_overlays(&model, None).await
         }
-        Change::Generation(generation) => {
+        Change::Generation { build_id, generation } => {
+            if head.snapshot.get_build().map(|build| build.id) != build_id {
+                return Err(Error::conflict("the build of the generation has ended"));
+            }
             let index = create_pending_index(generation);
             table.retain_pending_index(None, index.clone());
             // Every node routes, whether or not it holds a shard.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use vlake_catalog::{Generation, Snapshot};
+use vlake_catalog::{Generation, Operation, Snapshot};
 use vlake_cluster::Role;
 use vlake_node::NodeOptions;
 use vlake_storage::{DiskCache, Fault};
@@ -72,6 +72,23 @@ async fn hint_ends_when_its_response_is_lost() {
     cluster.writer.node.get_query_engine().warm_generation(&head, &copy_generation(&head)).await;
     let wait = started_at.elapsed();
     assert!(wait < Duration::from_secs(30), "{wait:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn hint_that_arrives_after_its_build_has_ended_loads_nothing() {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    indexer.node.stop().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    let (head, resident_bytes) = (cluster.get_head().await, node.get_resident_bytes());
+    let replaced_generation = head.get_generation().map(|generation| generation.number);
+    let begin = Operation::BeginBuild { replaced_generation, parameters: Default::default() };
+    let table = cluster.writer.open_table().await;
+    let build_id = table.commit(&head, begin).await.unwrap().snapshot;
+    let seen = cluster.get_head().await;
+    table.commit(&seen, Operation::AbandonBuild { build_id }).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    cluster.writer.node.get_query_engine().warm_generation(&seen, &copy_generation(&seen)).await;
+    assert_eq!(node.get_resident_bytes(), resident_bytes);
 }
 
 #[tokio::test(start_paused = true)]
