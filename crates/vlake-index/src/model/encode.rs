@@ -92,6 +92,7 @@ impl Model {
                 residual,
                 detail,
                 is_outlier,
+                links: &[],
             });
         }
         squared_error_sum

@@ -18,6 +18,7 @@ mod descent;
 mod filtered_scan;
 mod forecast;
 mod frontier;
+mod links;
 mod match_router;
 mod matches;
 mod open;

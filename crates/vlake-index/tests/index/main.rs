@@ -3,5 +3,6 @@
 mod filters;
 mod fixture;
 mod formats;
+mod links;
 mod routing;
 mod search;
