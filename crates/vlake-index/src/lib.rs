@@ -9,7 +9,6 @@
 //! for the transformed query `q` and row `x`. Higher is nearer.
 
 mod attribute;
-mod link_graph;
 mod model;
 mod run;
 mod search;
@@ -17,7 +16,6 @@ mod search;
 pub use attribute::{
     AttributeGroup, IndexedColumn, MAX_GROUP_ROW_COUNT, OverlayAttributes, ValueRows,
 };
-pub use link_graph::LinkGraph;
 pub use model::{Branch, IndexOptions, MAX_PRECISION, Model, ShardMap, SourceRow, Transform};
 pub use run::{
     AttributeTable, BlockDirectory, BlockInfo, BlockWriter, ColumnInfo, Entries, Entry,

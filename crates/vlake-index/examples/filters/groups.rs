@@ -46,7 +46,7 @@ impl ShardGroups {
         for cluster in index.model.get_shard_clusters(shard) {
             let (sections, _, entries) = &index.clusters[cluster as usize];
             delta_entries.extend((0..).zip(entries.iter()));
-            for (ordinal, (_, refine, _)) in (0..).zip(sections) {
+            for (ordinal, (_, refine)) in (0..).zip(sections) {
                 let values = encode_values(labels, refine.iter());
                 let rows: ValueRows = refine.iter().zip(&values).map(attach_values).collect();
                 let (row_count, (scan, refine, attribute_table)) =

@@ -20,14 +20,14 @@ const CENTROID_SAMPLE_COUNT: usize = 128;
 const MAX_ROOT_ROW_COUNT: usize = 112_000;
 const MAX_FLAT_CLUSTER_COUNT: usize = 256;
 /// One row in this many goes to an overlay, as in a table halfway between two folds.
-pub const OVERLAY_ROW_STRIDE: u32 = 25;
+const OVERLAY_ROW_STRIDE: u32 = 25;
 
 pub struct Index {
     pub model: Model,
     pub clusters: Vec<(Segments, Overlay, Entries)>,
 }
 
-pub type Segments = Vec<(ScanSection, RefineSection, vlake_index::SegmentInfo)>;
+type Segments = Vec<(ScanSection, RefineSection)>;
 
 impl Index {
     /// A row's id is its number.
@@ -63,7 +63,7 @@ impl Index {
         let mut parts = Vec::with_capacity(2 * round.probes.len());
         for (probe_index, probe) in round.probes.iter().enumerate() {
             let (segments, overlay, entries) = &self.clusters[probe.cluster as usize];
-            for (scan, refine, _) in segments {
+            for (scan, refine) in segments {
                 let rows = Rows::Segment { scan, refine: Refine::Resident(refine) };
                 parts.push(Part { probe_index, rows });
             }
@@ -118,7 +118,7 @@ fn read_chunk(rows: &impl RowSource, start: usize) -> Vec<f32> {
     rows.read_rows(start..end).into_raw_vec_and_offset().0
 }
 
-pub fn build_segments(model: &Model, entries: &[Entry<'_>]) -> Segments {
+fn build_segments(model: &Model, entries: &[Entry<'_>]) -> Segments {
     let mut directory = SegmentDirectory::default();
     let build_segment = |members: &[Entry<'_>]| {
         let mut buffer = Entries::default();
@@ -127,7 +127,7 @@ pub fn build_segments(model: &Model, entries: &[Entry<'_>]) -> Segments {
         directory.push(&segment);
         let info = directory.get_segments().last().unwrap();
         let scan = ScanSection::open(model, info, segment.scan).unwrap();
-        (scan, RefineSection::open(model, info, segment.refine).unwrap(), info.clone())
+        (scan, RefineSection::open(model, info, segment.refine).unwrap())
     };
     entries.chunks(model.get_max_segment_row_count()).map(build_segment).collect()
 }

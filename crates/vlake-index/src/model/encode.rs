@@ -92,7 +92,6 @@ impl Model {
                 residual,
                 detail,
                 is_outlier,
-                links: &[],
             });
         }
         squared_error_sum

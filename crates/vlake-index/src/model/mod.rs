@@ -43,7 +43,6 @@ const MAX_SHORT_CODE_DIMENSION: usize = 192;
 const MIN_CODED_SIZE_BYTES: usize = 1536 << 10;
 /// A cluster's scale, sum, norm, radius, flag, id and location.
 const CLUSTER_OVERHEAD_BYTES: usize = 29;
-const MAX_LINK_COUNT: usize = 32;
 pub(crate) const MAX_SEGMENT_ROW_COUNT: usize = 16_384;
 const MAX_SEGMENT_ENTRY_BYTES: usize = 16 << 20;
 
@@ -61,20 +60,11 @@ pub struct IndexOptions {
     /// of the rows. It is off because it doubles the resident bytes, and slows searches whose refine sections
     /// are in RAM. Turn it on if those are read from the disk. See journal/scan-bits.md.
     pub has_two_scan_bits: bool,
-    /// The links of each row to near rows in other cells. They let a search scan fewer cells, but they are
-    /// off by default, because they cost more than they gain. See journal/row-links.md.
-    pub link_count: usize,
 }
 
 impl Default for IndexOptions {
     fn default() -> Self {
-        Self {
-            cluster_row_count: 2000,
-            cell_row_count: 32,
-            precision: 0,
-            has_two_scan_bits: false,
-            link_count: 0,
-        }
+        Self { cluster_row_count: 2000, cell_row_count: 32, precision: 0, has_two_scan_bits: false }
     }
 }
 
@@ -191,7 +181,6 @@ impl Model {
             && self.cluster_ids.iter().map(Vec::len).sum::<usize>() == self.locations.len()
             && (1..=self.locations.len()).contains(&self.shard_count)
             && self.options.cell_row_count > 0
-            && self.options.link_count <= MAX_LINK_COUNT
     }
 
     /// Of the table's vectors.
@@ -267,13 +256,6 @@ impl Model {
     /// Whether the model has format version 1, whose codes are less safe than those of a rebuild.
     pub fn is_outdated(&self) -> bool {
         self.transform.scan_space.row_rotation.is_none()
-    }
-
-    /// Links come from Euclidean searches for the rows' codes.
-    pub fn has_links(&self) -> bool {
-        self.options.link_count > 0
-            && !self.has_vectors
-            && self.transform.metric != vlake_core::Metric::Dot
     }
 
     /// The detail that every row of a base run has at least.

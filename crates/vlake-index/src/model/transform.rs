@@ -158,17 +158,15 @@ impl Transform {
         points
     }
 
-    /// Under cosine and l2.
-    pub(crate) fn get_euclidean_scale(&self) -> DistanceScale {
-        let factor = if self.metric == Metric::L2 { 2.0 } else { 1.0 } / self.scale.powi(2);
-        DistanceScale { factor, offset: 0.0, point_factor: 2.0, max_score: 0.0 }
-    }
-
     /// Under dot, the query is a direction: it is normalized and not centered.
     pub(crate) fn apply_to_query(&self, vector: &[f32]) -> (Vec<f32>, DistanceScale) {
         assert_eq!(vector.len(), self.get_dimension());
         if self.metric != Metric::Dot {
-            return (self.apply(vector), self.get_euclidean_scale());
+            let factor = if self.metric == Metric::L2 { 2.0 } else { 1.0 } / self.scale.powi(2);
+            return (
+                self.apply(vector),
+                DistanceScale { factor, offset: 0.0, point_factor: 2.0, max_score: 0.0 },
+            );
         }
         let norm = compute_dot_f64(vector, vector).sqrt().max(f64::MIN_POSITIVE);
         let mut point: Vec<f32> =

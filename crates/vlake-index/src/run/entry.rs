@@ -17,7 +17,6 @@ use crate::ClusterId;
 const STRING_ID_FLAG: u16 = 1 << 15;
 /// Only in a buffer or block.
 const ATTRIBUTES_FLAG: u16 = 1 << 14;
-const LINKS_FLAG: u16 = 1 << 13;
 /// The processor itself prefetches the rest of a longer entry.
 const MAX_PREFETCH_SIZE_BYTES: usize = 256;
 const PREFIX_SIZE_BYTES: usize = size_of::<ClusterId>() + size_of::<Header>();
@@ -36,8 +35,6 @@ pub struct Entry<'a> {
     pub(crate) detail: Detail<'a>,
     /// Whether the residual lies far outside the scan space. Only a segment's builder sets it.
     pub(crate) is_outlier: bool,
-    /// The encoded links of a row that comes from a base run.
-    pub(crate) links: &'a [u8],
 }
 
 /// The fixed-size fields of a stored entry.
@@ -110,7 +107,6 @@ impl Header {
             residual,
             detail,
             is_outlier,
-            links: &[],
         })
     }
 }
@@ -127,17 +123,12 @@ impl<'a> Entry<'a> {
     pub fn write(&self, bytes: &mut Vec<u8>) {
         let (detail_kind, detail) = self.detail.split();
         let attributes_flag = if self.attributes.is_empty() { 0 } else { ATTRIBUTES_FLAG };
-        let links_flag = if self.links.is_empty() { 0 } else { LINKS_FLAG };
-        let header = Header::new(self, detail_kind as u16 | attributes_flag | links_flag, 0);
+        let header = Header::new(self, detail_kind as u16 | attributes_flag, 0);
         bytes.extend_from_slice(&self.cluster.to_le_bytes());
         bytes.extend_from_slice(bytemuck::bytes_of(&header));
         bytes.extend_from_slice(cast_slice(self.residual.code));
         bytes.extend_from_slice(detail);
         bytes.extend_from_slice(self.get_string_bytes());
-        if !self.links.is_empty() {
-            bytes.push(self.links.len() as u8);
-            bytes.extend_from_slice(self.links);
-        }
         if !self.attributes.is_empty() {
             bytes.extend_from_slice(&(self.attributes.len() as u32).to_le_bytes());
             bytes.extend_from_slice(self.attributes);
@@ -156,16 +147,11 @@ impl<'a> Entry<'a> {
         let (cluster, rest) = bytes.split_first_chunk()?;
         let (header, rest) = Header::split(rest)?;
         let (code, rest) = rest.split_at_checked(dimension)?;
-        let detail_kind =
-            DetailKind::from_number(header.get_detail_number() & !(ATTRIBUTES_FLAG | LINKS_FLAG))?;
+        let detail_kind = DetailKind::from_number(header.get_detail_number() & !ATTRIBUTES_FLAG)?;
         let (detail, rest) = rest.split_at_checked(detail_kind.get_size_bytes(dimension))?;
         let (string, rest) = rest.split_at_checked(header.get_string_span().1)?;
         let (cluster, detail) = (u32::from_le_bytes(*cluster), detail_kind.create_detail(detail));
-        let (links, rest) = match header.flags & LINKS_FLAG {
-            0 => (&[][..], rest),
-            _ => rest.get(1..)?.split_at_checked(rest[0].into())?,
-        };
-        let entry = Self { links, ..header.create_entry(cluster, code, detail, string)? };
+        let entry = header.create_entry(cluster, code, detail, string)?;
         if header.flags & ATTRIBUTES_FLAG == 0 {
             return Some((entry, rest));
         }

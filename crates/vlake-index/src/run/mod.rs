@@ -8,7 +8,6 @@ mod detail;
 mod directory;
 mod entry;
 mod format_v1;
-mod links;
 mod overlay;
 mod packing;
 mod reader;
@@ -25,7 +24,6 @@ pub(crate) use self::cells::{MAX_CELL_ROW_COUNT, encode_residuals, get_centroid_
 pub(crate) use self::detail::{Detail, DetailKind};
 pub use self::directory::{ColumnInfo, GroupInfo, SegmentDirectory, SegmentInfo};
 pub use self::entry::{Entries, Entry};
-pub(crate) use self::links::{Link, find_rows};
 pub use self::overlay::{EntryReader, Overlay};
 pub use self::reader::{SectionKind, SegmentReader};
 pub(crate) use self::refine_section::RefineLayout;

@@ -16,9 +16,6 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, ReadMode, Result};
 
 use super::entry::Header;
-use super::links::{
-    KEY_RECORD_SIZE_BYTES, LINK_SIZE_BYTES, Link, PADDING_BYTE, locate_key, write_key_table,
-};
 use super::{DetailKind, seal_section};
 use crate::{ClusterId, Entry, Model, SectionKind, SegmentInfo, SegmentReader};
 
@@ -34,8 +31,6 @@ pub(crate) struct RefineLayout {
     record_kind: DetailKind,
     /// The details that follow the records.
     long_kind: DetailKind,
-    /// The size of the links at the end of each record. With any, a key table follows the records.
-    links_size_bytes: u8,
 }
 
 /// Verified bytes, not copied.
@@ -87,33 +82,13 @@ impl RefineLayout {
     pub fn new(model: &Model, cluster: ClusterId, row_count: u32) -> Self {
         let dimension = model.transform.get_point_dimension() as u32;
         let (record_kind, long_kind) = (model.get_record_kind(), model.get_detail_kind(cluster));
-        let links_size_bytes =
-            (usize::from(model.has_links()) * model.options.link_count * LINK_SIZE_BYTES) as u8;
-        Self { cluster, row_count, dimension, record_kind, long_kind, links_size_bytes }
-    }
-
-    /// The part of the key table that holds `key`.
-    pub fn locate_key(&self, key: u16) -> Range<usize> {
-        let (start, range) = (
-            self.locate_record(self.row_count as usize).start,
-            locate_key(key, self.row_count as usize),
-        );
-        start + range.start..start + range.end
-    }
-
-    #[inline]
-    fn get_details_offset(&self) -> usize {
-        let key_count = if self.links_size_bytes > 0 { self.row_count as usize } else { 0 };
-        self.locate_record(self.row_count as usize).start + key_count * KEY_RECORD_SIZE_BYTES
+        Self { cluster, row_count, dimension, record_kind, long_kind }
     }
 
     #[inline]
     fn locate_record(&self, row: usize) -> Range<usize> {
         let dimension = self.dimension as usize;
-        let size = size_of::<Header>()
-            + dimension
-            + self.record_kind.get_size_bytes(dimension)
-            + usize::from(self.links_size_bytes);
+        let size = size_of::<Header>() + dimension + self.record_kind.get_size_bytes(dimension);
         row * size..(row + 1) * size
     }
 
@@ -124,7 +99,7 @@ impl RefineLayout {
             0 => 0..0,
             number => {
                 let size = self.long_kind.get_size_bytes(self.dimension as usize);
-                let end = self.get_details_offset() + number * size;
+                let end = self.locate_record(self.row_count as usize).start + number * size;
                 end - size..end
             }
         };
@@ -135,13 +110,12 @@ impl RefineLayout {
     #[inline(always)]
     fn create_entry<'a>(&self, [record, long_detail, string]: [&'a [u8]; 3]) -> Option<Entry<'a>> {
         let (header, codes) = Header::split(record)?;
-        let (codes, links) = codes.split_at(codes.len() - usize::from(self.links_size_bytes));
         let (code, record_detail) = codes.split_at(self.dimension as usize);
         let detail = match long_detail {
             [] => self.record_kind.create_detail(record_detail),
             _ => self.long_kind.create_detail(long_detail),
         };
-        Some(Entry { links, ..header.create_entry(self.cluster, code, detail, string)? })
+        header.create_entry(self.cluster, code, detail, string)
     }
 
     /// Reads one entry of a section that is not in RAM into `buffer`.
@@ -178,8 +152,8 @@ impl RefineSection {
             (keeps_detail && kind == layout.long_kind).then_some(bytes)
         };
         let long_details = rows.clone().filter_map(get_long_detail);
-        let mut string_offset =
-            layout.get_details_offset() + long_details.clone().map(<[u8]>::len).sum::<usize>();
+        let mut string_offset = layout.locate_record(layout.row_count as usize).start
+            + long_details.clone().map(<[u8]>::len).sum::<usize>();
         let mut payload = Vec::with_capacity(string_offset + 128);
         let mut detail_count = 0;
         for row @ (entry, _) in rows.clone() {
@@ -191,14 +165,7 @@ impl RefineSection {
             if layout.record_kind == DetailKind::Short {
                 entry.detail.write_short_code(layout.dimension as usize, &mut payload);
             }
-            let links = entry.links.iter().copied().chain(std::iter::repeat(PADDING_BYTE));
-            payload.extend(links.take(layout.links_size_bytes.into()));
             string_offset += entry.get_string_bytes().len();
-        }
-        if layout.links_size_bytes > 0 {
-            let links =
-                rows.clone().map(|(entry, _)| Link::new(entry.cluster, entry.file_id, entry.row));
-            write_key_table(links, &mut payload);
         }
         long_details.for_each(|detail| payload.extend_from_slice(detail));
         rows.clone().for_each(|(entry, _)| payload.extend_from_slice(entry.get_string_bytes()));
@@ -228,23 +195,6 @@ impl RefineSection {
             )));
         }
         Ok(section)
-    }
-
-    /// Returns the section with the first links that `list_links` gives for each row.
-    pub(crate) fn replace_links(&self, list_links: impl Fn(usize) -> Vec<Link>) -> Bytes {
-        let mut payload =
-            self.bytes[..self.bytes.len() - vlake_core::envelope::TRAILER_SIZE_BYTES].to_vec();
-        for row in 0..self.layout.row_count as usize {
-            let end = self.layout.locate_record(row).end;
-            let slots =
-                payload[end - usize::from(self.layout.links_size_bytes)..end].as_chunks_mut().0;
-            slots.iter_mut().zip(list_links(row)).for_each(|(slot, link)| *slot = link.encode());
-        }
-        FORMAT.seal(payload)
-    }
-
-    pub(crate) fn get_bytes(&self, range: Range<usize>) -> &[u8] {
-        self.bytes.get(range).unwrap_or_default()
     }
 
     /// The segment's entries, for a fold.

@@ -18,7 +18,6 @@ mod descent;
 mod filtered_scan;
 mod forecast;
 mod frontier;
-mod links;
 mod match_router;
 mod matches;
 mod open;

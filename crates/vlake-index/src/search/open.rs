@@ -66,9 +66,7 @@ impl Query<'_> {
         self.set_stretch(round.stretch);
         let mut segments = Vec::with_capacity(parts.len());
         for &Part { probe_index, ref rows } in parts {
-            if let Rows::Segment { scan, .. } = rows
-                && round.probes[probe_index].is_opened()
-            {
+            if let Rows::Segment { scan, .. } = rows {
                 let probe = &round.probes[probe_index];
                 segments.push(OpenedSegment { probe_index, probe, scan });
             }

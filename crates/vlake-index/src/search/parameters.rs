@@ -67,10 +67,6 @@ pub struct StopParameters {
     pub(super) groups_per_cluster: ByNovelty,
     /// The bound of a centroid's scan code lies this many standard deviations above its estimate.
     pub(super) centroid_deviation_count: f32,
-    /// A search that follows links multiplies its effort by this.
-    pub(super) linked_effort: ByNovelty,
-    /// The most rounds that only follow links.
-    pub(super) max_hop_count: usize,
     /// Below 1, because rows that are hard to find are worth less effort each.
     pub(super) rank_exponent: ByNovelty,
     /// The rows at the end of a scan lie farther above their nodes' means than the best rows do.
@@ -128,7 +124,6 @@ impl StopParameters {
     pub const REFERENCE: Self = Self {
         deviation_count: ByNovelty(16.0, 16.0),
         centroid_deviation_count: 16.0,
-        linked_effort: ByNovelty(1.0, 1.0),
         ..Self::FITTED
     };
 
@@ -171,8 +166,6 @@ impl StopParameters {
         },
         groups_per_cluster: ByNovelty(2.0, 1.0),
         centroid_deviation_count: 1.1,
-        linked_effort: ByNovelty(0.3, 0.6),
-        max_hop_count: 1,
         rank_exponent: ByNovelty(0.8, 0.85),
         bonus_factor: 1.755,
         deviation_count: ByNovelty(2.3, 1.85),

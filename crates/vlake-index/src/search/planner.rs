@@ -19,7 +19,6 @@ use super::bound::{compute_hidden_deviation_count, widen_failed_bound};
 use super::calibration::PROMISED_K;
 use super::cell_ranks::CellRanks;
 use super::forecast::{CellMoments, Forecast};
-use super::links::LinkFollower;
 use super::parameters::StopParameters;
 use super::query::Query;
 use super::ranking::{Node, Ranking};
@@ -86,7 +85,6 @@ pub struct Search<'a> {
     discarded_work: WorkCounts,
     options: RowOptions,
     filter_state: FilterState,
-    links: LinkFollower,
 }
 
 impl Search<'static> {
@@ -124,7 +122,6 @@ impl<'a> Search<'a> {
             discarded_work: WorkCounts::default(),
             options: RowOptions::default(),
             filter_state: FilterState::default(),
-            links: LinkFollower::default(),
         }
     }
 
@@ -139,28 +136,6 @@ impl<'a> Search<'a> {
 
     /// Returns `None` when the search is complete.
     pub fn plan_round(&mut self, query: &mut Query<'_>) -> Option<Round> {
-        // A query without a vector is one of those that find the links.
-        let follows_links =
-            query.model.has_links() && self.options.filter.is_none() && !query.vector.is_empty();
-        self.rule.follows_links = follows_links;
-        let round = if self.links.hop_count == 0 { self.plan_scan_round(query) } else { None };
-        if !follows_links {
-            return round;
-        }
-        let links = self.links.take_links(&self.candidates, self.rule.k);
-        let mut round = round.or_else(|| {
-            self.links.hop_count += 1;
-            (self.links.hop_count <= self.rule.parameters.max_hop_count).then(|| {
-                let ranking = self.rule.measure_ranking(&[], f32::MIN);
-                let round = self.create_round(query, &[], ranking, f32::INFINITY, 0.0);
-                Round { probes: Vec::new(), scanned_masks: Vec::new(), ..round }
-            })
-        })?;
-        round.add_links(links);
-        (!round.probes.is_empty()).then_some(round)
-    }
-
-    fn plan_scan_round(&mut self, query: &mut Query<'_>) -> Option<Round> {
         query.set_stretch(self.stretch);
         if let Some(round) = self.plan_listing_round(query) {
             return Some(round);
@@ -169,7 +144,6 @@ impl<'a> Search<'a> {
             let mut clusters = self.router.find_seed_clusters(query, &self.rule);
             if let Some(stretch) =
                 choose_stretch(query.model, self.router.get_clusters(), &clusters)
-                    .filter(|_| !query.vector.is_empty())
             {
                 clusters = self.restart(query, stretch);
             }
@@ -473,7 +447,6 @@ impl<'a> Search<'a> {
             best_keys: self.candidates.iter().take(self.rule.k).map(|row| row.key).collect(),
             filter,
             returns_attributes: self.options.returns_attributes,
-            links: None,
         }
     }
 }

@@ -88,22 +88,6 @@ impl<'a> Query<'a> {
         if stretch != 1.0 {
             distance_scale = model.transform.stretch_query(&mut point, stretch);
         }
-        Self::with_point(model, point, distance_scale, stretch, vector, projection)
-    }
-
-    /// A query for a stored row of a model with links. It has no vector, so it cannot be stretched.
-    pub(crate) fn from_point(model: &'a Model, point: Vec<f32>) -> Self {
-        Self::with_point(model, point, model.transform.get_euclidean_scale(), 1.0, &[], None)
-    }
-
-    fn with_point(
-        model: &'a Model,
-        point: Vec<f32>,
-        distance_scale: DistanceScale,
-        stretch: f32,
-        vector: &[f32],
-        projection: Option<&[f32]>,
-    ) -> Self {
         let (space, squared_norm) = (&model.transform.scan_space, compute_dot(&point, &point));
         let mut coordinates = projection.map_or_else(|| space.project(&point), <[f32]>::to_vec);
         let projection = (coordinates.len() < point.len()).then(|| coordinates[..].into());
@@ -111,7 +95,7 @@ impl<'a> Query<'a> {
         let cell_tables = space.get_codec().create_tables(&coordinates);
         space.rotate_to_row_axes(&mut coordinates);
         let row_tables = space.get_codec().create_tables(&coordinates);
-        let rarity = if vector.is_empty() { 0.0 } else { model.transform.compute_rarity(vector) };
+        let rarity = model.transform.compute_rarity(vector);
         Self {
             model,
             half_squared_norm: (model.transform.metric != Metric::Dot)

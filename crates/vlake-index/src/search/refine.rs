@@ -10,12 +10,11 @@ use vlake_vector::{
 };
 
 use super::ambiguity::CODE_DEVIATION_COUNT;
-use super::links::LINKED_BOUND;
 use super::query::{MissingSections, Part, Query, Refine, Rows};
 use super::ranking::Node;
 use super::round::{Candidate, Round, RoundResult, Sample, select_candidates};
 use crate::Entry;
-use crate::run::{Detail, DetailKind, Link, MAX_CELL_ROW_COUNT, RefineLayout};
+use crate::run::{Detail, DetailKind, MAX_CELL_ROW_COUNT, RefineLayout};
 
 /// How many bytes of codes are being fetched from RAM while as many are scored.
 const PREFETCH_SIZE_BYTES: usize = 1536;
@@ -67,8 +66,6 @@ pub(super) struct Refiner<'a> {
     deferred_hits: Vec<LocatedHit<'a>>,
     decoded_values: Vec<f32>,
     refined_row_count: u64,
-    /// The first of `candidates` come from links.
-    linked_count: usize,
 }
 
 impl<'a> Refiner<'a> {
@@ -93,7 +90,6 @@ impl<'a> Refiner<'a> {
             deferred_hits: Vec::new(),
             decoded_values: Vec::new(),
             refined_row_count: 0,
-            linked_count: 0,
         }
     }
 
@@ -105,44 +101,33 @@ impl<'a> Refiner<'a> {
     /// Works in batches of growing size: each raises the threshold for the rest, and is large enough
     /// to overlap its cache misses and disk reads.
     pub fn refine_hits(&mut self, hits: &mut Hits) {
-        let mut batch = Vec::with_capacity(256);
+        let (mut batch, mut buffer) = (Vec::with_capacity(256), Vec::new());
+        let mut located_hits = Vec::with_capacity(BURST_HIT_COUNT);
         let mut batch_size = self.round.candidate_count + EXTRA_HIT_COUNT;
+        let prefetch_count = PREFETCH_SIZE_BYTES / self.query.point.len() + 1;
         while hits.iter().len() > 0 {
             hits.take_largest(batch_size, &mut batch);
-            self.refine_batch(&batch);
+            batch.iter().for_each(|&(_, index)| self.prefetch_section(index));
+            for burst in batch.chunks(BURST_HIT_COUNT) {
+                located_hits.clear();
+                located_hits.extend(burst.iter().filter_map(|&hit| self.locate_hit(hit)));
+                // See `Scanner` for why these prefetches are in a loop of their own.
+                for hit in &located_hits {
+                    prefetch_ends(hit.record);
+                    prefetch_line(&hit.centroid.code[0]);
+                }
+                let mut upcoming = located_hits.iter();
+                upcoming.by_ref().take(prefetch_count).for_each(LocatedHit::prefetch);
+                for hit in &located_hits {
+                    upcoming.next().inspect(|hit| hit.prefetch());
+                    self.refine_hit(hit, ReadMode::NonBlocking, &mut buffer);
+                }
+            }
+            for hit in std::mem::take(&mut self.deferred_hits) {
+                self.refine_hit(&hit, ReadMode::Blocking, &mut buffer);
+            }
             hits.retain_at_least(self.get_threshold());
             batch_size *= 4;
-        }
-    }
-
-    /// Refines the rows of `sources`, which links have reached. Call it first.
-    pub fn refine_linked(&mut self, sources: Range<usize>) {
-        let hits = sources.map(|source| (LINKED_BOUND, (source * MAX_CELL_ROW_COUNT) as u32));
-        self.refine_batch(&hits.collect::<Vec<_>>());
-        self.linked_count = self.candidates.len();
-    }
-
-    fn refine_batch(&mut self, batch: &[(f32, u32)]) {
-        let (mut located_hits, mut buffer) = (Vec::with_capacity(BURST_HIT_COUNT), Vec::new());
-        let prefetch_count = PREFETCH_SIZE_BYTES / self.query.point.len() + 1;
-        batch.iter().for_each(|&(_, index)| self.prefetch_section(index));
-        for burst in batch.chunks(BURST_HIT_COUNT) {
-            located_hits.clear();
-            located_hits.extend(burst.iter().filter_map(|&hit| self.locate_hit(hit)));
-            // See `Scanner` for why these prefetches are in a loop of their own.
-            for hit in &located_hits {
-                prefetch_ends(hit.record);
-                prefetch_line(&hit.centroid.code[0]);
-            }
-            let mut upcoming = located_hits.iter();
-            upcoming.by_ref().take(prefetch_count).for_each(LocatedHit::prefetch);
-            for hit in &located_hits {
-                upcoming.next().inspect(|hit| hit.prefetch());
-                self.refine_hit(hit, ReadMode::NonBlocking, &mut buffer);
-            }
-        }
-        for hit in std::mem::take(&mut self.deferred_hits) {
-            self.refine_hit(&hit, ReadMode::Blocking, &mut buffer);
         }
     }
 
@@ -268,14 +253,14 @@ impl<'a> Refiner<'a> {
         }
         let detail_kind = entry.detail.split().0;
         let code_step = detail_kind.compute_step(entry.residual.scale);
-        self.samples.extend((bound != LINKED_BOUND).then_some(Sample {
+        self.samples.push(Sample {
             key,
             bound,
             code_step,
             is_outlier: entry.is_outlier,
             cluster_node: probe.node,
             cell: source.cell,
-        }));
+        });
         let compute_deviation = |step| self.query.compute_code_deviation(step, score as f32);
         // A row with a fine code must also survive the errors of the rows that set the threshold.
         let is_fine = detail_kind == DetailKind::Fine;
@@ -283,16 +268,6 @@ impl<'a> Refiner<'a> {
         let max_deviation = compute_deviation(if is_fine { record_step } else { code_step });
         let max_key = bound.min(score as f32 + CODE_DEVIATION_COUNT * max_deviation);
         if max_key >= threshold {
-            let mut links = Vec::new();
-            if let Some(round_links) = &self.round.links {
-                let is_same = |it: &Candidate| (it.file_id, it.row) == (entry.file_id, entry.row);
-                if round_links.is_known(entry.file_id, entry.row)
-                    || self.candidates[..self.linked_count].iter().any(is_same)
-                {
-                    return;
-                }
-                links = Link::decode_all(entry.links, self.query.model.get_cluster_count());
-            }
             let (Entry { file_id, .. }, source) = (entry, (source.part_index, row as u32));
             self.candidates.push(Candidate {
                 key,
@@ -303,8 +278,6 @@ impl<'a> Refiner<'a> {
                 file_id,
                 row: entry.row,
                 attributes: None,
-                cluster: entry.cluster,
-                links,
                 source,
             });
         }

@@ -13,10 +13,8 @@ use vlake_vector::{get_sort_key, sort_by_integer};
 
 use super::calibration::PROMISED_K;
 use super::forecast::CellMoments;
-use super::links::RoundLinks;
 use super::ranking::{Node, Ranking};
 use super::round_filter::{MatchReport, RoundFilter};
-use crate::run::Link;
 use crate::{ClusterId, Model, ShardId};
 
 /// Bounds the candidates beyond [`Round::candidate_count`], and so the rows that are rescored.
@@ -54,8 +52,6 @@ pub struct Round {
     pub filter: Option<RoundFilter>,
     /// Whether the candidates get their attribute values.
     pub(super) returns_attributes: bool,
-    /// If there are any, the candidates get their links too.
-    pub(super) links: Option<RoundLinks>,
 }
 
 /// A cluster that a round opens.
@@ -96,7 +92,6 @@ impl Round {
             best_keys: self.best_keys.clone(),
             projection: self.projection.clone(),
             filter: self.filter.as_ref().map(|filter| filter.select(&is_selected)),
-            links: self.links.as_ref().map(|links| links.select(&is_selected)),
             ..*self
         }
     }
@@ -185,8 +180,6 @@ pub(super) struct Candidate {
     pub file_id: FileId,
     pub row: u32,
     pub attributes: Option<Bytes>,
-    pub cluster: ClusterId,
-    pub links: Vec<Link>,
     /// The part and its row, during the scan that found the candidate.
     #[serde(skip)]
     pub source: (u32, u32),

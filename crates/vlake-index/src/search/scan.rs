@@ -45,15 +45,12 @@ impl Query<'_> {
             };
             self.add_jobs(round, selection, parts, &mut jobs);
             jobs.scanner.iter_mut().for_each(Scanner::finish);
-            let JobList { mut postponed_jobs, mut sources, row_count, .. } = jobs;
-            let scanned_count = sources.len();
-            self.add_linked_sources(round, parts, &mut sources)?;
+            let JobList { mut postponed_jobs, sources, row_count, .. } = jobs;
 
             let mut result = RoundResult::default();
             result.work.scanned_row_count = row_count;
             record_cpu_work(result.work.scanned_row_count * self.model.get_dimension() as u64);
             let mut refiner = Refiner::new(self, round, parts, &sources, is_hidden);
-            refiner.refine_linked(scanned_count..sources.len());
             let batch_ends = if threshold.is_some() { &[][..] } else { &BATCH_ENDS };
             for jobs in split_nearest_first(&mut postponed_jobs, batch_ends) {
                 let threshold = refiner.get_threshold();

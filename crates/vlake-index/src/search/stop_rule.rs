@@ -72,7 +72,6 @@ pub(super) struct StopRule<'a> {
     skew: f32,
     /// From 0 to 1: how rare they are in those.
     sparsity: f32,
-    pub follows_links: bool,
     is_dot: bool,
     has_projection: bool,
     /// Of the clusters that the search routes among.
@@ -98,7 +97,6 @@ impl<'a> StopRule<'a> {
             cluster_share: 1.0,
             skew: 0.0,
             sparsity: 0.0,
-            follows_links: false,
             is_dot: query.is_dot(),
             has_projection: query.model.transform.scan_space.get_outside_share() > 0.0,
             cluster_count: query.model.get_cluster_count() as f32,
@@ -241,11 +239,6 @@ impl<'a> StopRule<'a> {
         let unfamiliarity = self.growth.max(self.drift).max(self.skew).max(self.sparsity).min(1.0);
         let familiar_effort = self.effort / self.effort.clamp(MIN_EFFORT, 1.0).powf(unfamiliarity);
         let effort = self.interpolate(ByNovelty(familiar_effort, novel_effort));
-        let effort = if self.follows_links {
-            effort * self.interpolate(parameters.linked_effort)
-        } else {
-            effort
-        };
         let flatness_weight = 1.0 - (1.0 - parameters.novel_flatness_weight) * self.novelty;
         let hidden_factor =
             (1.0 + self.hidden_ratio / parameters.hidden_rows_per_effort).powf(HIDDEN_EXPONENT);

@@ -41,7 +41,6 @@ pub struct Training<'a> {
     pub queries: &'a [f32],
     pub branch_count: usize,
     pub cluster_row_count: usize,
-    pub link_count: usize,
 }
 
 impl Default for Training<'_> {
@@ -53,7 +52,6 @@ impl Default for Training<'_> {
             queries: &[],
             branch_count: 6,
             cluster_row_count: 100,
-            link_count: 0,
         }
     }
 }
@@ -63,17 +61,12 @@ pub fn train_model_with(
     rows: &[f32],
     dimension: usize,
     shard_map: ShardMap,
-    Training { precision, has_two_scan_bits, queries, branch_count, cluster_row_count, link_count }: Training<
+    Training { precision, has_two_scan_bits, queries, branch_count, cluster_row_count }: Training<
         '_,
     >,
 ) -> Model {
-    let options = IndexOptions {
-        cluster_row_count,
-        cell_row_count: 25,
-        precision,
-        has_two_scan_bits,
-        link_count,
-    };
+    let options =
+        IndexOptions { cluster_row_count, cell_row_count: 25, precision, has_two_scan_bits };
     let transform = Transform::train(metric, dimension, rows, queries, precision, 1)
         .with_two_scan_bits(has_two_scan_bits);
     let (points, point_dimension) = (transform.apply(rows), transform.get_point_dimension());

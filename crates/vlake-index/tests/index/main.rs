@@ -3,6 +3,5 @@
 mod filters;
 mod fixture;
 mod formats;
-mod links;
 mod routing;
 mod search;

@@ -18,7 +18,6 @@ const DEEP: Training<'_> = Training {
     queries: &[],
     branch_count: 3,
     cluster_row_count: 2,
-    link_count: 0,
 };
 /// Branches with and without groups.
 const WIDE: Training<'_> = Training { branch_count: 50, cluster_row_count: 1, ..DEEP };

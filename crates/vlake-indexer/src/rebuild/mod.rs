@@ -13,7 +13,6 @@ mod claims;
 mod decoder_tests;
 mod failures;
 mod ground_truth;
-mod links;
 mod plan;
 mod progress;
 mod publish;
@@ -233,7 +232,6 @@ impl Rebuild {
         let partitions = self.merge_spills(&model, assignment.spills).await?;
         let (bases, files) =
             self.finish_shards(&model, partitions, self.get_base_files(&extension)).await?;
-        let bases = self.link_rows(&model, bases).await?;
         let mut output = BuildOutput {
             model: model_object,
             search_effort: 1.0,

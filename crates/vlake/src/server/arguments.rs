@@ -90,10 +90,6 @@ pub struct NodeArguments {
     /// Double the resident scan codes of new generations, so that searches read far less from --cache-dir
     #[arg(long, env = "VLAKE_TWO_SCAN_BITS", value_parser = BoolishValueParser::new())]
     pub two_scan_bits: bool,
-    /// The links of each row to near rows in new generations
-    #[arg(long, env = "VLAKE_ROW_LINKS", default_value_t = 0, hide = true)]
-    #[arg(value_parser = clap::value_parser!(u8).range(..=32))]
-    pub row_links: u8,
     /// Bearer tokens that allow every call. Off loopback, a token is required
     #[arg(long = "token", env = "VLAKE_TOKEN", value_name = "TOKEN", hide_env_values = true)]
     #[arg(value_delimiter = ',', value_parser = NonEmptyStringValueParser::new())]
@@ -157,7 +153,6 @@ impl NodeArguments {
             ),
             ("VLAKE_SHARD_MAP", format(&format_variant(self.shard_map))),
             ("VLAKE_TWO_SCAN_BITS", format(&self.two_scan_bits)),
-            ("VLAKE_ROW_LINKS", format(&self.row_links)),
             ("VLAKE_TOKEN", join(self.tokens)),
             ("VLAKE_READ_TOKEN", join(self.read_tokens)),
             ("VLAKE_LOG_LEVEL", format(&self.log_level)),

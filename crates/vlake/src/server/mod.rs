@@ -158,7 +158,6 @@ async fn start_services(
     options.cluster.zone = zone.as_deref().map(Into::into);
     options.indexer.max_rebuild_row_rate =
         arguments.max_rebuild_row_rate.map(|rate| rate.get().into());
-    options.indexer.build.index.link_count = arguments.row_links.into();
     options.indexer.build.shard_map = arguments.shard_map;
     options.indexer.build.index.has_two_scan_bits = arguments.two_scan_bits;
     if let Some(limit) = arguments.index_cache_limit {

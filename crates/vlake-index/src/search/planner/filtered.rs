@@ -154,7 +154,6 @@ impl Search<'_> {
             deviation_count: 0.0,
             best_keys: Vec::new(),
             returns_attributes: false,
-            links: None,
         })
     }
 

@@ -266,10 +266,7 @@ impl Executor {
         future::try_join_all(opens).await?.into_iter().for_each(|part| selection.merge(part));
         let mut merged = selection.finish(model, &round);
 
-        segments.retain(|it| {
-            selection.has_cells(it.probe_index, it.get_info().ordinal)
-                || round.has_links(it.get_info().cluster)
-        });
+        segments.retain(|it| selection.has_cells(it.probe_index, it.get_info().ordinal));
         let (selection, mut batches) =
             (&Arc::new(selection), split_segments(&segments, Pass::Scan));
         match batches.first_mut() {
