@@ -51,3 +51,38 @@ of a failed write. Every test had used one drive, where an object appears at onc
 
 The probe now asks for two keys, which takes the path of every other listing. All MinIO tests run on two drives, and
 `minio_keeps_every_entry_that_is_probed_during_its_put` fails at its first entry with the old value.
+
+## Listings only during a put
+
+A listing reads every drive. On eight loaded servers it took 90 to 155 ms, and on four it filled the servers' CPU, which made commits slow too.
+
+| Request, median on an idle machine, 900 keys in the directory | 1 server, 2 drives | 4 servers, 8 drives |
+| --- | --- | --- |
+| GET of an absent key | 1.5 ms | 3.3 ms |
+| Listing of that key | 2.7 ms | 5.1 ms |
+| Conditional put | 3.1 ms | 6.0 ms |
+| Multipart upload: start; part; completion | 2.0; 3.2; 3.8 ms | 2.7; 10.6; 10.9 ms |
+
+| Option | Verdict |
+| --- | --- |
+| Another request that takes no lock | Reads of tags and of the ACL take it too. Listings with a delimiter and of versions cost the same. |
+| Start the next entry's upload in advance | Kept. By itself it gained 0 to 2 ms, because the listings slowed the other requests. |
+| Two probing nodes in place of four | Halved the appends' p50 on four servers, and leaves the listing in every search. Removed. |
+| Probers list the key's open uploads, which is cheap and takes no lock, and avoid the lock while there is one | Not built. It needs no message, but adds a request to each probe, and excludes an upload that is started in advance. |
+| An empty conditional put with the entry in its headers, rewritten afterwards | Not built. One request, but a copy of the bucket would lose an entry whose writer died in between. |
+| The committer announces each put, and waits for no answer | Chosen. Reads in flight end during the part's upload. A node that does not reach all others uses listings, so a writer that is cut off from its peers is not starved. |
+
+Four query nodes and MinIO on one idle machine of 8 cores, with 3 appends a second. Each row is one run, beside a run of release 0.1.0.
+
+| Servers | Searches a second | Design | Append p50, ms | 0.1.0 | Search p99, ms | 0.1.0 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, on disk | 1,500 | Always a listing | 26.3; 30.1 | 17.5; 19.4 | 12; 13 | 9; 10 |
+| 1, on disk | 1,500 | With the upload started in advance, development build | 26.1; 27.8 | 17.5; 19.4 | 14; 15 | 9; 10 |
+| 1 | 1,500 | Chosen | 13.0 | 10.6 | 8 | 7 |
+| 4 | 600 | Always a listing | 96 | 24 | 50 | 18 |
+| 4 | 600 | The same with two probing nodes | 51 | 24 | 31 | 18 |
+| 4 | 600 | Chosen, development build, with the machine saturated | 82 | 24 | 39 | 18 |
+| 4 | 200 | Chosen | 34 | 18.5 | 21 | 11 |
+
+On four servers an append still takes 15 ms longer than with 0.1.0, which is the price of the part and the completion over one put. It buys
+that no writer can hold the lock. A writer outside the cluster announces nothing, and competes with the probes as it did in 0.1.0.
