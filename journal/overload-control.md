@@ -92,3 +92,18 @@ finish on a node whose memory holds one read at a time.
 
 A search that reached its deadline got 429 only if others were waiting for the store at that instant. Under rescoring through a full link,
 3 of 4,000 got 503. It now gets 429 if any read has had to queue during its life.
+
+## The known violations, measured again
+
+All on an idle machine of 8 cores.
+
+| Case | Result |
+| --- | --- |
+| Rescoring and a rebuild fill the link | Before the changes above, no search took over 3 s and 3 of 4,000 got 503. Afterwards none did. |
+| A rebuild writes to the disk of a directory store | Not reproduced: on 2.5M x 768 through three rebuilds and their garbage collection, the slowest write took 0.46 s. The first run had four times the rows, which that machine's disk did not hold. |
+| Nodes restart behind a link of 200 Mbit/s | Not reproduced with the same seed, or with another. The first run had shared an overloaded machine. |
+| Appends through 12 nodes | [Reproduced less often, and fixed](write-admission-by-the-committer.md#twelve-nodes-on-one-slow-link). |
+
+The overload benchmark had appended copies of one file to a new table. That table grew to 6 million rows within a minute, and stopped accepting
+appends for seconds whenever it had four times the rows of its model. So appends at 70% of the mean rate were still refused 5 s after the overload. Pacing the
+writes over the rebuild would need its duration, which varied twofold between builds. The benchmark now appends new rows to the loaded table.
