@@ -111,7 +111,7 @@ def run_benchmark(stack: ExitStack, arguments: argparse.Namespace, directory: Pa
     write_source(source, vectors, arguments.files)
 
     def start_node(roles: str, cores: list[int]) -> str:
-        command = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+        command: list[str | Path] = ["taskset", "--cpu-list", ",".join(map(str, cores))]
         command += [arguments.binary, "serve", "--store", directory / "store", "--source", source]
         command += ["--roles", roles, "--memory-limit", "6GiB"]
         command += ["--listen", "127.0.0.1:0", "--log-level", "warn", "--exit-on-stdin-close"]

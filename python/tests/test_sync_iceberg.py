@@ -65,7 +65,7 @@ def create_tenant_rows(ids, **columns):
 def serve_rest_catalog(catalog):
     """Serve the two calls that a sync makes, and yield the namespace's URL.
 
-    A token is valid for 20 calls.
+    A token is valid for 20 calls, and the last of them fails.
     """
     remaining_calls = {}
 
@@ -82,6 +82,8 @@ def serve_rest_catalog(catalog):
             if not remaining_calls.get(self.headers["Authorization"]):
                 return self.send_json(401, {"error": {"message": "the token has expired"}})
             remaining_calls[self.headers["Authorization"]] -= 1
+            if remaining_calls[self.headers["Authorization"]] == 0:
+                return self.send_json(500, {})
             name = urlsplit(self.path).path.removeprefix("/api/v1/main/namespaces/media/tables/")
             location = catalog.load_table(f"media.{name}").metadata_location
             return self.send_json(200, {"metadata-location": location})
