@@ -79,8 +79,7 @@ fn main() -> Result<()> {
     };
     let model = load_model(bytes)?;
     let row_count = rayon::current_num_threads() * ASSIGNED_ROW_COUNTS[0];
-    let new_rows = dataset.read_queries(QueryClass::InDistribution, row_count);
-    report_assignment(&model, &new_rows);
+    report_assignment(&model, &dataset.read_queries(QueryClass::InDistribution, row_count));
 
     let index = Index::build(&rows, model);
     for class in classes {

@@ -48,7 +48,7 @@ impl Model {
 
     fn has_large_branches(&self) -> bool {
         let size_bytes = self.get_cluster_count() * self.transform.get_point_dimension();
-        size_bytes / self.branches.len() > MAX_COMPARED_BRANCH_SIZE_BYTES
+        self.has_groups() && size_bytes / self.branches.len() > MAX_COMPARED_BRANCH_SIZE_BYTES
     }
 
     /// The memory that [`Self::encode_rows`] needs for each row, besides its entry.

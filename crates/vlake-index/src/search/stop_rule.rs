@@ -169,7 +169,8 @@ impl<'a> StopRule<'a> {
     /// `cells_per_cluster` is the mean of the opened clusters.
     pub fn measure_growth(&mut self, query: &Query<'_>, cells_per_cluster: f32) {
         let options = &query.model.options;
-        let trained_count = options.cluster_row_count as f32 / options.cell_row_count as f32;
+        let trained_count =
+            (options.cluster_row_count as f32 / options.cell_row_count as f32).max(1.0);
         // Results in one cell, such as copies that make a cluster large, are not harder to find.
         self.growth = compute_ramp(cells_per_cluster / trained_count, GROWTH_START, GROWTH_END)
             * (1.0 - self.concentration);
