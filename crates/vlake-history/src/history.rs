@@ -104,11 +104,18 @@ pub struct DataFile {
 
 /// No two rows of a table have both the same id and the same position in their first files, so that a
 /// search result identifies the write that it came from.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Row {
     pub id: u64,
     /// Unique in the table. It determines the vector, and is stored in the column `serial`.
     pub serial: u64,
+}
+
+impl Row {
+    /// The value of the attribute `group`.
+    pub fn get_group(self) -> u64 {
+        self.serial % 100
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -164,6 +171,32 @@ pub struct Search {
     pub reads_serial_column: bool,
     /// Whether the query is sent to `search-batch`, between two others.
     pub is_batched: bool,
+    pub selection: Selection,
+}
+
+/// Which rows a search may return.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Selection {
+    All,
+    /// A filter on the attribute `group`.
+    GroupsBelow(u64),
+    /// A filter on the id.
+    Id(u64),
+    /// A `get` in place of a search. The client computes the distances from the returned vectors.
+    Get(u64),
+    /// A search by the id of this row, whose vector is the query.
+    SimilarTo(Row),
+}
+
+impl Selection {
+    pub fn matches(self, row: Row) -> bool {
+        match self {
+            Self::All => true,
+            Self::GroupsBelow(end) => row.get_group() < end,
+            Self::Id(id) | Self::Get(id) => row.id == id,
+            Self::SimilarTo(query_row) => row != query_row,
+        }
+    }
 }
 
 impl Search {
@@ -177,6 +210,7 @@ impl Search {
             rescore: false,
             reads_serial_column: false,
             is_batched: false,
+            selection: Selection::All,
         }
     }
 }

@@ -93,7 +93,7 @@ impl Machine {
         Ok(())
     }
 
-    fn get_time_limit(&self, is_exact: bool) -> Option<Duration> {
+    pub(crate) fn get_time_limit(&self, is_exact: bool) -> Option<Duration> {
         let is_cold = is_exact || self.simulation.get_config().is_search_cold;
         Some(if is_cold { MAX_COLD_SEARCH_TIME } else { MAX_RESPONSE_TIME })
     }
@@ -104,21 +104,24 @@ impl Machine {
         request: SearchRequest,
         response: SearchResponse,
     ) {
+        let record = self.create_search_record(min_snapshot, request, response);
+        self.simulation.world.history.lock().searches.push(record);
+    }
+
+    pub(crate) fn create_search_record(
+        &self,
+        min_snapshot: SnapshotId,
+        request: SearchRequest,
+        response: SearchResponse,
+    ) -> SearchRecord {
         let ids: Vec<_> = response.results.iter().map(|result| &result.id).collect();
         trace::record_event(
             &ids,
             format_args!("{} results of snapshot {}", ids.len(), response.snapshot),
         );
-        let mut history = self.simulation.world.history.lock();
-        history.observe_snapshot(response.snapshot);
+        self.simulation.world.history.lock().observe_snapshot(response.snapshot);
         let (machine, returned_at) = (self.index, self.simulation.get_store().get_time());
-        history.searches.push(SearchRecord {
-            machine,
-            returned_at,
-            min_snapshot,
-            request,
-            response,
-        });
+        SearchRecord { machine, returned_at, min_snapshot, request, response }
     }
 
     pub async fn collect_garbage(&self) -> Result<GcResponse> {

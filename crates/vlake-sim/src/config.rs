@@ -66,6 +66,7 @@ impl Config {
             zone_count: 0,
             table: CreateTableRequest {
                 retention_seconds: 2,
+                attributes: vec!["group".to_owned()],
                 ..CreateTableRequest::new(TABLE, dimension)
             },
             latency: FAST_OBJECT_STORE_LATENCY,

@@ -14,6 +14,7 @@ use vlake_core::{Error, ErrorKind, SnapshotId};
 use vlake_storage::Store;
 
 use crate::model::{DataFiles, Model};
+use crate::selections::SelectionRecord;
 use crate::{Simulation, TABLE, Write, trace};
 
 /// Times are on the store's clock.
@@ -26,6 +27,7 @@ pub struct History {
     /// The registered files that their owner has deleted.
     pub vacuumed_paths: BTreeSet<String>,
     pub searches: Vec<SearchRecord>,
+    pub selections: Vec<SelectionRecord>,
     pub refusals: Vec<Refusal>,
     /// The snapshot of each drop, and the time from its request until the table existed again.
     pub drops: Vec<(SnapshotId, Range<Duration>)>,
@@ -95,7 +97,7 @@ impl History {
         }
     }
 
-    fn check_search(
+    pub fn check_search(
         &self,
         search: &SearchRecord,
         model: &Model,
@@ -196,6 +198,7 @@ impl Simulation {
                 format!("wrong answer of machine {machine} on snapshot {snapshot}, generation {generation:?}, k {k}, exact {exact}, rescore {rescore}")
             }));
         }
+        history.check_selections(table.metric, &mut files);
         metrics::counter!("checked_searches").increment(history.searches.len() as u64);
         let repeat_count = history.searches.len().saturating_sub(first_results.len());
         metrics::counter!("repeated_searches").increment(repeat_count as u64);

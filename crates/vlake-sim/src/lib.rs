@@ -27,6 +27,7 @@ mod progress;
 mod random;
 mod removal;
 mod scheduler;
+mod selections;
 mod simulation;
 mod trace;
 mod workload;

@@ -90,6 +90,13 @@ impl<'a> Model<'a> {
         Self { metric, rows, removed_paths }
     }
 
+    /// `is_selected` gets each row's id and vector.
+    pub fn retain_rows(&mut self, is_selected: impl Fn(i64, &[f32]) -> bool) {
+        for (&id, versions) in &mut self.rows {
+            versions.retain(|row| is_selected(id, row.vector));
+        }
+    }
+
     /// Each result is a distinct live row with its distance, in order, and none is missing that
     /// must be there. An index search for few rows may miss near ones, which counts toward recall.
     pub fn check_results(
@@ -116,7 +123,7 @@ impl<'a> Model<'a> {
             let vector = files.find_vector(result);
             let row = versions.find(|row| Some(row.vector) == vector);
             let row = row.with_context(|| format!("{result:?} is deleted or unknown"))?;
-            let distance = self.compute_distance(query, row.vector);
+            let distance = Self::compute_distance(self.metric, query, row.vector);
             ensure!(
                 (distance - result.distance).abs()
                     <= tolerance * self.compute_scale(query, row.vector),
@@ -140,7 +147,7 @@ impl<'a> Model<'a> {
             if !row.is_certain && returned.range(siblings).next().is_none() {
                 continue;
             }
-            let distance = self.compute_distance(query, row.vector);
+            let distance = Self::compute_distance(self.metric, query, row.vector);
             let is_nearer =
                 distance < worst_distance - EXACT_TOLERANCE * self.compute_scale(query, row.vector);
             if is_complete || (is_nearer && request.exact) {
@@ -158,10 +165,10 @@ impl<'a> Model<'a> {
         Ok(())
     }
 
-    fn compute_distance(&self, query: &[f32], vector: &[f32]) -> f64 {
+    pub fn compute_distance(metric: Metric, query: &[f32], vector: &[f32]) -> f64 {
         let (product, squares) =
             (compute_dot(query, vector), [query, vector].map(|it| compute_dot(it, it)));
-        match self.metric {
+        match metric {
             Metric::Cosine => 1.0 - product / (squares[0] * squares[1]).sqrt(),
             Metric::L2 => squares[0] + squares[1] - 2.0 * product,
             Metric::Dot => -product,

@@ -86,6 +86,7 @@ impl Simulation {
             flusher,
             purgers,
             compactor,
+            self.run_selector(stop),
             timer
         );
     }

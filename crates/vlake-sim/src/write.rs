@@ -12,6 +12,8 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use serde_json::json;
 use vlake_core::{IdType, RowId};
 
+use crate::selections::{compute_group, compute_label};
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Row {
     /// A table with string ids has its decimal form.
@@ -95,9 +97,9 @@ pub fn decode_id(id: &RowId) -> Option<i64> {
 }
 
 pub fn encode_json(rows: &[Row], id_type: IdType) -> Bytes {
-    let encode_row = |Row { id, vector }: &Row| match id_type {
-        IdType::Int64 => json!({"id": id, "vector": vector}),
-        IdType::String => json!({"id": id.to_string(), "vector": vector}),
+    let encode_row = |Row { id, vector }: &Row| {
+        let id = if id_type == IdType::String { json!(id.to_string()) } else { json!(id) };
+        json!({"id": id, "vector": vector, "group": compute_group(vector), "label": compute_label(vector)})
     };
     json!({"rows": rows.iter().map(encode_row).collect::<Vec<_>>()}).to_string().into()
 }
@@ -110,8 +112,17 @@ pub fn encode_parquet(rows: &[Row], id_type: IdType) -> Bytes {
     };
     let vectors = rows.iter().map(|row| Some(row.vector.iter().copied().map(Some)));
     let vectors: ArrayRef = Arc::new(ListArray::from_iter_primitive::<Float32Type, _, _>(vectors));
+    let groups: ArrayRef =
+        Arc::new(Int64Array::from_iter(rows.iter().map(|row| compute_group(&row.vector))));
+    let labels: ArrayRef =
+        Arc::new(StringArray::from_iter_values(rows.iter().map(|row| compute_label(&row.vector))));
     let write_file = || -> anyhow::Result<Vec<u8>> {
-        let batch = RecordBatch::try_from_iter([("id", ids), ("vector", vectors)])?;
+        let batch = RecordBatch::try_from_iter([
+            ("id", ids),
+            ("vector", vectors),
+            ("group", groups),
+            ("label", labels),
+        ])?;
         let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None)?;
         writer.write(&batch)?;
         Ok(writer.into_inner()?)

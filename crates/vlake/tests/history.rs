@@ -37,8 +37,11 @@ async fn run_check(arguments: &[&str], serve_arguments: &[&str]) -> Report {
     assert!(report.violations.is_empty(), "{report}");
     for situation in [
         "answers, exact",
+        "answers, filtered",
         "answers, pinned",
         "answers, repeated",
+        "answers, rows by id",
+        "answers, searched by id",
         "data files read twice",
         "errors, 400 invalid_argument",
         "errors, 409 idempotency_key_reused",

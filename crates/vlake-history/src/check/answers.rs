@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 use super::model::{Model, Visibility};
 use super::timeline::TableHistory;
 use super::{Guarantee, Report};
-use crate::history::{Answer, Call, Request, Response, Search, WriteKind};
+use crate::history::{Answer, Call, Request, Response, Search, Selection, WriteKind};
 use crate::vectors::{Metric, Query};
 
 const MINIMUM_RECALL: f64 = 0.95;
@@ -41,6 +41,13 @@ pub fn check_answers(table: &TableHistory, model: &mut Model, report: &mut Repor
         check_values(model, answer, report);
         let Search { snapshot, exact, .. } = answer.search;
         report.add_count("answers", 1);
+        let kind = match answer.search.selection {
+            Selection::All => "unfiltered",
+            Selection::GroupsBelow(_) | Selection::Id(_) => "filtered",
+            Selection::Get(_) => "rows by id",
+            Selection::SimilarTo(_) => "searched by id",
+        };
+        report.add_count(&format!("answers, {kind}"), 1);
         report.add_count("answers, exact", usize::from(exact));
         report.add_count("answers, pinned", usize::from(snapshot.is_some()));
     }
@@ -69,7 +76,9 @@ fn score_answers<'a>(table: &TableHistory<'a>, model: &Model) -> Vec<ScoredAnswe
         let returned_rows: FxHashSet<_> = results.iter().flatten().map(|&(row, _)| row).collect();
         let omitted_rows = (model.writes.iter())
             .filter(|write| write.is_in_snapshot(answer.snapshot) != Some(false))
-            .flat_map(|write| write.rows.clone().map(score_row))
+            .flat_map(|write| write.rows.clone())
+            .filter(|&row| search.selection.matches(model.rows[row].row))
+            .map(score_row)
             .filter(|(row, distance)| *distance <= radius && !returned_rows.contains(row))
             .collect();
         let distance_scale = metric.get_distance_scale(&query);
@@ -202,6 +211,9 @@ fn check_values(model: &Model, answer: &ScoredAnswer, report: &mut Report) {
         if (result.distance - distance).abs() > tolerance {
             add_problem(format!("{result:?} has the true distance {distance}"));
         }
+        if !search.selection.matches(model.rows[row].row) {
+            add_problem(format!("{result:?} is not selected"));
+        }
         let expected_serial = search.reads_serial_column.then_some(model.rows[row].row.serial);
         if result.serial != expected_serial {
             add_problem(format!("{result:?} must have the serial {expected_serial:?}"));
@@ -220,6 +232,7 @@ fn check_recall(
         let is_approximate = !answer.search.exact && answer.answer.generation.is_some();
         if is_approximate && answer.search.k == 10 && answer.radius.is_finite() {
             let class = match answer.search.query {
+                _ if matches!(answer.search.selection, Selection::GroupsBelow(_)) => "filtered",
                 Query::Row(_) => "written or deleted rows",
                 Query::Similar(_) => "similar to the rows",
                 Query::CrossModal(_) => "cross-modal",

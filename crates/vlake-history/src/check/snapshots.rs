@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::timeline::TableHistory;
 use super::{Guarantee, Report, describe_call};
-use crate::history::{Request, Response, Search, WriteKind};
+use crate::history::{Request, Response, Search, Selection, WriteKind};
 
 pub fn check_freshness(table: &TableHistory, report: &mut Report) {
     for (call, snapshot) in table.iterate_fresh_reads() {
@@ -34,6 +34,10 @@ pub fn check_generations(table: &TableHistory, report: &mut Report) {
     let mut reads: Vec<_> = table
         .calls
         .iter()
+        // A `get` names no generation.
+        .filter(|call| {
+            !matches!(call.request, Request::Search(Search { selection: Selection::Get(_), .. }))
+        })
         .filter_map(|call| Some((call.response.get_generation()?, call)))
         .collect();
     reads.sort_by_key(|&(snapshot_and_generation, _)| snapshot_and_generation);

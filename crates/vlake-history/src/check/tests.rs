@@ -7,8 +7,8 @@ use std::time::Duration;
 use super::{Guarantee, check_history};
 use crate::history::{
     CacheState, Commit, Damage, Direction, Episode, Fault, FileRead, GcRound, ListedFile,
-    ListedSnapshot, Listing, Neighbor, ProcessReport, Request, Response, Sample, SampledRow,
-    Search, SnapshotListing, WriteKind,
+    ListedSnapshot, Listing, Neighbor, ProcessReport, Request, Response, Row, Sample, SampledRow,
+    Search, Selection, SnapshotListing, WriteKind,
 };
 use crate::vectors::Query;
 use script::{Script, create_error};
@@ -325,6 +325,24 @@ fn generation_that_differs_in_one_snapshot_or_decreases_is_detected() {
     assert_detects(Guarantee::Generation, &script, |script| {
         script.snapshot += 1;
         script.generation = None;
+    });
+}
+
+#[test]
+fn row_outside_the_selection_and_omitted_row_of_an_id_are_detected() {
+    let mut script = Script::new();
+    let search = Search::new(Query::Row(7));
+    script.add_search(search);
+    let set_selection = |script: &mut Script, selection| {
+        script.get_last_call().request = Request::Search(Search { selection, ..search });
+    };
+    let query_row = Selection::SimilarTo(Row { id: 7, serial: 7 });
+    for selection in [Selection::GroupsBelow(7), Selection::Id(7), query_row] {
+        assert_detects(Guarantee::ResultValues, &script, |script| set_selection(script, selection));
+    }
+    assert_detects(Guarantee::NoLostRow, &script, |script| {
+        set_selection(script, Selection::Get(8));
+        script.get_last_answer().results.clear();
     });
 }
 

@@ -56,7 +56,7 @@ pub fn encode_rows(table: &Table, rows: &[Row], format: RowFormat) -> Result<Bod
         RowFormat::Json => {
             let encode_row = |row: &Row| {
                 let vector = table.generate_row_vector(row.serial);
-                json!({"id": encode_id(table, row.id), "vector": vector, "serial": row.serial})
+                json!({"id": encode_id(table, row.id), "vector": vector, "serial": row.serial, "group": row.get_group()})
             };
             Ok(encode_json(&json!({"rows": rows.iter().map(encode_row).collect::<Value>()})))
         }
@@ -90,7 +90,12 @@ fn create_batch(table: &Table, rows: &[Row]) -> Result<RecordBatch> {
         table.dimension.try_into()?,
     );
     let serials = Int64Array::from_iter_values(rows.iter().map(|row| row.serial.cast_signed()));
-    let columns: [(_, ArrayRef); 3] =
-        [("id", ids), ("vector", Arc::new(vectors)), ("serial", Arc::new(serials))];
+    let groups = Int64Array::from_iter_values(rows.iter().map(|row| row.get_group().cast_signed()));
+    let columns: [(_, ArrayRef); 4] = [
+        ("id", ids),
+        ("vector", Arc::new(vectors)),
+        ("serial", Arc::new(serials)),
+        ("group", Arc::new(groups)),
+    ];
     Ok(RecordBatch::try_from_iter(columns)?)
 }

@@ -14,6 +14,7 @@ mod options;
 mod popular;
 mod recorder;
 mod row_pool;
+mod selections;
 mod session;
 mod store;
 mod workload;
@@ -212,6 +213,8 @@ fn start_further_clients(
         let (workload, session) = create_context();
         clients.spawn(async move { workload.run_compactor(session, table).await });
     }
+    let (workload, session) = create_context();
+    clients.spawn(async move { workload.run_selector(session).await });
 }
 
 /// Records one episode in which the nodes from `first_faulty_node` on may fail in any way.

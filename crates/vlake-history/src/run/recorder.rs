@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use super::encoding::{Body, decode_id, encode_id, encode_json};
 use crate::history::{
-    Answer, Call, History, Neighbor, Request, Response, Search, Table, Write, WriteKind,
+    Answer, Call, History, Neighbor, Request, Response, Search, Selection, Table, Write, WriteKind,
 };
 use crate::vectors::Query;
 
@@ -100,6 +100,10 @@ impl Recorder {
         let table_path = format!("/v1/tables/{}", table.name);
         let (method, path, body) = match request {
             Request::Create => (Method::POST, "/v1/tables".into(), Some(encode_settings(table))),
+            Request::Search(Search { selection: Selection::Get(id), snapshot, .. }) => {
+                let body = json!({"ids": [encode_id(table, id)], "columns": ["serial"], "snapshot": snapshot});
+                (Method::POST, table_path + "/get", Some(encode_json(&body)))
+            }
             Request::Search(search) => {
                 let suffix = if search.is_batched { "/search-batch" } else { "/search" };
                 (Method::POST, table_path + suffix, Some(encode_search(table, search)))
@@ -214,12 +218,22 @@ fn encode_settings(table: &Table) -> Body {
         "metric": table.metric,
         "id_type": if table.has_string_ids { "string" } else { "int64" },
         "retention_seconds": table.retention.as_secs(),
+        "attributes": ["group"],
     }))
 }
 
 /// Omits the fields that have their default values.
 fn encode_search(table: &Table, search: Search) -> Body {
+    let filter = match search.selection {
+        Selection::GroupsBelow(end) => Some(format!("group < {end}")),
+        Selection::Id(id) => Some(match encode_id(table, id) {
+            Value::String(id) => format!("id = '{id}'"),
+            id => format!("id = {id}"),
+        }),
+        _ => None,
+    };
     let optional_fields = [
+        (filter.is_some(), "filter", json!(filter)),
         (search.k != 10, "k", json!(search.k)),
         (search.snapshot.is_some(), "snapshot", json!(search.snapshot)),
         (search.exact, "exact", json!(true)),
@@ -229,6 +243,8 @@ fn encode_search(table: &Table, search: Search) -> Body {
     let mut body = if search.is_batched {
         let queries = [Query::Similar(0), search.query, Query::CrossModal(0)];
         json!({"vectors": queries.map(|query| table.generate_query_vector(query))})
+    } else if let Selection::SimilarTo(row) = search.selection {
+        json!({"id": encode_id(table, row.id)})
     } else {
         json!({"vector": table.generate_query_vector(search.query)})
     };
@@ -268,12 +284,14 @@ fn decode_answer(table: &Table, search: Search, body: &[u8]) -> Result<Answer> {
     struct JsonAnswer {
         snapshot: u64,
         generation: Option<u64>,
+        #[serde(alias = "rows")]
         results: Value,
     }
     #[derive(Deserialize)]
     struct JsonResult {
         id: Value,
-        distance: f32,
+        distance: Option<f32>,
+        vector: Option<Vec<f32>>,
         file: String,
         row: usize,
         #[serde(default)]
@@ -281,11 +299,25 @@ fn decode_answer(table: &Table, search: Search, body: &[u8]) -> Result<Answer> {
     }
     let JsonAnswer { snapshot, generation, results } = serde_json::from_slice(body)?;
     let results = Vec::deserialize(if search.is_batched { &results[1] } else { &results })?;
-    let results = results.into_iter().map(|JsonResult { id, distance, file, row, columns }| {
-        let id = decode_id(table, &id).with_context(|| format!("no client wrote the id {id}"))?;
-        Ok(Neighbor { id, distance, file, row, serial: columns["serial"].as_u64() })
-    });
-    Ok(Answer { snapshot, generation, results: results.collect::<Result<_>>()? })
+    let results =
+        results.into_iter().map(|JsonResult { id, distance, vector, file, row, columns }| {
+            let compute_distance = |vector| {
+                let [query, vector] = [table.generate_query_vector(search.query), vector]
+                    .map(|it| table.metric.prepare_vector(it));
+                table.metric.compute_distance(&query, &vector)
+            };
+            let is_get = matches!(search.selection, Selection::Get(_));
+            let distance = if is_get { vector.map(compute_distance) } else { distance }
+                .context("a row lacks its distance or vector")?;
+            let id =
+                decode_id(table, &id).with_context(|| format!("no client wrote the id {id}"))?;
+            Ok(Neighbor { id, distance, file, row, serial: columns["serial"].as_u64() })
+        });
+    let mut results: Vec<Neighbor> = results.collect::<Result<_>>()?;
+    if matches!(search.selection, Selection::Get(_)) {
+        results.sort_by(|left, right| left.distance.total_cmp(&right.distance));
+    }
+    Ok(Answer { snapshot, generation, results })
 }
 
 fn decode_error(status: u16, has_retry_after: bool, body: &[u8]) -> Result<Response> {

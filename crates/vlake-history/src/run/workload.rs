@@ -269,7 +269,11 @@ impl Workload {
         response
     }
 
-    fn generate_search(&self, rng: &mut impl Rng) -> (usize, Search) {
+    pub fn choose_row(&self, table: usize, rng: &mut impl Rng) -> Option<Row> {
+        self.row_pools[table].lock().choose_row(rng)
+    }
+
+    pub fn generate_search(&self, rng: &mut impl Rng) -> (usize, Search) {
         let table = self.choose_table(rng);
         let pool = self.row_pools[table].lock();
         let serial = rng.random_range(0..=pool.get_row_count() as u64);

@@ -8,16 +8,19 @@ use vlake_sim::{Config, CrashMode, CrashPoint, run_crash_scenario, run_random_sc
 use crate::support::assert_recall;
 
 /// Each must be above zero, or the runs have stopped reaching what they are meant to test.
-const REQUIRED_COUNTERS: [&str; 25] = [
+const REQUIRED_COUNTERS: [&str; 29] = [
     "compactions",
     "deferred_writes",
     "erased_rows",
     "failed_calls/Corrupt",
     "failed_calls/SnapshotExpired",
     "failed_calls/TableNotFound",
+    "filtered_searches/false",
+    "filtered_searches/true",
     "lost_unsynced_objects",
     "recall_results",
     "repeated_searches",
+    "rows_by_id",
     "store_faults/applied_but_failed",
     "store_faults/failed_but_applied_later",
     "store_faults/rejected_by_own_unsynced_object",
@@ -29,6 +32,7 @@ const REQUIRED_COUNTERS: [&str; 25] = [
     "vlake_fenced_writes_total",
     "vlake_gc_deleted_objects_total",
     "vlake_indexer_commits_total/abandon_build",
+    "vlake_indexer_commits_total/add_id_run",
     "vlake_indexer_commits_total/fold_shard",
     "vlake_indexer_commits_total/merge_deltas",
     "vlake_query_failovers_total",
