@@ -6,7 +6,6 @@ import itertools
 import json
 import os
 import random
-import re
 import ssl
 import time
 import uuid
@@ -29,7 +28,9 @@ from vlake._upload_window import UploadWindow
 MAX_BODY_SIZE_BYTES = 256 << 20
 
 _RETRYABLE_STATUSES = frozenset({429, 502, 503, 504})
-_LONG_INTEGER = re.compile(rb"[:,\[ ](?:\d{20}|-\d{19})")
+# A substring search after this mapping is several times as fast as a regular expression.
+_NUMERALS_TO_ZEROS = bytes.maketrans(b"-123456789", b"0" * 10)
+_LONG_INTEGER = b"0" * 20
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
 # A node that failed is tried after all others for this long.
@@ -168,7 +169,9 @@ class Transport:
 
 def _parse_json(content: bytes) -> Any:
     """orjson is faster, but rounds an integer beyond 64 bits, which only a column can hold."""
-    has_long_integer = b'"columns":' in content and _LONG_INTEGER.search(content)
+    has_long_integer = b'"columns":' in content and _LONG_INTEGER in content.translate(
+        _NUMERALS_TO_ZEROS
+    )
     return json.loads(content) if has_long_integer else orjson.loads(content)
 
 
