@@ -76,9 +76,10 @@ A deferred load begins a build with its first write, and keeps arriving.
 | Restart whenever the table grows by a quarter | Not built: a late restart loses most of a build, and the waste adds up to several |
 | Restart when it doubles, and nothing else | Not built: a load that ends at 1.9 times needs a second build |
 | Assign the rest with the old model, and never restart | Not built: clusters of 8 times the size, and a second full build at once |
-| Restart when it doubles, until `assign` ends; then put the rest into the base runs (chosen) | Each restart doubles, so all of them waste less than the last build's own first steps |
+| Restart when it doubles, until `assign` ends; then put the rest into the base runs | Each restart doubles, so all of them waste less than the last build's own first steps. But a load of 2.5 million rows got a model of 1.3 million, and a second build after 5% more rows |
+| The same, when it grows by a fifth (chosen) | The waste that had ruled this out costs no time: the restarts happen while the load still runs, and a build would run then anyway |
 
-Ingest at over 1.8 times the build rate could double the table during every attempt, so restarts end after 10 minutes.
+Fast ingest could outgrow every attempt, so restarts end after 10 minutes.
 
 All nodes must agree on the files that a build adds. A step of one task that reads the head would add a barrier, about 150 ms on
 S3, twice in each build. Instead each task's marker records the head that its node saw, and the next step takes the maximum.

@@ -86,3 +86,45 @@ handover to the task costs more than the shared writes save.
 The cost of a call includes the owner's preparation of the query. At a low rate it is still five times the saturated one, and a local search
 doubles too: each wake-up finds cold caches. Allocation and copies were a seventh of the profile, so a thread now keeps its buffers between
 rounds; that change was not measured by itself. Sending the prepared query, which would save the owner its projection, was not tried.
+
+## What bounds 16,000 searches a second
+
+On 8 virtual machines of 8 cores with 2.5M x 768, a round took 7 to 25 ms while a third of the CPU time was idle. TCP's own round trip
+was 4 to 15 ms, against 2 ms without load. Each machine passes 100 MB/s and 40,000 packets a second each way through a tunnel in user
+space, whose two threads took 1.2 to 1.4 cores. The slowest machine needed 1.6 times the CPU time of the fastest for about the same calls, and each
+round waits for it. Three changes were tried at 16,000 a second, in runs of 12 to 20 s. Runs of one set-up differ by a third in the p99.
+
+| Change | Effect on the traffic | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| None, without writes | | 48; 58; 59 | 118; 130; 138 |
+| The query as 16-bit integers | Two fifths fewer bytes | 65; 56 | 213; 143 |
+| Nagle's algorithm, so that calls share packets | A fifth of the packets | 39; 48; 43 | 85; 155; 131 |
+| Both | | 46 | 98 |
+| None, with writes | | 68; 59 | 186; 163 |
+| Nagle's algorithm | | 56; 48 | 186; 120 |
+| No limit on the rounds in flight | No refusals, against 0.1 to 2.5% | 55; 57 | 136; 154 |
+
+None was kept. Half the bytes gained nothing, and would have cost the precision that near-duplicates need. Shared packets lower the median by a fifth,
+but not reliably the p99, and at a low rate a call would wait for a delayed acknowledgement. The limit is what prevents a collapse in an overload.
+**Wrong guess:** that the query vector, two thirds of all bytes, was the bottleneck.
+
+What does help is a choice. With two owners for each shard, 7 of the same machines served 16,000 a second at a p99 of 96 ms, with 6.0 calls a search, because
+a slow machine then gets fewer calls. One zone has one copy by definition. Giving its spare memory to a second copy is the next thing to try.
+
+Two causes were vlake's own:
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A commit did not wait for the push of its file beyond 100 ms | 2% of the searches waited for the file, and those over 100 ms spent 53 ms on that | It waits 500 ms, like a delta. That stage fell to 0, and an append takes about 60 ms longer |
+| The load's model was trained on half of the rows | Its clusters were 1.9 times too large, and a rebuild began in the middle of the runs | See [restarts of a build](bulk-load.md#restarts-of-a-build) |
+
+## A store that rejects writes
+
+MinIO's drive filled up during a run. Every heartbeat failed, every node took all others for cut off from the store, and each tried to serve the
+whole index from the store: 99.9% of the searches were refused, although all data could be read and all nodes were warm.
+
+| Option | Verdict |
+| --- | --- |
+| A peer without a heartbeat is only the last choice | A sole owner that is really cut off would hold each search for a second. |
+| It is unreachable unless the node's own last heartbeat failed too | Heartbeats are 5 s apart, so the collapse would still last that long. |
+| It is unreachable once the node's own *later* heartbeat has succeeded, which is sent at once | Chosen. |
