@@ -170,20 +170,19 @@ def test_partition_columns_keep_their_types(lake):
     directory, table = lake.warehouse / "types", lake.create_table("types")
     moment = datetime.datetime(2027, 1, 2, 3, 4, 5)
     values = {
-        "text": ("12", "12"),
-        "number": (-7, -7),
-        "ratio": (0.5, 0.5),
-        "flag": (True, True),
-        "day": (moment.date(), "2027-01-02"),
-        "local": (moment, "2027-01-02T03:04:05"),
-        "instant": (moment.replace(tzinfo=datetime.timezone.utc), "2027-01-02T03:04:05Z"),
-        "price": (decimal.Decimal("12.50"), "12.50"),
+        "text": "12",
+        "number": -7,
+        "ratio": 0.5,
+        "flag": True,
+        "day": moment.date(),
+        "local": moment,
+        "instant": moment.replace(tzinfo=datetime.timezone.utc),
+        "price": decimal.Decimal("12.50"),
     }
-    rows = create_rows([1], **{name: lambda _, v=value: v for name, (value, _) in values.items()})
+    rows = create_rows([1], **{name: lambda _, it=value: it for name, value in values.items()})
     write_deltalake(directory, rows, partition_by=list(values))
     table.sync(delta=directory)
-    expected = {name: value for name, (_, value) in values.items()}
-    assert search_rows(table, list(values)) == [{"id": 1} | expected]
+    assert search_rows(table, list(values)) == [{"id": 1} | values | {"price": "12.50"}]
 
 
 def test_filter_sees_partition_values_and_deletion_vectors(lake):
