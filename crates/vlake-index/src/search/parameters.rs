@@ -53,6 +53,11 @@ pub(super) struct FilterRule {
     pub sparse_range: (f32, f32),
     /// As `rank_multiple`, at a sparsity of 1.
     pub sparse_rank_multiple: f32,
+    /// Familiarity falls from 1 to 0 over this range of the query's squared distance from its nearest cluster,
+    /// in squared radii.
+    pub familiar_range: (f32, f32),
+    /// At a familiarity and a sparsity of 1, novelty stays this far below 1.
+    pub novelty_discount: f32,
     /// [`StopParameters::min_growth`] at a skew or sparsity of 1.
     pub min_growth: f32,
 }
@@ -139,6 +144,8 @@ impl StopParameters {
             max_deficit: 0.15,
             sparse_range: (400.0, 10.0),
             sparse_rank_multiple: 7.0,
+            familiar_range: (1.2, 1.6),
+            novelty_discount: 0.6,
         },
         branch: LevelRule {
             initial: ByNovelty(8.0, 31.0),

@@ -419,7 +419,7 @@ impl<'a> Search<'a> {
         };
         let nodes = self.router.get_clusters().get_visited_nodes().iter().enumerate();
         let mut probes: Vec<_> = nodes.map(create_probe).collect();
-        let filter = self.create_round_filter(&mut probes);
+        let filter = self.create_round_filter(query, &mut probes);
         sort_by_integer(&mut probes, |probe| probe.cluster as i32);
         self.scanned_masks.sort_unstable_by_key(CellMask::get_key);
         let mut deviation_count = self.rule.get_deviation_count();

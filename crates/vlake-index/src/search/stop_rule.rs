@@ -72,6 +72,8 @@ pub(super) struct StopRule<'a> {
     skew: f32,
     /// From 0 to 1: how rare they are in those.
     sparsity: f32,
+    /// From 0 to 1: how much a query with a filter resembles the stored rows, matching or not.
+    pub familiarity: f32,
     is_dot: bool,
     has_projection: bool,
     /// Of the clusters that the search routes among.
@@ -97,6 +99,7 @@ impl<'a> StopRule<'a> {
             cluster_share: 1.0,
             skew: 0.0,
             sparsity: 0.0,
+            familiarity: 0.0,
             is_dot: query.is_dot(),
             has_projection: query.model.transform.scan_space.get_outside_share() > 0.0,
             cluster_count: query.model.get_cluster_count() as f32,
@@ -138,7 +141,12 @@ impl<'a> StopRule<'a> {
             excess_sum += cluster.compute_excess(key, self.is_dot);
         }
         let (start, end) = parameters.novelty_range;
-        self.novelty = compute_ramp(distances.get_ratio(), start, end);
+        // Sparse matches lie far from any query, so their distance overstates its novelty.
+        let discount = parameters.filter.novelty_discount
+            * self.sparsity
+            * self.familiarity
+            * (1.0 - self.skew);
+        self.novelty = compute_ramp(distances.get_ratio(), start, end).min(1.0 - discount);
         self.flatness = self.compute_flatness(best_samples, excess_sum);
         let compute_share = |is_counted: fn(&&Sample) -> bool| {
             best_samples.iter().filter(is_counted).count() as f32 / best_samples.len() as f32
@@ -151,6 +159,19 @@ impl<'a> StopRule<'a> {
             .max(MAX_OUTLIER_DRIFT * rarity);
         self.concentration = measure_concentration(best_samples);
         self.hidden_ratio = hidden_count as f32 / self.k as f32;
+    }
+
+    /// The familiarity of a query whose nearest `clusters` these are.
+    pub fn compute_familiarity(
+        &self,
+        query: &Query<'_>,
+        clusters: impl Iterator<Item = Node>,
+    ) -> f32 {
+        let measure = |node: Node| {
+            query.distance_scale.get_squared_point_distance(node.score) / node.radius.powi(2)
+        };
+        let (start, end) = self.parameters.filter.familiar_range;
+        1.0 - compute_ramp(clusters.map(measure).fold(f32::INFINITY, f32::min), start, end)
     }
 
     /// A filter matches `share` of the rows of the opened clusters, and `near_share` of those of the

@@ -29,6 +29,8 @@ pub(super) struct FilterState {
     min_cluster_share: f32,
     /// The share of matching rows among those nearest to the query, from the first round.
     near_share: Option<f32>,
+    /// From the clusters of the first round too.
+    familiarity: Option<f32>,
 }
 
 /// Reporting and scoring a cluster with matches costs this many times as much as listing one without.
@@ -74,8 +76,15 @@ impl Search<'_> {
     }
 
     /// `probes` are in the order in which rounds have opened them. Drops those with nothing left to scan.
-    pub(super) fn create_round_filter(&mut self, probes: &mut Vec<Probe>) -> Option<RoundFilter> {
+    pub(super) fn create_round_filter(
+        &mut self,
+        query: &Query<'_>,
+        probes: &mut Vec<Probe>,
+    ) -> Option<RoundFilter> {
         let predicate = self.options.filter.clone()?;
+        let clusters = probes.iter().map(|probe| probe.centroid);
+        let measure = || self.rule.compute_familiarity(query, clusters);
+        self.rule.familiarity = *self.filter_state.familiarity.get_or_insert_with(measure);
         if self.count_unscanned_cells() == 0 {
             probes.retain(|probe| probe.is_new);
         }
