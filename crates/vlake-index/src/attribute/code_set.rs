@@ -13,6 +13,8 @@ use super::condition::{Spans, WORD_ROW_COUNT};
 /// word with one range.
 const SEARCH_COST: usize = 24;
 const COMPARISON_COST: usize = 6;
+/// Of looking up each code of one word in a table.
+const LOOKUP_COST: usize = 24;
 
 pub(super) struct CodeSet<'a> {
     column: &'a IndexedColumn,
@@ -49,7 +51,7 @@ impl<'a> CodeSet<'a> {
         };
         let posting_cost: usize = postings.clone().map(estimate_cost).sum();
         let is_compared =
-            word_count * WORD_ROW_COUNT.min(COMPARISON_COST * self.ranges.len()) < posting_cost;
+            word_count * LOOKUP_COST.min(COMPARISON_COST * self.ranges.len()) < posting_cost;
         match &self.column.codes {
             Codes::Narrow(codes) if is_compared => self.compare_codes(codes, spans, words),
             Codes::Wide(codes) if is_compared => self.compare_codes(codes, spans, words),
@@ -71,12 +73,16 @@ impl<'a> CodeSet<'a> {
         last_chunk[..remainder.len()].copy_from_slice(remainder);
         let get_chunk = |index: usize| chunks.get(index).unwrap_or(&last_chunk);
         let indexes = spans.iter().cloned().flatten();
-        if COMPARISON_COST * self.ranges.len() > WORD_ROW_COUNT {
-            let mut is_member = vec![0; self.column.dictionary.count_values()];
+        if COMPARISON_COST * self.ranges.len() > LOOKUP_COST {
+            // A mask makes the bounds check of each lookup unnecessary.
+            let mask = self.column.dictionary.count_values().next_power_of_two() - 1;
+            let is_member = &mut vec![0u8; mask + 1][..=mask];
             self.ranges.iter().for_each(|range| is_member[range.clone()].fill(1));
-            let look_up = |code: Code| is_member[usize::from(code.into())];
+            let add_row = |word: u64, &code: &Code| {
+                2 * word + u64::from(is_member[usize::from(code.into()) & mask])
+            };
             return indexes
-                .for_each(|index| words[index] = pack_flags(get_chunk(index).map(look_up)));
+                .for_each(|index| words[index] = get_chunk(index).iter().rfold(0, add_row));
         }
         vectorize(
             #[inline(always)]

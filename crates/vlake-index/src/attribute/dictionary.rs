@@ -26,6 +26,9 @@ struct Header {
 /// A read of the last number may extend this far beyond it.
 const PADDING_SIZE_BYTES: usize = size_of::<u128>();
 
+/// A number within this many codes of the previous one, as in a long list, is not worth an interpolation.
+const MIN_INTERPOLATED_CODE_COUNT: usize = 16;
+
 pub(super) struct Dictionary {
     header: Header,
     /// With the padding.
@@ -120,7 +123,9 @@ impl Dictionary {
             / subtract(self.get_number(last_code), self.header.min_number).max(1.0);
         // Two steps of interpolation come within a cache line of the code if the numbers are evenly spread.
         let estimate_code = |&number: &i128, codes: &Range<usize>| {
-            (0..2).fold(codes.start, |code, _| {
+            let near_code = (codes.start + MIN_INTERPOLATED_CODE_COUNT).min(codes.end - 1);
+            let step_count = if self.get_number(near_code) < number { 2 } else { 0 };
+            (0..step_count).fold(codes.start, |code, _| {
                 let estimate =
                     code as f64 + codes_per_unit * subtract(number, self.get_number(code));
                 (estimate as usize).clamp(codes.start, codes.end - 1)
