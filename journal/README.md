@@ -41,6 +41,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Query axes](query-axes.md)
 - [Recall against exact ground truth](ground-truth.md)
 - [An independent search for recall failures](recall-search.md)
+- [Where the index keeps attribute values](attribute-storage.md)
+- [Recall and cost of filtered searches](filtered-search.md)
 
 ## Building the index
 
