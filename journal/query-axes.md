@@ -35,6 +35,6 @@ With a fifth of the searches cross-modal, the cost falls by 24% and by 9%. RAM a
 
 ## Not tried
 
-- Real text-to-image queries, and refine sections on disk, where the fewer refined rows count more.
 - Tables without a projection, and clustering in the weighted space. A prototype gained only from the latter at 64 dimensions, and only on generated data.
-- Two scan bits by default. They are precision 1, which also gives up the projection.
+
+[The comparison of scan bits](scan-bits.md) has real text-to-image queries, a live table, and refine sections on disk.

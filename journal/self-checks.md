@@ -28,7 +28,7 @@ generated 1M x 64 and 300,000 x 768, real text (375,000 x 384) and real text-to-
 | 6003 | Cells. Overlays held the best rows, which have no rank, so the rule saw no need to go on | Their share counts as drift | 0.85 | 0.99 | None |
 | 3043, 3069 | Cells under `dot`. The longest rows win, and a root mean square hides them | A power mean of higher order as the radius | 0.978; 0.932 | 0.994; 0.953 | A gain of 0 to 8% |
 | 3492 | Clusters. A group is found or missed whole, and `min_growth` stopped at half of the target | Results in one cell lower `min_growth`, and widen the bound and the check of the cells | 0.954 | 0.987 | 3% of a cross-modal search at 768-d |
-| 610, 2198 | Codes. Rounded rows tie in clumps, which the mean density hides | The loss is also estimated from the actual gaps, for all rows | 0.934; 0.936 | 0.976; 0.988 | 2% of cross-modal searches at 768-d are rescored |
+| 610, 2198 | Codes. Rounded rows tie in clumps, which the mean density hides | The loss is also estimated from the actual gaps, for all rows | 0.934; 0.936 | 0.976; 0.988 | 1 to 2% of cross-modal searches at 768-d were rescored. Limits of 0.033 and 0.08 for novel queries, in place of 0.03 and 0.07, leave seed 610 about 0.967 |
 | 2810, 6028 | Codes. Distinct rows had equal `f32` scores, and counted as copies | Fine codes are scored in `f64`, and a score's deviation includes its rounding | 0.921; 0.955 | Above 0.99 | None in the counts |
 | 6239 | Codes. The tenth of hundreds of tied estimates lies far above its true score | The window of the rescore grows with the ties | 0.851 in the delete loop | Above 0.99 | None |
 | 826, 873 | Calibration. Under `dot` with a large offset, all queries are one query | The least effort follows the overlap of the queries' neighbors, and an effort above 2 also tightens the codes' limits | 0.905 to 0.945 | Above 0.99 | None |
