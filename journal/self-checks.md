@@ -77,3 +77,21 @@ of up to 310,000 rows, an effort of 0.42 with a target of 0.97 for stored rows a
 are known, and is not chosen if the stored rows have near-duplicates that real queries may lack. A table that then doubled without a rebuild had 0.937 for its old topics,
 so such an effort also returns to 1 in clusters that have outgrown their training, among drifted rows, and under a selective filter.
 That class had only 0.951 at an effort of 1, so grown clusters also count as half of the drift.
+
+## Clusters against cells
+
+On 10M x 768, cross-modal queries had 0.96, and calibration raised the one effort to 2.45 to lift them, which tripled the stored-like work. On 4M x 768
+they lost 0.014 in unopened clusters, 0.004 in unscanned cells and 0.009 in the codes, while the effort buys mostly cells. `fit_stop_rule --fit TABLE
+--queries 1500 --live-queries 400 --min-effort 0.45 --vary ...` gave this cross-modal recall and cost, one run each:
+
+| Novel queries | 6M x 768, seed 935 | 10M x 64, seed 936 | 1M x 64, seed 937 |
+| --- | --- | --- | --- |
+| Before | 0.969; 2,066 | 0.978; 1,627 | 0.984; 843 |
+| 1.37 times the clusters, 0.8 times the cells | 0.972; 2,064 | 0.977; 1,646 | 0.980; 830 |
+| That, and a bonus factor of 1.4 | 0.973; 2,031 | 0.973; 1,515 | 0.979; 794 |
+| That, with 0.63 times the cells | 0.968; 1,809 | 0.966; 1,379 | 0.972; 738 |
+
+On another 6M x 768 table, 1.5 times the clusters alone gave 0.977 for 0.966, and 1.5 times the cells 0.968. More branches and a wider bound on the centroids or the rows gave nothing.
+
+The second row's clusters are kept. Its cells are cut less, and mostly by a smaller exponent of the table's size, because a small table without structure opens all its
+clusters and has no cells to spare. That mixture was not measured by itself. A novel query now follows the effort to the power of 1.2, not 0.8.
