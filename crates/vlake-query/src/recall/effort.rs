@@ -91,16 +91,19 @@ impl Evaluator<'_> {
     }
 
     /// Measures `queries` at `effort`, and leaves out those that would begin after
-    /// `max_calibration_read_count` reads of the store, except for one class of stored rows.
+    /// `max_calibration_read_count` reads of the store, except for one class of stored rows. Too few
+    /// queries for any class are not measured.
     async fn select_queries(
         &self,
         queries: Vec<TestQuery>,
         effort: f32,
     ) -> Result<(Vec<TestQuery>, Vec<f64>)> {
+        if queries.len() < MIN_CLASS_SIZE {
+            return Ok(Default::default());
+        }
         let max_read_count = self.context.get_read_count()
             + self.context.resources.options.max_calibration_read_count;
-        let has_stored_class = queries.get(MIN_CLASS_SIZE - 1).is_some_and(|it| it.is_stored_row);
-        let min_count = if has_stored_class { MIN_CLASS_SIZE } else { 0 };
+        let min_count = if queries[0].is_stored_row { MIN_CLASS_SIZE } else { 0 };
         let measure_within_budget = |(index, mut query): (usize, TestQuery)| async move {
             if index >= min_count && self.context.get_read_count() > max_read_count {
                 return Ok(None);
