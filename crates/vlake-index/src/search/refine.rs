@@ -301,17 +301,20 @@ impl<'a> Refiner<'a> {
                 let distance = function.compute_distance(&values[..query.vector.len()]);
                 return query.distance_scale.get_score(distance);
             }
-            // Rows with fine codes can be nearer to each other than an `f32` score resolves.
-            detail @ Detail::Fine(_) => {
+            // Rows with fine codes can be nearer to each other than an `f32` score resolves. A sum with
+            // the centroid would round the detail away.
+            detail @ Detail::Fine(_) if query.is_dot() => {
                 values.clear();
                 values.resize(point.len(), 0.0);
-                detail.subtract_from(residual.scale, values);
                 residual.negate().add_to(values);
+                detail.subtract_from(residual.scale, values);
+                return compute_dot_f64(point, &centroid.decode()) - compute_dot_f64(point, values);
+            }
+            detail @ Detail::Fine(_) => {
+                values.clone_from(point);
                 centroid.negate().add_to(values);
-                if query.is_dot() {
-                    return -compute_dot_f64(point, values);
-                }
-                values.iter_mut().zip(point).for_each(|(value, point)| *value += point);
+                residual.negate().add_to(values);
+                detail.subtract_from(residual.scale, values);
                 return -compute_dot_f64(values, values) / 2.0;
             }
             detail if query.is_dot() => {
