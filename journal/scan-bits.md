@@ -40,9 +40,9 @@ which explains a part of its lower rate in RAM.
 
 ## Choice
 
-One bit stays the default. With the axes it meets the target for refined rows, and in RAM it is as fast or faster. The second bit adds 48 bytes to a row's
-resident and stored bytes at 384 scan dimensions. That is about 100 resident bytes, within the limit of 120. But the table's index objects had 867 bytes a row with one
-bit, so two would exceed the limit of 900.
+One bit stays the default. With the axes it meets the target for refined rows, and in RAM it is as fast or faster. The second bit adds 48 bytes a row at 384
+scan dimensions. `vlake-bench static` on 1M x 768 has 49 resident and 842 stored bytes a row, so two bits would have about 97 and 890. That is within the limits of 120
+and 900, but doubles the RAM, and leaves no room for deltas: the live table's index objects had 867 bytes a row with one bit.
 
 On disk, two bits win clearly, so they are the switch `--two-scan-bits`. Refined rows grow slowly with the table, from about 480 at 500,000 rows to 712 at 6M,
 so one bit will pass 1,000 well before a billion rows.

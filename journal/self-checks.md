@@ -95,3 +95,19 @@ On another 6M x 768 table, 1.5 times the clusters alone gave 0.977 for 0.966, an
 
 The second row's clusters are kept. Its cells are cut less, and mostly by a smaller exponent of the table's size, because a small table without structure opens all its
 clusters and has no cells to spare. That mixture was not measured by itself. A novel query now follows the effort to the power of 1.2, not 0.8.
+
+## The cost against release 0.1.0
+
+`vlake-bench static --threads 1` on an idle virtual machine, three alternating runs, at commit e437f87. That includes the faster scan and the filters of the same
+day, and precedes the shift from cells to clusters. The release was built with LTO and the commit without, which favors the release.
+
+| Table | Queries | Release 0.1.0, searches/s | Recall | e437f87 | Recall |
+| --- | --- | --- | --- | --- | --- |
+| 5M x 64 | Stored-like | 5,509; 7,890; 7,191 | 0.980 | 5,339; 6,584; 6,952 | 0.978 |
+| | Cross-modal | 1,082; 1,621; 1,122 | 0.974 | 1,758; 1,832; 1,756 | 0.980 |
+| 1M x 768 | Stored-like | 3,312; 3,644; 3,794 | 0.968 | 2,849; 3,069; 3,357 | 0.970 |
+| | Cross-modal | 412; 411; 445 | 0.978 | 479; 468; 539 | 0.976 |
+
+Stored-like searches at 768 dimensions are 12 to 16% slower, and scan 31,000 rows in place of 21,000. The checks account for about 7% more rows. Most of the rest is the
+price of [one fused round](seed-round.md), which predicts its cells' threshold and cannot pick them. A bonus factor of 1.35 would save 3 to 4%; it was not run
+against the random tables.
