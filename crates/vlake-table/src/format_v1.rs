@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::Deserialize;
 
-use crate::attributes::AttributeSizes;
+use crate::attributes::{AttributeSizes, ColumnSizes};
 use crate::blocks::BlockChecksums;
 use crate::layout::{self, Extent, MappedPage};
 use crate::page::{ColumnType, MaxLevels, ValueType};
@@ -39,7 +39,10 @@ pub(crate) fn upgrade_layout(layout: FileLayout) -> layout::FileLayout {
     // The sizes of the other columns were not recorded, so these are typical ones.
     let page_memory_bytes = (4 << 20).min(4 * layout.footer.start as usize);
     layout::FileLayout {
-        attribute_sizes: AttributeSizes { row_size_bytes: 512, page_memory_bytes },
+        attribute_sizes: AttributeSizes {
+            unlisted: ColumnSizes::new(512, page_memory_bytes),
+            listed: Vec::new(),
+        },
         blocks: BlockChecksums { max_size_bytes, cuts: Vec::new(), checksums },
         footer: layout.footer,
         ids: upgrade_column(layout.ids),

@@ -94,8 +94,6 @@ impl FileLayout {
         let position_count = file.row_count.checked_add(file.skipped_row_count);
         let is_valid = layout.blocks.is_consistent(file.size_bytes)
             && layout.positions.get_skipped_count() == file.skipped_row_count
-            && layout.attribute_sizes.row_size_bytes < 1 << 30
-            && layout.attribute_sizes.page_memory_bytes < 1 << 48
             && layout.ids.values_per_row == 1
             && layout.vectors.column_type.value_type.is_number()
             && position_count.is_some_and(|count| layout.ids.is_consistent(file, count))
@@ -108,17 +106,6 @@ impl FileLayout {
     pub fn estimate_memory_bytes(&self, rows: &Range<u32>) -> usize {
         self.ids.estimate_memory_bytes(&self.positions.locate_range(rows))
             + self.vectors.estimate_memory_bytes(rows)
-    }
-
-    /// The size of the decoded attribute values of `rows`.
-    pub fn estimate_attribute_size_bytes(&self, rows: &Range<u32>) -> usize {
-        self.attribute_sizes.row_size_bytes * rows.len()
-    }
-
-    /// The memory that a read of the attributes of `rows` takes: its first and last pages, and the
-    /// values as stored, as decoded and in their columns.
-    pub fn estimate_attribute_memory_bytes(&self, rows: &Range<u32>) -> usize {
-        2 * (self.attribute_sizes.page_memory_bytes + self.estimate_attribute_size_bytes(rows))
     }
 
     /// An upper bound on the text of the ids of `rows`. Zero unless they are strings.

@@ -67,13 +67,13 @@ impl FileSlot {
         if self.get().is_none() || self.get_attributes(&view.snapshot).is_some() {
             return Ok(());
         }
-        let size_bytes = Reader::estimate_attribute_memory_bytes(file, file.row_count);
+        let attributes = view.snapshot.get_attributes().clone();
+        let size_bytes = Reader::estimate_attribute_memory_bytes(file, &attributes, file.row_count);
         let Budgets { file_vectors, file_codes, .. } = &view.loader.budgets;
         let reserve = |size_bytes| {
             file_vectors.try_reserve(size_bytes).or_else(|| file_codes.try_reserve(size_bytes))
         };
         let Some(buffers) = reserve(size_bytes) else { return Ok(()) };
-        let attributes = view.snapshot.get_attributes().clone();
         context.count_reads(1);
         let values =
             view.reader.clone().with_attributes(&attributes).load_attributes(file, content).await?;

@@ -108,8 +108,8 @@ pub(super) async fn scan_new_files(
                 scanned_end = file_id;
                 break;
             }
-            let attribute_bytes =
-                needs_attributes.then(|| Reader::estimate_attribute_memory_bytes(&file, 1));
+            let attribute_bytes = needs_attributes
+                .then(|| Reader::estimate_attribute_memory_bytes(&file, attributes, 1));
             let size_bytes =
                 Reader::estimate_read_memory_bytes(&file) + attribute_bytes.unwrap_or(0);
             let _buffers = context.reserve_read_buffers(size_bytes).await?;

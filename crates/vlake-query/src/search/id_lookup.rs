@@ -1,13 +1,12 @@
 //! Finds the live rows with given ids: in the runs of the id index, and in the ids of the data files
 //! after them. Both only name candidates, and the snapshot decides which of them are live.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use vlake_api::MAX_GET_ROW_COUNT;
-use vlake_catalog::{DataFile, IdRun, Operation, RowPosition};
+use vlake_catalog::{DataFile, IdRun, Operation, RowPosition, Snapshot};
 use vlake_core::{Error, ErrorKind, FileId, IdType, Result, RowId, RowIdRef};
 use vlake_table::{IdBranch, IdEntry, IdLeaf, Reader, compute_id_key, select_keys};
 
@@ -59,20 +58,7 @@ pub(super) async fn find_rows(
     let runs = snapshot.get_id_runs().iter().map(|run| lookup.search_run(run));
     let tail = snapshot.get_id_index_end()..RowPosition::at_file(snapshot.get_next_file_id());
     future::try_join(future::try_join_all(runs), lookup.search_files(tail)).await?;
-    let mut rows = lookup.candidates.into_inner();
-    rows.sort_unstable();
-    // A damaged run may have reported some of its rows before its files were read.
-    rows.dedup();
-
-    let file_ids: BTreeSet<FileId> = rows.iter().map(|(_, position)| position.file_id).collect();
-    let loads =
-        file_ids.into_iter().map(|file_id| snapshot.get_deletion_vectors(file_id..file_id + 1));
-    let mut loads = stream::iter(loads.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_READ_COUNT);
-    while let Some(deleted_rows) = loads.try_next().await? {
-        for (file_id, deleted_rows) in deleted_rows {
-            rows.retain(|(_, it)| it.file_id != file_id || !deleted_rows.contains(it.row));
-        }
-    }
+    let mut rows = remove_deleted_rows(snapshot, lookup.candidates.into_inner()).await?;
     check_count(rows.len(), MAX_GET_ROW_COUNT)?;
     if snapshot.get_settings().id_type == IdType::String {
         let read = |_, file: DataFile, rows: Vec<u32>| async move {
@@ -82,6 +68,35 @@ pub(super) async fn find_rows(
         let mut stored_ids = read_rows(view, positions, read).await?.into_iter();
         rows.retain(|&(index, _)| stored_ids.next().as_ref() == Some(&ids[index]));
     }
+    Ok(rows)
+}
+
+/// Applies the deletion vectors, and sorts the remaining `candidates`.
+async fn remove_deleted_rows(
+    snapshot: &Snapshot,
+    mut candidates: Vec<(usize, RowPosition)>,
+) -> Result<Vec<(usize, RowPosition)>> {
+    candidates.sort_unstable_by_key(|&(index, position)| (position, index));
+    // A damaged run may have reported some of its rows before its files were read.
+    candidates.dedup();
+    let check_file = |mut rows: Vec<(usize, RowPosition)>| async move {
+        let file_id = rows[0].1.file_id;
+        let deleted_rows = snapshot.get_deletion_vectors(file_id..file_id + 1).await?;
+        rows.retain(|(_, it)| {
+            deleted_rows.get(&file_id).is_none_or(|deleted| !deleted.contains(it.row))
+        });
+        Result::<_>::Ok(rows)
+    };
+    let files: Vec<_> = candidates
+        .chunk_by(|left, right| left.1.file_id == right.1.file_id)
+        .map(<[_]>::to_vec)
+        .collect();
+    let mut rows = stream::iter(files)
+        .map(check_file)
+        .buffer_unordered(CONCURRENT_READ_COUNT)
+        .try_concat()
+        .await?;
+    rows.sort_unstable();
     Ok(rows)
 }
 

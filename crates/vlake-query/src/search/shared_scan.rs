@@ -166,16 +166,18 @@ impl ScanQueue {
             let file = &state.files[file_id];
             let priorities = file.searches.iter().filter_map(|it| Some(it.upgrade()?.priority));
             if let Some(priority) = priorities.min_by_key(|it| *it == Priority::Background) {
-                let mut size_bytes = Reader::estimate_read_memory_bytes(&file.record);
-                if file
-                    .searches
-                    .iter()
-                    .filter_map(Weak::upgrade)
-                    .any(|it| it.goal.selection.needs_attributes())
-                {
-                    // The rows of a stream's window fit the same size with their attributes.
-                    size_bytes += Reader::estimate_attribute_memory_bytes(&file.record, 1);
-                }
+                let mut searches = file.searches.iter().filter_map(Weak::upgrade);
+                // The rows of a stream's window fit the same size with their attributes.
+                let attribute_bytes =
+                    searches.find(|it| it.goal.selection.needs_attributes()).map(|it| {
+                        Reader::estimate_attribute_memory_bytes(
+                            &file.record,
+                            it.snapshot.get_attributes(),
+                            1,
+                        )
+                    });
+                let size_bytes =
+                    Reader::estimate_read_memory_bytes(&file.record) + attribute_bytes.unwrap_or(0);
                 return Some((size_bytes, priority));
             }
             state.files.remove(file_id);

@@ -9,11 +9,13 @@ mod arrow_type;
 mod constant;
 mod convert;
 mod json;
+mod sizes;
 mod source;
 mod survey;
 
 pub(crate) use constant::list_constants;
 pub use constant::{ConstantColumn, create_constant_columns};
 pub(crate) use json::AttributeWriter;
+pub(crate) use sizes::{AttributeSizes, ColumnSizes};
 pub(crate) use source::AttributeSource;
-pub(crate) use survey::{AttributeSizes, FileSurvey};
+pub(crate) use survey::FileSurvey;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use parquet::basic::Type as PhysicalType;
 use parquet::schema::types::SchemaDescriptor;
-use serde::{Deserialize, Serialize};
 use vlake_catalog::{ArrowType, Column, DataFile, MAX_ATTRIBUTE_VALUE_SIZE_BYTES};
 use vlake_core::Result;
 use vlake_filter::{AttributeType, TypeSet};
@@ -11,6 +11,7 @@ use vlake_filter::{AttributeType, TypeSet};
 use super::arrow_type::{describe_attribute, describe_column, name_zone};
 use super::constant::{Constant, list_constants};
 use super::convert::{convert_value, find_natural_type};
+use super::sizes::{AttributeSizes, ColumnSizes};
 use crate::page::{Dictionary, Page, PageHeader, PageKind};
 use crate::schema::{FileSchema, Leaf, LeafType, Shape};
 
@@ -18,15 +19,6 @@ use crate::schema::{FileSchema, Leaf, LeafType, Shape};
 const VALUE_OVERHEAD_BYTES: usize = 32;
 /// A short page with a long value would overstate the size of the other rows.
 const MIN_PAGE_ROW_COUNT: usize = 256;
-
-/// Sums over the columns of a file that can be attributes, from which reads estimate their memory.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct AttributeSizes {
-    /// The mean size of a decoded row, in each column's page where that is largest.
-    pub row_size_bytes: usize,
-    /// Each column's largest dictionary page and data page, as stored and as opened.
-    pub page_memory_bytes: usize,
-}
 
 pub(crate) struct FileSurvey {
     /// In the order of the schema, each as if it had values that convert to no type.
@@ -42,7 +34,11 @@ struct LeafSurvey {
     types: Vec<AttributeType>,
     has_values: bool,
     list_size_bytes: usize,
-    sizes: AttributeSizes,
+    row_size_bytes: usize,
+    /// Of all decoded values.
+    size_bytes: usize,
+    row_count: usize,
+    page_memory_bytes: usize,
     dictionary_memory_bytes: usize,
 }
 
@@ -69,7 +65,10 @@ impl FileSurvey {
                 types,
                 has_values: false,
                 list_size_bytes: 0,
-                sizes: AttributeSizes::default(),
+                row_size_bytes: 0,
+                size_bytes: 0,
+                row_count: 0,
+                page_memory_bytes: 0,
                 dictionary_memory_bytes: 0,
             };
             leaves.insert(node.leaves.start, survey);
@@ -86,7 +85,11 @@ impl FileSurvey {
     pub fn assume_declared_types(mut self) -> Self {
         for survey in self.leaves.values_mut() {
             let natural_types = self.columns[survey.column_index].natural_types;
-            survey.types.retain(|&value_type| natural_types.contains(value_type));
+            // Polars stores 128-bit integers like this.
+            let is_too_wide = survey.leaf.format.physical_type
+                == PhysicalType::FIXED_LEN_BYTE_ARRAY
+                && natural_types.contains(AttributeType::Integer);
+            survey.types.retain(|&value_type| natural_types.contains(value_type) && !is_too_wide);
             survey.has_values =
                 !matches!(survey.leaf.leaf_type, LeafType::Null) || survey.is_list();
         }
@@ -104,12 +107,19 @@ impl FileSurvey {
         let Some(survey) = self.leaves.get_mut(&leaf_index) else { return Ok(()) };
         if header.kind == PageKind::Dictionary {
             survey.dictionary_memory_bytes = survey.dictionary_memory_bytes.max(memory_bytes);
+            if !survey.is_list() {
+                survey.check_values(page, page.entry_count)?;
+                // The data pages are skipped once no type is left.
+                survey.has_values |= survey.types.is_empty();
+            }
         } else if header.has_rows() && !survey.types.is_empty() {
             let size_bytes = survey.add_values(page, dictionary)?;
-            let row_count = page.count_rows()?.0.max(MIN_PAGE_ROW_COUNT);
-            let sizes = &mut survey.sizes;
-            sizes.row_size_bytes = sizes.row_size_bytes.max(size_bytes.div_ceil(row_count));
-            sizes.page_memory_bytes = sizes.page_memory_bytes.max(memory_bytes);
+            let row_count = page.count_rows()?.0;
+            survey.size_bytes += size_bytes;
+            survey.row_count += row_count;
+            survey.row_size_bytes =
+                survey.row_size_bytes.max(size_bytes.div_ceil(row_count.max(MIN_PAGE_ROW_COUNT)));
+            survey.page_memory_bytes = survey.page_memory_bytes.max(memory_bytes);
         }
         Ok(())
     }
@@ -130,9 +140,12 @@ impl FileSurvey {
             if !survey.has_values || survey.types.len() == AttributeType::ALL.len() {
                 *column = Column::new(column.name.clone());
             } else if !survey.types.is_empty() {
-                sizes.row_size_bytes += survey.sizes.row_size_bytes;
-                sizes.page_memory_bytes +=
-                    survey.sizes.page_memory_bytes + survey.dictionary_memory_bytes;
+                let page_memory_bytes = survey.page_memory_bytes + survey.dictionary_memory_bytes;
+                let mean_size_bytes = survey.size_bytes.div_ceil(survey.row_count.max(1));
+                sizes.add_column(
+                    &column.name,
+                    ColumnSizes::new(survey.row_size_bytes.max(mean_size_bytes), page_memory_bytes),
+                );
             }
         }
         for (name, constant) in list_constants(&file.path, file.partition_values.as_deref()) {
@@ -143,7 +156,10 @@ impl FileSurvey {
                 self.columns.push(Column::new(name.into()));
                 continue;
             };
-            sizes.row_size_bytes += VALUE_OVERHEAD_BYTES + constant.get_size_bytes();
+            sizes.add_column(
+                &name,
+                ColumnSizes::new(VALUE_OVERHEAD_BYTES + constant.get_size_bytes(), 0),
+            );
             let is_convertible =
                 |&it: &AttributeType| constant.convert(it, &mut Vec::new()).is_some();
             let zone = match constant {
@@ -179,24 +195,30 @@ impl LeafSurvey {
         self.leaf.levels.repetition > 0
     }
 
+    /// `page` has no dictionary indexes, so its work is bounded by its size.
+    fn check_values(&mut self, page: &Page, value_count: usize) -> Result<()> {
+        let (Leaf { leaf_type, format, .. }, mut buffer) = (self.leaf, Vec::new());
+        page.visit_values(format, value_count, None, |value, _| {
+            self.types.retain(|&it| convert_value(leaf_type, value, it, &mut buffer).is_some());
+            Ok(())
+        })
+    }
+
     /// Returns the decoded size of the page.
     fn add_values(&mut self, page: &Page, dictionary: Option<&Dictionary>) -> Result<usize> {
-        let Leaf { leaf_type, format, levels } = self.leaf;
+        let Leaf { format, levels, .. } = self.leaf;
         let (value_count, is_list) = (page.count_values()?, self.is_list());
         // An empty list is a value too.
         self.has_values |= value_count > 0 || is_list;
         let mut size_bytes = page.entry_count * VALUE_OVERHEAD_BYTES;
         let mut entries = if is_list { Some(page.decode_levels()?) } else { None };
-        let mut buffer = Vec::new();
+        if !is_list && !page.has_dictionary_indexes() {
+            self.check_values(page, value_count)?;
+        }
         page.visit_values(format, value_count, dictionary, |value, count| {
             size_bytes += count * value.len();
-            match &mut entries {
-                Some(entries) => (0..count).for_each(|_| {
-                    self.measure_list(entries, levels.definition, value.len());
-                }),
-                None => self
-                    .types
-                    .retain(|&it| convert_value(leaf_type, value, it, &mut buffer).is_some()),
+            if let Some(entries) = &mut entries {
+                (0..count).for_each(|_| self.measure_list(entries, levels.definition, value.len()));
             }
             Ok(())
         })?;

@@ -11,9 +11,10 @@ use vlake_filter::{Attribute, AttributeBatch, AttributeId, ColumnBuilder};
 
 use super::columns::{LeafDecoder, MAX_GAP_BYTES};
 use super::file::{FetchedRange, OpenFile};
-use crate::attributes::{AttributeSource, list_constants};
+use crate::attributes::{AttributeSource, ColumnSizes, list_constants};
 use crate::errors::catch_decoder_panic;
 use crate::inspect::decode_footer;
+use crate::layout::FileLayout;
 use crate::schema::FileSchema;
 
 /// The footer's request also takes the columns after the vectors, if they are at most this large.
@@ -58,6 +59,10 @@ impl AttributeRead {
         (!attributes.is_empty()).then(|| Arc::new(Self { attributes, compute, last_file }))
     }
 
+    pub fn measure_columns(&self, layout: &FileLayout) -> ColumnSizes {
+        layout.attribute_sizes.sum_columns(&self.attributes)
+    }
+
     pub fn open_file(&self, file: &Arc<OpenFile>) -> Arc<AttributeFile> {
         let mut last_file = self.last_file.lock();
         last_file.take_if(|last| last.file.path != file.path);
@@ -72,6 +77,10 @@ impl AttributeRead {
 }
 
 impl AttributeFile {
+    pub(super) fn measure_columns(&self) -> ColumnSizes {
+        self.file.layout.attribute_sizes.sum_columns(&self.attributes)
+    }
+
     pub(super) async fn fetch_window(
         &self,
         rows: &Range<u32>,

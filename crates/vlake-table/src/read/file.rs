@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::OnceCell;
 use vlake_catalog::{DataFile, PartitionValue};
 use vlake_core::{Error, Result};
 use vlake_storage::Store;
@@ -16,6 +17,12 @@ const MAX_CONCURRENT_REQUEST_COUNT: usize = 8;
 
 pub(crate) enum Source {
     Store(Arc<dyn Store>),
+    /// The first read fetches the whole file, and the others share its content.
+    SharedRequest {
+        store: Arc<dyn Store>,
+        size_bytes: u64,
+        content: OnceCell<Bytes>,
+    },
     /// The whole file.
     Memory(Bytes),
 }
@@ -50,6 +57,10 @@ impl Source {
         match self {
             _ if range.is_empty() => Ok(Bytes::new()),
             Self::Store(store) => store.get_range(path, range).await,
+            Self::SharedRequest { store, size_bytes, content } => {
+                let content = content.get_or_try_init(|| store.get_range(path, 0..*size_bytes));
+                Ok(content.await?.slice(range.start as usize..range.end as usize))
+            }
             Self::Memory(content) => Ok(content.slice(range.start as usize..range.end as usize)),
         }
     }
@@ -65,6 +76,15 @@ impl OpenFile {
         let DataFile { size_bytes, row_count, .. } = *file;
         let (path, partition_values) = (file.path.clone(), file.partition_values.clone());
         Ok(Arc::new(Self { path, partition_values, size_bytes, row_count, layout, source }))
+    }
+
+    /// The memory that the source holds besides the ranges that are read.
+    pub fn get_buffer_size_bytes(&self) -> usize {
+        if matches!(self.source, Source::SharedRequest { .. }) {
+            self.size_bytes as usize
+        } else {
+            0
+        }
     }
 
     pub fn check_rows(&self, rows: &Range<u32>) -> Result<()> {

@@ -57,6 +57,9 @@ pub struct FileSearch {
     pub selection: Selection,
 }
 
+/// Up to this file size, a stream reads the vectors and the attributes with one request.
+const MAX_SHARED_REQUEST_SIZE_BYTES: u64 = 1 << 20;
+
 /// Reads the data files of one table. Cheap to create and to clone.
 #[derive(Clone)]
 pub struct Reader {
@@ -105,7 +108,13 @@ impl Reader {
         rows: Range<u32>,
         batch_size_bytes: usize,
     ) -> Result<RowStream> {
-        self.open_stream(self.open_file(file)?, rows, batch_size_bytes)
+        let (store, size_bytes) = (self.store.clone(), file.size_bytes);
+        let source = match self.attributes.is_some() && size_bytes <= MAX_SHARED_REQUEST_SIZE_BYTES
+        {
+            true => Source::SharedRequest { store, size_bytes, content: Default::default() },
+            false => Source::Store(store),
+        };
+        self.open_stream(OpenFile::new(file, source)?, rows, batch_size_bytes)
     }
 
     fn open_stream(
@@ -132,17 +141,16 @@ impl Reader {
             return Ok(Vec::new());
         }
         let layout = &self.open_file(file)?.layout;
+        let sizes =
+            self.attributes.as_ref().map(|it| it.measure_columns(layout)).unwrap_or_default();
         let (mut ranges, mut start) = (Vec::new(), rows.start);
         while start < rows.end {
             let remaining_count = rows.end - start;
             let min_end = start + remaining_count / remaining_count.div_ceil(row_count.max(1));
             let mut end = layout.vectors.find_split_row(min_end).min(rows.end);
             let estimate_ids = |end| {
-                let attribute_bytes = self
-                    .attributes
-                    .as_ref()
-                    .map(|_| layout.estimate_attribute_size_bytes(&(start..end)));
-                layout.estimate_id_size_bytes(&(start..end)) + attribute_bytes.unwrap_or(0)
+                layout.estimate_id_size_bytes(&(start..end))
+                    + sizes.estimate_value_bytes(&(start..end))
             };
             while estimate_ids(end) > estimate_ids(start + 1) + max_id_size_bytes {
                 end -= (end - start) / 2;
@@ -188,10 +196,16 @@ impl Reader {
         job.await.map_err(|error| file.add_context(error))
     }
 
-    /// What reading the attributes of `row_count` rows of `file` at once takes.
-    pub fn estimate_attribute_memory_bytes(file: &DataFile, row_count: u32) -> usize {
+    /// What reading `attributes` of `row_count` rows of `file` at once takes.
+    pub fn estimate_attribute_memory_bytes(
+        file: &DataFile,
+        attributes: &[Attribute],
+        row_count: u32,
+    ) -> usize {
         let rows = 0..row_count.min(file.row_count);
-        FileLayout::decode(file).map_or(0, |layout| layout.estimate_attribute_memory_bytes(&rows))
+        FileLayout::decode(file).map_or(0, |layout| {
+            layout.attribute_sizes.sum_columns(attributes).estimate_memory_bytes(&rows)
+        })
     }
 
     /// The buffers of one search, point read or load of `file`, apart from its result.

@@ -68,18 +68,16 @@ impl RowStream {
         let row_size_bytes = file.layout.vectors.values_per_row as usize * size_of::<f32>() + 8;
         let batch_row_count = (batch_size_bytes / row_size_bytes).min(rows.len()).max(1);
         let id_size_bytes = file.layout.estimate_id_size_bytes(&rows);
-        let estimate_attributes = |rows: &Range<u32>| match attributes {
-            Some(_) => file.layout.estimate_attribute_memory_bytes(rows),
-            None => 0,
+        let sizes = attributes.as_ref().map(|(file, _)| file.measure_columns()).unwrap_or_default();
+        let attribute_size_bytes = sizes.estimate_value_bytes(&rows);
+        let estimate = |rows: &Range<u32>| {
+            file.layout.estimate_memory_bytes(rows) + sizes.estimate_memory_bytes(rows)
         };
-        let attribute_size_bytes =
-            attributes.as_ref().map_or(0, |_| file.layout.estimate_attribute_size_bytes(&rows));
-        let estimate =
-            |rows: &Range<u32>| file.layout.estimate_memory_bytes(rows) + estimate_attributes(rows);
         let window_rows = plan_windows(&file.layout, rows, estimate);
         let window_sizes = window_rows.iter().map(estimate);
         let alignment_bytes = (4 * file.layout.blocks.max_size_bytes).min(file.size_bytes) as usize;
-        let memory_bytes = window_sizes.sum::<usize>() + window_rows.len() * alignment_bytes;
+        let memory_bytes = window_sizes.sum::<usize>()
+            + (window_rows.len() * alignment_bytes).max(file.get_buffer_size_bytes());
         Ok(Self {
             file,
             window_rows,

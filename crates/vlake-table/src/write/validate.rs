@@ -103,7 +103,7 @@ impl Validation<'_> {
         let plan_read = |start: u64, min_size_bytes: usize| {
             let size_bytes = match self.source {
                 Source::Store(_) => min_size_bytes.max(self.rules.options.read_size_bytes) as u64,
-                Source::Memory(_) => self.file.size_bytes,
+                Source::SharedRequest { .. } | Source::Memory(_) => self.file.size_bytes,
             };
             start..self.file.size_bytes.min(start + size_bytes)
         };

@@ -1,6 +1,7 @@
 //! Tests of the crate's public API on an in-memory store.
 
 mod admission;
+mod attributes;
 mod bad_input;
 mod columns;
 mod corruption;

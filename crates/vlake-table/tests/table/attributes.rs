@@ -1,0 +1,136 @@
+//! Reading the attribute values of data files.
+
+use std::sync::Arc;
+
+use arrow_array::builder::{ListBuilder, StringBuilder};
+use arrow_array::types::Float32Type;
+use arrow_array::*;
+use parquet::basic::Compression;
+use parquet::file::properties::WriterVersion;
+use vlake_catalog::TableSettings;
+use vlake_core::RowIdRef;
+use vlake_filter::{Attribute, AttributeBatch, AttributeType, Value};
+use vlake_table::{Reader, RowFormat, Write, WriteOptions};
+
+use crate::fixture::*;
+
+const POSITION_COUNT: i64 = 900;
+
+fn create_attributes(definitions: &[(&str, AttributeType)]) -> Vec<Attribute> {
+    let create_attribute = |(id, &(name, value_type)): (u32, &(&str, _))| Attribute {
+        id,
+        name: name.into(),
+        value_type: Some(value_type),
+    };
+    (0..).zip(definitions).map(create_attribute).collect()
+}
+
+fn has_vector(position: i64) -> bool {
+    position % 7 != 0 && !(200..420).contains(&position)
+}
+
+fn create_rank(position: i64) -> Option<i64> {
+    (position % 5 != 0).then_some(-position)
+}
+
+/// The first values fit the dictionary page, and the later ones do not.
+fn create_title(position: i64) -> Option<String> {
+    (position % 11 != 0).then(|| format!("the title of row {}", position * position / 300))
+}
+
+fn create_tags(position: i64) -> Option<Vec<Option<String>>> {
+    let create_tag = |index| (index != 2).then(|| format!("tag {}", position + index));
+    (position % 13 != 0).then(|| (0..position % 6).map(create_tag).collect())
+}
+
+fn create_rows() -> RecordBatch {
+    let positions = || 0..POSITION_COUNT;
+    let vectors = positions().map(|it| has_vector(it).then_some([Some(1.0); 3]));
+    let mut tags = ListBuilder::new(StringBuilder::new());
+    tags.extend(positions().map(create_tags));
+    RecordBatch::try_from_iter([
+        ("rank", Arc::new(Int64Array::from_iter(positions().map(create_rank))) as ArrayRef),
+        ("id", Arc::new(Int64Array::from_iter_values(positions()))),
+        ("vector", Arc::new(ListArray::from_iter_primitive::<Float32Type, _, _>(vectors))),
+        ("title", Arc::new(StringArray::from_iter(positions().map(create_title)))),
+        ("tags", Arc::new(tags.finish())),
+    ])
+    .unwrap()
+}
+
+fn check_row(batch: &AttributeBatch, row: usize, position: i64) {
+    let rank = create_rank(position).map_or(Value::Null, |it| Value::Number(it.into()));
+    assert_eq!(batch.get_value(0, row), rank);
+    let title = create_title(position);
+    assert_eq!(batch.get_value(1, row), title.as_deref().map_or(Value::Null, Value::String));
+    let tags = match batch.get_value(2, row) {
+        Value::List(list) => Some(list.iterate_elements().map(|it| it.map(String::from)).collect()),
+        _ => None,
+    };
+    assert_eq!(tags, create_tags(position));
+    assert_eq!(batch.get_value(3, row), Value::Null);
+}
+
+#[tokio::test]
+async fn attributes_stay_with_their_rows_across_pages_row_groups_and_skipped_rows() {
+    let attributes = create_attributes(&[
+        ("rank", AttributeType::Integer),
+        ("title", AttributeType::String),
+        ("tags", AttributeType::StringList),
+        ("absent", AttributeType::Date),
+    ]);
+    let fixture = Fixture::new(TableSettings::new(3)).await;
+    let create_reader = || fixture.reader.clone().with_attributes(&attributes);
+    let positions: Vec<i64> = (0..POSITION_COUNT).filter(|it| has_vector(*it)).collect();
+    for properties in [
+        create_small_page_properties().set_dictionary_enabled(false),
+        create_small_page_properties().set_compression(Compression::SNAPPY),
+        create_small_page_properties().set_writer_version(WriterVersion::PARQUET_2_0),
+    ] {
+        let content = encode_parquet(&create_rows(), properties);
+        let write = Write::Append { format: RowFormat::Parquet, content };
+        let options = WriteOptions { skips_null_vectors: true, ..Default::default() };
+        fixture.writer.write(&fixture.table, write, options).await.unwrap();
+        let file = fixture.get_last_file().await;
+
+        let loaded = create_reader().load_attributes(&file, None).await.unwrap();
+        assert_eq!(loaded.get_row_count(), positions.len());
+        positions.iter().enumerate().for_each(|(row, it)| check_row(&loaded, row, *it));
+
+        let end = file.row_count;
+        for (rows, batch_size_bytes) in [(0..end, 100), (160..330, 1000), (end - 1..end, 1 << 20)] {
+            let mut stream =
+                create_reader().stream_rows(&file, rows.clone(), batch_size_bytes).unwrap();
+            let (mut row_count, read_count) = (0, fixture.count_reads());
+            while let Some(batch) = stream.fetch_next().await.unwrap() {
+                let batch = batch.decode().unwrap();
+                for (index, (row, id, _)) in batch.iter().enumerate() {
+                    assert_eq!(id, RowIdRef::Int64(positions[row as usize]));
+                    check_row(batch.get_attributes(), index, positions[row as usize]);
+                    row_count += 1;
+                }
+            }
+            assert_eq!((row_count, fixture.count_reads()), (rows.len(), read_count + 1));
+        }
+    }
+}
+
+#[tokio::test]
+async fn memory_estimate_leaves_out_a_long_column_that_is_no_attribute() {
+    let texts = (0..1000).map(|row| format!("{row:010000}"));
+    let rows = create_float32_batch(&generate_values(2000, 1), 2);
+    let rows = RecordBatch::try_from_iter([
+        ("id", rows.column(0).clone()),
+        ("vector", rows.column(1).clone()),
+        ("rank", rows.column(0).clone()),
+        ("text", Arc::new(StringArray::from_iter_values(texts))),
+    ]);
+    let fixture = Fixture::new(TableSettings::new(2)).await;
+    let content = encode_parquet(&rows.unwrap(), create_small_page_properties());
+    let file = fixture.register(content).await.unwrap();
+    let estimate_bytes = |definition| {
+        Reader::estimate_attribute_memory_bytes(&file, &create_attributes(&[definition]), 1000)
+    };
+    assert!(estimate_bytes(("rank", AttributeType::Integer)) < 1 << 20);
+    assert!(estimate_bytes(("text", AttributeType::String)) > 1000 * 10_000);
+}
