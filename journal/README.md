@@ -43,6 +43,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [An independent search for recall failures](recall-search.md)
 - [Where the index keeps attribute values](attribute-storage.md)
 - [Recall and cost of filtered searches](filtered-search.md)
+- [The types of attributes](attribute-types.md)
+- [The id index](id-index.md)
 
 ## Building the index
 

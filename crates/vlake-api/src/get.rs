@@ -48,7 +48,7 @@ impl GetRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct GetResponse {
     pub snapshot: u64,
-    /// The live rows, in the order of `ids`. Rows with one id are in commit order.
+    /// The live rows, in the order of `ids`. Rows with one id are in the order of their files.
     pub rows: Vec<Row>,
     /// Describes the type of each of `columns` that has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]

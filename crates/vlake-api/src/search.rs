@@ -21,7 +21,7 @@ pub struct SearchRequest {
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(value_type = EncodedVector, required = false)]
     pub vector: Vector,
-    /// Searches with the vector of the newest live row with this id, and leaves that row out.
+    /// Searches with the vector of the live row with this id in the newest file, and leaves that row out.
     #[serde(default, skip_serializing_if = "is_default", with = "crate::id::optional")]
     #[schema(value_type = Option<Id>)]
     pub id: Option<RowId>,

@@ -211,7 +211,7 @@ fn select_type(
         ),
         (None, _) => format!(
             "column {name:?} cannot be an attribute, because it has values of {found}: {limits}, \
-             all of one type"
+             all of one type. Removed files count too, so give converted values a new column name"
         ),
     }))
 }
