@@ -62,3 +62,26 @@ instructions that they aimed at, and gained 7% together. The memory system had b
 - **Cells for overlays.** With 8% of the rows in deltas, an overlay has 160 rows, and is scanned whole. Attaching each row to its nearest cell
   leaves 2.6 rows a cell, so a block would span 6 cells, and a search that selects an eighth of the cells would still read 55% of the blocks.
   That saves an estimated 7% of the CPU time just before a fold, and an overlay could no longer grow by appending.
+
+## Later changes
+
+| Change | Gain |
+| --- | --- |
+| Sorts of packed integer keys in the planner, and one lookup of each seed cluster's shard | 1.03x at 64-d |
+| A round carries the projected query | Not timed. The projection was most of a kernel that took 4.8% of a sharded search at 768-d |
+| The shards and overlays of a round are looked up in a loop without dependent branches | Not timed. That loop was 2.9% of the live job |
+| Fat LTO with one codegen unit | 1.01x. Not kept |
+
+## What is left
+
+The gains of the changes multiply to 1.25x at 64-d and 1.11x at 768-d, in the index search alone. Against release 0.1.0 the live job gains only 1.05x, because a search now scans a sixth more
+rows. In a saturated query node, the kernel is 18% and the server about 12%, and neither has a part above 4%.
+
+| Lever | Evidence |
+| --- | --- |
+| An effort of its own for cross-modal queries | At 10M x 64 they have a recall of 0.978 at any effort up to 1, and are 55% of the cost. At 0.965, an estimated 1.2x |
+| The same at 10M x 768 | There they raised the effort to 2.45, and stored-like queries had 0.989. The search scanned 1.9 times the release's rows |
+| Choosing cells exactly on a node that holds all shards | A stored-like search at 1M x 768 scans 30,000 rows, against 21,000 in the release. Its answers would then depend on the placement |
+
+In a sharded search, refining takes about 20% of the time and scanning 13%. Each owner refines against the seed's threshold and its own rows alone.
+Sending the bounds first would cost a round, and was not built.
