@@ -68,8 +68,8 @@ pub struct IndexGate {
 
 impl IndexGate {
     pub fn new(cluster: Cluster, options: IndexerOptions) -> Self {
-        let budget = options.max_uncovered_value_count as usize;
-        let [direct_values, committing_values] = [budget / 2, budget / 4].map(MemoryBudget::new);
+        let value_count = (options.max_uncovered_value_count / LOAD_BUDGET_DIVISOR) as usize;
+        let [direct_values, committing_values] = [value_count; 2].map(MemoryBudget::new);
         Self {
             cluster,
             options,
@@ -277,7 +277,8 @@ impl WriteGate for IndexGate {
         let value_count = count_values(head, row_count);
         let limits = self.select_limits(head, row_count);
         if limits.is_some_and(|limits| head.route_write(&limits, row_count) == WriteRoute::Direct) {
-            match self.direct_values.try_reserve(value_count as usize) {
+            let capacity = self.direct_values.get_capacity_bytes();
+            match self.direct_values.try_reserve(capacity.min(value_count as usize)) {
                 None => self.record_load(head),
                 reservation => return Some(CommitPermit { limits, reservation }),
             }
