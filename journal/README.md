@@ -39,6 +39,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [A scan bound that holds on any data](scan-bound.md)
 - [Precision that follows the data](code-precision.md)
 - [Query axes](query-axes.md)
+- [Routing at 2 million clusters](routing.md)
+- [Row links](row-links.md)
 - [Recall against exact ground truth](ground-truth.md)
 - [An independent search for recall failures](recall-search.md)
 - [Where the index keeps attribute values](attribute-storage.md)

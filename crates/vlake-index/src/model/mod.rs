@@ -39,7 +39,8 @@ pub const MAX_PRECISION: u8 = 2;
 /// Up to this dimension, each row has a short code: at most 48 bytes, which make rescoring rare around
 /// deleted rows. See journal/code-precision.md.
 const MAX_SHORT_CODE_DIMENSION: usize = 192;
-/// Centroids of a smaller total size are scored faster without scan codes. See journal/routing.md.
+/// Scan codes of centroids save no time below this total size, or in a tree that is too narrow for groups.
+/// See journal/routing.md.
 const MIN_CODED_SIZE_BYTES: usize = 1536 << 10;
 /// A cluster's scale, sum, norm, radius, flag, id and location.
 const CLUSTER_OVERHEAD_BYTES: usize = 29;
@@ -123,7 +124,8 @@ impl Model {
         let origin = CodeMatrix::quantize(&vec![0.0; dimension], dimension);
         let mut root = Level::new(&transform.scan_space, root, &origin, &[branches.len()]);
         let cluster_count: usize = branches.iter().map(Branch::get_cluster_count).sum();
-        if cluster_count * dimension < MIN_CODED_SIZE_BYTES {
+        let has_groups = cluster_count >= MIN_GROUPED_CLUSTER_COUNT * branches.len();
+        if !has_groups || cluster_count * dimension < MIN_CODED_SIZE_BYTES {
             let levels =
                 branches.iter_mut().flat_map(|it| it.groups.iter_mut().chain([&mut it.clusters]));
             levels.chain([&mut root]).for_each(Level::remove_codes);

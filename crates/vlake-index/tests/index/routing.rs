@@ -54,8 +54,8 @@ fn recall_holds_for_each_class_of_rows_under_each_metric() {
 #[test]
 fn routing_rescores_a_small_part_of_the_centroids_that_it_scans() {
     let rows = generate_rows(ROW_COUNT, DIMENSION, 1);
-    for metric in [Metric::L2, Metric::Dot] {
-        let model = train_model_with(metric, &rows, DIMENSION, ShardMap::Neighboring, DEEP);
+    for (metric, training) in [(Metric::L2, WIDE), (Metric::Dot, DEEP)] {
+        let model = train_model_with(metric, &rows, DIMENSION, ShardMap::Neighboring, training);
         for vector in generate_rows(20, DIMENSION, 2).chunks(DIMENSION) {
             let mut query = Query::new(&model, vector);
             let mut search = Search::new(&query, 10, 1.0);
