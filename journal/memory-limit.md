@@ -49,3 +49,17 @@ of all 16 deletes alive: the query engine keeps a superseded view for 3 s. Relea
 The other probes ended at 149 MiB (unread responses), 99 MiB (tombstones) and 172 MiB (400 tables). The pushed files were not measured again.
 
 **The cost.** The new budgets first took a tenth of the index's memory on a node of 4 GiB. They are now capped, and take 5%.
+
+## Open: two loads exceed a limit of 256 MiB
+
+- Eight clients each send five deletes of 300,000 ids, 0.7 s apart, to a table of 50,000 x 8 rows. On an idle machine the peak was 205 to 344 MiB, and
+  above the limit in 7 of 19 runs. The live tombstones stayed within their budget. **Wrong guess:** a replay of the log, which holds the ids of
+  32 entries at once. With three the peak did not change, so that was not kept. The node reads about 450 MB from the store in such a run, and the reader is not
+  identified. A heap profile is next.
+- Appending 2M x 64 rows beside 20 searches a second peaked at 284 to 288 MiB in three runs on a busy machine. Before filters, removal and
+  lake tables were added it took 221 MiB. The excess is anonymous memory, and shows from about 150,000 rows on.
+
+## Discarding refused bodies
+
+In a history check with bursts of large appends, searches on one node took 10 s. The likely cause is that the client sent them on connections whose
+refused body still waited for its turn to be discarded, which has a timeout of 10 s. Such a refusal now closes its connection.

@@ -1,6 +1,6 @@
 //! Clients that would take a node above its `--memory-limit`.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -65,4 +65,18 @@ fn unread_responses_stay_within_the_limit() {
     };
     let _streams: Vec<_> = (0..4).map(send_batch).collect();
     check_peak_memory(&server, "vlake_query_refusals_total");
+}
+
+/// Its next request would wait behind the unread body.
+#[test]
+fn connection_of_a_refused_upload_delivers_the_error_and_is_not_reused() {
+    let (server, content) = (start_small_node(), vec![b' '; 40 << 20]);
+    let mut response = String::new();
+    start_request(&server, "append", content.len(), &content)
+        .read_to_string(&mut response)
+        .unwrap();
+    assert!(
+        response.starts_with("HTTP/1.1 413") && response.contains("connection: close"),
+        "{response}"
+    );
 }

@@ -204,10 +204,13 @@ pub async fn reserve_response(response: Response, budgets: &BodyBudgets) -> Resu
 
 /// Reads and drops the body of a refused request. Closing the connection instead would give a
 /// client that is still sending a reset in place of the response.
-pub fn discard_body(headers: &HeaderMap, mut body: Incoming, budgets: &BodyBudgets) {
+///
+/// Returns whether that may wait for other bodies. The client must then not send its next request on
+/// this connection, where it would wait too.
+pub fn discard_body(headers: &HeaderMap, mut body: Incoming, budgets: &BodyBudgets) -> bool {
     // A client that waits for `100 Continue` is not sending.
     if body.is_end_stream() || headers.contains_key(EXPECT) {
-        return;
+        return false;
     }
     let is_small = body.size_hint().exact().is_some_and(|size| size <= MAX_UNCOUNTED_DISCARD_BYTES);
     let turn = (!is_small).then(|| budgets.discards.clone().acquire_owned());
@@ -215,6 +218,7 @@ pub fn discard_body(headers: &HeaderMap, mut body: Incoming, budgets: &BodyBudge
         let _turn = OptionFuture::from(turn).await;
         while let Some(Ok(_)) = body.frame().await {}
     }));
+    !is_small
 }
 
 fn check_body_size(size_bytes: usize, budget: &MemoryBudget) -> Result<()> {

@@ -15,8 +15,9 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::MatchedPath;
+use axum::http::header::CONNECTION;
 use axum::http::request::Parts;
-use axum::http::{Request, StatusCode};
+use axum::http::{HeaderValue, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use hyper::body::Incoming;
@@ -115,8 +116,11 @@ impl Api {
         {
             Ok(body) => body,
             Err(error) => {
-                discard_body(&parts.headers, body, &self.body_budgets);
-                return Err(error);
+                let mut response = ApiError::from(error).into_response();
+                if discard_body(&parts.headers, body, &self.body_budgets) {
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                return Ok(response);
             }
         };
         if let Some(table) = search::find_table(parts)
