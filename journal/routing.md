@@ -38,9 +38,10 @@ Each gain by itself, at 2 million clusters and the same opened clusters, about 1
 | Codes alone: every group is opened | 5.6 / 16 | 0.985 / 0.956 | 305,000 / 816,000 | 10,700 / 25,700 |
 | And groups | 2.8 / 4.6 | 0.985 / 0.950 | 103,000 / 146,000 | 6,800 / 12,100 |
 | And twice the branches | 3.2 / 5.6 | 0.989 / 0.962 | 106,000 / 151,000 | 7,100 / 12,400 |
-| The final code, an hour later | 2.2 / 3.5 | 0.994 / 0.962 | 109,000 / 151,000 | 7,400 / 12,500 |
+| The final routing code, an hour later | 2.2 / 3.5 | 0.994 / 0.962 | 109,000 / 151,000 | 7,400 / 12,500 |
 
-The machine's speed varied by a quarter and more, and the last line also has other changes of the kernels and the stop rule. Groups alone were
+The machine's speed varied by up to a factor of 2, and the last line is from a fast period. A later stop rule opens 1.37 times the clusters
+for novel queries; [the performance page](../docs/performance/routing.md) has its figures. Groups alone were
 measured only at 64 dimensions, which has no codes: with 250,000 clusters they cut the scored centroids from 36,000 / 141,000 to 27,000 /
 71,000 at equal recall. The time did not fall in that run, and the prefetch that it lacked was added afterwards.
 
