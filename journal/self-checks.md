@@ -78,6 +78,10 @@ are known, and is not chosen if the stored rows have near-duplicates that real q
 so such an effort also returns to 1 in clusters that have outgrown their training, among drifted rows, and under a selective filter.
 That class had only 0.951 at an effort of 1, so grown clusters also count as half of the drift.
 
+**Wrong guess:** that this margin protects other classes on any table. In 1,050 fresh seeds of 30,000 rows or fewer, seeds 9450 and 11153 then had 0.94 and 0.91, and about
+0.987 at an effort of 1. So a table needs 250,000 rows for a lower effort. Above that size the evidence is thinner: the property test has not run there. A `min_growth` of 0.3 also fixed both,
+but adds a round to many ordinary searches. Requiring 15 times the mean rank once a search has scanned 30% of the table fixed neither.
+
 ## Clusters against cells
 
 On 10M x 768, cross-modal queries had 0.96, and calibration raised the one effort to 2.45 to lift them, which tripled the stored-like work. On 4M x 768

@@ -118,6 +118,11 @@ async fn cells_of_unlike_radii_that_rank_in_the_wrong_order() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn stored_rows_that_need_less_effort_than_other_queries() {
+    check_seeds([9450, 11153]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn small_groups_in_many_dimensions() {
     let groups = Distribution { group_size: 30, spread: 0.3, ..PLAIN };
     check_distributions([

@@ -26,6 +26,8 @@ const MIN_LIVE_QUERY_COUNT: usize = 4 * MIN_CLASS_SIZE;
 const SAFE_EFFORT: f32 = 1.0;
 const STORED_RECALL_MARGIN: f64 = 0.01;
 const MAX_NEAR_DUPLICATE_SHARE: f64 = 0.25;
+/// On a smaller table, the least work of a search covers so many rows that stored ones pass at any effort.
+const MIN_ROW_COUNT_FOR_LOW_EFFORT: u64 = 250_000;
 
 impl Evaluator<'_> {
     /// With `may_decrease`, the result is below `initial_effort` if enough live queries have shown
@@ -45,7 +47,9 @@ impl Evaluator<'_> {
         calibration.allow_for_overlap(TestQuery::measure_overlap(&stored, PROMISED_K));
         let lacks_live_queries = live.len() < MIN_LIVE_QUERY_COUNT;
         let dense_count = stored.iter().filter(|it| it.has_near_duplicates(PROMISED_K)).count();
+        let row_count: u64 = self.index.generation.bases.iter().map(|base| base.row_count).sum();
         let is_stored_class_easy = stored.len() < MIN_CLASS_SIZE
+            || row_count < MIN_ROW_COUNT_FOR_LOW_EFFORT
             || dense_count as f64 > MAX_NEAR_DUPLICATE_SHARE * stored.len() as f64;
         if lacks_live_queries && is_stored_class_easy {
             calibration.raise_min_effort(SAFE_EFFORT);
