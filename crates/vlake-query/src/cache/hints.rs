@@ -156,7 +156,11 @@ async fn receive_file(cache: Arc<Cache>, hint: FileHint) -> Result<()> {
 
 async fn receive_change(cache: Arc<Cache>, (origin, change): (Origin, Change)) -> Result<()> {
     let (table, head) = origin.load_head(&cache).await?;
-    let context = Context::new(&cache.resources, Priority::Foreground);
+    // Searches scan the rows of a late delta exactly, unless those are pending. So only then can it wait.
+    let is_pending_delta = matches!(&change, Change::Delta { delta, .. }
+        if head.snapshot.count_visible_files(delta.file_ids.start) == 0);
+    let priority = if is_pending_delta { Priority::Background } else { Priority::Foreground };
+    let context = Context::new(&cache.resources, priority);
     let create_pending_index =
         |generation| Arc::new(IndexView::new(&cache, &head.snapshot, Arc::new(generation), true));
     // The current generation comes first.
