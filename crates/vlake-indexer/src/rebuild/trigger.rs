@@ -33,9 +33,11 @@ pub async fn request_repair(table: &Table, model_path: &str) -> Result<()> {
 /// meanwhile. A build that the current generation's deltas keep up with is never outgrown.
 pub(super) fn is_outgrown(options: &IndexerOptions, head: &Snapshot, build: &Build) -> bool {
     let row_count = FilePrefix::from_all_files(head).row_count;
-    row_count as f64 >= options.restart_growth_factor * build.row_count as f64
-        && (head.get_pending_writes().get_deferred_row_count() > 0
-            || has_bulk_backlog(options, head))
+    let has_grown_by = |factor: f64| row_count as f64 >= factor * build.row_count as f64;
+    // A load ends. A backlog of ordinary commits need not, and a restart would only lengthen it.
+    head.get_pending_writes().get_deferred_row_count() > 0
+        && has_grown_by(options.restart_growth_factor)
+        || has_bulk_backlog(options, head) && has_grown_by(options.rebuild_growth_factor)
 }
 
 #[derive(Default)]
