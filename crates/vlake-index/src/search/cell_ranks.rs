@@ -90,8 +90,11 @@ impl CellRanks {
             let mean_norm = (cluster.radius.powi(2) - cell.radius.powi(2)).max(0.0).sqrt();
             let squared_distance = query.get_squared_error_scale(cluster.score);
             deviation_sum += query.errors.compute_cell_deviation(squared_distance, mean_norm);
-            excess_sum += cell.compute_excess(sample.key, query.is_dot());
-            lift_deviation_sum += moments.compute_lift_deviation(query, cluster);
+            // The best row may be the query itself, as in a calibration, which must get no more work.
+            if !results.is_empty() {
+                excess_sum += cell.compute_excess(sample.key, query.is_dot());
+                lift_deviation_sum += moments.compute_lift_deviation(query, cluster);
+            }
             results.push((sample.key, cell));
         }
         let deviation_count =
