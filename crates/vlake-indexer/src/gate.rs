@@ -286,6 +286,11 @@ impl WriteGate for IndexGate {
         self.take_reserved_rate(value_count).then(CommitPermit::default)
     }
 
+    /// As in a load, rows beyond the reserved rate then become visible with their delta.
+    fn announce_replacement(&self, head: &Snapshot) {
+        self.record_load(head);
+    }
+
     async fn admit_commit(
         &self,
         table: &Table,

@@ -164,9 +164,19 @@ async fn replacement_of_all_files_after_sampled_searches() {
     let data = Data::generate(41, ROW_COUNT);
     let table = TestTable::build_monitored(Metric::L2, data.rows.clone()).await;
     table.send_traffic(&data.queries).await;
-    let recall = table.replace_files().await.recall.unwrap();
+    let recall = table.replace_files(true).await.recall.unwrap();
     assert!(recall.classes.iter().any(|class| class.name.starts_with("live")), "{recall:?}");
     assert!(recall.meets_target && recall.precision == 0, "{recall:?}");
+    data.check_recall("replaced files", &table).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_within_the_scan_budget_becomes_visible_with_its_index() {
+    let data = Data::generate(42, 40_000);
+    let table = TestTable::build(Metric::L2, data.rows.clone()).await;
+    // The appends count as a load for a while.
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    assert_eq!(table.replace_files(false).await.uncovered_row_count, 0);
     data.check_recall("replaced files", &table).await;
 }
 

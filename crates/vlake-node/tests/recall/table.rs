@@ -126,15 +126,15 @@ impl TestTable {
         self.deleted_ids.extend(ids);
     }
 
-    /// Replaces every file by a copy, which becomes visible with a rebuild. Returns the status then.
-    pub async fn replace_files(&self) -> TableStatus {
+    /// Replaces every file by a copy. Returns the status once the copies are visible.
+    pub async fn replace_files(&self, is_deferred: bool) -> TableStatus {
         let files = self.node.list_files("t", Default::default()).await.unwrap().files;
         let paths: Vec<String> = files.into_iter().map(|file| file.path).collect();
         let copies: Vec<String> = (0..paths.len()).map(|index| format!("copy{index}")).collect();
         for (path, copy) in paths.iter().zip(&copies) {
             self.store.put(copy, self.store.get(path).await.unwrap()).await.unwrap();
         }
-        let options = WriteOptions { is_deferred: true, ..WriteOptions::default() };
+        let options = WriteOptions { is_deferred, ..WriteOptions::default() };
         self.node.change_files("t", FileChange::from_paths(copies, paths), options).await.unwrap();
         self.wait_until(|status| status.pending_row_count == 0).await
     }

@@ -10,6 +10,10 @@ pub trait WriteGate: Send + Sync {
     /// Query nodes get no other file in advance.
     fn try_admit(&self, head: &Snapshot, row_count: u64) -> Option<CommitPermit>;
 
+    /// Precedes the admission of a write that replaces files. The index has most of its rows already, so
+    /// searches would scan them for no gain.
+    fn announce_replacement(&self, _head: &Snapshot) {}
+
     /// Waits until a staged write that is not yet admitted may be committed to the table of `seen`.
     async fn admit_commit(
         &self,

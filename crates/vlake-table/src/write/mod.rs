@@ -194,6 +194,9 @@ impl Writer {
         }
         let (head, key) = (&head, key.as_ref());
         let prepared = Box::pin(self.prepare_write(timer, head, write, skips_null_vectors)).await?;
+        if matches!(&prepared, PreparedWrite::Replacement(plan) if !plan.removed_files.is_empty()) {
+            gate.announce_replacement(head);
+        }
         let permit = match prepared.count_rows() {
             0 => Some(CommitPermit::default()),
             row_count => gate.try_admit(&table.get_cached_head()?, row_count),

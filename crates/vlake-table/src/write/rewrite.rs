@@ -51,6 +51,7 @@ impl Writer {
         plan.set_checked_snapshot(head, deleted_rows);
         let (operation, prepared) = (plan.create_operation(), PreparedWrite::Replacement(plan));
         let permit = loop {
+            gate.announce_replacement(head);
             match gate.admit_commit(table, head, prepared.count_rows()).await {
                 Err(error) if error.kind() == ErrorKind::Overloaded => {}
                 permit => break permit?,
