@@ -139,18 +139,30 @@ impl<'a> Condition<'a> {
                 mark_combination(operands, spans, words, u64::MAX, |left, right| left | right)
             }
             Node::Rows(predicate, group) => {
-                let is_match = |row: usize| {
-                    let get_value =
-                        |id| group.find_column(id).map_or(Value::Null, |it| it.get_value(row));
-                    row < group.row_count && predicate.matches_row(&get_value)
-                };
                 for index in iterate_words() {
-                    let get_bit = |bit| u64::from(is_match(index * WORD_ROW_COUNT + bit)) << bit;
-                    words[index] = (0..WORD_ROW_COUNT).map(get_bit).sum();
+                    words[index] = evaluate_rows(predicate, group, index, u64::MAX);
                 }
             }
         }
     }
+}
+
+/// Returns the bits of `row_mask` whose rows, in the word `word_index` of `group`, match `predicate`.
+fn evaluate_rows(
+    predicate: &Predicate,
+    group: &AttributeGroup,
+    word_index: usize,
+    mut row_mask: u64,
+) -> u64 {
+    let mut matches = 0;
+    while row_mask != 0 {
+        let bit = row_mask.trailing_zeros();
+        let row = word_index * WORD_ROW_COUNT + bit as usize;
+        let get_value = |id| group.find_column(id).map_or(Value::Null, |it| it.get_value(row));
+        matches |= u64::from(row < group.row_count && predicate.matches_row(&get_value)) << bit;
+        row_mask &= row_mask - 1;
+    }
+    matches
 }
 
 /// Each operand is evaluated only for the words that are not `final_word`, which no operand can change.
@@ -169,7 +181,14 @@ fn mark_combination(
             let open_words = span.clone().filter(|&index| words[index] != final_word);
             open_words.for_each(|index| add_span(&mut open_spans, index..index + 1));
         }
-        operand.mark_rows(&open_spans, &mut operand_words);
+        if let Node::Rows(predicate, group) = operand.node {
+            for index in open_spans.iter().cloned().flatten() {
+                let open_rows = words[index] ^ final_word;
+                operand_words[index] = evaluate_rows(predicate, group, index, open_rows);
+            }
+        } else {
+            operand.mark_rows(&open_spans, &mut operand_words);
+        }
         for index in open_spans.iter().cloned().flatten() {
             words[index] = combine(words[index], operand_words[index]);
         }
