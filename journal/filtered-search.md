@@ -103,11 +103,17 @@ Each cell has the recall and that ratio. The load changed during the runs: the s
 | edge 10% | 0.985, 7.5 | 0.992, 14.6 | 0.984, 4.3 | 0.995, 27.2 | 0.983, 7.9 |
 | edge 0.1% | 0.995, 1.6 | 0.995, 11.0 | 0.996, 1.0 | 0.997, 11.3 | 0.994, 4.5 |
 
+After later changes to the stop rule, commit `e845a6e` had a least recall of 0.974 on 10M x 64 and 0.967 on `12Mx64/200`. The first run had an idle machine. Its ratios
+for stored-like queries were 1.9 to 7.7 with random filters, 5 with tenants, and about 100 with the farthest 10% or 50%.
+
 ## What bounds the cost
 
-The target of three times is met in process only for random filters and tenants on the smaller tables, and for most such filters with cross-modal queries on 10M x 64. The tenth nearest of 1% of the rows is about the thousandth nearest of all, so its
+The target of three times is met in process only for random filters and tenants on the smaller tables. The tenth nearest of 1% of the rows is about the thousandth nearest of all, so its
 neighborhood has about five times the clusters and cells of an unfiltered search's, and each costs a cache miss although it holds one match. Evaluating the filter is a fifth to a third of the time, and is mostly
 cache misses too. A large set of matches far from the query is the worst case: centroids say little about which of its rows are nearest, and the search scans 15 to 27% of the cells of 10M x 64.
+
+A comparison of two attributes has no postings, and decodes both values of each row that the other operands leave open. Over HTTP on 1M x 96, `x > u` took 71 ms and
+`x > u AND u > 0.9` took 22 ms, against 1 ms without a filter.
 
 What could be tried next:
 
