@@ -8,8 +8,8 @@ failed, and one of them refused a file that its owner could not rewrite.
 
 ## Table formats
 
-Reading the Delta, Iceberg or Hudi log would import one version, which the next compaction of that table breaks by deleting
-its files. So such files are refused. The node probes each ancestor directory of the registered paths, which also catches a
+Registering the files of a Delta, Iceberg or Hudi table would import one version at best, which the next compaction of that table breaks
+by deleting its files. So such files are refused, and [`vlake sync`](lake-sync.md) follows the first two formats. The node probes each ancestor directory of the registered paths, which also catches a
 subdirectory or a single listed file. It cannot see a table whose root is above the store or the source.
 
 ## Partition types

@@ -1,0 +1,69 @@
+# Following Delta and Iceberg tables
+
+## Problem
+
+`add-files` on a Delta table of 39,999 live rows gave 89,998 rows after one delete and one compaction, and every rebuild failed after a
+vacuum. Refusing such directories stopped the wrong answers, but left a lake's main tables unusable.
+
+## Where a sync runs
+
+| Option | Result |
+| --- | --- |
+| The command reads the source, and posts files and positions | It has neither the store's directory nor its credentials, and Python would need a second implementation. |
+| A node follows each source by itself | The source and the catalog's credentials would become cluster state, with a leader and a place for errors. |
+| A node syncs when it is called, and the client repeats the call | Chosen. The commit is a compare-and-set on the source's version, so any number of clients and nodes may race. |
+
+A REST catalog is the exception: the client asks it, so that no request can make a node call a URL. Two clients can then deliver its
+answers out of order, which would bring a deleted row back for a second. They therefore send `ignore_older`. The order is Iceberg's
+last sequence number and not a timestamp, so format version 1, which has none, lacks this protection.
+
+The newest `NNNNN-UUID.metadata.json` of a directory may belong to a failed commit, so such a directory is refused and not guessed at.
+
+## The libraries
+
+`delta_kernel` replays the log and decodes deletion vectors. Its default engine was two releases behind, reaches storage past the node's
+limiter and sources, and fetches presigned URLs that a log names. The kernel's three I/O traits take 245 lines over our own store. Of
+`iceberg`, only the metadata types are used: its scan plans every file for each snapshot, and its decoder of deletion vectors is private.
+
+The two bring about 100 crates, among them a second Arrow and Parquet, and the stripped binary grew from 59 to 80 MB (with other work of
+the same day). On a loaded machine the new crates took 11 minutes of compile time in the test profile, about half of it for optimized
+procedural macros, which are now built unoptimized too.
+
+## Writes to a following table
+
+A delete in vlake would have to survive the source's compactions. That needs the ids of the deleted rows in files that may be vacuumed,
+and Delta's update, a deleted position plus a new row with the same id, would look like such a delete. So a following table refuses other
+writes, and a sync carries nothing over.
+
+## Reading only what changed
+
+A full listing of each version would grow with the table. Delta's incremental scan and the difference of two sets of manifests do not:
+
+| Files in the source | One new file | With S3 latency | No new version, with S3 latency |
+| --- | --- | --- | --- |
+| 1,000 | 0.04 to 0.11 s | 0.45 to 0.55 s | 0.06 s |
+| 120,000 | 0.20 to 0.25 s | 0.49 to 0.73 s | 0.05 s |
+
+Those are Delta tables on a loaded machine, three calls each. The first sync of the 120,000 files took 49 s. A change of Iceberg's delete
+files still lists everything, because a delete can apply to a file of any manifest.
+
+## Compaction under searches
+
+`benchmarks/sync_compaction.py` found four causes of slower searches. Each needed another size to show.
+
+| Finding | Change |
+| --- | --- |
+| After a compaction of the whole table, searches scanned twice the rows, and the p99 rose from 9 to 13 ms. The rebuild had indexed the old files and the new. | A build [skips the files](file-removal.md) that a pending write removes. |
+| That rebuild missed the recall target at every precision, and ran three times. Sampled searches knew their neighbors in the old files, and found the same rows in the new ones, so each counted twice. | Calibration forgets the skipped files. |
+| While 300,000 compacted rows were synced, the p99 was 26, 66 and 82 ms in three runs. The query node loaded their delta at the priority of searches. | A delta of pending rows is loaded in the background: 3.0, 3.2 and 5.5 ms. |
+| 120,000 compacted rows were within the budget of the exact scan, so they became visible before their delta. The p99 of the worst 2 s was 108, 170 and 78 ms. | A write that removes files is queued like a load: 2.5, 8.5 and 3.5 ms, in alternating runs. |
+
+## Wrong guesses
+
+| Guess | What happened |
+| --- | --- |
+| The missed recall came from the benchmark's data | It recurred on the project's own generator, and only with searches running. |
+| A compaction raises the search effort, since searches scanned up to 2.8 times the rows afterwards | A plain rebuild did the same (effort 0.7 to 1.9), and the compaction after it went back to 0.7. The effort varies with the few sampled queries that are far from the rows. |
+| Pinning the nodes to their own cores would end the spike of the delta | It stayed. |
+| The limit of 100,000 paths suits a sync too | A weekly compaction of 30,000 files a day exceeds it, and the table could never pass that version. |
+| A path and a size identify a file | A table that is created again can reuse both. The source's id is now part of the recorded version. |
