@@ -228,6 +228,11 @@ impl Snapshot {
         self.get_state().tombstones.get_size_bytes()
     }
 
+    /// The part of [`Self::get_tombstone_size_bytes`] that the later snapshot `head` does not share.
+    pub fn measure_unshared_tombstone_bytes(&self, head: &Self) -> usize {
+        self.get_state().tombstones.measure_replaced_bytes(&head.get_state().tombstones)
+    }
+
     /// The snapshot that added the oldest tombstone or removal that is not retired.
     pub fn get_oldest_tombstone_snapshot(&self) -> Option<SnapshotId> {
         let state = self.get_state();

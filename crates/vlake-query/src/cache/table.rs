@@ -209,10 +209,9 @@ impl TableState {
         let head = &head.snapshot;
         // Tombstones that the head has retired count against no budget, so many of them go at once.
         let limit_bytes = cache.peers.cluster.get_view().get_tombstone_limit_bytes();
-        let max_tombstone_bytes =
-            head.get_tombstone_size_bytes() + limit_bytes / RETIRED_TOMBSTONE_DIVISOR;
+        let max_retired_bytes = limit_bytes / RETIRED_TOMBSTONE_DIVISOR;
         let is_unused = |id: &SnapshotId, (view, used_at): &mut (Arc<View>, Instant)| {
-            let is_large = view.snapshot.get_tombstone_size_bytes() > max_tombstone_bytes;
+            let is_large = view.snapshot.measure_unshared_tombstone_bytes(head) > max_retired_bytes;
             *id != head.get_id() && (is_large || used_at.elapsed() >= delay)
         };
         let views: Vec<_> = retained.views.extract_if(.., is_unused).collect();
