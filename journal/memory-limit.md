@@ -50,14 +50,16 @@ The other probes ended at 149 MiB (unread responses), 99 MiB (tombstones) and 17
 
 **The cost.** The new budgets first took a tenth of the index's memory on a node of 4 GiB. They are now capped, and take 5%.
 
-## Open: two loads exceed a limit of 256 MiB
+## Two loads that exceeded a limit of 256 MiB
 
-- Eight clients each send five deletes of 300,000 ids, 0.7 s apart, to a table of 50,000 x 8 rows. On an idle machine the peak was 205 to 344 MiB, and
-  above the limit in 7 of 19 runs. The live tombstones stayed within their budget. **Wrong guess:** a replay of the log, which holds the ids of
-  32 entries at once. With three the peak did not change, so that was not kept. The node reads about 450 MB from the store in such a run, and the reader is not
-  identified. A heap profile is next.
-- Appending 2M x 64 rows beside 20 searches a second peaked at 284 to 288 MiB in three runs on a busy machine. Before filters, removal and
-  lake tables were added it took 221 MiB. The excess is anonymous memory, and shows from about 150,000 rows on.
+**Deletes.** Eight clients each send five deletes of 300,000 ids, 0.7 s apart, to a table of 50,000 x 8 rows. On an idle machine the peak was 205 to
+344 MiB, and above the limit in 7 of 19 runs. **Wrong guess:** a replay of the log, which holds the ids of 32 entries at once; with three the peak
+did not change. Without the query role it stayed at 170 MiB. A superseded view had been released early only if it had more tombstones than the head.
+While deletes kept arriving it had not, although none of its tombstones were still the head's. It now counts those that it does not share with
+the head, and 14 runs peaked at 185 to 199 MiB.
+
+**Appends.** Appending 2M x 64 rows beside 20 searches a second peaked at 271 to 288 MiB. The cause was the [cache of freed blocks](memory-stalls.md) before
+mimalloc. At about a million rows the peak was 239 and 242 MiB with it, and 210 and 214 MiB without. It is removed.
 
 ## Discarding refused bodies
 

@@ -19,7 +19,7 @@ use anyhow::Result;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: vlake_allocator::Allocator = vlake_allocator::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(about = "vlake's benchmarks")]
