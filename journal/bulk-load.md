@@ -54,7 +54,23 @@ rows added to 1 million and S3 latency.
 
 The first version released half of all rows, and each release slowed the node further. The second read the store in most searches: a write
 that became direct only at its commit had not been sent to the query nodes. It also let an ordinary append wait 30 s for a slow first build, so
-the timeout had to return. What remains is the CPU time of 64 decodings at once on the serving node. Decoding a load at background priority is next.
+the timeout had to return.
+
+On an idle machine, at 600 searches a second on 2 cores, that version had a p99 of 161 and 94 ms, and refused 7.5% and none. Each change below
+includes those above it, unless it says otherwise. Runs of one version differ twofold.
+
+| Change | What the profile showed | p99, ms | Refused |
+| --- | --- | --- | --- |
+| Only a limit of one decoding for two threads | | 162 | 1.7% |
+| Only a floor of the delta budget of 32 MiB, in place of 256 | The deltas had twice the rows of the base runs, and searches scanned up to 1.9 million rows | 88; 87 | 3.4%; 0.3% |
+| A floor of 64 MiB, and that limit. The load takes 38 s in place of 22 | | 55; 58; 83 | None; 2.3%; 1.3% |
+| Writes are queued once a quarter of the scan budget is in use, and uploads are copied in turns | The exact scan took a fifth of the CPU time of the first seconds | 102; 131; 105 | 0.8; 0.8; 0.9% |
+| Background priority for concurrent decodings, in place of the limit | | 73; 70; 256; 80 | 0.9 to 2.3% |
+| An upload allocates its buffer in its turn | Every run had stalled for 350 ms at its start | 72; 91 | 1.0; 2.9% |
+| A quarter of the scan budget in flight, in place of half (chosen) | | 74; 97; 55 | 0.4; 0.6; 0.6% |
+
+**Wrong guess:** that copying the bodies caused the stall. It was the first touch of 64 buffers, each a fault of a huge page. The remaining refusals come from
+searches that scan whole overlays; cells for delta rows are next. Commits at 100 a second kept their p99 of 485 ms with the lower threshold.
 
 With one call that registers the same rows, 0.1.0 had a p99 of 2,916 ms and refused 62%. It is now 38 ms, and none is refused.
 
