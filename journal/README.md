@@ -12,6 +12,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [A damaged checkpoint](checkpoint-damage.md)
 - [A node on a copy of the store](store-copies.md)
 - [Idle tables](idle-tables.md)
+- [Removing files](file-removal.md)
+- [Purge](purge.md)
 
 ## Stores and data files
 
@@ -22,6 +24,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [The exact scan of uncovered files](exact-scan.md)
 - [Searches that block the store](shared-scan.md)
 - [One store limiter, and hedging](store-limiter.md)
+- [MinIO's key locks](key-locks.md)
+- [Write admission by the committer](write-admission-by-the-committer.md)
 - [Reading `columns`](column-reads.md)
 - [Files from a data lake](lake-directories.md)
 
@@ -43,6 +47,9 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Row links](row-links.md)
 - [Recall against exact ground truth](ground-truth.md)
 - [An independent search for recall failures](recall-search.md)
+- [A search that checks its own pruning](self-checks.md)
+- [One scan bit or two, and query axes on disk](scan-bits.md)
+- [Memory stalls in a search](memory-stalls.md)
 - [Where the index keeps attribute values](attribute-storage.md)
 - [Recall and cost of filtered searches](filtered-search.md)
 - [The types of attributes](attribute-types.md)
