@@ -13,6 +13,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [A node on a copy of the store](store-copies.md)
 - [Idle tables](idle-tables.md)
 - [Removing files](file-removal.md)
+- [Following Delta and Iceberg tables](lake-sync.md)
 - [Purge](purge.md)
 
 ## Stores and data files
