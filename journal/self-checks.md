@@ -79,8 +79,21 @@ so such an effort also returns to 1 in clusters that have outgrown their trainin
 That class had only 0.951 at an effort of 1, so grown clusters also count as half of the drift.
 
 **Wrong guess:** that this margin protects other classes on any table. In 1,050 fresh seeds of 30,000 rows or fewer, seeds 9450 and 11153 then had 0.94 and 0.91, and about
-0.987 at an effort of 1. So a table needs 250,000 rows for a lower effort. Above that size the evidence is thinner: the property test has not run there. A `min_growth` of 0.3 also fixed both,
+0.987 at an effort of 1. So a table needs 250,000 rows for a lower effort. A `min_growth` of 0.3 also fixed both,
 but adds a round to many ordinary searches. Requiring 15 times the mean rank once a search has scanned 30% of the table fixed neither.
+
+A stored row finds itself, and that one row raised the surprise of a calibration's searches. They got more cells than real queries, so the surprise now leaves out the best row.
+
+## Fresh seeds
+
+On the final rules, 600 fresh seeds of the property test had no miss. Seed 11453 of an earlier range has 0.946 on its 100 foreign queries, and 0.966 on 2,000.
+
+With `VLAKE_RECALL_SCALE=10`, two of about 40 tables failed, both only in the loop that deletes its results 300 times.
+
+| Seed | Recall | Cause |
+| --- | --- | --- |
+| 3293 | 0.745 | The unopened rest of the clusters was smaller than `min_growth` asks for. That limit now falls with the deleted rows |
+| 15009 | 0.783 | **Open.** Rounded rows with one large component tie by the thousands, and are lost at the edge of the rescore's window. In the throwaway program, a window of 7 deviations in place of 4 gave 0.93 for 0.53, and a higher limit on the rescored rows changed nothing |
 
 ## Clusters against cells
 

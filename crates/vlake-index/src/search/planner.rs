@@ -158,7 +158,11 @@ impl<'a> Search<'a> {
         }
         if self.candidates.len() >= self.rule.k {
             let is_seeded = self.round_count == 1;
-            let min_growth = if is_seeded { NEGLIGIBLE_GROWTH } else { self.rule.get_min_growth() };
+            let min_growth = if is_seeded {
+                NEGLIGIBLE_GROWTH
+            } else {
+                self.rule.get_min_growth(self.hidden_keys.len())
+            };
             return self.check_bound(query).or_else(|| self.plan_wide_round(query, min_growth));
         }
         // Too few live rows so far: the rest of the index may hold more.

@@ -44,6 +44,9 @@ const GROWTH_DRIFT: f32 = 0.5;
 
 /// The share of the rows that a search misses falls as the effort to the power of minus one over this.
 const HIDDEN_EXPONENT: f32 = 0.75;
+/// This many deleted rows per k halve the growth that a further round needs. Otherwise the last clusters
+/// of a table would never be opened, however many of their rows have stayed behind.
+const HIDDEN_GROWTH_RATIO: f32 = 10.0;
 
 /// The best rows lie at least this many deviations above their cells' means, if the rows vary alike in all
 /// directions. A lower bonus comes from cells that are narrower than the errors of their scores.
@@ -277,10 +280,12 @@ impl<'a> StopRule<'a> {
     }
 
     /// A round after the second runs only if a target exceeds the work so far by this share.
-    pub fn get_min_growth(&self) -> f32 {
+    /// `hidden_count` includes the deleted rows of the last round, which has not been measured yet.
+    pub fn get_min_growth(&self, hidden_count: usize) -> f32 {
         ByNovelty(self.parameters.min_growth, self.parameters.filter.min_growth)
             .interpolate(self.skew.max(self.sparsity))
             * CONCENTRATED_GROWTH_FACTOR.powf(self.concentration)
+            / (1.0 + hidden_count as f32 / self.k as f32 / HIDDEN_GROWTH_RATIO)
     }
 
     pub fn interpolate(&self, values: ByNovelty) -> f32 {
