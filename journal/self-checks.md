@@ -93,7 +93,9 @@ With `VLAKE_RECALL_SCALE=10`, two of about 40 tables failed, both only in the lo
 | Seed | Recall | Cause |
 | --- | --- | --- |
 | 3293 | 0.745 | The unopened rest of the clusters was smaller than `min_growth` asks for. That limit now falls with the deleted rows |
-| 15009 | 0.783 | **Open.** Rounded rows with one large component tie by the thousands, and are lost at the edge of the rescore's window. In the throwaway program, a window of 7 deviations in place of 4 gave 0.93 for 0.53, and a higher limit on the rescored rows changed nothing |
+| 15009 | 0.783 | Rounded rows with one large component tie by the thousands, and were lost at the edge of the rescore's window. It now grows with the logarithm of the ties, not its root, up to 12 deviations. A higher limit on the rescored rows changed nothing |
+
+The two now have 0.992 and 1.
 
 ## Clusters against cells
 

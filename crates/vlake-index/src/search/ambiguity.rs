@@ -8,7 +8,9 @@ use super::stop_rule::StopRule;
 /// A row is rescored up to this many deviations of the codes' errors below the k-th row's true score.
 const ROW_DEVIATION_COUNT: f32 = 3.0;
 /// The same below the k-th row's estimate, if that is the best of as many rows as a search keeps.
-pub(super) const CODE_DEVIATION_COUNT: f32 = 7.0;
+pub(super) const CODE_DEVIATION_COUNT: f32 = 12.0;
+/// Added for each e-fold of the tied rows. The errors of rows along one line have heavier tails than normal ones.
+const TIE_DEVIATION_COUNT: f32 = 2.0;
 /// Codes may cost this much recall before a query is rescored. The scores of a novel query are always
 /// close together, and most such queries must not wait for the store.
 const MAX_CODE_RECALL_LOSS: ByNovelty = ByNovelty(0.022, 0.033);
@@ -48,7 +50,7 @@ pub(super) fn retain_ambiguous(candidates: &mut Vec<Candidate>, k: usize) {
         |row: &Candidate, count: f32| row.key + count * row.deviation.max(deviation) >= threshold;
     // The more rows tie with the k-th, the farther its estimate lies above its true score.
     let tied_count = candidates.iter().filter(|row| is_within(row, ROW_DEVIATION_COUNT)).count();
-    let count = ROW_DEVIATION_COUNT + (2.0 * (tied_count as f32 / k as f32).ln()).sqrt();
+    let count = ROW_DEVIATION_COUNT + TIE_DEVIATION_COUNT * (tied_count as f32 / k as f32).ln();
     candidates.retain(|row| is_within(row, count));
 }
 
