@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::Environment;
@@ -48,13 +49,14 @@ impl Cluster {
             (NODE_INDEX_MEMORY_BYTES * node_scale * arguments.memory_factor) as usize;
 
         let environment = Environment::for_system(arguments.threads.get());
-        let (mut query_nodes, mut disk_caches) = (Vec::new(), Vec::new());
-        for index in 0..arguments.query_nodes.get() {
+        let disk_bytes = (NODE_DISK_BYTES * node_scale) as u64;
+        let disk_caches =
+            open_disk_caches(cache_directory, arguments.query_nodes.get(), disk_bytes)?;
+        let mut query_nodes = Vec::new();
+        for (index, disk_cache) in disk_caches.iter().enumerate() {
             let address = format!("query:{index}");
             let mut options = create_options(&address, &[Role::Query], scale);
-            let directory = cache_directory.join(index.to_string());
-            disk_caches.push(DiskCache::open(&directory, (NODE_DISK_BYTES * node_scale) as u64)?);
-            options.disk_cache = disk_caches.last().cloned();
+            options.disk_cache = Some(disk_cache.clone());
             options.query.max_index_bytes = memory_bytes;
             let transport = network.create_transport(&environment, &address);
             query_nodes
@@ -78,6 +80,16 @@ impl Cluster {
         let kinds = [RequestKind::Put, RequestKind::PutIfAbsent, RequestKind::UploadPiece];
         kinds.map(|kind| self.writer_store.get_totals(kind).size_bytes).iter().sum()
     }
+}
+
+/// A cache takes a share of the process's limit on open files, so each sees only its part of that limit.
+fn open_disk_caches(directory: &Path, count: usize, size_bytes: u64) -> Result<Vec<DiskCache>> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum.map(|it| it / count as u64), maximum })?;
+    let open_cache = |index: usize| DiskCache::open(&directory.join(index.to_string()), size_bytes);
+    let caches = (0..count).map(open_cache).collect::<Result<_, _>>()?;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(caches)
 }
 
 fn create_options(address: &str, roles: &[Role], scale: f64) -> NodeOptions {
