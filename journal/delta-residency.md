@@ -61,3 +61,12 @@ reads grow 3.1 times, because fewer rows then share a block.
 
 A directory of more than 1,024 blocks is now up to 256 pages and a root of fixed size. For a delta of 300,000 blocks, a shard reads at
 most 64 KiB of it, in place of 5 MB. Larger blocks would have bounded the directory too, but they are also the smallest read of a merge.
+
+## What misled the lifetime benchmark
+
+| Symptom | Cause |
+| --- | --- |
+| The CPU time of a search varied between 4 and 10 ms from day to day | Eight recall monitors ran in the measured process, each with a real node's budget. It is now scaled too |
+| A fresh build cost 5.9 ms on day 0 and 2.1 ms on day 150 | The first build had seen no queries, so it had no query axes. The benchmark now builds twice. A real table also lacks the axes until its second build, and took about 1.7 times the CPU time until then |
+| At the full size, all writes stopped on day 111 | Each of the eight disk caches took half of the process's file descriptors |
+| On four MinIO servers, a log entry was missing after the load | That was [a real fault](key-locks.md). The store was also too slow for this benchmark: 20 minutes until day 0 |

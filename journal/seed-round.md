@@ -114,3 +114,8 @@ this comparison was not repeated.
 
 After the refit, a live table of 5M x 64 at 3,000 searches a second for 20 s took 42.2, 39.3 and 37.5 CPU seconds, against 38.6, 39.3 and
 35.4. Recall was 0.986 to 0.991, against 0.976 to 0.981.
+
+## Calls after the recall checks
+
+With the [checks that a search makes of its own pruning](self-checks.md), the sharded live job takes 9.5 to 9.8 calls a search, against 8.6 before them. They
+allow further rounds sooner. Which of them costs the calls was not isolated; a refit of `min_growth` with them in place is next.

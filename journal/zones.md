@@ -74,3 +74,14 @@ then; [the fan-out](fan-out-overload.md) and [the store](store-pacing.md) have t
 
 The read-only clients lack the writer's history, so their checker reports the appended rows as uncommitted. They shared one seed, and
 so sent the same query vectors, at different rates.
+
+## A first rehearsal of the large run
+
+100M x 64 as 400 float16 files, with two zones of 4 query machines, 3 index machines, and MinIO on 8 machines of 4 cores in sets of 2 drives without
+parity. It was stopped after 13 minutes, in the training of the first build.
+
+| Finding | Consequence |
+| --- | --- |
+| A probe by listing took 90 to 155 ms, because it visits every drive | Probes are [reads again](key-locks.md) |
+| `add-files` validates all files through one node, and took 9 minutes for 12.8 GB | Open. It should spread its calls over the nodes |
+| One store machine moved 150 to 250 MB/s each way, while each index machine received about 30 MB/s | Open. The likely cause is that MinIO reads whole erasure blocks for the small ranges of the samples. The large run needs another store, or larger reads |
