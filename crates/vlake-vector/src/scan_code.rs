@@ -296,7 +296,9 @@ impl Hits {
         }
     }
 
+    /// Drops the hits that [`Self::take_largest`] has returned, whatever `threshold` is.
     pub fn retain_at_least(&mut self, threshold: f32) {
+        let threshold = threshold.max(f32::MIN);
         self.retain(|bound, _| bound >= threshold);
     }
 
@@ -348,6 +350,17 @@ mod tests {
         for value in [-3.3, -1.0, -1e-30, 0.0, 1e-30, 1.0, 1.001, 3.3f32] {
             let excess = Bf16::round_up(value).widen() - value;
             assert!((0.0..=value.abs() / 128.0).contains(&excess), "{value}");
+        }
+    }
+
+    #[test]
+    fn taken_hits_are_dropped_at_any_threshold() {
+        for threshold in [f32::NEG_INFINITY, f32::NAN, f32::MIN] {
+            let mut hits = Hits::default();
+            hits.push_prefix([1.0, 3.0, 2.0], [0, 1, 2], 3);
+            hits.take_largest(2, &mut Vec::new());
+            hits.retain_at_least(threshold);
+            assert_eq!(Vec::from_iter(hits.iter()), [(1.0, 0)], "threshold {threshold}");
         }
     }
 

@@ -49,6 +49,12 @@ impl LocatedHit<'_> {
     }
 }
 
+/// The result is finite, as every threshold must be. An exact `score` can overflow an `f32`.
+#[inline]
+fn compute_key(score: f32, bound: f32) -> f32 {
+    bound.min(score).clamp(f32::MIN, f32::MAX)
+}
+
 pub(super) struct Refiner<'a> {
     query: &'a Query<'a>,
     round: &'a Round,
@@ -247,7 +253,7 @@ impl<'a> Refiner<'a> {
         };
         self.refined_row_count += 1;
         let score = self.compute_score(&entry, centroid);
-        let key = bound.min(score as f32);
+        let key = compute_key(score as f32, bound);
         if (self.is_hidden)(entry.id, entry.file_id, entry.row) {
             return self.hidden_keys.push(key);
         }
@@ -266,7 +272,7 @@ impl<'a> Refiner<'a> {
         let is_fine = detail_kind == DetailKind::Fine;
         let record_step = self.query.model.get_record_kind().compute_step(entry.residual.scale);
         let max_deviation = compute_deviation(if is_fine { record_step } else { code_step });
-        let max_key = bound.min(score as f32 + CODE_DEVIATION_COUNT * max_deviation);
+        let max_key = compute_key(score as f32 + CODE_DEVIATION_COUNT * max_deviation, bound);
         if max_key >= threshold {
             let (Entry { file_id, .. }, source) = (entry, (source.part_index, row as u32));
             self.candidates.push(Candidate {
