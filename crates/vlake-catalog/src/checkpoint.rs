@@ -10,18 +10,19 @@ use vlake_core::{Error, FileId, Result, SnapshotId};
 
 use crate::files::{DeletionMerge, FileChunk};
 use crate::keys::{self, KeyRun};
-use crate::objects::{Objects, StoredObject};
+use crate::objects::{FORMAT_VERSION, Objects, StoredObject};
 use crate::state::{CheckpointRef, ObjectUse, State};
 use crate::tombstone_chunks::{self, TombstoneChunk};
 use crate::{CatalogOptions, format_v1};
 
 impl StoredObject for State {
-    const FORMAT: Format = Format { name: "checkpoint root", magic: *b"VLCP", version: 2 };
+    const FORMAT: Format =
+        Format { name: "checkpoint root", magic: *b"VLCP", version: FORMAT_VERSION };
     const EXTENSION: &'static str = "checkpoint";
     const MEMORY_FACTOR: u64 = 4;
 
-    fn decode(sealed: &[u8]) -> Result<Self> {
-        Self::FORMAT.decode_or_upgrade(sealed, format_v1::State::into)
+    fn deserialize_v1(payload: &[u8]) -> Result<Self> {
+        Self::FORMAT.deserialize_version(1, payload).map(format_v1::State::into)
     }
 }
 

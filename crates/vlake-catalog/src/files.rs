@@ -11,7 +11,7 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
 use crate::keys::{self, Key, KeyRecord};
-use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
+use crate::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::path_table::PathTable;
 use crate::paths::Scope;
 use crate::state::{ObjectUse, State};
@@ -21,19 +21,21 @@ use crate::{DataFile, ObjectRef, format_v1};
 pub type DeletionVectors = BTreeMap<FileId, RoaringBitmap>;
 
 impl StoredObject for DeletionVectors {
-    const FORMAT: Format = Format { name: "deletion vectors", magic: *b"VLDV", version: 1 };
+    const FORMAT: Format =
+        Format { name: "deletion vectors", magic: *b"VLDV", version: FORMAT_VERSION };
     const EXTENSION: &'static str = "deletions";
     const MEMORY_FACTOR: u64 = 4;
 }
 
 impl StoredObject for Vec<DataFile> {
-    const FORMAT: Format = Format { name: "file chunk", magic: *b"VLFC", version: 2 };
+    const FORMAT: Format = Format { name: "file chunk", magic: *b"VLFC", version: FORMAT_VERSION };
     const EXTENSION: &'static str = "files";
     const MEMORY_FACTOR: u64 = 2;
 
-    fn decode(sealed: &[u8]) -> Result<Self> {
+    fn deserialize_v1(payload: &[u8]) -> Result<Self> {
         Self::FORMAT
-            .decode_or_upgrade(sealed, format_v1::upgrade_all::<format_v1::DataFile, DataFile, _>)
+            .deserialize_version(1, payload)
+            .map(format_v1::upgrade_all::<format_v1::DataFile, DataFile, _>)
     }
 }
 

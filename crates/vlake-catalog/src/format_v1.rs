@@ -2,8 +2,8 @@
 //!
 //! The types here are frozen copies of that release's. Each converts to the current type of the same
 //! name, and gives the fields of later versions their defaults. A type that is imported is the same
-//! in both versions: copy it here before you change it. `apply` must keep accepting every version 1
-//! entry, because readers replay them.
+//! in versions 1 and 2, and declares on its fields what version 3 has changed. `apply` must keep
+//! accepting every entry of an earlier version, because readers replay them.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -19,7 +19,7 @@ use crate::peers::{Peers, Update};
 use crate::{Catalog, Table};
 
 const COMMIT: Service<(String, Submission<StoredCommand>, Deadline), (Outcome, Update)> =
-    Service::new("catalog.commit.v2");
+    Service::new("catalog.commit.v3");
 
 /// The share of a call's remaining time that one wait for the committer may take.
 const WAIT_DIVISOR: u32 = 3;

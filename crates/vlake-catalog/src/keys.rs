@@ -15,7 +15,7 @@ use vlake_core::envelope::Format;
 use vlake_core::{Environment, Error, ErrorKind, FileId, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
+use crate::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::state::{ObjectUse, State};
 use crate::{IdempotencyKey, Receipt};
 
@@ -133,7 +133,7 @@ type Records = Vec<(Key, KeyRecord)>;
 pub(crate) struct KeyChunk(Records);
 
 impl StoredObject for KeyChunk {
-    const FORMAT: Format = Format { name: "key chunk", magic: *b"VLKY", version: 1 };
+    const FORMAT: Format = Format { name: "key chunk", magic: *b"VLKY", version: FORMAT_VERSION };
     const EXTENSION: &'static str = "keys";
     const MEMORY_FACTOR: u64 = 3;
 }

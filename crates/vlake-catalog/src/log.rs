@@ -21,11 +21,12 @@ use crate::apply::apply;
 use crate::command::{Change, Command, Payload, StoredCommand};
 use crate::entry_locks::EntryLocks;
 use crate::keys::CommitKey;
-use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
+use crate::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::state::{CheckpointRef, Identity, State};
 use crate::{AttributeDefinition, TableSettings, format_v1, paths};
 
-pub(crate) const ENTRY_FORMAT: Format = Format { name: "log entry", magic: *b"VLOG", version: 2 };
+pub(crate) const ENTRY_FORMAT: Format =
+    Format { name: "log entry", magic: *b"VLOG", version: FORMAT_VERSION };
 
 /// The number of parallel requests in each round of the search for the head.
 const SEARCH_FANOUT: u64 = 16;
@@ -34,12 +35,12 @@ const SEARCH_FANOUT: u64 = 16;
 const MAX_INLINE_TOMBSTONE_COUNT: usize = 1 << 15;
 
 impl StoredObject for Change {
-    const FORMAT: Format = Format { name: "side object", magic: *b"VLSO", version: 2 };
+    const FORMAT: Format = Format { name: "side object", magic: *b"VLSO", version: FORMAT_VERSION };
     const EXTENSION: &'static str = "change";
     const MEMORY_FACTOR: u64 = 4;
 
-    fn decode(sealed: &[u8]) -> Result<Self> {
-        Self::FORMAT.decode_or_upgrade(sealed, format_v1::Change::into)
+    fn deserialize_v1(payload: &[u8]) -> Result<Self> {
+        Self::FORMAT.deserialize_version(1, payload).map(format_v1::Change::into)
     }
 }
 

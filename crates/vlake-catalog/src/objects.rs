@@ -12,8 +12,9 @@ use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use vlake_core::envelope::Format;
-use vlake_core::{Environment, Priority, Result};
+use vlake_core::{Environment, Error, Priority, Result};
 use vlake_storage::Store;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::CatalogOptions;
 use crate::age::StoreClock;
@@ -25,16 +26,40 @@ pub(crate) const REQUEST_CONCURRENCY: usize = 32;
 /// About the memory of a snapshot and its entry that the next snapshot does not share.
 const SNAPSHOT_SIZE_BYTES: usize = 32 << 10;
 
+/// The version of log entries and of every [`StoredObject`]. They share types, so they change together.
+pub(crate) const FORMAT_VERSION: u32 = 3;
+
+/// From this version on, the payload of a [`StoredObject`] ends with the hash of its path.
+const PATH_HASH_VERSION: u32 = 3;
+
 pub(crate) trait StoredObject: Serialize + DeserializeOwned + Send + Sync + 'static {
     const FORMAT: Format;
     const EXTENSION: &'static str;
     /// About how many bytes of memory one stored byte takes when decoded.
     const MEMORY_FACTOR: u64;
 
-    /// A kind whose format has several versions overrides this.
-    fn decode(sealed: &[u8]) -> Result<Self> {
-        Self::FORMAT.decode(sealed)
+    /// A kind that has a frozen type for version 1 overrides this.
+    fn deserialize_v1(payload: &[u8]) -> Result<Self> {
+        Self::FORMAT.deserialize_version(1, payload)
     }
+
+    fn encode(&self, path: &str) -> Bytes {
+        Self::FORMAT.encode(&(self, hash_path(path)))
+    }
+
+    fn decode(path: &str, sealed: &[u8]) -> Result<Self> {
+        match Self::FORMAT.open_any_version(sealed)? {
+            (1, payload) => Self::deserialize_v1(payload),
+            (PATH_HASH_VERSION.., payload) if !payload.ends_with(&hash_path(path)) => {
+                Err(Error::corrupt(format!("{} was written for another path", Self::FORMAT.name)))
+            }
+            (version, payload) => Self::FORMAT.deserialize_version(version, payload),
+        }
+    }
+}
+
+fn hash_path(path: &str) -> [u8; 8] {
+    xxh3_64(path.as_bytes()).to_le_bytes()
 }
 
 #[derive(Clone)]
@@ -122,8 +147,9 @@ impl Objects {
     }
 
     async fn decode<T: StoredObject>(&self, path: &str, content: Bytes) -> Result<T> {
-        let value = self.run_job(true, move || T::decode(&content)).await;
-        value.map_err(|error| error.with_context(path))
+        let path = path.to_owned();
+        let decode = move || T::decode(&path, &content).map_err(|error| error.with_context(&path));
+        self.run_job(true, decode).await
     }
 
     pub fn insert<T: StoredObject>(&self, path: Arc<str>, value: Arc<T>) {
@@ -155,7 +181,8 @@ impl Objects {
 
     /// Returns the size of the object.
     pub async fn write<T: StoredObject>(&self, path: &str, value: Arc<T>) -> Result<u64> {
-        let content = self.run_job(true, move || T::FORMAT.encode(&*value)).await;
+        let owned_path = path.to_owned();
+        let content = self.run_job(true, move || value.encode(&owned_path)).await;
         let size_bytes = content.len() as u64;
         self.store.put(path, content).await?;
         Ok(size_bytes)

@@ -14,7 +14,7 @@ use vlake_core::envelope::Format;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::DataFile;
-use crate::objects::{StoredObject, measure_encoded_size};
+use crate::objects::{FORMAT_VERSION, StoredObject, measure_encoded_size};
 
 const BLOCK_PATH_COUNT: usize = 32;
 
@@ -51,12 +51,12 @@ impl RecordBlock {
 }
 
 impl StoredObject for PathTable {
-    const FORMAT: Format = Format { name: "path table", magic: *b"VLPT", version: 2 };
+    const FORMAT: Format = Format { name: "path table", magic: *b"VLPT", version: FORMAT_VERSION };
     const EXTENSION: &'static str = "paths";
     const MEMORY_FACTOR: u64 = 1;
 
-    fn decode(sealed: &[u8]) -> Result<Self> {
-        Self::FORMAT.decode_or_upgrade(sealed, |(block_offsets, differences)| Self {
+    fn deserialize_v1(payload: &[u8]) -> Result<Self> {
+        Self::FORMAT.deserialize_version(1, payload).map(|(block_offsets, differences)| Self {
             block_offsets,
             differences,
             record_blocks: Vec::new(),

@@ -15,9 +15,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::log::Entry;
 use crate::{Catalog, Table, entry_locks, forward, write_permit};
 
-const ANNOUNCE: Service<(String, Update), ()> = Service::new("catalog.announce.v2");
+const ANNOUNCE: Service<(String, Update), ()> = Service::new("catalog.announce.v3");
 /// Takes the caller's cached head, and answers after a probe that started later.
-const PROBE: Service<(String, SnapshotId), Update> = Service::new("catalog.probe.v2");
+const PROBE: Service<(String, SnapshotId), Update> = Service::new("catalog.probe.v3");
 
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -7,14 +7,15 @@ use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
-use crate::objects::{Objects, StoredObject};
+use crate::objects::{FORMAT_VERSION, Objects, StoredObject};
 use crate::state::State;
 use crate::tombstones::{TombstoneBatch, Tombstones};
 
 const CHUNK_CONCURRENCY: usize = 8;
 
 impl StoredObject for Vec<TombstoneBatch> {
-    const FORMAT: Format = Format { name: "tombstone chunk", magic: *b"VLTS", version: 2 };
+    const FORMAT: Format =
+        Format { name: "tombstone chunk", magic: *b"VLTS", version: FORMAT_VERSION };
     const EXTENSION: &'static str = "tombstones";
     const MEMORY_FACTOR: u64 = 4;
 }

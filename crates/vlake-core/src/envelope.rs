@@ -8,12 +8,17 @@
 //! its buffer.
 
 use bytes::Bytes;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Error, Result, record_cpu_work};
 
 pub const TRAILER_SIZE_BYTES: usize = 12;
+
+tokio::task_local! {
+    /// The format version of the payload that is being deserialized. A message between nodes has none.
+    static PAYLOAD_VERSION: u32;
+}
 
 /// One kind of stored object.
 #[derive(Clone, Copy, Debug)]
@@ -91,17 +96,56 @@ impl Format {
         })
     }
 
-    /// As [`Self::decode`], but an object of version 1 is decoded as `V1` and passed to `upgrade`.
+    /// As [`Self::deserialize`], for a type with fields that use [`default_before_v3`] or
+    /// [`upgrade_before_v3`].
+    pub fn deserialize_version<T: DeserializeOwned>(
+        &self,
+        version: u32,
+        payload: &[u8],
+    ) -> Result<T> {
+        PAYLOAD_VERSION.sync_scope(version, || self.deserialize(payload))
+    }
+
+    /// Decodes every version up to this format's. Version 1 is decoded as `V1` and passed to `upgrade`.
     pub fn decode_or_upgrade<T: DeserializeOwned, V1: DeserializeOwned>(
         &self,
         sealed: &[u8],
         upgrade: impl FnOnce(V1) -> T,
     ) -> Result<T> {
-        match read_version(sealed) {
-            Some(1) => Self { version: 1, ..*self }.decode(sealed).map(upgrade),
-            _ => self.decode(sealed),
+        match self.open_any_version(sealed)? {
+            (1, payload) => self.deserialize_version(1, payload).map(upgrade),
+            (version, payload) => self.deserialize_version(version, payload),
         }
     }
+}
+
+/// For `#[serde(deserialize_with)]` on a field that format version 3 has added. An older payload
+/// has no bytes for it, and it gets its default.
+pub fn default_before_v3<'de, D, T>(input: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Default,
+{
+    if is_payload_before_v3() { Ok(T::default()) } else { T::deserialize(input) }
+}
+
+/// For `#[serde(deserialize_with)]` on a field whose type format version 3 has changed. An older
+/// payload holds `Old`, a frozen copy of the earlier type.
+pub fn upgrade_before_v3<'de, D, Old, T>(input: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    Old: Deserialize<'de> + Into<T>,
+    T: Deserialize<'de>,
+{
+    if is_payload_before_v3() {
+        Old::deserialize(input).map(Old::into)
+    } else {
+        T::deserialize(input)
+    }
+}
+
+fn is_payload_before_v3() -> bool {
+    PAYLOAD_VERSION.try_get().is_ok_and(|version| version < 3)
 }
 
 /// The format version in the trailer of `sealed`, which is not verified.
@@ -134,6 +178,28 @@ mod tests {
         assert_eq!(newer_format.open_any_version(&sealed).unwrap(), (1, &[7][..]));
         assert_eq!(newer_format.open(&sealed).unwrap_err().kind(), ErrorKind::Internal);
         assert!(FORMAT.open_any_version(&newer_format.seal(vec![7])).is_err());
+    }
+
+    #[test]
+    fn nested_fields_of_version_3_are_upgraded_in_older_payloads() {
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct Record {
+            #[serde(deserialize_with = "default_before_v3")]
+            added: Option<u8>,
+            #[serde(deserialize_with = "upgrade_before_v3::<_, bool, _>")]
+            changed: f64,
+        }
+        let format = Format { version: 3, ..FORMAT };
+        let decode =
+            |sealed: Bytes| format.decode_or_upgrade(&sealed, |it: Vec<Record>| it).unwrap();
+        for version in [1, 2] {
+            let sealed = Format { version, ..FORMAT }.encode(&vec![true, false]);
+            assert_eq!(decode(sealed), [1.0, 0.0].map(|changed| Record { added: None, changed }));
+        }
+        let records = vec![Record { added: Some(7), changed: 0.5 }];
+        assert_eq!(decode(format.encode(&records)), records);
+        let message = postcard::to_stdvec(&records).unwrap();
+        assert_eq!(postcard::from_bytes::<Vec<Record>>(&message).unwrap(), records);
     }
 
     #[test]
