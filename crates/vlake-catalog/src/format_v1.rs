@@ -263,7 +263,7 @@ impl From<Entry> for log::Entry {
                 log::Body::Commands { checkpoint, commands: upgrade_all(commands) }
             }
         };
-        Self { snapshot, nonce: 0, parent_nonce: 0, writer: 0, body }
+        Self { snapshot, nonce: 0, parent_nonce: 0, writer: 0, rules_version: 0, body }
     }
 }
 
@@ -304,6 +304,7 @@ impl From<State> for state::State {
         Self {
             id: state.id,
             entry_nonce: 0,
+            is_entry_before_v3: false,
             last_operation_snapshot: state.id,
             identity: state.identity,
             watermarks: state.watermarks,

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
 use crate::log::{Body, Entry, LoadedEntry, Log};
-use crate::objects::Objects;
+use crate::objects::{FORMAT_VERSION, Objects};
 use crate::state::State;
 use crate::{Snapshot, files};
 
@@ -39,7 +39,14 @@ impl Head {
     pub fn create_entry(&self, objects: &Objects, body: Body) -> Entry {
         let parent_nonce = self.snapshot.as_ref().map_or(0, |it| it.get_state().entry_nonce);
         let (nonce, writer) = (objects.environment.generate_u64(), objects.writer);
-        Entry { snapshot: self.id + 1, nonce, parent_nonce, writer, body }
+        Entry {
+            snapshot: self.id + 1,
+            nonce,
+            parent_nonce,
+            writer,
+            rules_version: FORMAT_VERSION,
+            body,
+        }
     }
 }
 

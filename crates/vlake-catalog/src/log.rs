@@ -53,6 +53,9 @@ pub(crate) struct Entry {
     pub parent_nonce: u64,
     /// Random for each process. It only tells a committer how many others compete with it.
     pub writer: u32,
+    /// The format version whose rules admitted the commands. 0 before version 3.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub rules_version: u32,
     pub body: Body,
 }
 
@@ -271,11 +274,14 @@ impl Log {
                 state.id
             )));
         }
-        let entry_nonce = loaded.entry.nonce;
+        let (entry_nonce, is_entry_before_v3) =
+            (loaded.entry.nonce, loaded.entry.rules_version < 3);
         let is_large = is_large_batch(&state, commands.iter());
         let job = move || {
             let apply_command = |state, command| apply(&state, command).map(|(state, _)| state);
-            commands.iter().try_fold(State { id, entry_nonce, ..state }, apply_command)
+            let state = State { id, entry_nonce, is_entry_before_v3, ..state };
+            let state = commands.iter().try_fold(state, apply_command);
+            state.map(|state| State { is_entry_before_v3: false, ..state })
         };
         self.objects.run_job(is_large, job).await.map_err(|error| {
             Error::corrupt(format!("log entry {} does not apply: {error}", self.get_path(id)))

@@ -54,6 +54,11 @@ pub(crate) struct State {
     pub id: SnapshotId,
     /// The nonce of log entry `id`.
     pub entry_nonce: u64,
+    /// Set while `apply` replays an entry of format version 1 or 2, which must lead to the state that
+    /// its writer derived.
+    #[serde(skip)]
+    #[allow(dead_code)]
+    pub is_entry_before_v3: bool,
     /// The last entry that GC or a checkpoint did not cause.
     pub last_operation_snapshot: SnapshotId,
     pub identity: Arc<Identity>,
@@ -110,6 +115,7 @@ impl State {
         Self {
             id,
             entry_nonce: 0,
+            is_entry_before_v3: false,
             last_operation_snapshot: id,
             identity: Arc::new(identity),
             watermarks: Watermarks { oldest_snapshot: id, fence: id, oldest_key_snapshot: id },
