@@ -76,7 +76,7 @@ pub struct DataFile {
     pub partition_values: Option<Arc<[(String, PartitionValue)]>>,
 }
 
-/// The value of a column in all rows of a file.
+/// The value of a column in all rows of a file. It is stored, so add variants at the end only.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PartitionValue {
     Null,
@@ -88,6 +88,17 @@ pub enum PartitionValue {
     Date(i32),
     /// Microseconds since 1970, and whether they are in UTC.
     Timestamp(i64, bool),
+    Int8(i8),
+    Int16(i16),
+    Int32(i32),
+    Float32(f32),
+    /// The unscaled value, the precision and the scale.
+    Decimal(i128, u8, u8),
+    Binary(Vec<u8>),
+    /// Microseconds since midnight.
+    Time(i64),
+    /// As `Timestamp`, in nanoseconds.
+    TimestampNanos(i64, bool),
 }
 
 /// An object of index entries that ends with a directory.

@@ -75,6 +75,7 @@ pub(crate) async fn plan_change(
         path,
         partition_values: Some(file.partition_values),
         deleted_positions: file.deleted_positions,
+        lake_file: None,
     }));
     change.source = Some(SourceChange { expected, new: Some(version) });
     Ok(change)

@@ -26,7 +26,7 @@ struct ColumnLayout(ValueType, MaxLevels, u64, Vec<Extent>);
 pub(crate) fn upgrade_layout(layout: FileLayout) -> layout::FileLayout {
     let upgrade_column = |ColumnLayout(value_type, levels, values_per_row, extents)| {
         let column_type = ColumnType { value_type, levels, has_nulls: false };
-        layout::ColumnLayout { column_type, values_per_row, extents }
+        layout::ColumnLayout { column_type, values_per_row, extents, shifts: Vec::new() }
     };
     let upgrade_page =
         |(size_bytes, row_count)| MappedPage { size_bytes, row_count, is_continuation: false };
@@ -49,5 +49,6 @@ pub(crate) fn upgrade_layout(layout: FileLayout) -> layout::FileLayout {
         vectors: upgrade_column(layout.vectors),
         page_maps: layout.page_maps.into_iter().map(upgrade_map).collect(),
         positions: Default::default(),
+        lake_file: None,
     }
 }

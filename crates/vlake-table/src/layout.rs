@@ -5,24 +5,30 @@
 //! treat both columns as flat sequences of values, and do not need the footer.
 //!
 //! A *position* counts all rows of the Parquet file, and a *row* number leaves out the skipped ones.
-//! Ids are indexed by position, and vectors by row.
+//! Ids are indexed by position, and vectors by row. Only the rows that a [`LakeFile`] excludes can have
+//! another number of values, for which the column has *shifts*.
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_catalog::DataFile;
-use vlake_core::envelope::Format;
+use vlake_core::envelope::{Format, read_version};
 use vlake_core::{Error, MAX_DIMENSION, Result};
 
 use crate::attributes::AttributeSizes;
 use crate::blocks::BlockChecksums;
-use crate::format_v1;
 use crate::ids::UUID_TEXT_SIZE_BYTES;
 use crate::page::{Codec, ColumnType, ValueType};
 use crate::positions::RowPositions;
+use crate::{LakeFile, format_v1};
 
-pub(crate) const LAYOUT_FORMAT: Format =
-    Format { name: "file layout", magic: *b"VLFL", version: 2 };
+const LAYOUT_FORMAT: Format = Format { name: "file layout", magic: *b"VLFL", version: 2 };
+/// The fields of version 2, then the [`LakeFile`], then the shifts of the ids and of the vectors.
+const LAKE_LAYOUT_FORMAT: Format = Format { version: 3, ..LAYOUT_FORMAT };
+
+/// Ascending by row: from that row on, the index of a row's first value is higher by this number.
+pub(crate) type Shifts = Vec<(u32, i64)>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct FileLayout {
@@ -35,6 +41,8 @@ pub(crate) struct FileLayout {
     pub page_maps: Vec<PageMap>,
     pub positions: RowPositions,
     pub attribute_sizes: AttributeSizes,
+    #[serde(skip)]
+    pub lake_file: Option<Box<LakeFile>>,
 }
 
 /// The pages of one column chunk, from its first data page on. It stands in for the offset index,
@@ -61,6 +69,8 @@ pub(crate) struct ColumnLayout {
     pub column_type: ColumnType,
     pub values_per_row: u64,
     pub extents: Vec<Extent>,
+    #[serde(skip)]
+    pub shifts: Shifts,
 }
 
 /// A byte range that holds consecutive values of a column.
@@ -89,8 +99,27 @@ pub(crate) struct PageRange {
 }
 
 impl FileLayout {
+    pub fn encode(&self) -> Bytes {
+        match &self.lake_file {
+            None => LAYOUT_FORMAT.encode(self),
+            Some(lake_file) => LAKE_LAYOUT_FORMAT.encode(&(
+                self,
+                lake_file,
+                &self.ids.shifts,
+                &self.vectors.shifts,
+            )),
+        }
+    }
+
     pub fn decode(file: &DataFile) -> Result<Self> {
-        let layout = LAYOUT_FORMAT.decode_or_upgrade(&file.layout, format_v1::upgrade_layout)?;
+        let layout = if read_version(&file.layout) > Some(LAYOUT_FORMAT.version) {
+            let (mut layout, lake_file, id_shifts, vector_shifts): (Self, _, _, _) =
+                LAKE_LAYOUT_FORMAT.decode(&file.layout)?;
+            (layout.ids.shifts, layout.vectors.shifts) = (id_shifts, vector_shifts);
+            Self { lake_file: Some(lake_file), ..layout }
+        } else {
+            LAYOUT_FORMAT.decode_or_upgrade(&file.layout, format_v1::upgrade_layout)?
+        };
         let position_count = file.row_count.checked_add(file.skipped_row_count);
         let is_valid = layout.blocks.is_consistent(file.size_bytes)
             && layout.positions.get_skipped_count() == file.skipped_row_count
@@ -100,6 +129,10 @@ impl FileLayout {
             && layout.vectors.is_consistent(file, file.row_count);
         let create_error = || Error::corrupt("file layout does not match its size or row count");
         is_valid.then_some(layout).ok_or_else(create_error)
+    }
+
+    pub fn get_field_names(&self) -> &[(Vec<String>, String)] {
+        self.lake_file.as_ref().map_or(&[], |lake_file| &lake_file.field_names)
     }
 
     /// The memory that a read of the ids and vectors of `rows` takes, before their conversion.
@@ -135,11 +168,32 @@ impl ColumnLayout {
             (is_inside && values.start == start && start <= values.end).then_some(values.end)
         });
         (1..=MAX_DIMENSION as u64).contains(&self.values_per_row)
-            && value_end == Some(self.get_values(&(0..row_count)).end)
+            && self.shifts.is_sorted_by(|left, right| left.0 < right.0)
+            && value_end == Some(self.locate_first_value(row_count))
     }
 
+    fn locate_first_value(&self, row: u32) -> u64 {
+        let shifts = &self.shifts[..self.shifts.partition_point(|(start, _)| *start <= row)];
+        (u64::from(row) * self.values_per_row)
+            .saturating_add_signed(shifts.last().map_or(0, |(_, shift)| *shift))
+    }
+
+    /// From the first value of `rows` to their last, with those of excluded rows between them.
     pub fn get_values(&self, rows: &Range<u32>) -> Range<u64> {
-        u64::from(rows.start) * self.values_per_row..u64::from(rows.end) * self.values_per_row
+        let start = self.locate_first_value(rows.start);
+        match rows.is_empty() {
+            true => start..start,
+            false => start..self.locate_first_value(rows.end - 1) + self.values_per_row,
+        }
+    }
+
+    /// The values of `rows`, as ranges without a value of an excluded row.
+    pub fn iterate_values(&self, rows: &Range<u32>) -> impl Iterator<Item = Range<u64>> {
+        let Range { mut start, end } = *rows;
+        let shifts = &self.shifts[self.shifts.partition_point(|(row, _)| *row <= start)..];
+        let ends = shifts.iter().map(|(row, _)| *row).take_while(move |row| *row < end);
+        ends.chain([end])
+            .map(move |end| self.get_values(&(std::mem::replace(&mut start, end)..end)))
     }
 
     /// Yields the extents that hold `rows`, each with its values that belong to them.
@@ -155,7 +209,9 @@ impl ColumnLayout {
     /// The first row from `row` on that can be read without decoding earlier rows. `row` is not 0.
     pub fn find_split_row(&self, row: u32) -> u32 {
         match self.find_extents(&(row - 1..row)).last() {
-            Some((Extent { values, content: ExtentContent::Pages { .. } }, _)) => {
+            Some((Extent { values, content: ExtentContent::Pages { .. } }, _))
+                if self.shifts.is_empty() =>
+            {
                 (values.end / self.values_per_row) as u32
             }
             _ => row,

@@ -19,6 +19,7 @@ mod id_run;
 mod ids;
 mod inspect;
 mod json_text;
+mod lake_file;
 mod lake_table;
 mod layout;
 mod options;
@@ -37,6 +38,7 @@ pub use id_run::{
 };
 pub use ids::{MAX_ID_SIZE_BYTES, check_id_types};
 pub use inspect::{InputRules, validate_vector};
+pub use lake_file::{FieldNames, LakeFile};
 pub use lake_table::{
     MAX_METADATA_NAME_COUNT, METADATA_DIRECTORIES, reject_metadata_file, reject_table_files,
 };

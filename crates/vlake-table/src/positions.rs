@@ -1,5 +1,6 @@
 //! Maps the row numbers of a data file to positions in the Parquet file. They differ if the file was
-//! added with `skip_null_vectors`: a skipped row has a position and no number.
+//! added with `skip_null_vectors`, or if a sync has excluded rows: a skipped row has a position and no
+//! number.
 
 use std::ops::Range;
 
@@ -78,6 +79,12 @@ impl RowPositions {
 
     pub(crate) fn skip_position(&mut self, position: u32) {
         self.skipped.get_or_insert_default().insert(position);
+    }
+
+    pub(crate) fn skip_all(position_count: u32) -> Self {
+        let mut skipped = RoaringBitmap::new();
+        skipped.insert_range(0..position_count);
+        Self { skipped: Some(skipped) }
     }
 
     pub(crate) fn get_skipped_count(&self) -> u32 {

@@ -4,7 +4,7 @@
 use parquet::basic::{ConvertedType, Type as PhysicalType};
 use parquet::schema::types::SchemaDescriptor;
 use serde_json::{Value, json};
-use vlake_catalog::ArrowType;
+use vlake_catalog::{ArrowType, PartitionValue};
 use vlake_filter::AttributeType;
 
 use crate::schema::{LeafType, Node, Shape, TimeUnit};
@@ -30,6 +30,24 @@ pub(super) fn describe_attribute(value_type: AttributeType, time_zone: Option<&s
         AttributeType::StringList => json!({"list": "string"}),
     };
     description.to_string()
+}
+
+/// `None` if [`describe_attribute`] gives the type.
+pub(super) fn describe_partition_value(value: &PartitionValue) -> Option<ArrowType> {
+    let description = match value {
+        PartitionValue::Int8(_) => json!("int8"),
+        PartitionValue::Int16(_) => json!("int16"),
+        PartitionValue::Int32(_) => json!("int32"),
+        PartitionValue::Float32(_) => json!("float32"),
+        PartitionValue::Decimal(_, precision, scale) => json!({"decimal": [precision, scale]}),
+        PartitionValue::Binary(_) => json!("binary"),
+        PartitionValue::Time(_) => json!({"time": "us"}),
+        PartitionValue::TimestampNanos(_, is_utc) => {
+            json!({"timestamp": "ns", "zone": is_utc.then_some("UTC")})
+        }
+        _ => return None,
+    };
+    Some(ArrowType::Described(description.to_string().into()))
 }
 
 /// Arrow libraries call the offset of UTC by that name.

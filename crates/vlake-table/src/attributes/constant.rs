@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use vlake_catalog::PartitionValue;
 use vlake_filter::{AttributeType, Value, encode_float};
 
-use super::convert::{convert_string, convert_value};
+use super::convert::{convert_string, convert_value, find_leaf_attribute_type};
 use crate::dataset::{Partition, parse_partitions};
-use crate::schema::{LeafType, TimeUnit, get_utc_zone};
+use crate::schema::{LeafType, encode_partition_leaf, encode_partition_value};
 
 #[derive(Clone)]
 pub(crate) enum Constant {
@@ -79,24 +79,15 @@ pub fn create_constant_columns(
 
 impl Constant {
     fn new(value: &PartitionValue) -> Option<Self> {
-        use AttributeType as Type;
-        let (value_type, leaf_type, plain): (_, _, &[u8]) = match value {
-            PartitionValue::Null => return None,
-            PartitionValue::Bool(value) => (Type::Boolean, LeafType::Boolean, &[(*value).into()]),
-            PartitionValue::Int(value) => {
-                (Type::Integer, LeafType::Integer { is_signed: true }, &value.to_le_bytes())
+        let (leaf_type, plain) = encode_partition_leaf(value)?;
+        Some(match find_leaf_attribute_type(leaf_type) {
+            Some(value_type) => Self::Typed(value_type, leaf_type, plain),
+            // As an attribute, a decimal, a binary value or a time is its text.
+            None => {
+                let text = encode_partition_value(value.clone());
+                Self::Typed(AttributeType::String, LeafType::String, text.trim_matches('"').into())
             }
-            PartitionValue::Float(value) => {
-                (Type::Float64, LeafType::Float64, &value.to_le_bytes())
-            }
-            PartitionValue::String(text) => (Type::String, LeafType::String, text.as_bytes()),
-            PartitionValue::Date(day) => (Type::Date, LeafType::Date, &day.to_le_bytes()),
-            PartitionValue::Timestamp(microseconds, is_utc) => {
-                let (unit, zone) = (TimeUnit::MICROSECOND, is_utc.then(get_utc_zone));
-                (Type::Timestamp, LeafType::Timestamp { unit, zone }, &microseconds.to_le_bytes())
-            }
-        };
-        Some(Self::Typed(value_type, leaf_type, plain.to_vec()))
+        })
     }
 
     pub(super) fn find_natural_type(&self) -> AttributeType {

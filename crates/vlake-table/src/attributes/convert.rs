@@ -12,19 +12,7 @@ const DATE_TEXT_SIZE_BYTES: usize = "2024-01-31".len();
 /// of a JSON column decide its type.
 pub(super) fn find_natural_type(node: &Node) -> Option<(AttributeType, LeafType)> {
     match &node.shape {
-        Shape::Leaf(leaf_type) => {
-            let value_type = match leaf_type {
-                LeafType::Boolean => AttributeType::Boolean,
-                LeafType::Integer { .. } => AttributeType::Integer,
-                LeafType::Float16 | LeafType::Float32 => AttributeType::Float32,
-                LeafType::Float64 => AttributeType::Float64,
-                LeafType::String | LeafType::Uuid => AttributeType::String,
-                LeafType::Date => AttributeType::Date,
-                LeafType::Timestamp { .. } => AttributeType::Timestamp,
-                _ => return None,
-            };
-            Some((value_type, *leaf_type))
-        }
+        Shape::Leaf(leaf_type) => Some((find_leaf_attribute_type(*leaf_type)?, *leaf_type)),
         Shape::List(element) => match element.shape {
             Shape::Leaf(leaf_type @ (LeafType::String | LeafType::Uuid | LeafType::Null)) => {
                 Some((AttributeType::StringList, leaf_type))
@@ -33,6 +21,19 @@ pub(super) fn find_natural_type(node: &Node) -> Option<(AttributeType, LeafType)
         },
         _ => None,
     }
+}
+
+pub(super) fn find_leaf_attribute_type(leaf_type: LeafType) -> Option<AttributeType> {
+    Some(match leaf_type {
+        LeafType::Boolean => AttributeType::Boolean,
+        LeafType::Integer { .. } => AttributeType::Integer,
+        LeafType::Float16 | LeafType::Float32 => AttributeType::Float32,
+        LeafType::Float64 => AttributeType::Float64,
+        LeafType::String | LeafType::Uuid => AttributeType::String,
+        LeafType::Date => AttributeType::Date,
+        LeafType::Timestamp { .. } => AttributeType::Timestamp,
+        _ => return None,
+    })
 }
 
 /// Returns `None` if the PLAIN `value` does not convert without loss. The result may borrow `buffer`.

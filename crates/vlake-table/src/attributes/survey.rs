@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use parquet::basic::Type as PhysicalType;
 use parquet::schema::types::SchemaDescriptor;
+use roaring::RoaringBitmap;
 use vlake_catalog::{ArrowType, Column, DataFile, MAX_ATTRIBUTE_VALUE_SIZE_BYTES};
 use vlake_core::Result;
 use vlake_filter::{AttributeType, TypeSet};
 
-use super::arrow_type::{describe_attribute, describe_column, name_zone};
+use super::arrow_type::{describe_attribute, describe_column, describe_partition_value, name_zone};
 use super::constant::{Constant, list_constants};
 use super::convert::{convert_value, find_natural_type};
 use super::sizes::{AttributeSizes, ColumnSizes};
@@ -103,17 +104,18 @@ impl FileSurvey {
         (header, page): (&PageHeader, &Page),
         dictionary: Option<&Dictionary>,
         memory_bytes: usize,
+        excluded_positions: Option<&RoaringBitmap>,
     ) -> Result<()> {
         let Some(survey) = self.leaves.get_mut(&leaf_index) else { return Ok(()) };
         if header.kind == PageKind::Dictionary {
             survey.dictionary_memory_bytes = survey.dictionary_memory_bytes.max(memory_bytes);
-            if !survey.is_list() {
+            if !survey.is_list() && excluded_positions.is_none() {
                 survey.check_values(page, page.entry_count)?;
                 // The data pages are skipped once no type is left.
                 survey.has_values |= survey.types.is_empty();
             }
         } else if header.has_rows() && !survey.types.is_empty() {
-            let size_bytes = survey.add_values(page, dictionary)?;
+            let size_bytes = survey.add_values(page, dictionary, excluded_positions)?;
             let row_count = page.count_rows()?.0;
             survey.size_bytes += size_bytes;
             survey.row_count += row_count;
@@ -166,10 +168,14 @@ impl FileSurvey {
                 Constant::Typed(_, leaf_type, _) => name_zone(leaf_type),
                 Constant::Text(..) => None,
             };
+            let column = create_typed_column(&name, constant.find_natural_type(), zone.as_deref());
+            let mut values = file.partition_values.iter().flat_map(|values| values.iter());
+            let value = values.find(|(other, _)| *other == name).map(|(_, value)| value);
             self.columns.push(Column {
+                arrow_type: value.and_then(describe_partition_value).unwrap_or(column.arrow_type),
                 is_text_partition: matches!(constant, Constant::Text(_, false)),
                 convertible_types: AttributeType::ALL.into_iter().filter(is_convertible).collect(),
-                ..create_typed_column(&name, constant.find_natural_type(), zone.as_deref())
+                ..column
             });
         }
         (self.columns, sizes)
@@ -204,16 +210,43 @@ impl LeafSurvey {
         })
     }
 
+    /// As [`Self::check_values`] for any data page, without the values at `excluded_positions`.
+    fn check_included_values(
+        &mut self,
+        page: &Page,
+        dictionary: Option<&Dictionary>,
+        excluded_positions: &RoaringBitmap,
+    ) -> Result<()> {
+        let (Leaf { leaf_type, format, levels }, mut buffer) = (self.leaf, Vec::new());
+        let mut positions = (page.decode_levels()?.zip(self.row_count as u32..))
+            .filter_map(|((_, level), position)| (level == levels.definition).then_some(position));
+        page.visit_values(format, page.count_values()?, dictionary, |value, count| {
+            let positions = positions.by_ref().take(count);
+            if positions.filter(|position| !excluded_positions.contains(*position)).count() > 0 {
+                self.types.retain(|&it| convert_value(leaf_type, value, it, &mut buffer).is_some());
+            }
+            Ok(())
+        })
+    }
+
     /// Returns the decoded size of the page.
-    fn add_values(&mut self, page: &Page, dictionary: Option<&Dictionary>) -> Result<usize> {
+    fn add_values(
+        &mut self,
+        page: &Page,
+        dictionary: Option<&Dictionary>,
+        excluded_positions: Option<&RoaringBitmap>,
+    ) -> Result<usize> {
         let Leaf { format, levels, .. } = self.leaf;
         let (value_count, is_list) = (page.count_values()?, self.is_list());
         // An empty list is a value too.
         self.has_values |= value_count > 0 || is_list;
         let mut size_bytes = page.entry_count * VALUE_OVERHEAD_BYTES;
         let mut entries = if is_list { Some(page.decode_levels()?) } else { None };
-        if !is_list && !page.has_dictionary_indexes() {
-            self.check_values(page, value_count)?;
+        match excluded_positions {
+            _ if is_list => {}
+            Some(positions) => self.check_included_values(page, dictionary, positions)?,
+            None if page.has_dictionary_indexes() => {}
+            None => self.check_values(page, value_count)?,
         }
         page.visit_values(format, value_count, dictionary, |value, count| {
             size_bytes += count * value.len();

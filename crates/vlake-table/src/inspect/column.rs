@@ -1,11 +1,13 @@
 //! Validates the pages of the id column or the vector column, and records their extents.
 
 use parquet::basic::Encoding;
+use roaring::RoaringBitmap;
 use vlake_core::Result;
 
+use super::exclusion::{Exclusion, ValueRun};
 use super::rows::RowChecker;
 use crate::layout::{ColumnLayout, Extent, ExtentContent, PageRange};
-use crate::page::{Codec, ColumnType, Dictionary, Page, PageHeader, PageKind};
+use crate::page::{ByteReader, Codec, ColumnType, Dictionary, Page, PageHeader, PageKind};
 
 pub(super) struct ColumnInspector {
     /// `None` if the file has no pages of the column.
@@ -14,6 +16,7 @@ pub(super) struct ColumnInspector {
     /// The sum of the sizes of the PLAIN values.
     pub decoded_size_bytes: u64,
     pub checker: RowChecker,
+    exclusion: Option<Exclusion>,
     /// Smaller pages are joined into one extent, which keeps the layout small.
     min_extent_memory_bytes: usize,
     value_count: u64,
@@ -28,14 +31,21 @@ impl ColumnInspector {
         column_type: ColumnType,
         values_per_row: usize,
         checker: RowChecker,
+        excluded_positions: Option<&RoaringBitmap>,
         min_extent_memory_bytes: usize,
     ) -> Self {
         let values_per_row = values_per_row as u64;
         Self {
             leaf_index,
-            layout: ColumnLayout { column_type, values_per_row, extents: Vec::new() },
+            layout: ColumnLayout {
+                column_type,
+                values_per_row,
+                extents: Vec::new(),
+                shifts: Vec::new(),
+            },
             decoded_size_bytes: 0,
             checker,
+            exclusion: excluded_positions.map(Exclusion::new),
             min_extent_memory_bytes,
             value_count: 0,
             dictionary: None,
@@ -54,8 +64,13 @@ impl ColumnInspector {
         max_size_bytes: usize,
     ) -> Result<()> {
         let ColumnType { value_type, .. } = self.layout.column_type;
-        let value_count =
-            if header.has_rows() { self.checker.check_levels(page, self.value_count)? } else { 0 };
+        let value_count = match &mut self.exclusion {
+            _ if !header.has_rows() => 0,
+            None => self.checker.check_levels(page, self.value_count)?,
+            Some(exclusion) => {
+                self.checker.check_included_levels(page, self.value_count, exclusion)?
+            }
+        };
         let plain = page.decode_values(value_type, value_count, dictionary, max_size_bytes)?;
 
         let is_compressed = codec != Codec::Uncompressed;
@@ -76,11 +91,27 @@ impl ColumnInspector {
             }
             return Ok(());
         }
-        self.checker.check_values(&plain, value_type, self.value_count)?;
+        self.check_values(&plain)?;
         self.decoded_size_bytes += plain.len() as u64;
         let is_addressable = is_plain && !is_compressed && value_type.get_size_bytes().is_some();
         let plain_offset = is_addressable.then(|| pages.range.end - page.values.len() as u64);
         self.add_page(pages, value_count as u64, page.has_dictionary_indexes(), plain_offset);
+        Ok(())
+    }
+
+    /// `plain` has the values of the page whose levels were checked last.
+    fn check_values(&mut self, plain: &[u8]) -> Result<()> {
+        let value_type = self.layout.column_type.value_type;
+        let Some(exclusion) = &mut self.exclusion else {
+            return self.checker.check_values(plain, value_type, self.value_count);
+        };
+        let (mut reader, mut next_index) = (ByteReader(plain), self.value_count);
+        for ValueRun { values, unshifted_index } in exclusion.runs.drain(..) {
+            value_type.read_values(&mut reader, values.start - next_index)?;
+            let plain = value_type.read_values(&mut reader, values.end - values.start)?;
+            self.checker.check_values(plain, value_type, unshifted_index)?;
+            next_index = values.end;
+        }
         Ok(())
     }
 
@@ -116,6 +147,19 @@ impl ColumnInspector {
 
     pub fn finish_chunk(&mut self) -> Result<()> {
         (self.dictionary, self.open_pages) = (None, None);
-        self.checker.check_chunk_end(self.value_count)
+        let value_count = self.value_count;
+        let value_count =
+            self.exclusion.as_ref().map_or(value_count, |it| it.remove_shift(value_count));
+        self.checker.check_chunk_end(value_count)
+    }
+
+    /// `row_count` is the number of positions for ids, and of rows for vectors.
+    pub fn finish(mut self, row_count: u32) -> ColumnLayout {
+        if let Some(mut exclusion) = self.exclusion {
+            exclusion.start_row(row_count);
+            self.layout.column_type.has_nulls |= exclusion.shift < 0;
+            self.layout.shifts = exclusion.shifts;
+        }
+        self.layout
     }
 }

@@ -12,7 +12,7 @@ use vlake_core::{Error, IdType, Result};
 
 use super::InputRules;
 use super::column::ColumnInspector;
-use super::rows::RowChecker;
+use super::rows::{RowChecker, add_row_context, create_null_vector_error};
 use crate::errors::{create_decoder_error, create_limit_error, format_column_names};
 use crate::layout::{Extent, ExtentContent};
 use crate::page::{ByteReader, Codec, ColumnType, MaxLevels, ValueType, visit_integers};
@@ -151,6 +151,7 @@ pub(super) fn create_column_inspectors(
             column_type,
             values_per_row,
             checker,
+            rules.get_excluded_positions(),
             min_extent_memory_bytes,
         )
     };
@@ -186,6 +187,15 @@ pub(super) fn create_column_inspectors(
             create_ids(Some(node.leaves.start), value_type)
         }
     };
+    let is_declared = rules.lake_file.as_ref().is_some_and(|file| file.has_declared_vectors);
+    if is_declared && schema.find_column(&settings.vector_column).is_none() {
+        let is_excluded = |row| rules.get_excluded_positions().is_some_and(|it| it.contains(row));
+        return match (0..position_count).find(|row| !rules.skips_null_vectors && !is_excluded(*row))
+        {
+            Some(row) => Err(add_row_context(create_null_vector_error(), row.into())),
+            None => Ok([ids, create_vectors(None, ValueType::Float32, MaxLevels::default())]),
+        };
+    }
     let node = find_column(schema, &settings.vector_column)?;
     let value_type = match &node.shape {
         Shape::List(element) => get_leaf(schema, element).and_then(convert_number_type),

@@ -4,23 +4,26 @@
 
 mod chunk;
 mod column;
+mod exclusion;
 mod footer;
 mod rows;
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
+use roaring::RoaringBitmap;
 use vlake_catalog::{DataFile, TableSettings};
 use vlake_core::{Error, Result};
 
-use crate::TableOptions;
 use crate::attributes::FileSurvey;
 use crate::blocks::BlockHasher;
 use crate::errors::create_limit_error;
-use crate::layout::{FileLayout, LAYOUT_FORMAT, PageMap};
+use crate::layout::{FileLayout, PageMap};
 use crate::page::{Dictionary, PageHeader};
 use crate::schema::FileSchema;
+use crate::{LakeFile, RowPositions, TableOptions};
 use chunk::ChunkInspector;
 use column::ColumnInspector;
 use footer::ColumnChunk;
@@ -44,12 +47,24 @@ pub struct InputRules {
     pub skips_null_vectors: bool,
     /// Messages number the rows from this one.
     pub first_row: u64,
+    /// For a file that a sync registers.
+    pub lake_file: Option<Arc<LakeFile>>,
 }
 
 impl InputRules {
     /// The rules of an ordinary append.
     pub fn new(settings: TableSettings) -> Self {
-        Self { settings, options: TableOptions::default(), skips_null_vectors: false, first_row: 0 }
+        Self {
+            settings,
+            options: TableOptions::default(),
+            skips_null_vectors: false,
+            first_row: 0,
+            lake_file: None,
+        }
+    }
+
+    fn get_excluded_positions(&self) -> Option<&RoaringBitmap> {
+        self.lake_file.as_ref().map(|file| &file.excluded_positions).filter(|it| !it.is_empty())
     }
 }
 
@@ -71,7 +86,7 @@ pub(crate) struct Inspector {
     is_after_other_column: bool,
     /// The bytes that were passed and are not yet inspected.
     buffer: Bytes,
-    options: TableOptions,
+    rules: InputRules,
     /// The sum of the decoded sizes of the other columns' pages.
     other_size_bytes: u64,
 }
@@ -90,8 +105,9 @@ impl Inspector {
     pub fn new(rules: &InputRules, footer: Range<u64>, footer_content: &[u8]) -> Result<Self> {
         let metadata = decode_footer(footer_content)?;
         let (chunks, position_count) = list_column_chunks(&metadata, footer.start)?;
-        let schema = FileSchema::parse(metadata.file_metadata())?;
-        let options = rules.options.clone();
+        let field_names = rules.lake_file.as_ref().map_or(&[][..], |file| &file.field_names);
+        let schema = FileSchema::parse(metadata.file_metadata())?.rename_fields(field_names);
+        let options = &rules.options;
         let block_size_bytes = options.get_block_size_bytes(footer.end);
         let [ids, vectors] =
             footer::create_column_inspectors(&schema, rules, position_count, block_size_bytes / 2)?;
@@ -114,7 +130,7 @@ impl Inspector {
             blocks: BlockHasher::new(block_size_bytes as u64, options.get_min_read_saving_bytes()),
             is_after_other_column: false,
             buffer: Bytes::new(),
-            options,
+            rules: rules.clone(),
             other_size_bytes: 0,
         })
     }
@@ -187,7 +203,7 @@ impl Inspector {
         let map = std::mem::take(&mut self.chunk_inspector).finish(chunk)?;
         let mean_page_bytes = (chunk.range.end - chunk.range.start) / map.pages.len().max(1) as u64;
         if chunk.range.end - chunk.range.start - mean_page_bytes
-            >= self.options.get_min_read_saving_bytes()
+            >= self.rules.options.get_min_read_saving_bytes()
         {
             self.page_maps.push(map);
         }
@@ -200,7 +216,7 @@ impl Inspector {
         header: &PageHeader,
     ) -> Result<usize> {
         let size_bytes = header.decompressed_size_bytes.max(header.stored_size_bytes);
-        let max_size_bytes = self.options.max_page_size_bytes;
+        let max_size_bytes = self.rules.options.max_page_size_bytes;
         let plain_size_bytes = match select_column([&mut self.ids, &mut self.vectors], chunk) {
             // Index nodes and scans decode these pages too.
             Some(_) if size_bytes > max_size_bytes => {
@@ -212,7 +228,7 @@ impl Inspector {
             }
             _ => 0,
         };
-        self.options.check_decoded_size(size_bytes.max(header.entry_count) as u64)?;
+        self.rules.options.check_decoded_size(size_bytes.max(header.entry_count) as u64)?;
         let dictionary = self.chunk_inspector.dictionary.as_ref();
         // The input is copied once if it arrives in parts.
         Ok(header.stored_size_bytes
@@ -229,13 +245,20 @@ impl Inspector {
         let is_other_column = column.is_none();
         if let Some(column) = column {
             let dictionary = self.chunk_inspector.dictionary.as_ref();
-            let max_size_bytes = self.options.max_page_size_bytes;
+            let max_size_bytes = self.rules.options.max_page_size_bytes;
             column.inspect_page(header, &page, offset, chunk.codec, dictionary, max_size_bytes)?;
         } else {
             let size_bytes = self.chunk_inspector.check_values(leaf, header, &page)?;
             let memory_bytes = header.stored_size_bytes + header.estimate_memory_bytes(chunk.codec);
             let dictionary = self.chunk_inspector.dictionary.as_ref();
-            self.survey.add_page(chunk.leaf_index, (header, &page), dictionary, memory_bytes)?;
+            let excluded = self.rules.get_excluded_positions();
+            self.survey.add_page(
+                chunk.leaf_index,
+                (header, &page),
+                dictionary,
+                memory_bytes,
+                excluded,
+            )?;
             self.other_size_bytes +=
                 size_bytes.max(header.decompressed_size_bytes.max(header.entry_count) as u64);
         }
@@ -245,7 +268,7 @@ impl Inspector {
         self.discard_input(offset + header.stored_size_bytes as u64);
         let size_bytes =
             self.ids.decoded_size_bytes + self.vectors.decoded_size_bytes + self.other_size_bytes;
-        self.options.check_decoded_size(size_bytes)
+        self.rules.options.check_decoded_size(size_bytes)
     }
 
     /// Hashes and drops the buffered bytes before the file offset `end`.
@@ -257,25 +280,29 @@ impl Inspector {
 
     /// Completes the record of `file`, all of which was passed to [`Self::inspect`]. All its columns
     /// count as new.
-    pub fn finish(self, file: DataFile) -> DataFile {
+    pub fn finish(mut self, file: DataFile) -> DataFile {
         assert!(self.chunks.is_empty());
         assert_eq!(self.blocks.get_offset(), file.size_bytes);
-        let positions = self.vectors.checker.into_positions();
+        let positions = match self.vectors.leaf_index {
+            None if self.position_count > 0 => RowPositions::skip_all(self.position_count),
+            _ => self.vectors.checker.take_positions(),
+        };
         let skipped_row_count = positions.get_skipped_count();
-        let mut vectors = self.vectors.layout;
+        let row_count = self.position_count - skipped_row_count;
+        let mut vectors = self.vectors.finish(row_count);
         vectors.column_type.has_nulls = skipped_row_count > 0;
         let (columns, attribute_sizes) = self.survey.finish(&file);
-        let layout = LAYOUT_FORMAT.encode(&FileLayout {
+        let layout = FileLayout {
             blocks: self.blocks.finish(),
             footer: self.footer,
-            ids: self.ids.layout,
+            ids: self.ids.finish(self.position_count),
             vectors,
             page_maps: self.page_maps,
             positions,
             attribute_sizes,
-        });
-        let new_columns = Some(columns);
-        let row_count = self.position_count - skipped_row_count;
+            lake_file: self.rules.lake_file.map(|file| Arc::unwrap_or_clone(file).into()),
+        };
+        let (layout, new_columns) = (layout.encode(), Some(columns));
         DataFile { row_count, skipped_row_count, layout, new_columns, ..file }
     }
 }

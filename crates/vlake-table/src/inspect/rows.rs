@@ -7,6 +7,7 @@ use vlake_core::{Error, IdType, Metric, Result};
 use vlake_vector::find_max_magnitude;
 
 use super::InputRules;
+use super::exclusion::Exclusion;
 use crate::ids::Ids;
 use crate::page::{MaxLevels, Page, ValueType};
 use crate::positions::RowPositions;
@@ -34,6 +35,10 @@ pub(crate) fn create_null_value_error(index: u64) -> Error {
 
 pub(crate) fn create_null_vector_error() -> Error {
     Error::invalid_argument("vector is null; the option skip_null_vectors leaves out such rows")
+}
+
+fn create_null_id_error(row: u64) -> Error {
+    add_row_context(Error::invalid_argument("id is null"), row)
 }
 
 pub(crate) fn add_row_context(error: Error, row: u64) -> Error {
@@ -77,6 +82,7 @@ pub(super) struct VectorChecker {
     started_row_count: u64,
     positions: RowPositions,
     has_nonzero_value: bool,
+    is_in_excluded_row: bool,
 }
 
 impl RowChecker {
@@ -90,13 +96,14 @@ impl RowChecker {
             started_row_count: 0,
             positions: RowPositions::default(),
             has_nonzero_value: false,
+            is_in_excluded_row: false,
         })
     }
 
-    pub fn into_positions(self) -> RowPositions {
+    pub fn take_positions(&mut self) -> RowPositions {
         match self {
             Self::Ids { .. } => RowPositions::default(),
-            Self::Vectors(checker) => checker.positions,
+            Self::Vectors(checker) => std::mem::take(&mut checker.positions),
         }
     }
 
@@ -106,7 +113,7 @@ impl RowChecker {
         let value_count = page.count_values()?;
         match self {
             Self::Vectors(checker) if value_count < page.entry_count => {
-                checker.check_levels_with_nulls(page, first_value)?;
+                checker.check_each_level(page, first_value, None)?;
             }
             Self::Vectors(checker) => {
                 page.visit_row_starts(|index| checker.start_row(first_value + index as u64))?;
@@ -114,11 +121,40 @@ impl RowChecker {
             Self::Ids { first_row, .. } if value_count < page.entry_count => {
                 let defined = page.decode_levels()?.take_while(|&(_, definition)| definition > 0);
                 let row = *first_row + first_value + defined.count() as u64;
-                return Err(add_row_context(Error::invalid_argument("id is null"), row));
+                return Err(create_null_id_error(row));
             }
             Self::Ids { .. } => {}
         }
         Ok(value_count)
+    }
+
+    /// As [`Self::check_levels`], for a file with excluded rows. Adds the page's runs to `exclusion`.
+    pub fn check_included_levels(
+        &mut self,
+        page: &Page,
+        first_value: u64,
+        exclusion: &mut Exclusion,
+    ) -> Result<usize> {
+        let first_value = exclusion.remove_shift(first_value);
+        match self {
+            Self::Vectors(checker) => {
+                checker.check_each_level(page, first_value, Some(exclusion))?
+            }
+            Self::Ids { first_row, .. } => {
+                for ((_, definition), position) in page.decode_levels()?.zip(first_value..) {
+                    let is_null = definition < page.levels.definition;
+                    if exclusion.positions.contains(position as u32) {
+                        exclusion.shift -= i64::from(is_null);
+                    } else if is_null {
+                        return Err(create_null_id_error(*first_row + position));
+                    } else {
+                        exclusion.start_row(position as u32);
+                        exclusion.add_value(position);
+                    }
+                }
+            }
+        }
+        page.count_values()
     }
 
     pub fn check_values(
@@ -151,15 +187,32 @@ impl RowChecker {
 }
 
 impl VectorChecker {
-    fn check_levels_with_nulls(&mut self, page: &Page, mut value_index: u64) -> Result<()> {
+    fn check_each_level(
+        &mut self,
+        page: &Page,
+        mut value_index: u64,
+        mut exclusion: Option<&mut Exclusion>,
+    ) -> Result<()> {
         for (repetition, definition) in page.decode_levels()? {
+            if let Some(exclusion) = &mut exclusion {
+                if repetition == 0 {
+                    let position = self.get_next_position();
+                    self.is_in_excluded_row = exclusion.positions.contains(position);
+                    if self.is_in_excluded_row {
+                        self.positions.skip_position(position);
+                    }
+                }
+                if self.is_in_excluded_row {
+                    exclusion.shift += i64::from(definition == page.levels.definition);
+                    continue;
+                }
+            }
             let is_null_vector = definition < self.list_definition_level;
             if is_null_vector && self.skips_null_vectors {
                 self.check_row_end(value_index)?;
                 // DuckDB pads a null array of a fixed size with an entry for each element.
                 if repetition == 0 {
-                    let skipped_count = u64::from(self.positions.get_skipped_count());
-                    self.positions.skip_position((self.started_row_count + skipped_count) as u32);
+                    self.positions.skip_position(self.get_next_position());
                 }
                 continue;
             }
@@ -177,9 +230,17 @@ impl VectorChecker {
                 };
                 return Err(self.add_row_context(error, row));
             }
+            if let Some(exclusion) = &mut exclusion {
+                exclusion.start_row(self.started_row_count.saturating_sub(1) as u32);
+                exclusion.add_value(value_index);
+            }
             value_index += 1;
         }
         Ok(())
+    }
+
+    fn get_next_position(&self) -> u32 {
+        (self.started_row_count + u64::from(self.positions.get_skipped_count())) as u32
     }
 
     #[inline]

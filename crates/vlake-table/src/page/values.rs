@@ -51,6 +51,16 @@ impl ValueType {
         PhysicalFormat { physical_type, size_bytes: self.get_size_bytes() }
     }
 
+    /// The next `count` PLAIN values of `reader`.
+    pub fn read_values<'a>(self, reader: &mut ByteReader<'a>, count: u64) -> Result<&'a [u8]> {
+        let start = reader.0;
+        match self.get_size_bytes() {
+            Some(size_bytes) => drop(reader.read_bytes(count as usize * size_bytes)?),
+            None => (0..count).try_for_each(|_| reader.read_length_prefixed().map(drop))?,
+        }
+        Ok(&start[..start.len() - reader.0.len()])
+    }
+
     /// `None` for strings.
     pub fn get_size_bytes(self) -> Option<usize> {
         match self {

@@ -53,10 +53,7 @@ async fn read_group(
         ColumnWindow::assemble(&file.layout.vectors, &row_range, &plan, &mut fetched, &mut cache);
     let is_plain = file.layout.vectors.is_plain(&row_range);
     let read_row = move |row: u32| {
-        let mut vector = Vec::new();
-        let values = file.layout.vectors.get_values(&(row..row + 1));
-        window.read_floats(&values, &mut vector).map_err(|error| file.add_context(error))?;
-        Ok(vector)
+        window.read_vectors(&file.layout, &(row..row + 1)).map_err(|error| file.add_context(error))
     };
     let read_rows = move || rows.into_iter().map(read_row).collect();
     // The checksums of a few blocks take less time than a change of threads.

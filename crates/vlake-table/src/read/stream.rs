@@ -185,8 +185,7 @@ impl EncodedBatch {
         let Window { file, ids: id_window, vectors: vector_window, attributes } = &*self.window;
         let add_context = |error| file.add_context(error);
         let ids = id_window.read_ids(&file.layout, &self.rows).map_err(add_context)?;
-        let (values, mut vectors) = (file.layout.vectors.get_values(&self.rows), Vec::new());
-        vector_window.read_floats(&values, &mut vectors).map_err(add_context)?;
+        let vectors = vector_window.read_vectors(&file.layout, &self.rows).map_err(add_context)?;
         let attributes = match attributes {
             Some(window) => window.decode_batch(self.rows.start).map_err(add_context)?,
             None => AttributeBatch::new(self.rows.len(), Vec::new()),

@@ -130,13 +130,16 @@ impl ColumnWindow {
         Ok(ids)
     }
 
-    /// Appends the floats with the indexes `values` to `output`.
-    pub fn read_floats(&self, values: &Range<u64>, output: &mut Vec<f32>) -> Result<()> {
-        output.reserve_exact((values.end - values.start) as usize);
-        self.visit_plain(values, |plain| {
-            self.column_type.value_type.convert_floats(plain, output);
-            Ok(())
-        })
+    /// The vectors of `rows`, if this is a window of the vector column.
+    pub fn read_vectors(&self, layout: &FileLayout, rows: &Range<u32>) -> Result<Vec<f32>> {
+        let mut vectors = Vec::with_capacity(rows.len() * layout.vectors.values_per_row as usize);
+        for values in layout.vectors.iterate_values(rows) {
+            self.visit_plain(&values, |plain| {
+                self.column_type.value_type.convert_floats(plain, &mut vectors);
+                Ok(())
+            })?;
+        }
+        Ok(vectors)
     }
 
     /// Calls `visit` with consecutive pieces of the PLAIN form of `values`.
@@ -150,9 +153,10 @@ impl ColumnWindow {
             if overlap.is_empty() {
                 return Ok(());
             }
-            let start = self.skip_values(plain, overlap.start - plain_values.start)?;
-            let end = self.skip_values(start, overlap.end - overlap.start)?;
-            visit(&start[..start.len() - end.len()])
+            let mut reader = ByteReader(plain);
+            let value_type = self.column_type.value_type;
+            value_type.read_values(&mut reader, overlap.start - plain_values.start)?;
+            visit(value_type.read_values(&mut reader, overlap.end - overlap.start)?)
         };
         for part in self.parts.iter().filter(|part| !intersect(&part.values, values).is_empty()) {
             match &part.content {
@@ -177,15 +181,6 @@ impl ColumnWindow {
             }
         }
         Ok(())
-    }
-
-    fn skip_values<'a>(&self, plain: &'a [u8], count: u64) -> Result<&'a [u8]> {
-        let mut reader = ByteReader(plain);
-        match self.column_type.value_type.get_size_bytes() {
-            Some(size_bytes) => drop(reader.read_bytes(count as usize * size_bytes)?),
-            None => (0..count).try_for_each(|_| reader.read_length_prefixed().map(drop))?,
-        }
-        Ok(reader.0)
     }
 }
 

@@ -242,20 +242,46 @@ impl LeafType {
     }
 }
 
-/// The JSON text that a stored column of the same type would give.
-pub(crate) fn encode_partition_value(value: PartitionValue) -> String {
-    encode_json_string(&match value {
-        PartitionValue::Null => return "null".to_owned(),
-        PartitionValue::Bool(value) => return value.to_string(),
-        PartitionValue::Int(value) => return value.to_string(),
-        PartitionValue::Float(value) => return serde_json::Value::from(value).to_string(),
-        PartitionValue::String(text) => text,
-        PartitionValue::Date(day) => temporal::format_date(day.into()),
-        PartitionValue::Timestamp(microseconds, is_utc) => {
-            let nanos = i128::from(microseconds) * TimeUnit::MICROSECOND.0;
-            temporal::format_timestamp(nanos, is_utc.then(get_utc_zone))
+/// The type and the PLAIN value that a stored column would have. `None` for null.
+pub(crate) fn encode_partition_leaf(value: &PartitionValue) -> Option<(LeafType, Vec<u8>)> {
+    let encode_integer =
+        |value: i64| (LeafType::Integer { is_signed: true }, value.to_le_bytes().into());
+    let encode_timestamp = |value: i64, unit, is_utc: bool| {
+        (LeafType::Timestamp { unit, zone: is_utc.then(get_utc_zone) }, value.to_le_bytes().into())
+    };
+    Some(match *value {
+        PartitionValue::Null => return None,
+        PartitionValue::Bool(value) => (LeafType::Boolean, vec![value.into()]),
+        PartitionValue::Int8(value) => encode_integer(value.into()),
+        PartitionValue::Int16(value) => encode_integer(value.into()),
+        PartitionValue::Int32(value) => encode_integer(value.into()),
+        PartitionValue::Int(value) => encode_integer(value),
+        PartitionValue::Float32(value) => (LeafType::Float32, value.to_le_bytes().into()),
+        PartitionValue::Float(value) => (LeafType::Float64, value.to_le_bytes().into()),
+        PartitionValue::Decimal(value, _, scale) => {
+            (LeafType::Decimal { scale, is_big_endian: false }, value.to_le_bytes().into())
+        }
+        PartitionValue::String(ref text) => (LeafType::String, text.clone().into()),
+        PartitionValue::Binary(ref bytes) => (LeafType::Binary, bytes.clone()),
+        PartitionValue::Date(day) => (LeafType::Date, day.to_le_bytes().into()),
+        PartitionValue::Time(value) => {
+            (LeafType::Time(TimeUnit::MICROSECOND), value.to_le_bytes().into())
+        }
+        PartitionValue::Timestamp(value, is_utc) => {
+            encode_timestamp(value, TimeUnit::MICROSECOND, is_utc)
+        }
+        PartitionValue::TimestampNanos(value, is_utc) => {
+            encode_timestamp(value, TimeUnit::NANOSECOND, is_utc)
         }
     })
+}
+
+/// The JSON text that a stored column of the same type would give.
+pub(crate) fn encode_partition_value(value: PartitionValue) -> String {
+    let (leaf_type, plain) = encode_partition_leaf(&value).unwrap_or((LeafType::Null, Vec::new()));
+    let mut text = Vec::new();
+    leaf_type.write_json(&plain, &mut text).expect("a partition value is valid");
+    String::from_utf8(text).expect("JSON is UTF-8")
 }
 
 /// The value of an integer of at most 64 bits, the days of a date or the nanoseconds of a timestamp.

@@ -8,6 +8,7 @@ mod leaf;
 mod temporal;
 mod variant;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
@@ -20,8 +21,8 @@ use crate::page::{MaxLevels, PhysicalFormat};
 use hints::Hints;
 pub(crate) use hints::{PANDAS_KEY, RangeIndex, visit_arrow_schema};
 pub(crate) use leaf::{
-    LeafType, decode_number, encode_json_string, encode_partition_value, write_float,
-    write_serialized,
+    LeafType, decode_number, encode_json_string, encode_partition_leaf, encode_partition_value,
+    write_float, write_serialized,
 };
 pub(crate) use temporal::{TimeUnit, format_date, format_timestamp, get_utc_zone, parse_zone};
 pub(crate) use variant::{Shredded, TypedValue};
@@ -85,6 +86,15 @@ impl FileSchema {
         let columns: Vec<_> = fields.map(build_column).collect();
         hints.range_indexes.retain(|index| columns.iter().all(|(name, _)| *name != index.name));
         Self { columns, leaves: builder.leaves, range_indexes: hints.range_indexes }
+    }
+
+    /// Applies [`crate::FieldNames`].
+    pub fn rename_fields(mut self, names: &[(Vec<String>, String)]) -> Self {
+        if !names.is_empty() {
+            let names = names.iter().map(|(path, name)| (&path[..], name)).collect();
+            rename_fields(&mut self.columns, &[], &names);
+        }
+        self
     }
 
     pub fn find_column(&self, name: &str) -> Option<&Node> {
@@ -187,6 +197,27 @@ impl Builder<'_> {
                 Shape::List(self.build_field(element, levels).into())
             }
             _ => Shape::List(self.build_value(repeated, levels).into()),
+        }
+    }
+}
+
+/// `parent_path` has the stored names of the structs around `fields`.
+fn rename_fields(
+    fields: &mut [(String, Node)],
+    parent_path: &[String],
+    names: &BTreeMap<&[String], &String>,
+) {
+    for (name, node) in fields {
+        let path = [parent_path, std::slice::from_ref(name)].concat();
+        names.get(&path[..]).inspect(|new_name| name.clone_from(new_name));
+        let mut nodes = vec![node];
+        while let Some(node) = nodes.pop() {
+            match &mut node.shape {
+                Shape::Struct(fields) => rename_fields(fields, &path, names),
+                Shape::List(element) => nodes.push(element),
+                Shape::Map(entry) => nodes.extend(entry.iter_mut()),
+                Shape::Leaf(_) | Shape::Variant(..) => {}
+            }
         }
     }
 }

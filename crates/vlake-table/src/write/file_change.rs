@@ -10,7 +10,7 @@ use vlake_api::MAX_PATH_COUNT;
 use vlake_catalog::{
     DataFile, Operation, PartitionValue, Replacement, Snapshot, SourceChange, is_managed_path,
 };
-use vlake_core::{Error, FileId, Result};
+use vlake_core::{Error, ErrorKind, FileId, Result};
 
 use super::Writer;
 use super::prepare::{PreparedWrite, check_length, remove_known_columns};
@@ -18,7 +18,7 @@ use super::replacement::ReplacementPlan;
 use super::validate::{MemoryShare, Validation};
 use crate::errors::{add_file_context, convert_input_error};
 use crate::read::Source;
-use crate::{InputRules, RowPositions, is_directory, reject_table_files};
+use crate::{InputRules, LakeFile, RowPositions, is_directory, reject_table_files};
 
 /// More than the threads, because a validation also waits for the store.
 pub(super) const MIN_CONCURRENT_FILE_COUNT: usize = 32;
@@ -41,6 +41,9 @@ pub struct AddedFile {
     /// They replace the Hive partitions of `path`. A column that the file has keeps its own values.
     pub partition_values: Option<Vec<(String, PartitionValue)>>,
     pub deleted_positions: RoaringBitmap,
+    /// Validation chooses its `excluded_positions`. A sync has no idempotency key, so no hash covers it.
+    #[serde(skip)]
+    pub lake_file: Option<LakeFile>,
 }
 
 impl FileChange {
@@ -152,9 +155,8 @@ impl Writer {
         }
         let validations =
             stream::iter(paths.into_iter().enumerate()).map(|(index, path)| async move {
-                let values = change.add[index].partition_values.as_deref().map(Arc::from);
-                let file = self.validate_file(rules, &path, values).await;
-                file.map_err(|error| add_file_context(convert_input_error(error), &path))
+                let file = self.validate_live_rows(rules, head, &path, &change.add[index]).await;
+                file.map_err(|error| add_file_context(error, &path))
             });
         let thread_count = self.environment.get_compute().get_thread_count();
         let files = validations.buffered(MIN_CONCURRENT_FILE_COUNT.max(2 * thread_count));
@@ -166,6 +168,40 @@ impl Writer {
             Ok(file)
         };
         files.map(add_columns).try_collect().await
+    }
+
+    /// A row that a source has deleted may be invalid. Reads of a file with excluded rows are slower, so
+    /// only a second validation excludes them.
+    async fn validate_live_rows(
+        &self,
+        rules: &InputRules,
+        head: &Snapshot,
+        path: &str,
+        added: &AddedFile,
+    ) -> Result<DataFile> {
+        let validate = async |lake_file: Option<LakeFile>| {
+            let rules = InputRules { lake_file: lake_file.map(Arc::new), ..rules.clone() };
+            let values = added.partition_values.as_deref().map(Arc::from);
+            self.validate_file(&rules, path, values).await.map_err(convert_input_error)
+        };
+        let result = validate(added.lake_file.clone()).await;
+        let Some(lake_file) =
+            added.lake_file.as_ref().filter(|_| !added.deleted_positions.is_empty())
+        else {
+            return result;
+        };
+        let check_attributes = |file: DataFile| {
+            let mut columns = head.get_columns().clone();
+            remove_known_columns(file.clone(), &mut columns);
+            head.check_attribute_types(&columns).map(|()| file)
+        };
+        match result.and_then(check_attributes) {
+            Err(error) if error.kind() == ErrorKind::InvalidArgument => {
+                let excluded_positions = added.deleted_positions.clone();
+                Box::pin(validate(Some(LakeFile { excluded_positions, ..lake_file.clone() }))).await
+            }
+            result => result,
+        }
     }
 
     async fn validate_file(

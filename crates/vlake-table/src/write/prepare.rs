@@ -69,7 +69,7 @@ impl Writer {
         skips_null_vectors: bool,
     ) -> Result<PreparedWrite> {
         let (settings, options) = (head.get_settings().clone(), self.options.clone());
-        let mut rules = InputRules { settings, options, skips_null_vectors, first_row: 0 };
+        let mut rules = InputRules { options, skips_null_vectors, ..InputRules::new(settings) };
         let mut columns = head.get_columns().clone();
         let is_upsert = matches!(write, Write::Upsert { .. });
         Ok(match write {

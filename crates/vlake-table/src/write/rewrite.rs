@@ -82,8 +82,7 @@ impl Writer {
         let _memory = self.memory_budget.reserve(memory_bytes).await;
 
         let (settings, options) = (head.get_settings().clone(), self.options.clone());
-        let rules =
-            Arc::new(InputRules { settings, options, skips_null_vectors: false, first_row: 0 });
+        let rules = Arc::new(InputRules { options, ..InputRules::new(settings) });
         let positions = RowPositions::from_file(record)?.list_hidden_positions(deleted_rows);
         let open_file = OpenFile::new(record, Source::Store(self.store.clone()))?;
         let content = open_file.fetch_range(0..record.size_bytes).await?;

@@ -9,5 +9,6 @@ mod exports;
 mod fixture;
 mod formats;
 mod ground_truth;
+mod lake_files;
 mod search;
 mod writes;

@@ -42,7 +42,8 @@ impl FileDecoder {
     ) -> Result<Self> {
         let mut charge = read.account.create_charge(FOOTER_EXPANSION_FACTOR * footer.len())?;
         let metadata = decode_footer(footer)?;
-        let schema = FileSchema::for_committed_file(metadata.file_metadata());
+        let schema = FileSchema::for_committed_file(metadata.file_metadata())
+            .rename_fields(file.layout.get_field_names());
         let partitions = list_constants(&file.path, file.partition_values.as_deref());
         let mut leaves = LeafDecoder::new(read.account.clone(), positions);
         let mut origins = Vec::new();
