@@ -1,14 +1,17 @@
 """One node for all tests, from the installed wheel."""
 
 import itertools
+import json
 import os
 import re
 import subprocess
 import sysconfig
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
+from urllib.request import urlopen
 
 import pytest
 
@@ -22,6 +25,18 @@ CreateTable = Callable[..., vlake.Table]
 
 def list_code_blocks(page: str, language: str) -> list[str]:
     return re.findall(rf"^```{language}\n(.*?)^```", (ROOT / page).read_text(), re.M | re.S)
+
+
+def fetch_json(url: str) -> Any:
+    with urlopen(url) as response:
+        return json.load(response)
+
+
+def wait_until(is_reached: Callable[[], object], timeout_seconds: float = 120) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not is_reached():
+        assert time.monotonic() < deadline, f"the condition is false after {timeout_seconds} s"
+        time.sleep(0.05)
 
 
 @pytest.fixture(autouse=True, scope="session")
