@@ -39,6 +39,9 @@ DOMAINS = {
 NUMBERS = [str(it) for it in [-(2**31), -3, -2.5, -0.0, 0, 0.1, 1, 1.0, 1.5, 7, 2**24, 2**53 + 1]]
 QUOTED_STRINGS = ["'" + text.replace("'", "''") + "'" for text in [*STRINGS, "aa", "zz"]]
 INSTANTS = [f"TIMESTAMP '{time}'" for time in TIMES] + [f"DATE '{time.date()}'" for time in TIMES]
+LOCAL_TIMES = ["'2020-02-29T00:00:00+02:00'", "'2020-02-28 23:00:00-05:00'", "'2020-02-28 12:00'"]
+CLOSE_NUMBERS = [str(sign * (2**60 + it)) for sign in (-1, 1) for it in (0, 1)]
+CLOSE_NUMBERS += ["0.1", "0.100000000000000001", "-0.0", "0"]
 # Operands that can be compared with each other: columns, and literals.
 OPERAND_GROUPS = [
     (["id", "count", "hash"], [*NUMBERS, "18446744073709551615", "1e2"]),
@@ -48,6 +51,8 @@ OPERAND_GROUPS = [
     (["tenant", '"the title"', "TENANT"], QUOTED_STRINGS),
     (["day", "created", "updated"], [*INSTANTS, "TIMESTAMPTZ '2020-02-28 21:00:00+09:00'"]),
     (["day", "created"], ["'2020-02-28'", "'2020-02-29'"]),
+    (["day"], [*LOCAL_TIMES, *(f"CAST({text} AS DATE)" for text in LOCAL_TIMES)]),
+    (["day", "created"], ["'2020-02-28 12:00:00'", "DATE '2020-02-29'", "TIMESTAMP '2020-03-01'"]),
 ]
 
 
@@ -82,6 +87,7 @@ def generate_filter(rng, depth):
             f"{column} {negation}BETWEEN {same_type[0]} AND {same_type[-1]}",
             f"{rng.choice([column, 'tags'])} IS {negation}NULL",
             f"{negation}array_contains(tags, {rng.choice(QUOTED_STRINGS)})",
+            f"{rng.choice(CLOSE_NUMBERS)} {operator} {rng.choice(CLOSE_NUMBERS)} AND id > 150",
             rng.choice([f"{negation}is_public", f"is_public IS {negation}FALSE"]),
         ]
     )
@@ -181,6 +187,15 @@ def test_hive_partitions_and_convertible_columns_are_attributes(
         with pytest.raises(vlake.InvalidArgumentError, match=f'attribute "{name}" has type'):
             table.append([{"id": 4, "vector": [1, 1], name: value}])
     assert table.get_status().row_count == 4
+
+
+def test_float32_attribute_returns_wider_values_as_they_were_written(create_table):
+    table = create_table(1, attributes=["views"])
+    table.append({"id": [0], "vector": [[1]], "views": pa.array([0.1], pa.float32())})
+    table.append({"id": [1, 2], "vector": [[1]] * 2, "views": [1_700_000_010, 1_700_000_128]})
+    views = table.get([0, 1, 2], columns=["views"])["views"].to_pylist()
+    assert views == [float(np.float32(0.1)), 1_700_000_010, 1_700_000_128]
+    assert table.search([1], filter="views IN (0.1, 1700000050)")["id"].to_pylist() == [0]
 
 
 def test_attribute_is_added_to_an_indexed_table(create_table):

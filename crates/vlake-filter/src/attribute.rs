@@ -34,7 +34,7 @@ pub enum AttributeType {
     Boolean,
     /// Itself. It has at most 64 bits, with or without a sign.
     Integer,
-    /// As `Float64`, but a literal also equals its nearest 32-bit value.
+    /// As `Float64`, but a literal equals both itself and its nearest 32-bit value.
     Float32,
     /// [`encode_float`].
     Float64,
@@ -147,6 +147,11 @@ pub fn decode_float(number: i128) -> f64 {
 /// Returns the nanoseconds since 1970 of an ISO 8601 date with an optional time and offset. A time
 /// without an offset is in UTC.
 pub fn parse_timestamp(text: &str) -> Option<i128> {
+    parse_local_time(text).map(|(local_nanos, offset_nanos)| local_nanos - offset_nanos)
+}
+
+/// Like [`parse_timestamp`], but returns the time as it is written, and its offset from UTC.
+pub(crate) fn parse_local_time(text: &str) -> Option<(i128, i128)> {
     let (date, remainder) = NaiveDate::parse_and_remainder(text, "%Y-%m-%d").ok()?;
     let (time, offset_text) = match remainder.strip_prefix(['T', ' ']) {
         None if remainder.is_empty() => (NaiveTime::MIN, ""),
@@ -160,6 +165,7 @@ pub fn parse_timestamp(text: &str) -> Option<i128> {
         parse(&mut parsed, offset_text, StrftimeItems::new("%#z")).ok()?;
     }
     let instant = date.and_time(time).and_utc();
-    let seconds = instant.timestamp() - i64::from(parsed.offset().unwrap_or(0));
-    Some(i128::from(seconds) * 1_000_000_000 + i128::from(instant.timestamp_subsec_nanos()))
+    let [nanos, offset_nanos] = [instant.timestamp(), parsed.offset().unwrap_or(0).into()]
+        .map(|seconds| i128::from(seconds) * 1_000_000_000);
+    Some((nanos + i128::from(instant.timestamp_subsec_nanos()), offset_nanos))
 }

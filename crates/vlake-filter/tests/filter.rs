@@ -85,12 +85,41 @@ fn filters_select_the_rows_that_sql_selects() {
         ("order IS NOT TRUE", &[1, 2]),
         ("1 = 1 AND TRUE -- all", &[0, 1, 2]),
         ("NOT NULL", &[]),
+        ("id = 0 OR 1790000000000000001 IN (1790000000000000000)", &[0]),
+        ("0.1 < 0.10000000000000000001 AND -0.0 = 0 AND -10 < -9.5 AND 010. = 10", &[0, 1, 2]),
+        ("id = 0 /*! OR id = 1 */", &[0]),
+        ("date = CAST('2020-01-02T00:00:00+02:00' AS DATE)", &[2]),
+        ("date = '2020-01-01T23:00:00-05:00'", &[0]),
+        ("date >= '2020-01-01 12:00:00'", &[0, 2]),
+        ("date BETWEEN '2020-01-01 12:00:00' AND TIMESTAMP '2021-01-01'", &[2]),
+        ("'2020-01-01 12:00:00' = DATE '2020-01-01'", &[0, 1, 2]),
     ];
     let batch = create_example_batch();
     for (text, expected) in cases {
         let predicate = bind(text).unwrap_or_else(|error| panic!("{text}: {error}"));
         let rows: Vec<_> = predicate.evaluate_batch(&batch).iterate_rows().collect();
         assert_eq!(rows, *expected, "{text}");
+    }
+}
+
+#[test]
+fn float32_literal_equals_no_value_between_itself_and_its_nearest_32_bit_value() {
+    // The first and the last one are adjacent 32-bit values.
+    let values = [0.0, 10.0, 50.0, 100.0, 120.0, 128.0].map(|offset| 1_700_000_000.0 + offset);
+    let cases: [(&str, &[usize]); 7] = [
+        ("= 1700000050", &[0, 2]),
+        ("!= 1700000050", &[1, 3, 4, 5]),
+        ("< 1700000050", &[1]),
+        (">= 1700000050", &[0, 2, 3, 4, 5]),
+        ("= 1700000100", &[3, 5]),
+        ("> 1700000100", &[4]),
+        ("<= 1700000100", &[0, 1, 2, 3, 5]),
+    ];
+    for (comparison, expected) in cases {
+        let predicate = bind(&format!("score {comparison}")).unwrap();
+        let is_match =
+            |&row: &usize| predicate.matches_row(&|_| Value::Number(encode_float(values[row])));
+        assert_eq!(Vec::from_iter((0..values.len()).filter(is_match)), expected, "{comparison}");
     }
 }
 
@@ -113,6 +142,10 @@ fn errors_name_the_position_and_the_cause() {
         ("array_contains(user, 'x')", "attribute \"user\" has type string"),
         ("year", "attribute \"year\" has type integer"),
         ("date = '2020-02-30'", "'2020-02-30' is no date"),
+        ("year = 1L", "position 8: 1L is not supported"),
+        ("time = TIMESTAMP '2020-01-01 00:00:00+02:00'", "write TIMESTAMPTZ"),
+        ("time = CAST('2020-01-01 00:00:00.6' AS TIMESTAMP(0))", "TIMESTAMP(0) is not supported"),
+        ("array_contains(cast, NULL)", "attribute \"cast\" holds strings"),
     ];
     for (text, expected) in cases {
         let error = bind(text).expect_err(text);

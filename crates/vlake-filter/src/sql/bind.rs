@@ -1,10 +1,11 @@
 //! Resolves the names of an [`Expression`], checks its types, and turns its literals into ranges.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use vlake_core::{Error, Result};
 
-use super::parse::parse_instant;
+use super::parse::{parse_date, parse_instant};
 use super::{Expression, Operand, Term, create_error, format_excerpt};
 use crate::predicate::Orderings;
 use crate::{
@@ -13,18 +14,32 @@ use crate::{
 };
 
 /// Returns the predicate of the rows in which `expression` is not null and equals `expected`.
+///
+/// With `has_timestamp`, the expression is part of a group that has a timestamp among its operands.
+/// A string is then a timestamp too, even where it is compared with a date.
 pub(super) fn bind_expression(
     expression: &Expression,
     expected: bool,
     attributes: &[Attribute],
+    has_timestamp: bool,
 ) -> Result<Predicate> {
     let resolve = |operand| resolve_name(operand, attributes);
     match expression {
-        Expression::Not(inner) => bind_expression(inner, !expected, attributes),
+        Expression::Not(inner) => bind_expression(inner, !expected, attributes, has_timestamp),
         Expression::And(operands) | Expression::Or(operands) => {
-            let operands = operands.iter().map(|it| bind_expression(it, expected, attributes));
+            let bind = |operand| bind_expression(operand, expected, attributes, has_timestamp);
             let is_conjunction = matches!(expression, Expression::And(_)) == expected;
-            Ok(Predicate::combine(is_conjunction, operands.collect::<Result<_>>()?))
+            Ok(Predicate::combine(
+                is_conjunction,
+                operands.iter().map(bind).collect::<Result<_>>()?,
+            ))
+        }
+        Expression::Group(comparisons, operands) => {
+            let is_timestamp = |operand| match resolve(operand) {
+                Ok(Some(attribute)) => attribute.value_type == Some(AttributeType::Timestamp),
+                _ => matches!(operand.term, Term::Timestamp(_)),
+            };
+            bind_expression(comparisons, expected, attributes, operands.iter().any(is_timestamp))
         }
         Expression::IsNull(operand) => Ok(match resolve(operand)? {
             Some(attribute) => {
@@ -38,11 +53,20 @@ pub(super) fn bind_expression(
         Expression::Compare(left, orderings, right) => {
             let [less, equal, greater] = orderings.0.map(|is_accepted| is_accepted == expected);
             let orderings = Orderings([less, equal, greater]);
-            match (resolve(left)?, resolve(right)?) {
+            let reversed = Orderings([greater, equal, less]);
+            let convert = |literal: &Operand| match &literal.term {
+                Term::String(text) if has_timestamp => parse_instant(text, literal.location)
+                    .map(|nanos| Operand { term: Term::Timestamp(nanos), ..*literal }),
+                _ => Ok(literal.clone()),
+            };
+            let [left_attribute, right_attribute] = [resolve(left)?, resolve(right)?];
+            let (left, right) = (&convert(left)?, &convert(right)?);
+            match (left_attribute, right_attribute) {
                 (Some(first), Some(second)) => compare_attributes(first, orderings, second, left),
                 (Some(attribute), None) => compare_attribute(attribute, orderings, right),
-                (None, Some(attribute)) => {
-                    compare_attribute(attribute, Orderings([greater, equal, less]), left)
+                (None, Some(attribute)) => compare_attribute(attribute, reversed, left),
+                (None, None) if matches!(left.term, Term::String(_)) => {
+                    compare_literals(right, reversed, left)
                 }
                 (None, None) => compare_literals(left, orderings, right),
             }
@@ -86,7 +110,7 @@ fn bind_contains(
         return Err(create_error(list.location, message));
     };
     match (attribute.value_type, &element.term) {
-        (None, Term::String(_)) | (_, Term::Null) => Ok(Predicate::create_constant(false)),
+        (None, Term::String(_)) => Ok(Predicate::create_constant(false)),
         (Some(AttributeType::StringList), Term::String(text)) => {
             let create_test = if expected { Test::Contains } else { Test::Lacks };
             Ok(create_condition(attribute, create_test((**text).into())))
@@ -139,16 +163,39 @@ fn compare_literals(left: &Operand, orderings: Orderings, right: &Operand) -> Re
             return Ok(Predicate::create_constant(false));
         }
         (Term::Boolean(value), _) => (AttributeType::Boolean, Value::Number((*value).into())),
+        (Term::Number(first), Term::Number(second)) => {
+            let floats = (parse_float(first, left)?, parse_float(second, right)?);
+            // In SQL, only an exponent makes a number a float.
+            let ordering = match [first, second].iter().any(|text| text.contains(['e', 'E'])) {
+                true => encode_float(floats.0).cmp(&encode_float(floats.1)),
+                false => compare_decimals(first, second),
+            };
+            return Ok(Predicate::create_constant(orderings.0[(ordering as i8 + 1) as usize]));
+        }
         (Term::Number(text), _) => {
             (AttributeType::Float64, Value::Number(encode_float(parse_float(text, left)?)))
         }
         (Term::String(text), _) => (AttributeType::String, Value::String(text)),
-        (Term::Instant(nanos), _) => (AttributeType::Timestamp, Value::Number(*nanos)),
+        (Term::Date(nanos), _) => (AttributeType::Date, Value::Number(nanos / NANOS_PER_DAY)),
+        (Term::Timestamp(nanos), _) => (AttributeType::Timestamp, Value::Number(*nanos)),
     };
     let test = create_test(value_type, orderings, right)?.ok_or_else(|| {
         create_error(right.location, "type mismatch: the two literals have different types")
     })?;
     Ok(Predicate::create_constant(test.matches(value)))
+}
+
+/// Compares two valid numbers without an exponent, of any length.
+fn compare_decimals(first: &str, second: &str) -> Ordering {
+    let [(first_sign, first), (second_sign, second)] = [first, second].map(|text| {
+        let digits = text.trim_start_matches(['+', '-', '0']);
+        let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+        let magnitude = (whole.len(), whole, fraction.trim_end_matches('0'));
+        let sign = if text.starts_with('-') { -1 } else { 1 };
+        (if magnitude == (0, "", "") { 0 } else { sign }, magnitude)
+    });
+    let magnitudes = if first_sign < 0 { second.cmp(&first) } else { first.cmp(&second) };
+    first_sign.cmp(&second_sign).then(magnitudes)
 }
 
 /// Returns `None` if `literal` is not comparable with `value_type`.
@@ -174,12 +221,15 @@ fn create_test(
             let value = parse_float(text, literal)?;
             let rounded = Some(f64::from(value as f32)).filter(|it| it.is_finite());
             let rounded = rounded.filter(|_| value_type == Float32).unwrap_or(value);
-            encode_float(value.min(rounded))..encode_float(value.max(rounded)) + 1
+            let [number, rounded] = [value, rounded].map(encode_float);
+            if number != rounded {
+                return Ok(Some(Test::Numbers(create_rounded_set(number, rounded, orderings))));
+            }
+            number..number + 1
         }
-        (Date | Timestamp, &Term::Instant(nanos)) => convert_instant(nanos),
-        (Date | Timestamp, Term::String(text)) => {
-            convert_instant(parse_instant(text, literal.location)?)
-        }
+        (Date | Timestamp, &(Term::Date(nanos) | Term::Timestamp(nanos))) => convert_instant(nanos),
+        (Date, Term::String(text)) => convert_instant(parse_date(text, literal.location)?),
+        (Timestamp, Term::String(text)) => convert_instant(parse_instant(text, literal.location)?),
         _ => return Ok(None),
     };
     Ok(Some(Test::Numbers(create_set(i128::MIN, equal_numbers, orderings))))
@@ -193,6 +243,17 @@ fn create_set<T: Ord + Clone>(minimum: T, equal: Range<T>, orderings: Orderings)
     ];
     let accepted = ranges.into_iter().zip(orderings.0).filter(|&(_, is_accepted)| is_accepted);
     RangeSet::combine(accepted.map(|(range, _)| range).collect(), 1)
+}
+
+/// `rounded` counts as equal to `number`. The 64-bit values between the two do not.
+fn create_rounded_set(number: i128, rounded: i128, orderings: Orderings) -> RangeSet<i128> {
+    let is_equal_accepted = orderings.0[1];
+    let exception = Orderings([!is_equal_accepted, is_equal_accepted, !is_equal_accepted]);
+    let sets = vec![
+        create_set(i128::MIN, number..number + 1, orderings),
+        create_set(i128::MIN, rounded..rounded + 1, exception),
+    ];
+    RangeSet::combine(sets, if is_equal_accepted { 1 } else { 2 })
 }
 
 /// From the ceiling of the number to its floor. Only an exponent makes it approximate.

@@ -29,7 +29,7 @@ impl Filter {
     /// `attributes` includes the id column. Of two with one name, the first counts. Fails with
     /// `InvalidArgument` for an unknown name or a type mismatch.
     pub fn bind(&self, attributes: &[Attribute]) -> Result<Predicate> {
-        bind::bind_expression(&self.0, true, attributes)
+        bind::bind_expression(&self.0, true, attributes, false)
     }
 }
 
@@ -39,6 +39,8 @@ enum Expression {
     Or(Vec<Expression>),
     Not(Box<Expression>),
     Compare(Operand, Orderings, Operand),
+    /// The comparisons of an `IN` or a `BETWEEN`, and its operands, which have one common type.
+    Group(Box<Expression>, Vec<Operand>),
     IsNull(Operand),
     /// The list, and the element.
     Contains(Operand, Operand),
@@ -58,8 +60,10 @@ enum Term {
     /// The text, with its sign.
     Number(Arc<str>),
     String(Arc<str>),
-    /// A date or a timestamp, in nanoseconds since 1970.
-    Instant(i128),
+    /// Its midnight, in nanoseconds since 1970.
+    Date(i128),
+    /// In nanoseconds since 1970.
+    Timestamp(i128),
 }
 
 fn create_error(location: Location, message: impl Display) -> Error {

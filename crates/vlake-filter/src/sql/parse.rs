@@ -2,7 +2,7 @@
 
 use sqlparser::ast::{
     BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
-    InTarget, UnaryOperator, Value, ValueWithSpan,
+    InTarget, TimezoneInfo, UnaryOperator, Value, ValueWithSpan,
 };
 use sqlparser::dialect::GenericDialect;
 use sqlparser::parser::{Parser, ParserError};
@@ -11,8 +11,9 @@ use vlake_core::{Error, Result};
 
 use super::tokens::SYNTAX_HELP;
 use super::{Expression, Operand, Term, create_error, format_excerpt};
+use crate::NANOS_PER_DAY;
+use crate::attribute::parse_local_time;
 use crate::predicate::Orderings;
-use crate::{NANOS_PER_DAY, parse_timestamp};
 
 /// Each parenthesis, `NOT` and right operand is a level.
 const MAX_NESTING_DEPTH: usize = 128;
@@ -48,7 +49,7 @@ fn convert_parser_error(error: ParserError, end: Location) -> Error {
 }
 
 fn convert_expression(tree: &Expr) -> Result<Expression> {
-    use Expression::{And, Compare, IsNull, Or};
+    use Expression::{And, Compare, Group, IsNull, Or};
     let negate = |expression, is_negated: bool| match is_negated {
         true => Expression::Not(Box::new(expression)),
         false => expression,
@@ -72,16 +73,20 @@ fn convert_expression(tree: &Expr) -> Result<Expression> {
         }
         Expr::Between { expr, negated, low, high } => {
             let operand = convert_operand(expr)?;
+            let (low, high) = (convert_operand(low)?, convert_operand(high)?);
             let bounds = vec![
-                Compare(operand.clone(), Orderings([false, true, true]), convert_operand(low)?),
-                Compare(operand, Orderings([true, true, false]), convert_operand(high)?),
+                Compare(operand.clone(), Orderings([false, true, true]), low.clone()),
+                Compare(operand.clone(), Orderings([true, true, false]), high.clone()),
             ];
-            negate(And(bounds), *negated)
+            negate(Group(Box::new(And(bounds)), vec![operand, low, high]), *negated)
         }
         Expr::In { expr, target: InTarget::List(elements), negated, .. } => {
             let operand = convert_operand(expr)?;
-            let compare = |element| Ok(Compare(operand.clone(), EQUAL, convert_operand(element)?));
-            negate(Or(elements.iter().map(compare).collect::<Result<_>>()?), *negated)
+            let mut operands = elements.iter().map(convert_operand).collect::<Result<Vec<_>>>()?;
+            let compare = |element: &Operand| Compare(operand.clone(), EQUAL, element.clone());
+            let comparisons = Or(operands.iter().map(compare).collect());
+            operands.push(operand);
+            negate(Group(Box::new(comparisons), operands), *negated)
         }
         Expr::IsNull(inner) | Expr::IsNotNull(inner) => {
             negate(IsNull(convert_operand(inner)?), matches!(tree, Expr::IsNotNull(_)))
@@ -146,14 +151,31 @@ fn convert_function(function: &Function, location: Location) -> Result<Expressio
 fn convert_operand(tree: &Expr) -> Result<Operand> {
     let location = find_location(tree);
     let convert_instant = |data_type: &DataType, literal: &ValueWithSpan| {
-        let unit = match data_type {
-            DataType::Date => NANOS_PER_DAY,
-            DataType::Timestamp(..) => 1,
-            _ => return Err(create_unsupported_error(tree)),
-        };
         let text = literal.value.clone().into_string().unwrap_or_else(|| literal.to_string());
-        let nanos = parse_instant(&text, location)?;
-        Ok(Term::Instant(nanos - nanos.rem_euclid(unit)))
+        match data_type {
+            DataType::Date => parse_date(&text, location).map(Term::Date),
+            DataType::Timestamp(None, TimezoneInfo::WithTimeZone | TimezoneInfo::Tz) => {
+                parse_instant(&text, location).map(Term::Timestamp)
+            }
+            DataType::Timestamp(None, _) => match parse_time(&text, location)? {
+                (nanos, 0) => Ok(Term::Timestamp(nanos)),
+                // SQL ignores the offset, which is hardly what its author meant.
+                _ => Err(create_error(
+                    location,
+                    format!(
+                        "a TIMESTAMP has no offset; write TIMESTAMPTZ '{}', or omit the offset",
+                        format_excerpt(text)
+                    ),
+                )),
+            },
+            _ => {
+                let message = format!(
+                    "type {} is not supported; use DATE, TIMESTAMP or TIMESTAMPTZ",
+                    format_excerpt(data_type)
+                );
+                Err(create_error(location, message))
+            }
+        }
     };
     let term = match tree {
         Expr::Nested(inner) => return convert_operand(inner),
@@ -184,7 +206,16 @@ fn convert_operand(tree: &Expr) -> Result<Operand> {
 }
 
 pub(super) fn parse_instant(text: &str, location: Location) -> Result<i128> {
-    parse_timestamp(text).ok_or_else(|| {
+    parse_time(text, location).map(|(local_nanos, offset_nanos)| local_nanos - offset_nanos)
+}
+
+/// The midnight of the day that `text` names. As in SQL, its time and its offset do not count.
+pub(super) fn parse_date(text: &str, location: Location) -> Result<i128> {
+    parse_time(text, location).map(|(nanos, _)| nanos - nanos.rem_euclid(NANOS_PER_DAY))
+}
+
+fn parse_time(text: &str, location: Location) -> Result<(i128, i128)> {
+    parse_local_time(text).ok_or_else(|| {
         let message = format!(
             "'{}' is no date or timestamp; write '2024-01-31', '2024-01-31 12:00:00' or \
              '2024-01-31T12:00:00.5+01:00'",

@@ -1,6 +1,6 @@
 //! Splits a filter into tokens, and keeps the parser within the filter's part of SQL.
 
-use sqlparser::dialect::GenericDialect;
+use sqlparser::dialect::DuckDbDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use vlake_core::Result;
@@ -35,7 +35,7 @@ pub(super) fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         return Err(create_error(Location::empty(), message));
     }
     let mut tokens =
-        (Tokenizer::new(&GenericDialect, text).tokenize_with_location()).map_err(|error| {
+        (Tokenizer::new(&DuckDbDialect, text).tokenize_with_location()).map_err(|error| {
             create_error(error.location, format!("{}; {SYNTAX_HELP}", error.message))
         })?;
     let end = tokens.last().map_or(Location::new(1, 1), |token| token.span.end);
@@ -47,7 +47,7 @@ pub(super) fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         // The sign or the type of a list element does not deepen the tree.
         let weight = usize::from(!std::mem::replace(&mut follows_comma, *token == Comma));
         match token {
-            Number(..) | SingleQuotedString(_) => {}
+            Number(_, false) | SingleQuotedString(_) => {}
             Comma => comma_count += 1,
             Word(word) => {
                 if !KEYWORDS.contains(&word.keyword) && !TYPE_KEYWORDS.contains(&word.keyword) {

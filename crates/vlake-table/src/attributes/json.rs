@@ -14,11 +14,16 @@ const MAX_NUMBER_TEXT_SIZE_BYTES: usize = 64;
 pub(crate) struct AttributeWriter {
     pub attribute: Attribute,
     zone: Option<Tz>,
+    /// Whether all files store 32-bit floats, whose shortest digits a client reads back as such.
+    has_only_float32: bool,
 }
 
 impl AttributeWriter {
     pub fn new(attribute: Attribute, column: Option<&Column>) -> Self {
-        Self { attribute, zone: column.and_then(|it| it.time_zone.as_deref()).map(parse_zone) }
+        let zone = column.and_then(|it| it.time_zone.as_deref()).map(parse_zone);
+        let has_only_float32 = column
+            .is_some_and(|it| it.natural_types == TypeSet::from_iter([AttributeType::Float32]));
+        Self { attribute, zone, has_only_float32 }
     }
 
     /// The description of the files' type if they agree with the attribute's, and else a wider one.
@@ -58,7 +63,7 @@ impl AttributeWriter {
         let float = decode_float(number);
         match self.attribute.value_type {
             Some(AttributeType::Boolean) => write_serialized(&(number != 0), output),
-            Some(AttributeType::Float32) if f64::from(float as f32) == float => {
+            Some(AttributeType::Float32) if self.has_only_float32 => {
                 write_float(float as f32, output)
             }
             Some(AttributeType::Float32 | AttributeType::Float64) => write_float(float, output),
