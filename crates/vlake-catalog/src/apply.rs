@@ -263,6 +263,7 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
         Some(replacement) => replacement.check(state, files.len())?,
         None => check_no_source(state)?,
     }
+    state.record_write();
     let removed_files = replacement.map_or(&[][..], |it| &it.removed_files);
     register_paths(state, if is_registration { files } else { &[] }, removed_files)?;
     let row_count = count_rows(files);
@@ -294,6 +295,7 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
 /// Makes the pending writes that satisfy `predicate` take effect, in file order.
 fn reveal_writes(state: &mut State, predicate: impl Fn(&PendingWrite) -> bool) {
     for (write, invisible_files) in state.pending.remove_writes(predicate) {
+        state.record_write();
         add_tombstones(state, write.replaced_ids.as_ref(), invisible_files);
         state.row_count += write.row_count;
         write.replacement.inspect(|replacement| replacement.take_effect(state));

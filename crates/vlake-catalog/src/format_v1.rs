@@ -322,6 +322,8 @@ impl From<State> for state::State {
             pending: Default::default(),
             removals: Default::default(),
             source: None,
+            last_write_snapshot: 0,
+            last_detach_snapshot: 0,
             purge: None,
             tombstones: upgrade_all::<_, tombstones::TombstoneBatch, Vec<_>>(state.tombstones)
                 .into(),

@@ -57,6 +57,9 @@ pub struct SourceVersion {
 pub struct SourceChange {
     pub expected: Option<SourceVersion>,
     pub new: Option<SourceVersion>,
+    /// The snapshot whose files were compared with `new`. Every later or pending write conflicts.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub planned_snapshot: Option<SnapshotId>,
 }
 
 impl Replacement {
@@ -78,7 +81,13 @@ impl Replacement {
         }
         match &self.source {
             None => check_no_source(state)?,
-            Some(SourceChange { expected, .. }) => {
+            Some(SourceChange { expected, planned_snapshot, .. }) => {
+                if let Some(snapshot) = *planned_snapshot {
+                    require!(
+                        state.is_unchanged_since(snapshot),
+                        "the table has changed since planned_snapshot {snapshot}"
+                    );
+                }
                 let is_pending = state.pending.iterate_replacements().any(|it| it.source.is_some());
                 require!(!is_pending, "another version of the source is pending");
                 require!(
@@ -145,6 +154,9 @@ impl Replacement {
         state.row_count -= self.count_removed_rows();
         if let Some(source) = &self.source {
             state.source = source.new.clone().map(Arc::new);
+            if source.new.is_none() && !state.is_entry_before_v3 {
+                state.last_detach_snapshot = state.id;
+            }
         }
     }
 

@@ -146,6 +146,16 @@ impl Snapshot {
         self.get_state().get_latest_source()
     }
 
+    /// Whether the table has no pending write, and has the files and the deletes that it had in `snapshot`.
+    pub fn is_unchanged_since(&self, snapshot: SnapshotId) -> bool {
+        self.get_state().is_unchanged_since(snapshot)
+    }
+
+    /// The last snapshot that has detached the table from its source, or 0.
+    pub fn get_last_detach_snapshot(&self) -> SnapshotId {
+        self.get_state().last_detach_snapshot
+    }
+
     pub fn get_purge(&self) -> Option<Purge> {
         self.get_state().purge
     }

@@ -57,7 +57,6 @@ pub(crate) struct State {
     /// Set while `apply` replays an entry of format version 1 or 2, which must lead to the state that
     /// its writer derived.
     #[serde(skip)]
-    #[allow(dead_code)]
     pub is_entry_before_v3: bool,
     /// The last entry that GC or a checkpoint did not cause.
     pub last_operation_snapshot: SnapshotId,
@@ -84,6 +83,12 @@ pub(crate) struct State {
     pub pending: PendingWrites,
     pub removals: Removals,
     pub source: Option<Arc<SourceVersion>>,
+    /// The last entry of format version 3 that committed a write, or made one visible.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub last_write_snapshot: SnapshotId,
+    /// The last such entry that set `source` to `None`.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub last_detach_snapshot: SnapshotId,
     pub purge: Option<Purge>,
 
     /// A stored root has only those that are not in `tombstone_chunks`.
@@ -133,6 +138,8 @@ impl State {
             pending: PendingWrites::default(),
             removals: Removals::default(),
             source: None,
+            last_write_snapshot: 0,
+            last_detach_snapshot: 0,
             purge: None,
             tombstones: Tombstones::default(),
             tombstone_chunks: Arc::default(),
@@ -209,6 +216,18 @@ impl State {
         } else {
             WriteRoute::Direct
         }
+    }
+
+    pub fn record_write(&mut self) {
+        if !self.is_entry_before_v3 {
+            self.last_write_snapshot = self.id;
+        }
+    }
+
+    /// Whether the table has no pending write, and has the files and the deletes that it had in `snapshot`.
+    pub fn is_unchanged_since(&self, snapshot: SnapshotId) -> bool {
+        self.last_write_snapshot.max(self.identity.created_snapshot) <= snapshot
+            && self.pending.iter().next().is_none()
     }
 
     pub fn is_build_registered(&self, build_id: SnapshotId) -> bool {

@@ -80,7 +80,8 @@ impl Synchronizer {
     /// Ends the following of a source. The table keeps its rows, and accepts writes again.
     pub async fn detach_source(&self, table: &str) -> Result<TableStatus> {
         if let Some(expected) = self.open_settled_head(table).await?.get_source().cloned() {
-            let source = Some(SourceChange { expected: Some(expected), new: None });
+            let source =
+                Some(SourceChange { expected: Some(expected), new: None, planned_snapshot: None });
             let change = FileChange { source, ..FileChange::default() };
             self.node.change_files(table, change, WriteOptions::default()).await?;
         }

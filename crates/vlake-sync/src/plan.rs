@@ -77,7 +77,8 @@ pub(crate) async fn plan_change(
         deleted_positions: file.deleted_positions,
         lake_file: None,
     }));
-    change.source = Some(SourceChange { expected, new: Some(version) });
+    change.source =
+        Some(SourceChange { expected, new: Some(version), planned_snapshot: Some(head.get_id()) });
     Ok(change)
 }
 

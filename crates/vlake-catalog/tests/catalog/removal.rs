@@ -67,6 +67,7 @@ async fn source_changes_only_from_the_expected_version_and_survives_a_checkpoint
         source: Some(SourceChange {
             expected: expected.map(create_version),
             new: Some(create_version(new)),
+            planned_snapshot: None,
         }),
         ..Replacement::default()
     };
@@ -93,6 +94,34 @@ async fn source_changes_only_from_the_expected_version_and_survives_a_checkpoint
         let entry = fixture.store.get(&path).await.unwrap();
         assert!(!entry.windows(7).any(|bytes| bytes == b"planted"), "{path}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn source_change_conflicts_with_every_write_after_its_planned_snapshot() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    let change_source = async |new: Option<SourceVersion>, planned_snapshot| {
+        let source = Some(SourceChange { expected: None, new, planned_snapshot });
+        replace_files(&node, Vec::new(), Replacement { source, ..Replacement::default() }).await
+    };
+    let attach = async |snapshot| {
+        let [location, version, fingerprint] = ["lake", "0", ""].map(String::from);
+        change_source(Some(SourceVersion { location, version, fingerprint }), Some(snapshot)).await
+    };
+    let snapshot = node.get_head().await.get_id();
+    node.append(&[1, 2]).await;
+    assert_eq!(attach(snapshot).await, Err(ErrorKind::Conflict));
+    let snapshot = node.get_head().await.get_id();
+    node.delete(&[1]).await;
+    assert_eq!(attach(snapshot).await, Err(ErrorKind::Conflict));
+    let snapshot = node.get_head().await.get_id();
+    change_source(None, None).await.unwrap();
+    node.force_checkpoint(&fixture.options).await;
+    assert_eq!(attach(snapshot).await, Err(ErrorKind::Conflict));
+    let head = fixture.start_node().await.get_head().await;
+    assert_eq!(head.get_last_detach_snapshot(), snapshot + 1);
+    node.rebuild().await;
+    attach(head.get_id()).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
