@@ -29,13 +29,19 @@ pub struct BackupRequest {
     pub to: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BackupResponse {
     /// The newest snapshot of the copy.
     pub snapshot: u64,
+    /// The copy has the objects of all snapshots from this one on.
+    #[serde(default)]
+    pub oldest_snapshot: u64,
     /// What the copy lacked before this call.
     pub copied_object_count: u64,
     pub copied_size_bytes: u64,
+    /// Up to 1,000 objects that the table has lost. The snapshots of the copy can be read without them.
+    #[serde(default)]
+    pub damaged_paths: Vec<String>,
 }
 
 /// The latency that one node adds to each of its store calls.

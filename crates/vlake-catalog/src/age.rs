@@ -120,8 +120,8 @@ impl Table {
             (object.size_bytes == TRAILER_SIZE_BYTES as u64).then_some((id, object))
         };
         let objects = store.list_all(&directory).await?;
-        let expiry_time = clock.modified_at.saturating_sub(self.get_options().staging_grace);
-        let leases = Leases::from_listing(&objects, expiry_time);
+        let leases =
+            Leases::from_listing(&objects, clock.modified_at, self.get_options().staging_grace);
         let markers = objects.into_iter().filter_map(parse_marker);
         let markers: Vec<(SnapshotId, _)> = markers.filter(|(id, _)| *id <= head).collect();
         if markers.iter().all(|(id, _)| *id < head) {

@@ -89,7 +89,7 @@ impl Table {
         let (mut deleted_count, mut idle_time) = (0, Duration::MAX);
         if let Some(head) = &head.snapshot {
             let swept_fence = *collector.swept_fence.get_or_insert(head.get_fence());
-            let head = self.raise_watermarks(head, &ages).await?;
+            let head = self.apply_backup_leases(self.raise_watermarks(head, &ages).await?).await?;
             // The uploads of failed writes may hold purged rows, in any bucket.
             let swept_fence = if is_purge_expired(&head) { 0 } else { swept_fence };
             deleted_count += self.sweep_with_retries(head.clone(), swept_fence).await?;
@@ -173,7 +173,7 @@ impl Table {
             if error.kind() != ErrorKind::SnapshotExpired {
                 return Err(error);
             }
-            head = self.get_cached_head()?;
+            head = self.apply_backup_leases(self.get_cached_head()?).await?;
         }
         self.sweep_objects(&head, swept_fence).await
     }

@@ -140,6 +140,7 @@ impl HeadCache {
     /// Makes the durable snapshot `id` the head, unless a newer one is.
     pub fn install(&self, id: SnapshotId, state: Option<State>, entry: Option<Entry>) {
         let objects = &self.log.objects;
+        let state = state.map(|state| self.log.expire_incomplete_snapshots(state));
         let mut replaced_size_bytes = 0;
         if let Some((previous, next)) = self.get().snapshot.zip(state.as_ref())
             && previous.get_uuid() == next.identity.uuid

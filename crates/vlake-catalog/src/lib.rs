@@ -63,7 +63,7 @@ mod write_permit;
 mod write_window;
 
 pub use attributes::{AttributeDefinition, MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_VALUE_SIZE_BYTES};
-pub use backup::BackupReport;
+pub use backup::{BackupDestination, BackupReport, ContentCheck, CreateFileCheck};
 pub use calibration::{Calibration, ClassRecall, MeasuredRecall, QueryClass};
 pub use catalog::{Catalog, TombstoneUsage};
 pub use columns::{ArrowType, Column, ColumnSet};

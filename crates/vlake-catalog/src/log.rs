@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
+use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -18,6 +19,7 @@ use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use vlake_storage::PutOutcome;
 
 use crate::apply::apply;
+use crate::backup::BackupRecord;
 use crate::command::{Change, Command, Payload, StoredCommand};
 use crate::entry_locks::EntryLocks;
 use crate::keys::CommitKey;
@@ -91,6 +93,8 @@ pub(crate) struct Log {
     pub table: Arc<str>,
     pub objects: Arc<Objects>,
     pub locks: Arc<EntryLocks>,
+    /// As last read, if the table is a backup.
+    pub backup_record: Arc<Mutex<Option<BackupRecord>>>,
 }
 
 impl Log {
@@ -108,7 +112,8 @@ impl Log {
     async fn fetch_entry(&self, id: SnapshotId) -> Result<Option<Entry>> {
         let path = self.get_path(id);
         let content = self.run_request(&path, self.objects.store.get_if_present(&path)).await?;
-        content
+        self.resolve_placeholder(content)
+            .await?
             .map(|content| decode_entry(id, &content))
             .transpose()
             .map_err(|error| error.with_context(&path))
@@ -183,7 +188,7 @@ impl Log {
         self.objects.store.sync(&self.get_path(id)).await
     }
 
-    async fn run_request<T>(
+    pub async fn run_request<T>(
         &self,
         path: &str,
         request: impl Future<Output = Result<T>>,
@@ -196,7 +201,16 @@ impl Log {
 
     /// Returns an existing entry's id that is at least the head at the time of the call, in about
     /// `log16(distance)` rounds of requests. `known` exists or is 0.
-    pub async fn find_head(&self, mut known: SnapshotId) -> Result<SnapshotId> {
+    pub async fn find_head(&self, known: SnapshotId) -> Result<SnapshotId> {
+        let found = self.search_head(known).await;
+        // The entries that a backup is adding have gaps, and only the last of them is a valid head.
+        match self.complete_last_import(*found.as_ref().unwrap_or(&0)).await? {
+            true => self.search_head(known).await,
+            false => found,
+        }
+    }
+
+    async fn search_head(&self, mut known: SnapshotId) -> Result<SnapshotId> {
         let mut absent = SnapshotId::MAX;
         let mut candidates: Vec<SnapshotId> =
             (0..SEARCH_FANOUT).map(|exponent| known + 8u64.pow(exponent as u32)).collect();
@@ -318,15 +332,13 @@ impl Log {
             (Err(error), Some(root)) if error.is_damage() => (error, root),
             (result, _) => return result,
         };
-        // GC may have deleted any root but that of the head.
-        if error.kind() == ErrorKind::ObjectNotFound {
+        // GC may have deleted any root but that of the head, which must not cause a replay of all entries.
+        let may_be_expired = error.kind() == ErrorKind::ObjectNotFound && {
             let head = self.find_head(checkpoint.snapshot).await?;
-            if self.find_checkpoint(head).await?.as_ref() != Some(checkpoint) {
-                return Err(error);
-            }
-        }
+            self.find_checkpoint(head).await?.as_ref() != Some(checkpoint)
+        };
         let replay = async {
-            let start = self.load_ancestor(checkpoint.snapshot, root).await?;
+            let start = self.load_ancestor(checkpoint.snapshot, root, may_be_expired).await?;
             self.replay_until(start, checkpoint.snapshot).await
         };
         let state = replay.await;
@@ -337,11 +349,16 @@ impl Log {
     }
 
     /// The state at the parent of the checkpoint `root` of snapshot `id` or, if the parent is damaged
-    /// or deleted too, at the table's creation.
-    async fn load_ancestor(&self, id: SnapshotId, root: &str) -> Result<State> {
+    /// or deleted too and not `may_be_expired`, at the table's creation.
+    async fn load_ancestor(
+        &self,
+        id: SnapshotId,
+        root: &str,
+        may_be_expired: bool,
+    ) -> Result<State> {
         let parent = self.find_checkpoint(id).await?.ok_or_else(|| self.create_order_error(id))?;
         match (self.read_root(&parent).await, paths::find_created_snapshot(root)) {
-            (Err(error), Some(snapshot)) if error.is_damage() => {
+            (Err(error), Some(snapshot)) if error.is_damage() && !may_be_expired => {
                 self.read_root(&CheckpointRef { snapshot, root: None }).await
             }
             (result, _) => result,

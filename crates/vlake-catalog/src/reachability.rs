@@ -41,6 +41,10 @@ pub(crate) struct Reachability {
     file_index_start: FileId,
     /// The files that no retained snapshot has.
     removed_files: FileSet,
+    /// The ids that are void in `oldest_snapshot`. Their second ids have no file index.
+    void_files: FileSet,
+    /// The snapshot from which `oldest_snapshot` is replayed.
+    pub checkpoint_snapshot: SnapshotId,
 }
 
 /// An object of a data file, and whether a retained snapshot references it.
@@ -51,7 +55,7 @@ impl Reachability {
         let oldest = head.get_oldest_snapshot();
         let start = log.load_start(oldest, None).await?;
         let start = start.ok_or_else(|| Error::corrupt(format!("{oldest} is not a snapshot")))?;
-        let mut state = drop_tombstones(start);
+        let (checkpoint_snapshot, mut state) = (start.id, drop_tombstones(start));
         let mut needed: Vec<ObjectUse> = state.checkpoint.root.iter().map(Into::into).collect();
 
         let mut expired = state.list_objects();
@@ -64,6 +68,7 @@ impl Reachability {
         needed.extend(state.list_objects());
         let (file_index_start, removed_files) =
             (state.file_index_start, state.removals.files.clone());
+        let void_files = state.pending.get_void_files().clone();
 
         let mut entries = log.stream_entries(oldest + 1..=head.get_id());
         while (extent == Extent::Head || state.watermarks.fence < oldest)
@@ -80,6 +85,8 @@ impl Reachability {
             expired_objects: expired.into_iter().map(|object| object.path).collect(),
             file_index_start,
             removed_files,
+            void_files,
+            checkpoint_snapshot,
         })
     }
 
@@ -96,41 +103,63 @@ impl Reachability {
         (is_closed || self.expired_objects.contains(path)) && !self.objects.contains_key(path)
     }
 
-    /// The data files and file indexes of the head, which has those of all earlier snapshots. With
-    /// `staged_snapshots`, only chunks that may hold an object staged under one of them are read.
-    pub fn stream_file_objects(
+    pub fn list_objects(&self) -> Vec<ObjectUse> {
+        let objects = self.objects.iter();
+        objects.map(|(path, size)| ObjectUse { path: path.clone(), size_bytes: *size }).collect()
+    }
+
+    /// The file records of the head, which has those of all earlier snapshots. With `staged_snapshots`,
+    /// only chunks that may hold an object staged under one of them are read.
+    pub fn stream_files(
         &self,
         staged_snapshots: Option<&BTreeSet<SnapshotId>>,
-    ) -> BoxStream<'_, Result<Vec<FileObject>>> {
+    ) -> BoxStream<'_, Result<Vec<(FileId, DataFile)>>> {
         let state = self.head.get_state();
         let is_selected = |chunk: &&FileChunk| chunk.may_have_staged(staged_snapshots);
         let chunks: Vec<FileChunk> =
             state.file_chunks.iter().filter(is_selected).cloned().collect();
         let read_chunk = move |chunk: FileChunk| async move {
             let files: Vec<DataFile> = self.log.objects.read(&chunk.files).await?;
-            Ok(self.list_file_objects(chunk.file_ids.start, files.iter()))
+            Ok(chunk.file_ids.zip(files).collect())
         };
-        let tail = self.list_file_objects(state.get_tail_start(), state.tail_files.iter());
+        let tail = (state.get_tail_start()..).zip(state.tail_files.iter().cloned()).collect();
         let chunks = stream::iter(chunks).map(read_chunk).buffered(CHUNK_CONCURRENCY);
         chunks.chain(stream::iter([Ok(tail)])).boxed()
     }
 
-    fn list_file_objects<'a>(
+    /// The data files and file indexes of [`Self::stream_files`].
+    pub fn stream_file_objects(
         &self,
-        first_file_id: FileId,
-        files: impl Iterator<Item = &'a DataFile>,
-    ) -> Vec<FileObject> {
+        staged_snapshots: Option<&BTreeSet<SnapshotId>>,
+    ) -> BoxStream<'_, Result<Vec<FileObject>>> {
+        self.stream_files(staged_snapshots).map_ok(|files| self.list_file_objects(&files)).boxed()
+    }
+
+    /// A void file has a second id, which decides.
+    fn is_void(&self, file_id: FileId) -> bool {
+        self.head.get_pending_writes().get_void_files().contains(file_id)
+    }
+
+    pub fn is_file_retained(&self, file_id: FileId) -> bool {
+        !self.removed_files.contains(file_id) && !self.is_void(file_id)
+    }
+
+    pub fn is_file_index_retained(&self, file_id: FileId) -> bool {
+        file_id >= self.file_index_start
+            && !self.removed_files.contains(file_id)
+            && !self.void_files.contains(file_id)
+    }
+
+    fn list_file_objects(&self, files: &[(FileId, DataFile)]) -> Vec<FileObject> {
         let mut objects = Vec::new();
-        for (file, file_id) in files.zip(first_file_id..) {
-            let is_expired = self.removed_files.contains(file_id);
+        for &(file_id, ref file) in files {
             // The owner of a registered file may delete it as soon as it is removed.
             let is_released =
                 self.head.get_removed_files().contains(file_id) && !is_managed_path(&file.path);
-            // A void file has a second id.
-            if !self.head.get_pending_writes().get_void_files().contains(file_id) {
-                objects.push((file.into(), !is_expired && !is_released));
+            if !self.is_void(file_id) {
+                objects.push((file.into(), self.is_file_retained(file_id) && !is_released));
             }
-            let has_index = file_id >= self.file_index_start && !is_expired;
+            let has_index = self.is_file_index_retained(file_id);
             objects.extend(file.index.iter().map(|index| (index.into(), has_index)));
         }
         objects
@@ -138,6 +167,6 @@ impl Reachability {
 }
 
 /// Tombstones reference no object and reject no change, and a second copy of them may not fit.
-fn drop_tombstones(state: State) -> State {
+pub(crate) fn drop_tombstones(state: State) -> State {
     State { tombstones: Tombstones::default(), ..state }
 }

@@ -63,8 +63,8 @@ pub struct SnapshotSummary {
 impl Table {
     pub(crate) fn new(name: &str, objects: Arc<Objects>, cluster: Option<Cluster>) -> Self {
         objects.table_count.fetch_add(1, Ordering::Relaxed);
-        let log =
-            Log { table: name.into(), objects, locks: Arc::new(EntryLocks::new(cluster.clone())) };
+        let locks = Arc::new(EntryLocks::new(cluster.clone()));
+        let log = Log { table: name.into(), objects, locks, backup_record: Arc::default() };
         let (count, lifecycle) = (OLD_SNAPSHOT_COUNT, DefaultLifecycle::default());
         let inner = TableInner {
             peers: cluster.map(|cluster| Peers::new(cluster, name)),

@@ -103,9 +103,7 @@ impl Table {
     ) -> Result<Failures> {
         let log = &self.inner.log;
         let reachability = Reachability::compute(log, head, Extent::Head).await?;
-        let objects = reachability.objects.iter();
-        let objects =
-            objects.map(|(path, size)| (ObjectUse { path: path.clone(), size_bytes: *size }, true));
+        let objects = reachability.list_objects().into_iter().map(|object| (object, true));
         let first_batch = stream::iter([Ok(objects.collect::<Vec<_>>())]);
         let file_objects = reachability.stream_file_objects(None).map_ok(|mut batch| {
             batch.retain(|(object, _)| {
@@ -147,7 +145,7 @@ pub(crate) async fn check_objects(objects: &Objects, uses: Vec<ObjectUse>) -> Re
     stream::iter(uses).map(check).buffered(REQUEST_CONCURRENCY).boxed().try_concat().await
 }
 
-async fn check_object(objects: &Objects, object: &ObjectUse) -> Result<()> {
+pub(crate) async fn check_object(objects: &Objects, object: &ObjectUse) -> Result<()> {
     let path = &*object.path;
     let extension = path.rsplit('.').next().unwrap_or_default();
     let Some(expected) = object.size_bytes else {

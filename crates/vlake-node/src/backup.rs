@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use vlake_api::BackupResponse;
+use vlake_catalog::BackupDestination;
 use vlake_core::{Error, Result};
 use vlake_storage::{LimitedStore, Store, StoreClass, check_put_if_absent};
+use vlake_table::Reader;
 
 use crate::{Node, Shared};
 
@@ -13,11 +15,13 @@ const WRITE_MEMORY_DIVISOR: usize = 4;
 
 impl Node {
     /// Runs to its end even if the caller gives up. A node runs one backup at a time, so a repeated
-    /// call waits for the first and then finds little to copy.
+    /// call waits for the first and then finds little to copy. `check_path` refuses the paths of
+    /// `destination` to which no registered file may be copied.
     pub async fn back_up_table(
         &self,
         table: &str,
         destination: Arc<dyn Store>,
+        check_path: impl Fn(&str) -> Result<()> + Send + Sync + 'static,
     ) -> Result<BackupResponse> {
         let table = self.shared.catalog.open_table(table).await?;
         let (sender, receiver) = tokio::sync::oneshot::channel();
@@ -30,12 +34,16 @@ impl Node {
             check_put_if_absent(&*destination, environment).await?;
             let memory_bytes = write_budget.get_capacity_bytes() / WRITE_MEMORY_DIVISOR;
             let _reservation = write_budget.reserve(memory_bytes).await;
-            table.back_up(destination, memory_bytes).await
+            let destination =
+                BackupDestination { store: destination, check_path: Box::new(check_path) };
+            table.back_up(destination, Reader::create_file_check, memory_bytes).await
         };
         self.shared.environment.spawn(async move { drop(sender.send(back_up.await)) });
         let report = receiver.await.map_err(|_| Error::unavailable("the node is stopping"))??;
         Ok(BackupResponse {
             snapshot: report.snapshot,
+            oldest_snapshot: report.oldest_snapshot,
+            damaged_paths: report.damaged_paths.iter().map(|path| path.to_string()).collect(),
             copied_object_count: report.object_count,
             copied_size_bytes: report.size_bytes,
         })

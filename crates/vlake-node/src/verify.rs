@@ -8,6 +8,7 @@ use vlake_api::{MAX_PROBLEM_COUNT, VerifyRequest, VerifyResponse};
 use vlake_catalog::{DataFile, Snapshot, Table, VerifyScope};
 use vlake_core::{Error, ErrorKind, FileId, Result};
 use vlake_indexer::{RunCursor, verify_id_run, verify_runs};
+use vlake_table::Reader;
 
 use crate::{Node, Shared, explain_expiry};
 
@@ -24,6 +25,8 @@ enum Cursor {
     /// The index of an id run.
     IdRuns(u32),
     Files(FileId),
+    /// The index of an object that a backup keeps for its earlier snapshots.
+    CopiedSnapshots(u32),
 }
 
 impl Cursor {
@@ -35,6 +38,7 @@ impl Cursor {
             Some(("delta", file_id)) => Ok(Self::Runs(RunCursor::Delta(file_id))),
             Some(("ids", index)) => Ok(Self::IdRuns(index)),
             Some(("file", file_id)) => Ok(Self::Files(file_id)),
+            Some(("copy", index)) => Ok(Self::CopiedSnapshots(index)),
             _ => Err(Error::invalid_argument(format!(
                 "cursor {text:?} is neither \"start\" nor a next_cursor"
             ))),
@@ -48,6 +52,7 @@ impl Cursor {
             Self::Runs(RunCursor::Delta(file_id)) => format!("delta-{file_id}"),
             Self::IdRuns(index) => format!("ids-{index}"),
             Self::Files(file_id) => format!("file-{file_id}"),
+            Self::CopiedSnapshots(index) => format!("copy-{index}"),
         }
     }
 }
@@ -62,7 +67,8 @@ struct Verification<'a> {
 }
 
 impl Node {
-    /// Checks that the objects of all retained snapshots exist, and reads those of the newest.
+    /// Checks that the objects of all retained snapshots exist, and reads those of the newest. In a
+    /// backup, it reads those of all.
     pub async fn verify_table(&self, table: &str) -> Result<VerifyResponse> {
         self.verify_part(table, VerifyRequest::default()).await
     }
@@ -91,7 +97,14 @@ impl Verification<'_> {
                     self.check_id_runs(&self.read_head(&mut seen).await?, start).await?
                 }
                 Cursor::Files(start) => {
-                    self.check_files(&self.read_head(&mut seen).await?, start).await?
+                    match self.check_files(&self.read_head(&mut seen).await?, start).await? {
+                        None => self.table.is_copy().await?.then_some(Cursor::CopiedSnapshots(0)),
+                        next_cursor => next_cursor,
+                    }
+                }
+                Cursor::CopiedSnapshots(start) => {
+                    self.response.snapshot = self.read_head(&mut seen).await?.get_id();
+                    self.check_copied_snapshots(start).await?
                 }
             };
             if first_cursor.is_some() || self.response.problems.len() >= MAX_PROBLEM_COUNT {
@@ -148,6 +161,22 @@ impl Verification<'_> {
             }
         }
         Ok(Some(Cursor::Files(0)))
+    }
+
+    async fn check_copied_snapshots(&mut self, start: u32) -> Result<Option<Cursor>> {
+        let check =
+            self.table.verify_copied_snapshots(start, PART_SIZE_BYTES, Reader::create_file_check);
+        let (failures, next_index) = match check.await {
+            Err(error) if error.is_damage() => {
+                let problem = Some(error.to_string());
+                let problems = &mut self.response.problems;
+                problems.extend(problem.filter(|it| !problems.contains(it)));
+                return Ok(None);
+            }
+            outcome => outcome?,
+        };
+        failures.into_iter().for_each(|(path, error)| self.report_damage(path, &error));
+        Ok(next_index.map(Cursor::CopiedSnapshots))
     }
 
     fn report_damage(&mut self, path: Arc<str>, error: &Error) {

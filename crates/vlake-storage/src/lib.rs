@@ -23,7 +23,7 @@ pub use fault::{Fault, Latency, LatencyProfile};
 pub use instrumented::InstrumentedStore;
 pub use limiter::{LimitedStore, StoreClass, StorePermit};
 pub use memory::MemoryStore;
-pub use open::{check_put_if_absent, find_relative_path, open_store};
+pub use open::{check_put_if_absent, find_relative_path, open_store, resolve_location};
 pub use request::{Request, RequestKind, RequestTotals};
 pub use s3::S3Options;
 pub use sources::{add_sources, split_source_path};

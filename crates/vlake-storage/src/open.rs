@@ -1,7 +1,7 @@
 //! Opens the store that a user names, and checks that commits can be safe on it.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -22,18 +22,24 @@ pub fn open_store(location: &str, s3_options: &S3Options) -> Result<Arc<dyn Stor
     })
 }
 
+/// The absolute form of `location` with a trailing slash, in which a directory has no symbolic link
+/// and no `..`, also if only a part of it exists.
+pub fn resolve_location(location: &str) -> Result<String> {
+    let resolve_component = |mut path: PathBuf, component: Component<'_>| {
+        match component {
+            Component::ParentDir => _ = path.pop(),
+            _ => path.push(component),
+        }
+        path.canonicalize().unwrap_or(path)
+    };
+    Location::parse(location)?.format_prefix(|path| {
+        Ok(std::path::absolute(path)?.components().fold(PathBuf::new(), resolve_component))
+    })
+}
+
 /// If `location` is `parent` or lies below it, returns the rest of it with a trailing slash.
 pub fn find_relative_path(location: &str, parent: &str) -> Result<Option<String>> {
-    // Resolves the symbolic links in the part that exists.
-    let resolve_path = |path: &Path| {
-        let path = std::path::absolute(path)?;
-        let resolve =
-            |base: &Path| Some(base.canonicalize().ok()?.join(path.strip_prefix(base).ok()?));
-        Ok(path.ancestors().find_map(resolve).unwrap_or_else(|| path.clone()))
-    };
-    let [location, parent] =
-        [location, parent].map(|text| Location::parse(text)?.format_prefix(resolve_path));
-    Ok(location?.strip_prefix(&parent?).map(String::from))
+    Ok(resolve_location(location)?.strip_prefix(&resolve_location(parent)?).map(String::from))
 }
 
 pub(crate) enum Location<'a> {

@@ -7,7 +7,11 @@ use std::ops::Range;
 
 use crc32fast::Hasher;
 use serde::{Deserialize, Serialize};
+use vlake_catalog::{ContentCheck, DataFile};
 use vlake_core::{Error, Result};
+
+use crate::Reader;
+use crate::layout::FileLayout;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct BlockChecksums {
@@ -50,13 +54,50 @@ impl BlockChecksums {
             let block;
             (block, content) = content.split_at(content.len().min((range.end - offset) as usize));
             let end = offset + block.len() as u64;
-            if self.checksums.get(index) != Some(&crc32fast::hash(block).to_le_bytes()) {
-                return Err(Error::corrupt(format!(
-                    "bytes {offset}..{end} do not match their checksum: the file is damaged or was \
-                     replaced"
-                )));
-            }
+            self.verify_block(index, offset..end, crc32fast::hash(block))?;
             offset = end;
+        }
+        Ok(())
+    }
+
+    fn verify_block(&self, index: usize, range: Range<u64>, checksum: u32) -> Result<()> {
+        if self.checksums.get(index) == Some(&checksum.to_le_bytes()) {
+            return Ok(());
+        }
+        Err(Error::corrupt(format!(
+            "bytes {range:?} do not match their checksum: the file is damaged or was replaced"
+        )))
+    }
+}
+
+/// Verifies a whole file in parts of any size.
+struct FileCheck {
+    blocks: BlockChecksums,
+    size_bytes: u64,
+    offset: u64,
+    /// Of the current block, up to `offset`.
+    hasher: Hasher,
+}
+
+impl Reader {
+    pub fn create_file_check(file: &DataFile) -> Result<Box<dyn ContentCheck>> {
+        let (blocks, size_bytes) = (FileLayout::decode(file)?.blocks, file.size_bytes);
+        Ok(Box::new(FileCheck { blocks, size_bytes, offset: 0, hasher: Hasher::new() }))
+    }
+}
+
+impl ContentCheck for FileCheck {
+    fn check_part(&mut self, mut part: &[u8], _is_last: bool) -> Result<()> {
+        while !part.is_empty() {
+            let (index, block) = self.blocks.find_block(self.offset);
+            let bytes;
+            (bytes, part) = part.split_at(part.len().min((block.end - self.offset) as usize));
+            self.hasher.update(bytes);
+            self.offset += bytes.len() as u64;
+            if self.offset == block.end.min(self.size_bytes) {
+                let checksum = std::mem::take(&mut self.hasher).finalize();
+                self.blocks.verify_block(index, block.start..self.offset, checksum)?;
+            }
         }
         Ok(())
     }

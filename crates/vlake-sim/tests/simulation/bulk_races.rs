@@ -9,6 +9,7 @@ use vlake_api::RowFormat;
 use vlake_catalog::Snapshot;
 use vlake_core::{ErrorKind, RowId, SnapshotId};
 use vlake_sim::{Config, Machine, Query, Simulation, StoreCondition, TABLE, Write};
+use vlake_storage::Store;
 use vlake_table::WriteOptions;
 
 use crate::support::*;
@@ -279,7 +280,10 @@ fn write_whose_table_is_dropped_before_its_response_succeeds_only_if_it_was_visi
             let trap = pause_after_request(simulation, match_commit(".parquet"));
             let write = Write::Append(simulation.generate_rows(ids.clone()));
             let drop_table = async {
-                let (committer, _) = trap.wait_for_hit().await?;
+                let (committer, path) = trap.wait_for_hit().await?;
+                // The trap is hit when the put is sent, and the drop must not overtake it.
+                let find_entry = async || Ok(simulation.get_store().head(&path).await?);
+                simulation.wait_until("the entry is stored", find_entry).await?;
                 let writer = simulation.get_machine(0);
                 writer.pause();
                 simulation.recreate_table(|| simulation.get_machine(3)).await;

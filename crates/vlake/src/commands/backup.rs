@@ -23,12 +23,20 @@ impl Command for Backup {
         let to =
             if is_url { self.to } else { std::path::absolute(&self.to)?.display().to_string() };
         output.print(&client.back_up_table(&self.table, to.clone()).await?, |report| {
-            format!(
+            let mut lines = vec![format!(
                 "{to} has snapshot {}; copied {} objects with {}",
                 report.snapshot,
                 report.copied_object_count,
                 ByteSize(report.copied_size_bytes)
-            )
+            )];
+            if !report.damaged_paths.is_empty() {
+                lines.push(format!(
+                    "the table has lost these objects; the copy can be read without them from \
+                     snapshot {} on:",
+                    report.oldest_snapshot
+                ));
+            }
+            [lines, report.damaged_paths.clone()].concat().join("\n")
         })
     }
 }

@@ -435,8 +435,8 @@ async fn back_up_table(
 ) -> ApiResult<Json<BackupResponse>> {
     // Opening a destination creates its directory.
     services.node.get_table_status(&table).await?;
-    let destination = services.backup_destinations.open_destination(&request.to)?;
-    Ok(Json(services.node.back_up_table(&table, destination).await?))
+    let (store, guard) = services.backup_destinations.open_destination(&request.to, &table)?;
+    Ok(Json(services.node.back_up_table(&table, store, move |it| guard.check_path(it)).await?))
 }
 
 /// Lists the readable snapshots.

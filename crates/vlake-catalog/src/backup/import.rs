@@ -1,0 +1,231 @@
+//! Adds many entries to the log of a copy in one atomic step.
+//!
+//! Between the heads of two backups lie expired snapshots, whose objects the copy never gets. So no
+//! reader may take one of those entries for the head, and no node may commit among them.
+//!
+//! 1. The backup stores the entries in *bundles*, and names the next entry in the copy's *record*.
+//! 2. It creates that entry as a *placeholder*, by put-if-absent. This is the commit: it either wins
+//!    against a node that runs on the copy, or leaves the log as it was.
+//! 3. Whoever finds the placeholder writes the entries of the bundles, and then replaces it by the
+//!    real entry. All of them write the same bytes, so any number may do so at once.
+//!
+//! A reader that follows the log meets the placeholder before the later entries. One that searches for
+//! the head can skip it, and therefore reads the record.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
+use vlake_core::{Error, Result, SnapshotId};
+use vlake_storage::PutOutcome;
+
+use crate::log::Log;
+use crate::objects::REQUEST_CONCURRENCY;
+use crate::paths;
+use crate::state::State;
+
+const RECORD_FORMAT: Format = Format { name: "backup record", magic: *b"VLBK", version: 1 };
+const PLACEHOLDER_FORMAT: Format = Format { name: "placeholder", magic: *b"VLPH", version: 1 };
+const BUNDLE_FORMAT: Format = Format { name: "entry bundle", magic: *b"VLBU", version: 1 };
+
+/// A bundle ends with the entry that reaches one of these limits.
+const BUNDLE_ENTRY_COUNT: usize = 256;
+const BUNDLE_SIZE_BYTES: usize = 1 << 20;
+
+/// What the backups to a store have recorded about their copy of a table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BackupRecord {
+    /// The only entry that can be a placeholder.
+    pub placeholder_id: SnapshotId,
+    /// The head of the last backup.
+    pub snapshot: SnapshotId,
+    /// That backup has the objects of the snapshots from this one on. It is above the log's watermark
+    /// if the table had lost an object of an earlier snapshot.
+    pub oldest_snapshot: SnapshotId,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Placeholder {
+    record: BackupRecord,
+    /// Tells its bundles from those of a concurrent backup.
+    nonce: u64,
+    bundle_count: u64,
+    entry: Bytes,
+}
+
+type Bundle = Vec<(SnapshotId, Bytes)>;
+
+/// The entries that a backup has staged for a copy.
+pub(super) struct Import<'a> {
+    log: &'a Log,
+    placeholder: Placeholder,
+    bundle: Bundle,
+    bundle_size_bytes: usize,
+}
+
+impl<'a> Import<'a> {
+    pub fn new(log: &'a Log, record: BackupRecord) -> Self {
+        let nonce = log.objects.environment.generate_u64();
+        let placeholder = Placeholder { record, nonce, bundle_count: 0, entry: Bytes::new() };
+        Self { log, placeholder, bundle: Bundle::new(), bundle_size_bytes: 0 }
+    }
+
+    pub async fn add_entry(&mut self, id: SnapshotId, content: Bytes) -> Result<()> {
+        if id == self.placeholder.record.placeholder_id {
+            self.placeholder.entry = content;
+            return Ok(());
+        }
+        self.bundle_size_bytes += content.len();
+        self.bundle.push((id, content));
+        if self.bundle.len() == BUNDLE_ENTRY_COUNT
+            || self.bundle_size_bytes >= BUNDLE_SIZE_BYTES
+            || id == self.placeholder.record.snapshot
+        {
+            let path = self.log.get_bundle_path(&self.placeholder, self.placeholder.bundle_count);
+            let content = BUNDLE_FORMAT.encode(&std::mem::take(&mut self.bundle));
+            self.log.objects.store.put(&path, content).await?;
+            self.placeholder.bundle_count += 1;
+            self.bundle_size_bytes = 0;
+        }
+        Ok(())
+    }
+
+    /// Fails with `Conflict` if the log of the copy has grown since the backup read it.
+    pub async fn commit(self) -> Result<()> {
+        let (log, placeholder_id) = (self.log, self.placeholder.record.placeholder_id);
+        if !log.contains(placeholder_id).await? {
+            let previous = log.read_backup_record().await?.unwrap_or_default();
+            log.write_backup_record(BackupRecord { placeholder_id, ..previous }).await?;
+            let (path, content) =
+                (log.get_path(placeholder_id), PLACEHOLDER_FORMAT.encode(&self.placeholder));
+            if log.objects.store.put_if_absent(&path, content).await? == PutOutcome::Created {
+                return log.write_bundled_entries(self.placeholder).await;
+            }
+        }
+        // The winner may be a repeat of this put, which needs the bundles.
+        if log.read_if_present(placeholder_id).await?.is_some() {
+            log.delete_bundles(placeholder_id).await?;
+        }
+        Err(Error::conflict(format!(
+            "another writer has created entry {placeholder_id} of the copy"
+        )))
+    }
+}
+
+impl Log {
+    fn get_record_path(&self) -> String {
+        format!("{}/backup", paths::format_log_directory(&self.table))
+    }
+
+    fn get_bundle_directory(&self) -> String {
+        format!("{}/bundles", paths::format_log_directory(&self.table))
+    }
+
+    fn get_bundle_path(&self, placeholder: &Placeholder, index: u64) -> String {
+        let Placeholder { record, nonce, .. } = placeholder;
+        format!("{}/{}-{nonce:016x}-{index}", self.get_bundle_directory(), record.placeholder_id)
+    }
+
+    /// `None` unless the table is a copy. A damaged record must not make a whole copy unreadable.
+    pub async fn read_backup_record(&self) -> Result<Option<BackupRecord>> {
+        let path = self.get_record_path();
+        let content = self.run_request(&path, self.objects.store.get_if_present(&path)).await?;
+        let record = match content.map(|content| RECORD_FORMAT.decode(&content)).transpose() {
+            Err(error) if error.is_damage() => {
+                tracing::warn!(path, %error, "ignoring the backup record");
+                None
+            }
+            record => record?,
+        };
+        *self.backup_record.lock() = record;
+        Ok(record)
+    }
+
+    pub(super) async fn write_backup_record(&self, record: BackupRecord) -> Result<()> {
+        self.objects.store.put(&self.get_record_path(), RECORD_FORMAT.encode(&record)).await?;
+        *self.backup_record.lock() = Some(record);
+        Ok(())
+    }
+
+    /// Expires the snapshots that a backup could not copy. No rule of `apply` reads that watermark.
+    pub fn expire_incomplete_snapshots(&self, mut state: State) -> State {
+        if let Some(record) = self.backup_record.lock().filter(|it| it.snapshot <= state.id) {
+            let oldest_snapshot = &mut state.watermarks.oldest_snapshot;
+            *oldest_snapshot = record.oldest_snapshot.max(*oldest_snapshot);
+        }
+        state
+    }
+
+    /// Completes the last import, unless entry `known` follows it. Returns whether a search for the
+    /// head that has found `known` may have seen only a part of it.
+    pub async fn complete_last_import(&self, known: SnapshotId) -> Result<bool> {
+        let record = self.read_backup_record().await?;
+        let Some(record) = record.filter(|it| known < it.snapshot || known == it.placeholder_id)
+        else {
+            return Ok(false);
+        };
+        let path = self.get_path(record.placeholder_id);
+        let content = self.run_request(&path, self.objects.store.get_if_present(&path)).await?;
+        self.resolve_placeholder(content).await?;
+        Ok(true)
+    }
+
+    /// Returns the stored `content` of an entry or, if that is a placeholder, completes its import
+    /// and returns the entry.
+    pub async fn resolve_placeholder(&self, content: Option<Bytes>) -> Result<Option<Bytes>> {
+        let sealed = content.as_ref().filter(|content| is_placeholder(content));
+        let Some(sealed) = sealed else { return Ok(content) };
+        let placeholder: Placeholder = PLACEHOLDER_FORMAT.decode(sealed)?;
+        let entry = placeholder.entry.clone();
+        Box::pin(self.write_bundled_entries(placeholder)).await?;
+        Ok(Some(entry))
+    }
+
+    /// Deletes each bundle after its entries, so a call that is cancelled leaves less to the next.
+    async fn write_bundled_entries(&self, placeholder: Placeholder) -> Result<()> {
+        let store = &self.objects.store;
+        self.write_backup_record(placeholder.record).await?;
+        let paths = (0..placeholder.bundle_count).map(|it| self.get_bundle_path(&placeholder, it));
+        let find_bundle = |path: String| async move { Ok(store.head(&path).await?.map(|_| path)) };
+        let found = stream::iter(Vec::from_iter(paths)).map(find_bundle);
+        let found: Result<Vec<_>> = found.buffered(REQUEST_CONCURRENCY).boxed().try_collect().await;
+        for path in found?.into_iter().flatten() {
+            let Some(content) = store.get_if_present(&path).await? else { continue };
+            let bundle: Bundle =
+                BUNDLE_FORMAT.decode(&content).map_err(|error| error.with_context(&path))?;
+            let writes = stream::iter(bundle).map(|(id, entry)| self.create_entry_copy(id, entry));
+            writes.buffer_unordered(REQUEST_CONCURRENCY).boxed().try_collect::<()>().await?;
+            store.delete(&path).await?;
+        }
+        store.put(&self.get_path(placeholder.record.placeholder_id), placeholder.entry).await
+    }
+
+    /// Succeeds if the entry has `content` already.
+    pub(super) async fn create_entry_copy(&self, id: SnapshotId, content: Bytes) -> Result<()> {
+        let (store, path) = (&self.objects.store, self.get_path(id));
+        if store.put_if_absent(&path, content.clone()).await? == PutOutcome::Created {
+            return Ok(());
+        }
+        match store.get_if_present(&path).await? {
+            Some(existing) if existing == content => store.sync(&path).await,
+            Some(_) => Err(Error::corrupt(format!("{path} differs from the entry of the backup"))),
+            None => Err(Error::unavailable(format!("another request is writing {path}"))),
+        }
+    }
+
+    /// Deletes the bundles of the imports that have failed, given that entry `last_id` is real.
+    pub(super) async fn delete_bundles(&self, last_id: SnapshotId) -> Result<()> {
+        for object in self.objects.store.list_all(&self.get_bundle_directory()).await? {
+            let parse_id = || object.path.rsplit_once('/')?.1.split_once('-')?.0.parse().ok();
+            if parse_id().is_some_and(|id: SnapshotId| id <= last_id) {
+                self.objects.store.delete(&object.path).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_placeholder(content: &[u8]) -> bool {
+    let trailer = content.last_chunk::<TRAILER_SIZE_BYTES>();
+    trailer.is_some_and(|trailer| trailer.starts_with(&PLACEHOLDER_FORMAT.magic))
+}

@@ -1,0 +1,107 @@
+//! The objects that neither a table nor its copy has intact, and the snapshots that need them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use vlake_core::{Error, FileId, Result, SnapshotId};
+
+use super::content::RetainedObject;
+use crate::Snapshot;
+use crate::log::Log;
+use crate::reachability::drop_tombstones;
+use crate::state::State;
+
+/// A report names at most this many objects.
+const MAX_REPORTED_COUNT: usize = 1000;
+
+#[derive(Default)]
+pub(super) struct Losses {
+    objects: BTreeMap<Arc<str>, Error>,
+    /// The head has removed them.
+    file_ids: Vec<FileId>,
+    pub reported_paths: Vec<Arc<str>>,
+}
+
+impl Losses {
+    pub fn report_path(&mut self, path: &Arc<str>) {
+        if self.reported_paths.len() < MAX_REPORTED_COUNT {
+            self.reported_paths.push(path.clone());
+        }
+    }
+
+    /// Fails if it is a data file of `head`.
+    pub fn add_object(
+        &mut self,
+        head: &Snapshot,
+        lost: RetainedObject,
+        error: Error,
+    ) -> Result<()> {
+        self.report_path(lost.get_path());
+        match lost.file {
+            Some((id, _)) if head.get_removed_files().contains(id) => self.file_ids.push(id),
+            Some(_) => return Err(error),
+            None => drop(self.objects.insert(lost.object.path, error)),
+        }
+        Ok(())
+    }
+
+    /// The first snapshot from which on none needs a lost object. Fails if `head` needs one.
+    pub async fn find_oldest_snapshot(&self, log: &Log, head: &Snapshot) -> Result<SnapshotId> {
+        let first_id = head.get_oldest_snapshot();
+        if self.objects.is_empty() && self.file_ids.is_empty() {
+            return Ok(first_id);
+        }
+        let (mut oldest_snapshot, mut checkpoint) = (first_id, None);
+        let (mut file_ids, mut root_error) = (self.file_ids.clone(), None);
+        let mut state = drop_tombstones(log.load_state(first_id, None).await?);
+        let mut entries = log.stream_entries(first_id + 1..=head.get_id());
+        loop {
+            if checkpoint.as_ref() != Some(&state.checkpoint) {
+                root_error = self.check_checkpoint(log, &state).await?;
+                checkpoint = Some(state.checkpoint.clone());
+            }
+            // The table has replayed a lost side object from its cache, which the copy cannot do.
+            let side_objects = state.recovery_objects.iter();
+            let mut side_objects = side_objects.filter(|(id, _)| *id > state.checkpoint.snapshot);
+            if let Some(error) = side_objects.find_map(|(_, path)| self.objects.get(path)) {
+                return Err(error.clone());
+            }
+            while file_ids.pop_if(|id| state.removals.files.contains(*id)).is_some() {}
+            let error = root_error.as_ref().or_else(|| self.find_needed_object(&state));
+            if error.is_some() || !file_ids.is_empty() {
+                oldest_snapshot = state.id + 1;
+            }
+            let Some(loaded) = entries.try_next().await? else {
+                return error.cloned().map_or(Ok(oldest_snapshot), Err);
+            };
+            state = drop_tombstones(log.replay(state, &loaded).await?);
+        }
+    }
+
+    /// A replay from the previous checkpoint can take the place of a lost root or tombstone chunk.
+    async fn check_checkpoint(&self, log: &Log, state: &State) -> Result<Option<Error>> {
+        let chunks = state.tombstone_chunks.iter().map(|chunk| &chunk.path);
+        if !state.checkpoint.root.iter().chain(chunks).any(|it| self.objects.contains_key(it)) {
+            return Ok(None);
+        }
+        match log.load_start(state.id, None).await {
+            Err(error) if error.is_damage() => Ok(Some(error)),
+            result => result.map(|_| None),
+        }
+    }
+
+    /// Readers do without the other kinds: id runs, file indexes, path tables and recovery objects.
+    fn find_needed_object(&self, state: &State) -> Option<&Error> {
+        const NEEDED_EXTENSIONS: [&str; 7] =
+            ["files", "keys", "deletions", "model", "base", "delta", "ground-truth"];
+        let is_needed = |path: &str| {
+            path.rsplit_once('.').is_some_and(|(_, it)| NEEDED_EXTENSIONS.contains(&it))
+        };
+        if !self.objects.keys().any(|path| is_needed(path)) {
+            return None;
+        }
+        let objects = state.list_objects().into_iter();
+        objects.filter(|it| is_needed(&it.path)).find_map(|it| self.objects.get(&it.path))
+    }
+}

@@ -1,0 +1,302 @@
+//! Copies a table to another store. The copy's log is a prefix of the table's, so a further backup
+//! only adds to it. A backup takes these steps, and the copy changes for its readers only in the fourth:
+//!
+//! 1. It takes a lease, so that GC keeps the objects of the snapshots that are retained now.
+//! 2. It decides whether to refuse the destination, without writing to it.
+//! 3. It reads each object of those snapshots in the copy against its checksums, and copies the ones
+//!    that fail.
+//! 4. It adds the new entries to the copy's log, [atomically](import).
+//! 5. It deletes from the copy what the table no longer retains.
+
+mod content;
+mod entries;
+mod import;
+mod losses;
+mod verify;
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, future};
+use parking_lot::Mutex;
+use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Result, SnapshotId};
+use vlake_storage::Store;
+
+pub use self::content::{ContentCheck, CreateFileCheck};
+use self::content::{RetainedObject, stream_retained_objects};
+pub(crate) use self::import::BackupRecord;
+use self::losses::Losses;
+use crate::lease::BackupLease;
+use crate::log::Log;
+use crate::objects::REQUEST_CONCURRENCY;
+use crate::reachability::{Extent, Reachability};
+use crate::{Catalog, CatalogOptions, DataFile, Snapshot, Table, is_managed_path};
+
+/// A round fails if its lease has lapsed, or if another backup has extended the copy meanwhile.
+const MAX_ROUND_COUNT: usize = 3;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BackupReport {
+    pub snapshot: SnapshotId,
+    pub oldest_snapshot: SnapshotId,
+    /// What this call has written, with the log entries.
+    pub object_count: u64,
+    pub size_bytes: u64,
+    /// Objects that the table has lost, and without which the copy's snapshots can be read.
+    pub damaged_paths: Vec<Arc<str>>,
+}
+
+impl BackupReport {
+    fn add_object(&mut self, size_bytes: u64) {
+        self.object_count += 1;
+        self.size_bytes += size_bytes;
+    }
+}
+
+/// Fails if a backup must not write a registered file to this path of its destination.
+type CheckPath = dyn Fn(&str) -> Result<()> + Send + Sync;
+
+pub struct BackupDestination {
+    pub store: Arc<dyn Store>,
+    pub check_path: Box<CheckPath>,
+}
+
+/// What the rounds of a backup share.
+struct Backup {
+    /// That of the destination.
+    catalog: Catalog,
+    destination: BackupDestination,
+    create_check: CreateFileCheck,
+    memory: MemoryBudget,
+    report: Mutex<BackupReport>,
+}
+
+/// One attempt, with one head.
+struct Round<'a> {
+    backup: &'a Backup,
+    source: &'a Log,
+    destination: &'a Log,
+    head: &'a Snapshot,
+    reachability: Reachability,
+    /// The last entry of the copy.
+    copied_id: SnapshotId,
+    /// The earlier backups have copied the files below this id.
+    copied_file_id_end: FileId,
+    losses: Mutex<Losses>,
+}
+
+impl Table {
+    /// Replaces only objects of `destination` that an earlier backup of this table has written. Files
+    /// in read-only sources are not copied.
+    pub async fn back_up(
+        &self,
+        destination: BackupDestination,
+        create_check: CreateFileCheck,
+        memory_bytes: usize,
+    ) -> Result<BackupReport> {
+        let environment = self.get_environment().clone();
+        let options =
+            CatalogOptions { cache_size_bytes: memory_bytes / 2, ..self.get_options().clone() };
+        let catalog = Catalog::new(environment, destination.store.clone(), None, options);
+        let copy = catalog.insert_table(self.get_name());
+        let (memory, report) = (MemoryBudget::new(memory_bytes / 2), Mutex::default());
+        let backup = Backup { catalog, destination, create_check, memory, report };
+        let mut round_count = 0;
+        loop {
+            round_count += 1;
+            copy.inner.log.complete_last_import(0).await?;
+            let copied_id = entries::find_last_entry(&copy.inner.log).await?;
+            let (head, lease) = self.lease_retained_snapshots().await?;
+            let result = Box::pin(backup.run_round(self, &copy, copied_id, &head, &lease)).await;
+            lease.release().await;
+            let Err(error) = result else { return Ok(backup.report.into_inner()) };
+            let has_changed = error.kind() == ErrorKind::Conflict
+                || error.is_damage() && self.get_fresh_head().await?.get_id() > head.get_id();
+            if has_changed && round_count < MAX_ROUND_COUNT {
+                continue;
+            }
+            return Err(match error.kind() {
+                ErrorKind::Conflict => Error::unavailable(error.to_string()),
+                _ if error.is_damage() => Error::corrupt(format!(
+                    "{error}. Verify and repair table {}, and repeat the backup",
+                    self.get_name()
+                )),
+                _ => error,
+            });
+        }
+    }
+}
+
+impl Backup {
+    async fn run_round(
+        &self,
+        table: &Table,
+        copy: &Table,
+        copied_id: SnapshotId,
+        head: &Snapshot,
+        lease: &BackupLease,
+    ) -> Result<()> {
+        let (source, destination) = (&table.inner.log, &copy.inner.log);
+        // A damaged copy may not open until this backup has repaired it.
+        let copied_head = match copy.get_fresh_head().await {
+            Err(error) if error.is_damage() || error.kind() == ErrorKind::TableNotFound => None,
+            copied_head => Some(copied_head?),
+        };
+        let round = Round {
+            backup: self,
+            source,
+            destination,
+            head,
+            reachability: Reachability::compute(source, head, Extent::Head).await?,
+            copied_id,
+            copied_file_id_end: copied_head.as_ref().map_or(0, Snapshot::get_next_file_id),
+            losses: Mutex::default(),
+        };
+        if copied_head.is_some_and(|it| it.get_uuid() != head.get_uuid()) {
+            return Err(round.create_history_error(copied_id));
+        }
+        let damaged_entries = round.compare_entries().await?;
+        round.check_registered_files().await?;
+
+        round.repair_entries(damaged_entries).await?;
+        round.copy_objects().await?;
+        let losses = std::mem::take(&mut *round.losses.lock());
+        let (snapshot, oldest_snapshot) =
+            (head.get_id(), losses.find_oldest_snapshot(source, head).await?);
+        let record = BackupRecord { placeholder_id: copied_id + 1, snapshot, oldest_snapshot };
+        let import = round.stage_entries(record).await?;
+        lease.release().await;
+        if copied_id < snapshot {
+            import.commit().await?;
+        } else if (destination.read_backup_record().await?)
+            .is_none_or(|it| (it.snapshot, it.oldest_snapshot) != (snapshot, oldest_snapshot))
+        {
+            destination.write_backup_record(record).await?;
+        }
+
+        // An earlier backup may have stopped before its sweep, so this one lists all buckets.
+        let copied_head = Snapshot::new(head.get_state().clone(), destination.objects.clone());
+        copy.sweep_with_retries(copied_head, 0).await?;
+        destination.delete_bundles(snapshot).await?;
+        let mut report = self.report.lock();
+        (report.snapshot, report.oldest_snapshot) = (snapshot, oldest_snapshot);
+        report.damaged_paths =
+            [losses.reported_paths, round.losses.into_inner().reported_paths].concat();
+        Ok(())
+    }
+}
+
+impl Round<'_> {
+    /// Their paths are the user's, so the destination may have other files there.
+    async fn check_registered_files(&self) -> Result<()> {
+        let check = |it: RetainedObject| async move {
+            let Some((file_id, file)) = it.file.as_ref().filter(|it| !is_managed_path(&it.1.path))
+            else {
+                return Ok(());
+            };
+            (self.backup.destination.check_path)(&file.path)?;
+            if *file_id < self.copied_file_id_end
+                || self.head.get_removed_files().contains(*file_id)
+            {
+                return Ok(());
+            }
+            let _reservation = self.backup.memory.reserve(it.estimate_memory_bytes()).await;
+            match it.check(&self.destination.objects, self.backup.create_check).await {
+                Err(error) if error.kind() == ErrorKind::Corrupt => Err(create_path_error(file)),
+                Err(error) if error.kind() != ErrorKind::ObjectNotFound => Err(error),
+                _ => Ok(()),
+            }
+        };
+        let checks = stream_retained_objects(&self.reachability).map_ok(check);
+        checks.try_buffer_unordered(REQUEST_CONCURRENCY).boxed().try_collect().await
+    }
+
+    async fn copy_objects(&self) -> Result<()> {
+        let copy = |it: RetainedObject| async move {
+            let _reservation = self.backup.memory.reserve(it.estimate_memory_bytes()).await;
+            match self.copy_object(&it).await {
+                Err(error) if error.is_damage() => {
+                    self.losses.lock().add_object(self.head, it, error)
+                }
+                result => result,
+            }
+        };
+        let copies = stream_retained_objects(&self.reachability).map_ok(copy);
+        copies.try_buffer_unordered(REQUEST_CONCURRENCY).boxed().try_collect().await
+    }
+
+    /// Fails with damage if the copy lacks the content, and cannot get it.
+    async fn copy_object(&self, object: &RetainedObject) -> Result<()> {
+        let (source, destination) = (&*self.source.objects, &*self.destination.objects);
+        let create_check = self.backup.create_check;
+        let is_intact = match object.check(destination, create_check).await {
+            Err(error) if !error.is_damage() => return Err(error),
+            Err(error) if error.kind() == ErrorKind::Corrupt => {
+                self.check_replacement(object, error).await.map(|()| false)?
+            }
+            result => result.is_ok(),
+        };
+        let copy = async {
+            if is_intact {
+                let trailers = [source, destination].map(|it| object.read_trailer(it));
+                if let [left, right] = &future::try_join_all(trailers).await?[..]
+                    && left == right
+                {
+                    return Ok(None);
+                }
+            }
+            object.copy(source, destination, create_check).await.map(Some)
+        };
+        let size_bytes = match copy.await {
+            Err(error) if error.is_damage() && is_intact => None,
+            size_bytes => size_bytes?,
+        };
+        let Some(size_bytes) = size_bytes else { return Ok(()) };
+        self.backup.report.lock().add_object(size_bytes);
+        match object.check(destination, create_check).await {
+            Err(error) if error.is_damage() => Err(Error::unavailable(format!(
+                "the destination does not return what the backup has written: {error}"
+            ))),
+            result => result.map(drop),
+        }
+    }
+
+    /// Fails unless the `damage` is to a copy of `object`. At the path of a registered file, the
+    /// destination may have a file of its owner, or one that the copy of a table needs.
+    async fn check_replacement(&self, object: &RetainedObject, damage: Error) -> Result<()> {
+        let Some((file_id, file)) = object.file.as_ref().filter(|it| !is_managed_path(&it.1.path))
+        else {
+            return Ok(());
+        };
+        if *file_id < self.copied_file_id_end && !self.is_path_in_use(file).await? {
+            return Ok(());
+        }
+        let is_removed = self.head.get_removed_files().contains(*file_id);
+        Err(if is_removed { damage } else { create_path_error(file) })
+    }
+
+    /// Whether a table of the destination has other content at the path of `file`.
+    async fn is_path_in_use(&self, file: &DataFile) -> Result<bool> {
+        let catalog = &self.backup.catalog;
+        for name in catalog.list_tables().await? {
+            let head = catalog.open_table(&name).await?.get_cached_head()?;
+            let Some(file_id) = head.find_file_ids(&[file.path.to_string()]).await?[0] else {
+                continue;
+            };
+            let other = head.get_file(file_id).await?;
+            let object = RetainedObject { object: (&other).into(), file: Some((file_id, other)) };
+            match object.check(&self.destination.objects, self.backup.create_check).await {
+                Err(error) if error.is_damage() => {}
+                result => return result.map(|_| true),
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn create_path_error(file: &DataFile) -> Error {
+    Error::invalid_argument(format!(
+        "the destination has another file at {:?}. If that path was registered again with other \
+         content, delete the earlier file from the destination, or back up to a new location",
+        file.path
+    ))
+}

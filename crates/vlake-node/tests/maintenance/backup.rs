@@ -1,0 +1,339 @@
+//! A backup that succeeds restores, and one that does not leaves the earlier backup as it was.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use vlake_api::PurgeRequest;
+use vlake_cluster::Role;
+use vlake_core::{ErrorKind, RowId};
+use vlake_storage::{Fault, Request, RequestKind, Store};
+
+use crate::support::*;
+
+const WRITER_ROLES: [Role; 2] = [Role::Query, Role::Ingest];
+
+fn is_write(request: &Request<'_>) -> bool {
+    matches!(request.kind, RequestKind::Put | RequestKind::PutIfAbsent | RequestKind::Delete)
+}
+
+/// Fails every write after the first `write_count`.
+fn stop_writes(store: &TestStore, write_count: usize) {
+    let count = AtomicUsize::new(0);
+    store.0.set_fault_hook(move |request| {
+        (is_write(&request) && count.fetch_add(1, Ordering::Relaxed) >= write_count)
+            .then_some(Fault::Fail)
+    });
+}
+
+/// A table with every kind of object, whose retained snapshots have two generations and a removed file.
+async fn create_indexed_table() -> TestNode {
+    let source = TestNode::start(&Role::ALL).await;
+    for start in (0..400).step_by(40) {
+        source.append_rows(start..start + 40).await;
+    }
+    source.rebuild_index().await;
+    source.write_export("exports/a.parquet", 400..420).await;
+    source.write_export("exports/b.parquet", 400..430).await;
+    source.change_files(&["exports/a.parquet"], &[]).await;
+    source.delete_rows(0..200).await;
+    source.change_files(&["exports/b.parquet"], &["exports/a.parquet"]).await;
+    source.rebuild_index().await;
+    source.append_rows(430..440).await;
+    sleep(Duration::from_secs(5)).await;
+    source
+}
+
+/// Takes the index role away, so that the table changes only by the test's calls.
+async fn freeze_table(source: TestNode) -> TestNode {
+    source.node.stop().await;
+    source.store.start_node(&WRITER_ROLES, 3).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_that_stops_after_any_write_restores_the_old_or_the_new_snapshots() {
+    let (source, first_copy) = (TestNode::start(&Role::ALL).await, TestStore::new());
+    source.append_rows(0..200).await;
+    source.rebuild_index().await;
+    source.back_up(&first_copy).await.unwrap();
+    let old_history = source.read_history().await.unwrap();
+    // The copy never gets the side objects and checkpoints of these snapshots.
+    for start in (200..300).step_by(10) {
+        source.append_rows(start..start + 10).await;
+        source.delete_rows(10 * start..11 * start).await;
+    }
+    source.rebuild_index().await;
+    source.expire_history().await;
+    source.delete_rows(0..10).await;
+    source.append_rows(300..310).await;
+    let source = freeze_table(source).await;
+    let new_history = source.read_history().await.unwrap();
+
+    let mut outcomes = Vec::new();
+    for write_count in 0.. {
+        let copy = first_copy.copy_objects().await;
+        stop_writes(&copy, write_count);
+        let result = source.back_up(&copy).await;
+        let (problems, history) = copy.restore_table().await.unwrap();
+        assert_eq!(problems, [""; 0], "write_count {write_count}");
+        assert!(history == old_history || history == new_history, "write_count {write_count}");
+        outcomes.push(history == new_history);
+        if result.is_ok() {
+            break;
+        }
+        copy.0.clear_fault_hook();
+        source.back_up(&copy).await.unwrap();
+        copy.assert_restores(&new_history).await;
+        assert_eq!(copy.list_paths("/bundles/").await, [""; 0]);
+    }
+    assert!(outcomes.is_sorted() && !outcomes[0] && outcomes[outcomes.len() - 20], "{outcomes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_backup_of_a_recreated_table_is_completed_after_any_write() {
+    let source = TestNode::start(&WRITER_ROLES).await;
+    for id in 0..5 {
+        source.append_rows(id..id + 1).await;
+    }
+    source.node.drop_table(TABLE, None).await.unwrap();
+    source.create_table(TABLE).await;
+    source.append_rows(10..20).await;
+    let history = source.read_history().await.unwrap();
+    for write_count in 0.. {
+        let copy = TestStore::new();
+        stop_writes(&copy, write_count);
+        if source.back_up(&copy).await.is_ok() {
+            break;
+        }
+        match copy.restore_table().await {
+            Ok(restored) => assert_eq!(restored, (Vec::new(), history.clone())),
+            Err(error) => assert_eq!(error.kind(), ErrorKind::TableNotFound),
+        }
+        copy.0.clear_fault_hook();
+        source.back_up(&copy).await.unwrap();
+        copy.assert_restores(&history).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_to_the_copy_before_any_write_of_a_backup_keeps_its_table_readable() {
+    let (source, first_copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..1).await;
+    source.back_up(&first_copy).await.unwrap();
+    for id in 1..8 {
+        source.append_rows(id..id + 1).await;
+    }
+    let mut outcomes = Vec::new();
+    for write_index in 0.. {
+        let copy = first_copy.copy_objects().await;
+        let standby = copy.start_node(&WRITER_ROLES, 4).await;
+        standby.get_status().await;
+        // The backup has a handle of its own, whose writes wait from this one on.
+        let handle = copy.create_handle();
+        let (committer, count) = (standby.clone(), Arc::new(AtomicUsize::new(0)));
+        let commit = async move { committer.append_rows(99..100).await }.boxed().shared();
+        let hook_count = count.clone();
+        handle.0.set_fault_hook(move |request| {
+            (is_write(&request) && hook_count.fetch_add(1, Ordering::Relaxed) >= write_index)
+                .then(|| Fault::Hold(commit.clone().boxed()))
+        });
+        let result = source.back_up(&handle).await.map(drop).map_err(|error| error.kind());
+        if count.load(Ordering::Relaxed) <= write_index {
+            break;
+        }
+        let history = standby.read_history().await.unwrap();
+        let row_count = if result.is_ok() { 8 } else { 1 };
+        let expected: Vec<_> = (0..row_count).chain([99]).map(RowId::Int64).collect();
+        assert_eq!(history.values().last().unwrap(), &expected, "write_index {write_index}");
+        copy.assert_restores(&history).await;
+        standby.node.stop().await;
+        outcomes.push(result);
+    }
+    outcomes.dedup();
+    assert_eq!(outcomes, [Err(ErrorKind::InvalidArgument), Ok(())]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_finds_and_the_next_backup_repairs_each_damaged_or_missing_object_of_the_copy() {
+    let (source, copy) = (freeze_table(create_indexed_table().await).await, TestStore::new());
+    let history = source.read_history().await.unwrap();
+    source.back_up(&copy).await.unwrap();
+    copy.assert_restores(&history).await;
+    assert_eq!(source.back_up(&copy).await.unwrap().copied_object_count, 0);
+    let mut objects = copy.read_objects().await;
+    objects.retain(|path, _| !path.ends_with("/log/backup"));
+    for extension in ["a.parquet", ".files", ".base", ".delta", ".checkpoint", ".change", ".keys"] {
+        assert!(objects.keys().any(|path| path.ends_with(extension)), "{extension}");
+    }
+    for (path, content) in &objects {
+        for is_missing in [true, false] {
+            match is_missing {
+                true => copy.0.delete(path).await.unwrap(),
+                false => _ = copy.flip_bit(path).await,
+            }
+            if [".parquet", ".base", ".delta", ".model"].iter().any(|it| path.ends_with(it)) {
+                let (problems, _) = copy.restore_table().await.unwrap();
+                assert!(problems.iter().any(|it| it.contains(path)), "{path}: {problems:?}");
+            }
+            let report = source.back_up(&copy).await.expect(path);
+            assert_eq!(report.copied_object_count, 1, "{path}");
+            assert_eq!(copy.0.get(path).await.unwrap(), content, "{path}");
+        }
+    }
+    copy.assert_restores(&history).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_object_of_the_table_is_never_copied() {
+    let source = freeze_table(create_indexed_table().await).await;
+    let history = source.read_history().await.unwrap();
+    let complete_copy = TestStore::new();
+    source.back_up(&complete_copy).await.unwrap();
+    let mut outcomes = Vec::new();
+    for path in complete_copy.list_paths(".").await {
+        let (content, copy) = (source.store.flip_bit(&path).await, TestStore::new());
+        let result = source.back_up(&copy).await;
+        assert_eq!(copy.0.head(&path).await.unwrap(), None, "{path}");
+        match &result {
+            Err(error) => assert!(error.to_string().contains(&path), "{path}: {error}"),
+            Ok(report) => {
+                assert_eq!(report.damaged_paths, [path.as_str()]);
+                let restored = copy.copy_objects().await.start_node(&[Role::Query], 5).await;
+                let expected = history.clone().split_off(&report.oldest_snapshot);
+                assert!(restored.read_history().await.expect(&path) == expected, "{path}");
+                restored.node.stop().await;
+            }
+        }
+        outcomes.push(result.ok().map(|it| it.oldest_snapshot > 1));
+        source.store.0.put(&path, content).await.unwrap();
+        assert_eq!(source.back_up(&copy).await.unwrap().oldest_snapshot, 1);
+        assert_eq!(copy.list_paths(".").await, complete_copy.list_paths(".").await);
+    }
+    assert!([None, Some(true), Some(false)].iter().all(|it| outcomes.contains(it)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repaired_table_is_backed_up_without_the_snapshots_that_lost_an_object() {
+    let (source, copy) = (TestNode::start(&Role::ALL).await, TestStore::new());
+    source.append_rows(0..100).await;
+    source.rebuild_index().await;
+    let lost_paths =
+        [source.store.list_paths(".base").await, source.store.list_paths("/data/").await];
+    source.append_rows(100..200).await;
+    for paths in &lost_paths {
+        source.store.0.delete(&paths[0]).await.unwrap();
+    }
+    assert_eq!(source.back_up(&copy).await.unwrap_err().kind(), ErrorKind::Corrupt);
+    source.change_files(&[], &[&lost_paths[1][0]]).await;
+    source.rebuild_index().await;
+
+    let report = source.back_up(&copy).await.unwrap();
+    assert_eq!(report.damaged_paths.len(), 2);
+    let (problems, history) = copy.restore_table().await.unwrap();
+    assert_eq!(problems, [""; 0]);
+    assert!(history.keys().copied().eq(report.oldest_snapshot..=report.snapshot));
+    assert_eq!(history[&report.snapshot], Vec::from_iter((100..200).map(RowId::Int64)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_file_at_a_registered_path_refuses_the_backup_before_any_write() {
+    let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    let path = "exports/a.parquet";
+    source.append_rows(0..10).await;
+    source.write_export(path, 10..20).await;
+    source.change_files(&[path], &[]).await;
+    copy.0.put(path, source.store.0.get(path).await.unwrap()).await.unwrap();
+    copy.flip_bit(path).await;
+    let objects = copy.read_objects().await;
+    let error = source.back_up(&copy).await.unwrap_err();
+    assert!(error.to_string().contains("has another file at"), "{error}");
+    assert_eq!(copy.read_objects().await, objects);
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_that_the_copy_of_another_table_needs_is_not_replaced() {
+    let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    let path = "exports/a.parquet";
+    source.write_export(path, 0..10).await;
+    source.change_files(&[path], &[]).await;
+    source.back_up(&copy).await.unwrap();
+    copy.0.delete(path).await.unwrap();
+
+    let other = TestNode::start(&WRITER_ROLES).await;
+    other.create_table("other").await;
+    other.write_export(path, 10..20).await;
+    other.node.add_files("other", vec![path.to_owned()], None).await.unwrap();
+    other.node.back_up_table("other", copy.0.clone(), |_| Ok(())).await.unwrap();
+    assert_eq!(source.back_up(&copy).await.unwrap_err().kind(), ErrorKind::InvalidArgument);
+    assert_eq!(copy.0.get(path).await.unwrap(), other.store.0.get(path).await.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_after_one_that_stopped_before_its_sweep_deletes_purged_rows() {
+    let (source, copy) = (TestNode::start(&Role::ALL).await, TestStore::new());
+    source.append_rows(0..10).await;
+    let old_path = source.store.list_paths("/data/").await.remove(0);
+    source.back_up(&copy).await.unwrap();
+    // Later buckets, of which a sweep lists only one at random.
+    for _ in 0..4200 {
+        source.delete_rows(0..1).await;
+    }
+    source.node.purge_table(TABLE, PurgeRequest { cursor: None, wait: true }).await.unwrap();
+    copy.0.set_fault_hook(|request| {
+        (request.kind == RequestKind::Delete && request.path.ends_with(".parquet"))
+            .then_some(Fault::Fail)
+    });
+    source.back_up(&copy).await.unwrap_err();
+    for _ in 0..5 {
+        let copy = copy.copy_objects().await;
+        assert!(copy.0.head(&old_path).await.unwrap().is_some());
+        source.back_up(&copy).await.unwrap();
+        assert_eq!(copy.0.head(&old_path).await.unwrap(), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_that_takes_many_retentions_of_a_busy_table_ends() {
+    let (source, copy) = (create_indexed_table().await, TestStore::new());
+    let request = serde_json::from_value(serde_json::json!({"retention_seconds": 2})).unwrap();
+    source.node.update_table(TABLE, request, None).await.unwrap();
+    // The first request for each index object is slow, so the table replaces it meanwhile.
+    let seen_paths = Mutex::new(std::collections::BTreeSet::new());
+    copy.0.set_fault_hook(move |request| {
+        (request.path.ends_with(".base") && seen_paths.lock().insert(request.path.to_owned()))
+            .then(|| Fault::Hold(sleep(Duration::from_secs(90)).boxed()))
+    });
+    let change_table = async {
+        for id in 1000.. {
+            source.append_rows(id..id + 1).await;
+            source.rebuild_index().await;
+        }
+    };
+    let report = tokio::select! {
+        report = timeout(Duration::from_secs(600), source.back_up(&copy)) => report.unwrap().unwrap(),
+        () = change_table => unreachable!(),
+    };
+    assert_eq!(report.damaged_paths, [""; 0]);
+    assert!(source.get_status().await.oldest_snapshot > report.snapshot);
+    assert_eq!(copy.restore_table().await.unwrap().0, [""; 0]);
+
+    source.expire_history().await;
+    for path in copy.list_paths(".base").await {
+        assert_eq!(source.store.0.head(&path).await.unwrap(), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_without_a_record_and_with_a_gap_in_its_last_entries_is_continued() {
+    let source = freeze_table(create_indexed_table().await).await;
+    // What an interrupted backup of an earlier release leaves.
+    let copy = source.store.copy_objects().await;
+    let entry = format!("{TABLE}/log/0/000/{}", source.get_status().await.snapshot - 2);
+    copy.0.delete(&entry).await.unwrap();
+    source.append_rows(500..510).await;
+    source.back_up(&copy).await.unwrap();
+    copy.assert_restores(&source.read_history().await.unwrap()).await;
+}

@@ -1,0 +1,4 @@
+//! Backups and purges of real tables, on in-memory stores with a simulated clock.
+
+mod backup;
+mod support;
