@@ -10,10 +10,17 @@ The recipe of 0.1.0 was a shell loop that had to copy objects in the right order
 | Copy the objects of all retained snapshots, and then the log up to the newest | Chosen. The copy is a prefix of the same log. It needs no format of its own, a node opens it as any store, and the next backup only adds to it. |
 
 The node copies, and not the command, because the command has neither the store's credentials nor its directory. A write token
-can therefore make a node write wherever it may, and for that reason a backup never replaces an object.
+can therefore make a node write wherever it may, and for that reason a backup replaces only what an earlier backup of the table has written.
 
-If garbage collection deletes an object under a backup, the round starts again from the newer snapshot. A lease would avoid
-that, but would let a crashed backup hold garbage.
+The first design trusted names and sizes, wrote the log in ascending order, and started again whenever garbage collection deleted an object under it.
+Independent testers (models) found nine bugs in it, so it was designed again. Each part has its file:
+
+| Part | File |
+| --- | --- |
+| The new entries are added atomically | [bug-interrupted-backup-destroys-earlier-backup.md](bug-interrupted-backup-destroys-earlier-backup.md) |
+| Every object is read against its checksums | [bug-backup-copies-damaged-file-and-keeps-it.md](bug-backup-copies-damaged-file-and-keeps-it.md) |
+| The copy expires the snapshots that it cannot have | [bug-backup-fails-after-documented-repair.md](bug-backup-fails-after-documented-repair.md) |
+| A lease holds garbage collection | [bug-backup-of-busy-table-never-ends.md](bug-backup-of-busy-table-never-ends.md) |
 
 ## Sources
 

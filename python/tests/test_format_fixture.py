@@ -111,7 +111,6 @@ def test_follower_goes_on_following_its_source(directory):
         check_rows(table, [*rows[1:], new_row])
 
 
-@pytest.mark.xfail(strict=True, reason="a backup omits registered files that have been removed")
 def test_backup_restores_and_is_continued(directory):
     restored = shutil.copytree(directory / "backup", directory / "restored")
     with open_table(restored, "loaded", "--roles", "query") as table:

@@ -132,6 +132,28 @@ fn backup_is_incremental_and_a_node_serves_it_without_the_original() {
 }
 
 #[test]
+fn backup_that_would_write_into_a_source_is_refused() {
+    let warehouse = TempDir::new().unwrap();
+    let root = warehouse.path().to_str().unwrap();
+    let sources = ["first/t", "second/export", "third/t/data/1"].map(|it| format!("{root}/{it}"));
+    sources.iter().for_each(|source| std::fs::create_dir_all(source).unwrap());
+    let flags = Vec::from_iter(sources.iter().flat_map(|source| ["--source", source.as_str()]));
+    let server = Server::start(&flags);
+    server.create_table(4);
+    let rows = create_rows(0, &generate_vectors(1, 10, 4));
+    server.write_file("store/export/a.parquet", encode_parquet(&rows));
+    server.run_json_command("add-files t export");
+    let back_up = |to| server.post("/v1/tables/t/backup", json!({"to": format!("{root}/{to}")}));
+    for to in ["first", "absent/../first/t/copy", "second", "third"] {
+        back_up(to).expect_error(400, "invalid_argument", "one of its sources");
+    }
+    back_up("first/t/absent/../../../copy").expect_status(200);
+    for source in &sources {
+        assert_eq!(list_files(source.as_ref()).len(), 1, "{source}");
+    }
+}
+
+#[test]
 fn nodes_with_their_own_peer_addresses_form_a_cluster_and_report_their_version() {
     let first = Server::start(&["--peer-listen", "127.0.0.1:0"]);
     let second = first.start_peer(&["--peer-listen", "127.0.0.1:0"]);
