@@ -9,6 +9,7 @@ use vlake_core::{Error, ErrorKind, FileId, Result, RowId, SnapshotId};
 use crate::command::{Change, Command};
 use crate::keys::{Key, KeyRecord};
 use crate::operation::count_rows;
+use crate::origins::NewRows;
 use crate::paths::{Scope, find_file_object_kind};
 use crate::replacement::check_no_source;
 use crate::state::{State, Watermarks};
@@ -16,7 +17,9 @@ use crate::tombstones::TombstoneBatch;
 use crate::{
     AttributeDefinition, BaseRun, Build, BuildOutput, DataFile, DeltaRun, FoldRound, Generation,
 };
-use crate::{BacklogLimits, Purge, RemovedFile, Replacement, is_managed_path};
+use crate::{
+    BacklogLimits, Purge, RemovedFile, Replacement, RowOrigins, RowPosition, is_managed_path,
+};
 use crate::{BuildFailure, FileSet, ObjectKind, Operation, PendingWrite, Receipt, WriteRoute};
 
 /// Returns `Conflict` with the formatted message unless the condition holds.
@@ -129,7 +132,7 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
         }
         Operation::ReplaceFiles { files, is_registration, replacement, limits } => {
             let (replacement, is_registration) = (Some(replacement), *is_registration);
-            let limits = limits.map(|limits| BacklogLimits { is_acknowledged: true, ..limits });
+            let limits = *limits;
             apply_write(
                 state,
                 Write { files, replaced_ids: None, is_registration, limits, replacement },
@@ -272,9 +275,14 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
         add_tombstones(state, replaced_ids, state.pending.list_later_files());
     }
     let file_ids = append_files(state, files)?;
+    let is_acknowledged = limits.is_some_and(|limits| limits.is_acknowledged);
     if let Some(replacement) = replacement {
         replacement.delete_added_rows(state, file_ids.start);
         replacement.carry_deletes(state, file_ids.start);
+        let is_effective = route == WriteRoute::Direct || is_acknowledged;
+        let snapshot = if is_effective { state.id } else { NewRows::PENDING };
+        state.new_rows.add_files(file_ids.clone(), files, snapshot);
+        retire_new_rows(state);
     }
     if route == WriteRoute::Direct {
         state.row_count += row_count;
@@ -285,7 +293,8 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
         file_ids,
         row_count,
         is_deferred: route == WriteRoute::Deferred,
-        is_acknowledged: limits.is_some_and(|limits| limits.is_acknowledged),
+        // The deletes of the removed files' rows must reach their copies.
+        is_acknowledged: is_acknowledged || replacement.is_some(),
         replaced_ids: replaced_ids.cloned(),
         replacement: replacement.cloned(),
     });
@@ -299,6 +308,7 @@ fn reveal_writes(state: &mut State, predicate: impl Fn(&PendingWrite) -> bool) {
         add_tombstones(state, write.replaced_ids.as_ref(), invisible_files);
         state.row_count += write.row_count;
         write.replacement.inspect(|replacement| replacement.take_effect(state));
+        state.new_rows.reveal_files(write.file_ids.clone(), state.id);
         let first_file_id = write.file_ids.start;
         let receipt = Receipt { snapshot: state.id, row_count: write.row_count, first_file_id };
         let record = KeyRecord::Commit { content_hash: 0, receipt };
@@ -322,12 +332,21 @@ fn release_write(state: &mut State, first_file_id: FileId, files: &[DataFile]) -
     );
     state.pending.add_void_files(write.file_ids.clone());
     // GC deletes a file index once its first id is covered.
-    let files: Vec<_> = files.iter().map(|file| DataFile { index: None, ..file.clone() }).collect();
+    let mut files: Vec<_> =
+        files.iter().map(|file| DataFile { index: None, ..file.clone() }).collect();
+    if write.is_acknowledged && !state.is_entry_before_v3 {
+        // Its rows stay before those that were written after its acknowledgement.
+        for (file_id, file) in write.file_ids.clone().zip(&mut files) {
+            let start = RowPosition::at_file(file_id);
+            file.origins.get_or_insert_with(|| Arc::new(RowOrigins::from_start(start)));
+        }
+    }
     let new_file_ids = append_files(state, &files)?;
     for (file_id, file) in new_file_ids.clone().zip(&files) {
         record_path(state, &file.path, file_id);
     }
     write.replacement.inspect(|it| it.delete_added_rows(state, new_file_ids.start));
+    state.new_rows.move_files(write.file_ids.clone(), new_file_ids.clone());
     state.tombstones.extend_to_files(write.file_ids.start, new_file_ids);
     state.build.as_ref().map(|build| build.id).map_or(Ok(()), |id| abandon_build(state, id))
 }
@@ -419,6 +438,11 @@ fn retire_tombstones(state: &mut State) {
         state.last_retired_snapshot = state.last_retired_snapshot.max(snapshot);
         state.retired_file_id_end = state.retired_file_id_end.max(end);
     }
+    retire_new_rows(state);
+}
+
+fn retire_new_rows(state: &mut State) {
+    state.new_rows.retire(state.tombstones.iterate_batches().next().map(|batch| batch.snapshot));
 }
 
 fn get_generation(state: &mut State, number: u64) -> Result<&mut Generation> {

@@ -321,6 +321,7 @@ impl From<State> for state::State {
             files_with_skipped_rows: Arc::default(),
             pending: Default::default(),
             removals: Default::default(),
+            new_rows: Default::default(),
             source: None,
             last_write_snapshot: 0,
             last_detach_snapshot: 0,

@@ -6,7 +6,7 @@
 //!
 //! | Concern | Modules |
 //! | --- | --- |
-//! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones`, `replacement`, `removals`, `pending`, `columns`, `attributes`, `id_runs` |
+//! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones`, `replacement`, `removals`, `origins`, `pending`, `columns`, `attributes`, `id_runs` |
 //! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `tombstone_chunks`, `objects`, `format_v1` |
 //! | Reading | `head`, `probe`, `polling`, `snapshot` |
 //! | Writing | `submit`, `forward`, `committer`, `lifecycle`, `peers`, `write_permit`, `write_window` |
@@ -39,6 +39,7 @@ mod log;
 mod objects;
 mod operation;
 mod options;
+mod origins;
 mod path_table;
 mod paths;
 mod peers;
@@ -73,6 +74,7 @@ pub use id_runs::{IdRun, RowPosition};
 pub use lease::FenceLease;
 pub use operation::{IdempotencyKey, Operation, Receipt};
 pub use options::CatalogOptions;
+pub use origins::RowOrigins;
 pub use paths::{ObjectKind, canonicalize_registered_path, is_managed_path};
 pub use pending::{BacklogLimits, FileSet, PendingWrite, PendingWrites, WriteRoute};
 pub use replacement::{CarriedDeletes, RemovedFile, Replacement, SourceChange, SourceVersion};

@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_core::Result;
-use vlake_core::envelope::Format;
+use vlake_core::envelope::{Format, run_with_version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::DataFile;
@@ -34,6 +34,9 @@ pub(crate) struct PathTable {
 pub(crate) struct RecordBlock {
     pub byte_range: Range<u32>,
     checksum: u32,
+    /// Of the records. 0 before version 3.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    format_version: u32,
 }
 
 impl RecordBlock {
@@ -43,7 +46,9 @@ impl RecordBlock {
         let mut files = Vec::new();
         while !content.is_empty() {
             let file;
-            (file, content) = postcard::take_from_bytes(content).ok()?;
+            (file, content) =
+                run_with_version(self.format_version, || postcard::take_from_bytes(content))
+                    .ok()?;
             files.push(file);
         }
         Some(files)
@@ -74,7 +79,11 @@ impl PathTable {
             let content: Vec<u8> = files.iter().fold(Vec::new(), add_file);
             let start = end;
             end += content.len() as u32;
-            RecordBlock { byte_range: start..end, checksum: xxh3_64(&content) as u32 }
+            RecordBlock {
+                byte_range: start..end,
+                checksum: xxh3_64(&content) as u32,
+                format_version: FORMAT_VERSION,
+            }
         };
         let record_blocks = files.chunks(BLOCK_PATH_COUNT).map(describe_block).collect();
         Self { record_blocks, ..Self::from_paths(files.iter().map(|file| &*file.path)) }

@@ -211,7 +211,10 @@ impl Snapshot {
     /// index entries and uncovered files need.
     pub fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId, row: u32) -> bool {
         let state = self.get_state();
-        state.removals.is_hidden(file_id, row) || state.tombstones.is_hidden(id, file_id)
+        state.removals.is_hidden(file_id, row)
+            || state.tombstones.is_hidden(id, file_id)
+                && (state.new_rows.find_snapshot(file_id, row))
+                    .is_none_or(|snapshot| state.tombstones.is_hidden_after(id, file_id, snapshot))
     }
 
     /// Whether a tombstone hides the rows with `id` in any file.

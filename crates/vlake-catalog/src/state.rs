@@ -13,6 +13,7 @@ use crate::attributes::Attributes;
 use crate::files::FileChunk;
 use crate::id_runs::IdRuns;
 use crate::keys::{Key, KeyRecord, KeyRun};
+use crate::origins::NewRows;
 use crate::paths::Namespace;
 use crate::removals::Removals;
 use crate::tombstone_chunks::TombstoneChunk;
@@ -82,6 +83,8 @@ pub(crate) struct State {
     pub files_with_skipped_rows: Arc<RoaringBitmap>,
     pub pending: PendingWrites,
     pub removals: Removals,
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub new_rows: NewRows,
     pub source: Option<Arc<SourceVersion>>,
     /// The last entry of format version 3 that committed a write, or made one visible.
     #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
@@ -137,6 +140,7 @@ impl State {
             files_with_skipped_rows: Arc::default(),
             pending: PendingWrites::default(),
             removals: Removals::default(),
+            new_rows: NewRows::default(),
             source: None,
             last_write_snapshot: 0,
             last_detach_snapshot: 0,

@@ -135,6 +135,13 @@ impl Tombstones {
         self.layers.iter().any(|layer| layer.has_batch(hash, id, |batch| batch.hides_file(file_id)))
     }
 
+    /// As [`Self::is_hidden`], for the batches after `snapshot`.
+    pub fn is_hidden_after(&self, id: RowIdRef<'_>, file_id: FileId, snapshot: SnapshotId) -> bool {
+        let is_match =
+            |batch: &TombstoneBatch| batch.snapshot > snapshot && batch.hides_file(file_id);
+        self.layers.iter().any(|layer| layer.has_batch(hash_id(id), id, is_match))
+    }
+
     /// Whether any batch has `id`.
     pub fn contains(&self, id: RowIdRef<'_>) -> bool {
         let hash = hash_id(id);

@@ -9,7 +9,7 @@ use vlake_core::{
     Error, FileId, IdType, MAX_DIMENSION, Metric, OutlyingClusters, Result, SnapshotId,
 };
 
-use crate::{Calibration, Column, FileSet};
+use crate::{Calibration, Column, FileSet, RowOrigins};
 
 /// Fixed when the table is created, apart from `retention_seconds`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +74,9 @@ pub struct DataFile {
     pub new_columns: Option<Vec<Column>>,
     /// The values of columns that the file lacks. Without them, its path gives Hive partitions.
     pub partition_values: Option<Arc<[(String, PartitionValue)]>>,
+    /// `None` if each row's origin is its own position.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub origins: Option<Arc<RowOrigins>>,
 }
 
 /// The value of a column in all rows of a file. It is stored, so add variants at the end only.

@@ -103,7 +103,7 @@ impl Format {
         version: u32,
         payload: &[u8],
     ) -> Result<T> {
-        PAYLOAD_VERSION.sync_scope(version, || self.deserialize(payload))
+        run_with_version(version, || self.deserialize(payload))
     }
 
     /// Decodes every version up to this format's. Version 1 is decoded as `V1` and passed to `upgrade`.
@@ -117,6 +117,11 @@ impl Format {
             (version, payload) => self.deserialize_version(version, payload),
         }
     }
+}
+
+/// Runs `deserialize` on a part of a payload of format `version`.
+pub fn run_with_version<T>(version: u32, deserialize: impl FnOnce() -> T) -> T {
+    PAYLOAD_VERSION.sync_scope(version, deserialize)
 }
 
 /// For `#[serde(deserialize_with)]` on a field that format version 3 has added. An older payload

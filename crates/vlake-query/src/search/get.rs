@@ -87,7 +87,7 @@ async fn read_response(
     Ok(GetResponse { snapshot: view.snapshot.get_id(), rows, column_types })
 }
 
-/// The last live row with `id` in file order, and its vector.
+/// The live row with `id` that was written last, and its vector.
 pub(super) async fn read_query_row(
     context: &Context<'_>,
     table: &TableState,

@@ -1,6 +1,7 @@
 //! Finds the live rows with given ids: in the runs of the id index, and in the ids of the data files
 //! after them. Both only name candidates, and the snapshot decides which of them are live.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -38,7 +39,8 @@ struct Lookup<'a> {
     candidates: parking_lot::Mutex<Vec<(usize, RowPosition)>>,
 }
 
-/// Returns each live row with one of `ids`, with the index of the id's first occurrence, ascending.
+/// Returns each live row with one of `ids`, with the index of the id's first occurrence. They are ordered by
+/// that index, and then by their origins.
 pub(super) async fn find_rows(
     context: &Context<'_>,
     table: &TableState,
@@ -68,7 +70,21 @@ pub(super) async fn find_rows(
         let mut stored_ids = read_rows(view, positions, read).await?.into_iter();
         rows.retain(|&(index, _)| stored_ids.next().as_ref() == Some(&ids[index]));
     }
+    sort_by_origin(view, &mut rows).await?;
     Ok(rows)
+}
+
+/// `rows` are sorted by index. A copy of a file has a later id than files whose rows are later.
+async fn sort_by_origin(view: &View, rows: &mut [(usize, RowPosition)]) -> Result<()> {
+    let groups = rows.chunk_by(|left, right| left.0 == right.0).filter(|rows| rows.len() > 1);
+    let positions: Vec<_> = groups.flatten().map(|(_, it)| (it.file_id, it.row)).collect();
+    let find_origins = |file_id, file: DataFile, rows: Vec<u32>| async move {
+        Ok(rows.into_iter().map(|row| file.find_origin(RowPosition { file_id, row })).collect())
+    };
+    let origins = read_rows(view, positions.clone(), find_origins).await?;
+    let origins: BTreeMap<_, RowPosition> = positions.into_iter().zip(origins).collect();
+    rows.sort_by_key(|(index, it)| (*index, origins.get(&(it.file_id, it.row))));
+    Ok(())
 }
 
 /// Applies the deletion vectors, and sorts the remaining `candidates`.

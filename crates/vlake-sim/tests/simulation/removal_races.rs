@@ -93,6 +93,55 @@ fn rows_that_are_deleted_while_a_replacement_is_planned_stay_deleted() {
 }
 
 #[test]
+fn delete_before_a_replacement_takes_effect_hides_its_copies_and_none_of_its_new_rows() {
+    for phase in ["planned", "retired", "pending", "released"] {
+        let configure: fn(&mut Config) = match phase {
+            "planned" => |_| {},
+            "retired" => fold_at_once,
+            _ => limit_backlog,
+        };
+        run_scenario(configure, async |simulation| {
+            let mut replacement = register_files(simulation).await?;
+            replacement.new_rows = simulation.generate_rows([0]);
+            replacement.rows.extend(replacement.new_rows.clone());
+            let (build_trap, hold) = hold_request(simulation, match_put("/builds/", ".base"));
+            let trap = match phase {
+                "planned" | "retired" => simulation.set_pause_trap(is_data_read),
+                _ => build_trap,
+            };
+            let interfere = async {
+                trap.wait_for_hit().await?;
+                simulation.get_machine(1).write_once(Write::Delete(vec![0, 1000])).await?;
+                match phase {
+                    "retired" => drop(simulation.wait_until_settled().await?),
+                    "released" => {
+                        [2, 3].into_iter().for_each(|it| simulation.get_machine(it).crash())
+                    }
+                    _ => {}
+                }
+                simulation.get_machine(0).resume();
+                drop(hold);
+                anyhow::Ok(())
+            };
+            let machine = simulation.get_machine(0);
+            let (snapshot, outcome) =
+                futures::join!(machine.write_once(Write::Replace(replacement)), interfere);
+            outcome.and(Ok(snapshot?))?;
+            assert_eq!(machine.search(Query::default()).await?.results.len(), 299, "{phase}");
+            let released_count = simulation.get_counter("vlake_released_rows_total");
+            assert_eq!(released_count > 0, phase == "released");
+            simulation.clear_faults();
+            simulation.request_rebuild().await;
+            simulation.wait_until_settled().await?;
+            assert_eq!(count_live_rows(simulation).await?, 299, "{phase}");
+            delete_rows(simulation, 0..1).await;
+            assert_eq!(count_live_rows(simulation).await?, 298, "{phase}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn rows_that_are_deleted_while_a_purge_copies_their_file_stay_deleted() {
     for is_retired in [false, true] {
         let configure: fn(&mut Config) = if is_retired { fold_at_once } else { |_| {} };

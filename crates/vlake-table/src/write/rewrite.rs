@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
-use vlake_catalog::{DataFile, ObjectKind, Receipt, Replacement, Snapshot, Table};
+use vlake_catalog::{
+    DataFile, ObjectKind, Receipt, Replacement, RowOrigins, RowPosition, Snapshot, Table,
+};
 use vlake_core::{Deadline, Error, ErrorKind, FileId, MemoryBudget, Priority, Result};
 
 use super::prepare::{PreparedWrite, remove_known_columns};
@@ -63,7 +65,7 @@ impl Writer {
 
     /// The copies are staged under `head`, whose deleted rows they lack.
     async fn copy_file(&self, head: &Snapshot, file: &PurgedFile) -> Result<Vec<DataFile>> {
-        let PurgedFile { record, deleted_rows, .. } = file;
+        let PurgedFile { id, record, deleted_rows } = file;
         if deleted_rows.len() == u64::from(record.row_count) {
             return Ok(Vec::new());
         }
@@ -103,8 +105,14 @@ impl Writer {
             let Some((_, content)) = piece.transpose().map_err(add_path)? else { break };
             copies.push(self.stage_copy(head, &rules, content).await.map_err(add_path)?);
         }
-        let row_count: u64 = copies.iter().map(|copy| u64::from(copy.row_count)).sum();
-        if row_count + deleted_rows.len() != u64::from(record.row_count) {
+        let mut row_count = 0;
+        for copy in &mut copies {
+            // The origins of a file that vlake wrote are consecutive, so those of its copies fit in them.
+            let start = record.find_origin(RowPosition { file_id: *id, row: row_count });
+            copy.origins = Some(Arc::new(RowOrigins::from_start(start)));
+            row_count += copy.row_count;
+        }
+        if u64::from(row_count) + deleted_rows.len() != u64::from(record.row_count) {
             return Err(add_path(Error::internal(format!("its copies have {row_count} rows"))));
         }
         Ok(copies)

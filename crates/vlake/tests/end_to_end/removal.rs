@@ -2,7 +2,9 @@
 
 use std::fs;
 use std::ops::Range;
+use std::sync::Arc;
 
+use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -118,10 +120,13 @@ fn table_recovers_from_a_lost_file() {
     );
     write_export(&server, "restored", &vectors, 0..100);
     change_files(&server, &["restored"], &["a"]).expect_status(200);
+    // The tombstone does not tell whether the lost file had its id.
     write_export(&server, "half", &vectors, 100..150);
+    change_files(&server, &["half"], &["b"]).expect_error(400, "invalid_argument", "id 106");
+    write_export(&server, "half", &vectors, 107..150);
     change_files(&server, &["half"], &["b"]).expect_status(200);
     server.build_index();
-    assert_ids(&server, (0..150).filter(|id| ![5, 6, 106].contains(id)));
+    assert_ids(&server, (0..100).chain(107..150).filter(|id| ![5, 6].contains(id)));
     assert_eq!(server.get_status()["rebuild_error"], Value::Null);
 
     delete_export(&server, "half");
@@ -154,4 +159,104 @@ fn path_can_be_registered_again_with_other_content() {
     assert_ids(&server, 200..300);
     change_files(&server, &["b"], &[]).expect_status(200);
     assert_ids(&server, 100..300);
+}
+
+/// Each row is an id, the value of all components of its vector, and a label.
+fn write_labeled_rows(server: &Server, name: &str, rows: &[(i64, f32, &str)]) {
+    let vectors = Vec::from_iter(rows.iter().map(|row| vec![row.1; DIMENSION]));
+    let columns: [(_, ArrayRef); 3] = [
+        ("id", Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.0)))),
+        ("vector", create_rows(0, &vectors)["vector"].clone()),
+        ("label", Arc::new(StringArray::from_iter_values(rows.iter().map(|row| row.2)))),
+    ];
+    let content = encode_parquet(&RecordBatch::try_from_iter(columns).unwrap());
+    server.write_file(&format!("store/lake/{name}.parquet"), content);
+}
+
+fn register_labeled_rows(
+    server: &Server,
+    name: &str,
+    rows: &[(i64, f32, &str)],
+    remove: &[&str],
+) -> Reply {
+    write_labeled_rows(server, name, rows);
+    change_files(server, &[name], remove)
+}
+
+fn get_labels(server: &Server, ids: &[i64]) -> String {
+    let reply = server.post("/v1/tables/t/get", json!({"ids": ids, "columns": ["label"]}));
+    let reply = reply.expect_status(200);
+    let rows = reply["rows"].as_array().unwrap().iter();
+    Vec::from_iter(rows.map(|row| row["columns"]["label"].as_str().unwrap())).join(" ")
+}
+
+#[test]
+fn file_that_is_rewritten_in_place_loses_no_row_to_a_delete_in_another_file() {
+    let (server, vectors) = create_table();
+    delete_ids(&server, &[100]);
+    write_export(&server, "a", &vectors, 0..101);
+    change_files(&server, &["a"], &["a"]).expect_error(400, "invalid_argument", "id 100");
+    change_files(&server, &[], &["a"]).expect_status(200);
+    change_files(&server, &["a"], &[]).expect_status(200);
+    assert_ids(&server, 0..200);
+}
+
+#[test]
+fn columns_tell_a_deleted_row_from_a_live_one_with_its_id_and_vector() {
+    let server = Server::start(&[]);
+    server.create_table(DIMENSION);
+    let (deleted, live, new) = ((1, 1.0, "deleted"), (1, 1.0, "live"), (1, 2.0, "new"));
+    register_labeled_rows(&server, "a", &[deleted], &[]).expect_status(200);
+    delete_ids(&server, &[1]);
+    register_labeled_rows(&server, "b", &[live], &[]).expect_status(200);
+    for rows in [[live, new], [(1, 1.0, "changed"), live]] {
+        let reply = register_labeled_rows(&server, "c", &rows, &["a", "b"]);
+        reply.expect_error(400, "invalid_argument", "changed copy of a deleted row");
+    }
+    register_labeled_rows(&server, "c", &[new, live, deleted], &["a", "b"]).expect_status(200);
+    assert_eq!(get_labels(&server, &[1]), "live new");
+}
+
+#[test]
+fn replacements_keep_the_order_of_rows_that_share_an_id() {
+    let server = Server::start(&[]);
+    server.create_table(DIMENSION);
+    let a = [(1, 1.0, "a1"), (3, 1.0, "a3"), (4, 1.0, "a4")];
+    let b = [(1, 2.0, "b1"), (2, 2.0, "b2")];
+    let c = [(2, 3.0, "c2"), (3, 3.0, "c3"), (4, 1.0, "c4")];
+    let d = [(1, 4.0, "d1"), (2, 4.0, "d2"), (3, 4.0, "d3")];
+    for (name, rows) in [("a", &a[..]), ("b", &b), ("c", &c), ("d", &d)] {
+        register_labeled_rows(&server, name, rows, &[]).expect_status(200);
+    }
+    let (ca, db) = ([&c[..], &a].concat(), [&d[..], &b].concat());
+    let all = [&db[..], &ca].concat();
+    let steps: [(_, &[_], &[_]); 4] = [
+        ("b2", &b, &["b"]),
+        ("ca", &ca, &["a", "c"]),
+        ("db", &db, &["b2", "d"]),
+        ("all", &all, &["ca", "db"]),
+    ];
+    for (name, rows, remove) in steps {
+        register_labeled_rows(&server, name, rows, remove).expect_status(200);
+        assert_eq!(
+            get_labels(&server, &[1, 2, 3, 4]),
+            "a1 b1 d1 b2 c2 d2 a3 c3 d3 a4 c4",
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn purge_keeps_the_row_that_a_search_by_id_uses() {
+    let (server, vectors) = (Server::start(&[]), generate_vectors(3, 2, DIMENSION));
+    server.create_table(DIMENSION);
+    for (ids, vector) in [[1, 10, 11, 12], [1, 20, 21, 22]].iter().zip(&vectors) {
+        let rows = ids.map(|id| json!({"id": id, "vector": vector}));
+        server.post("/v1/tables/t/append", json!({"rows": rows})).expect_status(200);
+    }
+    for id in [11, 12] {
+        delete_ids(&server, &[id]);
+        assert_eq!(server.run_json_command("purge t")["rewritten_file_count"], 1);
+        assert_eq!(server.search_ids(json!({"id": 1, "k": 1, "exact": true})), [20]);
+    }
 }
