@@ -86,3 +86,8 @@ Four query nodes and MinIO on one idle machine of 8 cores, with 3 appends a seco
 
 On four servers an append still takes 15 ms longer than with 0.1.0, which is the price of the part and the completion over one put. It buys
 that no writer can hold the lock. A writer outside the cluster announces nothing, and competes with the probes as it did in 0.1.0.
+
+## The listings are gone
+
+A listing [proves no absence](bug-minio-without-read-quorum-returns-deleted-row.md), so probes read again, and pause during a put. The
+conditional completion stays, and [every other put](bug-hedged-put-destroys-acknowledged-file-on-minio.md) is now a multipart upload too.

@@ -3,16 +3,19 @@
 //! A put that does not report success has an unknown outcome. The committer then reads the log and
 //! plans the batch again: if its entry was stored, every command finds its own key in the state.
 
-use std::sync::Arc;
+pub(crate) mod waiters;
+
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
 
+use self::waiters::{WaiterId, Waiters};
 use crate::apply::apply;
 use crate::checkpoint::Checkpoint;
 use crate::command::{Change, Command, StoredCommand};
@@ -33,12 +36,16 @@ const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A competitor needs the rest of a lost put, a read and a put, which take about this many puts.
 const PAUSE_PUT_COUNT: u32 = 4;
 
+/// The first put is the first estimate of the usual one, up to this duration.
+const MAX_FIRST_PUT_DURATION: Duration = Duration::from_millis(250);
+
 /// A put that is unanswered for this many usual puts is sent again.
 const HEDGE_PUT_COUNT: u32 = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Submission<C = Command> {
     pub table_uuid: u128,
+    pub waiter: WaiterId,
     /// The head when the command was first submitted. Its key cannot be in an older entry, unless
     /// it is a client's.
     pub first_snapshot: SnapshotId,
@@ -50,7 +57,8 @@ pub(crate) struct Submission<C = Command> {
 impl<C> Submission<C> {
     pub fn replace_command<D>(&self, command: D) -> Submission<D> {
         let Self { table_uuid, first_snapshot, checked_snapshot, .. } = *self;
-        Submission { table_uuid, first_snapshot, checked_snapshot, command }
+        let waiter = self.waiter.clone();
+        Submission { table_uuid, waiter, first_snapshot, checked_snapshot, command }
     }
 }
 
@@ -61,13 +69,20 @@ pub(crate) enum Outcome {
     Rejected(Error),
     /// Keys newer than `checked_snapshot` have moved into the key index. Search it and submit again.
     Stale,
+    /// The submitter did not confirm in time that it still waits.
+    Unconfirmed,
 }
 
 type Reply = oneshot::Sender<Result<Outcome>>;
 
+struct QueuedSubmission {
+    submission: Submission,
+    reply: Reply,
+}
+
 #[derive(Default)]
 struct Queue {
-    waiting: Vec<(Submission, Reply)>,
+    waiting: Vec<QueuedSubmission>,
     is_task_running: bool,
 }
 
@@ -84,6 +99,7 @@ pub(crate) struct Committer {
     pub streak: tokio::sync::Mutex<Streak>,
     is_checkpoint_running: AtomicBool,
     pub window: Mutex<WriteWindow>,
+    pub waiters: Waiters,
 }
 
 impl Committer {
@@ -96,6 +112,7 @@ impl Committer {
             streak: streak.into(),
             is_checkpoint_running: false.into(),
             window: Mutex::new(WriteWindow::new()),
+            waiters: Waiters::default(),
         }
     }
 }
@@ -104,6 +121,11 @@ impl CatalogOptions {
     /// The time for which a committer stops, so that one competitor can win an entry.
     fn compute_gap(&self, put_duration: Duration) -> Duration {
         (put_duration * PAUSE_PUT_COUNT).min(self.max_busy_duration / 2)
+    }
+
+    /// The time within which a working committer answers: three puts and a gap.
+    pub(crate) fn compute_answer_time(&self, put_duration: Duration) -> Duration {
+        put_duration * 3 + self.compute_gap(put_duration)
     }
 
     /// The longest put with which two puts and a gap take at most `duration`.
@@ -115,9 +137,16 @@ impl CatalogOptions {
 impl Streak {
     /// Leaves a gap for each competitor that has just won an entry, so that all take turns. Without
     /// any, it leaves one gap after `max_busy_duration`, for a node that has not won yet.
-    async fn pause_if_due(&mut self, options: &CatalogOptions, competitor_count: usize) {
-        let (gap, max_busy_duration) =
-            (options.compute_gap(self.mean_put_duration), options.max_busy_duration);
+    ///
+    /// `competitor_count` is `None` on a connected node. Its peers can forward, so it shortens its gap
+    /// on a slow store.
+    async fn pause_if_due(&mut self, options: &CatalogOptions, competitor_count: Option<usize>) {
+        let gap = match competitor_count {
+            Some(_) => self.mean_put_duration * PAUSE_PUT_COUNT,
+            None => options.compute_gap(self.mean_put_duration),
+        };
+        let (competitor_count, max_busy_duration) =
+            (competitor_count.unwrap_or(0), options.max_busy_duration);
         let pause = (gap * competitor_count.max(1) as u32).min(max_busy_duration * 3 / 2);
         if self.last_put_end.elapsed() < pause {
             if competitor_count == 0 && self.started_at.elapsed() < max_busy_duration {
@@ -130,6 +159,9 @@ impl Streak {
 
     fn record_put(&mut self, started_at: Instant, is_won: bool) {
         self.last_put_end = Instant::now();
+        if self.mean_put_duration.is_zero() {
+            self.mean_put_duration = started_at.elapsed().min(MAX_FIRST_PUT_DURATION);
+        }
         self.mean_put_duration = (self.mean_put_duration * 7 + started_at.elapsed()) / 8;
         if !is_won {
             self.started_at = self.last_put_end;
@@ -169,13 +201,21 @@ fn plan_batch(table: &Table, head: &Head, submissions: &[Submission]) -> Plan {
     };
     let outcomes =
         submissions.iter().map(|it| admit(it).unwrap_or_else(Outcome::Rejected)).collect();
-    let entry = state.filter(|_| !commands.is_empty()).map(|state| {
-        let body = Body::Commands { checkpoint: state.checkpoint.clone(), commands };
-        let entry = head.create_entry(&table.inner.log.objects, body);
-        let state = State { entry_nonce: entry.nonce, ..state };
-        (entry, state)
-    });
-    Plan { outcomes, entry }
+    let state = state.filter(|_| !commands.is_empty());
+    Plan { outcomes, entry: state.map(|state| create_commands_entry(table, head, state, commands)) }
+}
+
+/// `state` is the one after `commands`.
+fn create_commands_entry(
+    table: &Table,
+    head: &Head,
+    state: State,
+    commands: Vec<StoredCommand>,
+) -> (Entry, State) {
+    let body = Body::Commands { checkpoint: state.checkpoint.clone(), commands };
+    let entry = head.create_entry(&table.inner.log.objects, body);
+    let state = State { entry_nonce: entry.nonce, ..state };
+    (entry, state)
 }
 
 /// Counts the attempts of one commit that made no progress.
@@ -202,7 +242,7 @@ impl Table {
         let (reply, outcome) = oneshot::channel();
         let was_running = {
             let mut queue = self.inner.committer.queue.lock();
-            queue.waiting.push((submission, reply));
+            queue.waiting.push(QueuedSubmission { submission, reply });
             std::mem::replace(&mut queue.is_task_running, true)
         };
         if !was_running {
@@ -216,59 +256,52 @@ impl Table {
             let mut streak = self.inner.committer.streak.lock().await;
             {
                 let mut queue = self.inner.committer.queue.lock();
-                queue.waiting.retain(|(_, reply)| !reply.is_closed());
+                queue.waiting.retain(|it| !it.reply.is_closed());
                 queue.is_task_running = !queue.waiting.is_empty();
                 if !queue.is_task_running {
                     return;
                 }
             }
-            // A connected node that has hedged is also waiting for this one, so a pause would not help it.
-            let is_connected =
-                self.inner.peers.as_ref().is_some_and(|it| it.cluster.is_connected());
-            let competitor_count =
-                if is_connected { 0 } else { self.inner.head.count_competitors() };
-            streak.pause_if_due(self.get_options(), competitor_count).await;
-            let mut replies = Vec::new();
-            let outcomes: Vec<_> = match self.commit_batch(&mut streak, &mut replies).await {
+            streak.pause_if_due(self.get_options(), self.count_competitors()).await;
+            let mut batch = Vec::new();
+            let outcomes: Vec<_> = match self.commit_batch(&mut streak, &mut batch).await {
                 Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),
-                Err(error) => replies.iter().map(|_| Err(error.clone())).collect(),
+                Err(error) => batch.iter().map(|_| Err(error.clone())).collect(),
             };
-            for (reply, outcome) in replies.into_iter().zip(outcomes) {
-                reply.send(outcome).ok();
+            for (queued, outcome) in batch.into_iter().zip(outcomes) {
+                queued.reply.send(outcome).ok();
             }
         }
     }
 
-    /// Takes submissions from the queue, and returns an outcome for each that it adds to `replies`.
+    /// `None` on a connected node. A peer that has hedged is also waiting for this one, so yielding
+    /// would not help it.
+    fn count_competitors(&self) -> Option<usize> {
+        let is_connected = self.inner.peers.as_ref().is_some_and(|it| it.cluster.is_connected());
+        (!is_connected).then(|| self.inner.head.count_competitors())
+    }
+
+    /// Takes submissions from the queue, and returns an outcome for each that it leaves in `batch`.
     async fn commit_batch(
         &self,
         streak: &mut Streak,
-        replies: &mut Vec<Reply>,
+        batch: &mut Vec<QueuedSubmission>,
     ) -> Result<Vec<Outcome>> {
-        let mut submissions = Arc::new(Vec::new());
         let mut backoff = Backoff::default();
         // Whether the cached head was probed after the last submission joined the batch.
         let mut is_fresh = false;
         loop {
             if !is_fresh {
                 let waiting = &mut self.inner.committer.queue.lock().waiting;
-                let count = waiting.len().min(MAX_BATCH_SIZE - replies.len());
-                for (submission, reply) in waiting.drain(..count) {
-                    Arc::make_mut(&mut submissions).push(submission);
-                    replies.push(reply);
-                }
+                let count = waiting.len().min(MAX_BATCH_SIZE - batch.len());
+                batch.extend(waiting.drain(..count));
             }
-            let (table, head, batch) = (self.clone(), self.inner.head.get(), submissions.clone());
-            let commands = batch.iter().map(|submission| &submission.command);
-            let is_large =
-                head.snapshot.as_ref().is_some_and(|it| is_large_batch(it.get_state(), commands));
-            let job = move || plan_batch(&table, &head, &batch);
-            let Plan { outcomes, entry } = self.inner.log.objects.run_job(is_large, job).await;
+            batch.retain(|it| !it.reply.is_closed());
+            let Plan { outcomes, entry } = self.plan_confirmed_batch(batch).await;
             match entry {
                 Some((entry, state)) => {
                     if self.put_entry(entry, Some(state), streak, &mut backoff).await? {
-                        metrics::histogram!("vlake_catalog_batch_size")
-                            .record(replies.len() as f64);
+                        metrics::histogram!("vlake_catalog_batch_size").record(batch.len() as f64);
                         return Ok(outcomes);
                     }
                     is_fresh = false;
@@ -286,6 +319,59 @@ impl Table {
         }
     }
 
+    /// Plans on the cached head. Removes each submission that its submitter does not confirm for the
+    /// planned entry, and plans the rest again.
+    async fn plan_confirmed_batch(&self, batch: &mut Vec<QueuedSubmission>) -> Plan {
+        let (head, mut confirmed) = (self.inner.head.get(), BTreeSet::new());
+        loop {
+            let submissions: Vec<_> = batch.iter().map(|it| it.submission.clone()).collect();
+            let commands = submissions.iter().map(|submission| &submission.command);
+            let is_large =
+                head.snapshot.as_ref().is_some_and(|it| is_large_batch(it.get_state(), commands));
+            let (table, job_head) = (self.clone(), head.clone());
+            let job = move || plan_batch(&table, &job_head, &submissions);
+            let plan = self.inner.log.objects.run_job(is_large, job).await;
+            if plan.entry.is_none() {
+                return plan;
+            }
+            let mut missing: BTreeSet<WaiterId> = (batch.iter().zip(&plan.outcomes))
+                .filter(|(_, outcome)| matches!(outcome, Outcome::Committed(_)))
+                .map(|(queued, _)| queued.submission.waiter.clone())
+                .filter(|waiter| !confirmed.contains(waiter))
+                .collect();
+            confirmed.extend(self.request_confirmations(head.id + 1, &missing).await);
+            missing.retain(|waiter| !confirmed.contains(waiter));
+            if missing.is_empty() {
+                return plan;
+            }
+            for queued in batch.extract_if(.., |it| missing.contains(&it.submission.waiter)) {
+                queued.reply.send(Ok(Outcome::Unconfirmed)).ok();
+            }
+        }
+    }
+
+    /// Returns once entry `id` exists, and puts entries without commands up to it if no one else does.
+    pub(crate) async fn fill_log(&self, id: SnapshotId) -> Result<()> {
+        let put_entries = async {
+            let (mut streak, mut backoff) =
+                (self.inner.committer.streak.lock().await, Backoff::default());
+            self.refresh_head().await?;
+            while let head = self.inner.head.get()
+                && let Some(snapshot) = head.snapshot.as_ref().filter(|_| head.id < id)
+            {
+                let state = State { id: head.id + 1, ..snapshot.get_state().clone() };
+                let (entry, state) = create_commands_entry(self, &head, state, Vec::new());
+                self.put_entry(entry, Some(state), &mut streak, &mut backoff).await?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            () = self.inner.head.wait_for_id(id) => Ok(()),
+            result = put_entries => result,
+        }
+    }
+
     /// Puts the entry that follows the cached head and leads to `state`. Returns false if the caller
     /// must plan again on the cached head, which may include this very entry.
     pub(crate) async fn put_entry(
@@ -296,7 +382,6 @@ impl Table {
         backoff: &mut Backoff,
     ) -> Result<bool> {
         let (id, head, started_at) = (entry.snapshot, &self.inner.head, Instant::now());
-        self.announce_put(id);
         let put = self.put_with_hedge(&entry, streak.mean_put_duration).await;
         let is_won = matches!(put, Ok(true));
         streak.record_put(started_at, is_won);
@@ -306,7 +391,16 @@ impl Table {
             self.start_checkpoint_if_due();
         } else {
             metrics::counter!("vlake_catalog_commit_retries_total").increment(1);
-            let read = head.read_ahead(head.get_id(), None).await;
+            let mut read = head.read_ahead(head.get_id(), None).await;
+            // A killed writer may have left a partial entry, which only `Store::get` repairs.
+            if matches!(put, Ok(false)) && head.get_id() < id && self.has_entry_locks() {
+                let log = &self.inner.log;
+                let path = log.get_path(id);
+                let duration = self.get_options().operation_timeout;
+                if let Ok(Ok(_)) = timeout(duration, log.objects.store.get(&path)).await {
+                    read = head.read_ahead(head.get_id(), None).await;
+                }
+            }
             if head.get_id() < id {
                 let error = put.and(read).err();
                 let error = error.unwrap_or_else(|| Error::unavailable("store rejected a put"));
@@ -340,12 +434,15 @@ impl Table {
                 sleep(MAX_QUEUE_DELAY).await;
             }
         };
-        let result = tokio::select! {
-            biased;
-            result = log.put(entry) => result,
-            result = hedge => result,
-            never = report_congestion => never,
+        let put = async {
+            tokio::select! {
+                biased;
+                result = log.put(entry) => result,
+                result = hedge => result,
+                never = report_congestion => never,
+            }
         };
+        let result = self.run_between_probes(entry.snapshot, put).await;
         if matches!(result, Ok(true)) {
             window.lock().record_put(started_at.elapsed(), was_unloaded);
         }

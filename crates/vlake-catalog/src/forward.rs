@@ -2,16 +2,17 @@
 //!
 //! A direct commit keeps a node from being blocked by its committer. But on a slow store it only races
 //! with the committer and slows it further, so the hedge waits until the store is fast compared with
-//! the time that has passed. See journal/commit-forwarding.md.
+//! the time that has passed. Senders that hedge together would need an entry each, so the losers forward
+//! to the winner. See journal/commit-forwarding.md.
 
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::future;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use vlake_cluster::{Address, Cluster, Delivery, Role, Service};
-use vlake_core::{Deadline, Result, SnapshotId};
+use vlake_core::{Deadline, Error, Result, SnapshotId};
 
 use crate::command::StoredCommand;
 use crate::committer::{Outcome, Submission};
@@ -19,10 +20,16 @@ use crate::peers::{Peers, Update};
 use crate::{Catalog, Table};
 
 const COMMIT: Service<(String, Submission<StoredCommand>, Deadline), (Outcome, Update)> =
-    Service::new("catalog.commit.v3");
+    Service::new("catalog.commit.v4");
 
 /// The share of a call's remaining time that one wait for the committer may take.
 const WAIT_DIVISOR: u32 = 3;
+
+/// The check of the store is not cancelled sooner, because it would start again on a distant store.
+const MIN_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A submission is sent to one committer this often while its confirmation is late.
+const MAX_SEND_COUNT: usize = 2;
 
 /// How long a call waits for its committer. Background work waits as long as a new call.
 pub(crate) fn compute_committer_timeout(deadline: Deadline) -> Duration {
@@ -46,22 +53,23 @@ impl Schedule {
     }
 
     /// Returns after `hedge_delay`, once the time since the start exceeds three of this node's puts and
-    /// a pause. A committer on the same store needs at most two puts and a pause. If the log has
-    /// advanced meanwhile, the committer is probably working, and gets a second `hedge_delay`.
-    async fn wait_until_hedge_is_due(&self, table: &Table, cluster: &Cluster) {
-        let mut hedge_at = self.started_at + self.hedge_delay;
+    /// a pause. A committer on the same store needs at most two puts and a pause. If `committer` has
+    /// written an entry meanwhile, it is probably working, and gets a second `hedge_delay`.
+    async fn wait_until_hedge_is_due(&self, table: &Table, peers: &Peers, committer: &Address) {
+        let (options, hedge_at) = (table.get_options(), self.started_at + self.hedge_delay);
         sleep_until(hedge_at - self.hedge_delay / 3).await;
-        loop {
+        let put_duration = loop {
             // The check itself takes the third put.
-            let limit = table.get_options().fit_put_duration(self.started_at.elapsed());
-            if cluster.is_store_faster_than(limit.max(Duration::from_millis(1))).await {
-                break;
+            let limit = options.fit_put_duration(self.started_at.elapsed()).max(MIN_CHECK_TIMEOUT);
+            if let Some(duration) = peers.cluster.measure_put_duration(limit).await {
+                break duration;
             }
-        }
-        sleep_until(hedge_at).await;
-        if table.inner.head.get_id() > self.first_snapshot {
-            hedge_at += self.hedge_delay;
-            sleep_until(hedge_at).await;
+        };
+        sleep_until(hedge_at.max(self.started_at + options.compute_answer_time(put_duration)))
+            .await;
+        let (_, entries) = table.inner.head.list_entries(self.first_snapshot);
+        if entries.iter().any(|entry| peers.find_writer(entry.writer).as_ref() == Some(committer)) {
+            sleep_until(hedge_at + self.hedge_delay).await;
         }
     }
 }
@@ -80,29 +88,98 @@ pub(crate) fn register_service(cluster: &Cluster, catalog: &Catalog) {
 }
 
 impl Table {
-    /// Returns the first outcome from any committer. The others may still commit `submission` too.
+    /// Returns the first outcome from any committer. The others may still commit `submission` too,
+    /// in the entries that its waiter confirms.
     pub(crate) async fn commit_through_any_node(
         &self,
-        submission: Submission,
+        submission: &Submission,
         schedule: Schedule,
     ) -> Result<Outcome> {
-        let Some(peers) = &self.inner.peers else { return self.commit_locally(submission).await };
-        let Some(committer) = peers.find_other_leader(Role::Ingest) else {
-            return self.commit_locally(submission).await;
+        let peers = self.inner.peers.as_ref();
+        let Some((peers, committer)) =
+            peers.zip(peers.and_then(|it| it.find_other_leader(Role::Ingest)))
+        else {
+            return self.commit_locally(submission.clone()).await;
         };
         let no_committer = Notify::new();
-        let forward = self.forward_commit(peers, committer, &submission, schedule, &no_committer);
+        let forward =
+            self.forward_commit(peers, committer.clone(), submission, schedule, &no_committer);
         let commit_directly = async {
-            let hedge = schedule.wait_until_hedge_is_due(self, &peers.cluster);
+            let hedge = schedule.wait_until_hedge_is_due(self, peers, &committer);
             future::select(pin!(no_committer.notified()), pin!(hedge)).await;
             metrics::counter!("vlake_catalog_forward_failures_total").increment(1);
-            self.commit_locally(submission.clone()).await
+            self.commit_without(peers, committer.clone(), submission, schedule).await
         };
         tokio::select! {
             biased;
             outcome = forward => Ok(outcome),
             outcome = commit_directly => outcome,
         }
+    }
+
+    /// Commits directly, except while a peer other than `committer` has written the newest entry. Such
+    /// a peer reaches the store, and gets the submission once.
+    async fn commit_without(
+        &self,
+        peers: &Peers,
+        committer: Address,
+        submission: &Submission,
+        schedule: Schedule,
+    ) -> Result<Outcome> {
+        let mut excluded = vec![committer];
+        loop {
+            let winner = tokio::select! {
+                biased;
+                winner = self.wait_for_winner(peers, schedule.first_snapshot, &excluded) => winner,
+                outcome = self.commit_locally(submission.clone()) => return outcome,
+            };
+            let call = self.send_submission(&peers.cluster, &winner, submission, schedule);
+            if let Ok(Ok(outcome)) = timeout(schedule.hedge_delay, call).await {
+                return Ok(outcome);
+            }
+            excluded.push(winner);
+        }
+    }
+
+    /// Returns a peer that answers calls and has written the newest entry, which follows entry `after`.
+    async fn wait_for_winner(
+        &self,
+        peers: &Peers,
+        after: SnapshotId,
+        excluded: &[Address],
+    ) -> Address {
+        let head = &self.inner.head;
+        loop {
+            let (id, entries) = head.list_entries(after.max(head.get_id().saturating_sub(1)));
+            if let Some(winner) = entries.last().and_then(|entry| peers.find_writer(entry.writer))
+                && !excluded.contains(&winner)
+                && self.is_peer_responsive(&winner).await
+            {
+                return winner;
+            }
+            head.wait_for_id(id + 1).await;
+        }
+    }
+
+    async fn send_submission(
+        &self,
+        cluster: &Cluster,
+        committer: &str,
+        submission: &Submission,
+        schedule: Schedule,
+    ) -> Result<Outcome> {
+        let stored = submission.replace_command(StoredCommand::from(&submission.command));
+        let request = (self.get_name().to_owned(), stored, schedule.deadline);
+        for _ in 0..MAX_SEND_COUNT {
+            let call = cluster.call_with_delivery(committer, &COMMIT, &request, Delivery::Control);
+            let (outcome, update) = cluster.run_while_reachable(committer, call).await?;
+            // The outcome holds even if this node cannot read the log.
+            self.apply_update(update).await.ok();
+            if !matches!(outcome, Outcome::Unconfirmed) {
+                return Ok(outcome);
+            }
+        }
+        Err(Error::unavailable(format!("{committer} got no confirmation from this node")))
     }
 
     /// Forwards to `committer` and then to each of its successors, until one answers. Notifies
@@ -115,17 +192,10 @@ impl Table {
         schedule: Schedule,
         no_committer: &Notify,
     ) -> Outcome {
-        let stored = submission.replace_command(StoredCommand::from(&submission.command));
-        let request = (self.get_name().to_owned(), stored, schedule.deadline);
-        let (cluster, mut views) = (&peers.cluster, peers.cluster.watch_view());
+        let mut views = peers.cluster.watch_view();
         loop {
-            let call = cluster.call_with_delivery(&committer, &COMMIT, &request, Delivery::Control);
-            match cluster.run_while_reachable(&committer, call).await {
-                Ok((outcome, update)) => {
-                    // The outcome holds even if this node cannot read the log.
-                    self.apply_update(update).await.ok();
-                    return outcome;
-                }
+            match self.send_submission(&peers.cluster, &committer, submission, schedule).await {
+                Ok(outcome) => return outcome,
                 Err(error) => tracing::debug!(%committer, %error, "forwarded commit failed"),
             }
             committer = loop {

@@ -21,7 +21,6 @@ use vlake_storage::PutOutcome;
 use crate::apply::apply;
 use crate::backup::BackupRecord;
 use crate::command::{Change, Command, Payload, StoredCommand};
-use crate::entry_locks::EntryLocks;
 use crate::keys::CommitKey;
 use crate::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::state::{CheckpointRef, Identity, State};
@@ -92,7 +91,6 @@ pub(crate) struct LoadedEntry {
 pub(crate) struct Log {
     pub table: Arc<str>,
     pub objects: Arc<Objects>,
-    pub locks: Arc<EntryLocks>,
     /// As last read, if the table is a backup.
     pub backup_record: Arc<Mutex<Option<BackupRecord>>>,
 }
@@ -103,13 +101,6 @@ impl Log {
     }
 
     pub async fn read_if_present(&self, id: SnapshotId) -> Result<Option<Entry>> {
-        if self.must_avoid_lock(id) && !self.contains(id).await? {
-            return Ok(None);
-        }
-        self.fetch_entry(id).await
-    }
-
-    async fn fetch_entry(&self, id: SnapshotId) -> Result<Option<Entry>> {
         let path = self.get_path(id);
         let content = self.run_request(&path, self.objects.store.get_if_present(&path)).await?;
         self.resolve_placeholder(content)
@@ -121,22 +112,12 @@ impl Log {
 
     /// Reads an entry that is known to exist.
     pub async fn read(&self, id: SnapshotId) -> Result<Entry> {
-        self.fetch_entry(id).await?.ok_or_else(|| self.create_missing_entry_error(id))
+        self.read_if_present(id).await?.ok_or_else(|| self.create_missing_entry_error(id))
     }
 
     pub async fn contains(&self, id: SnapshotId) -> Result<bool> {
         let path = self.get_path(id);
-        let store = &self.objects.store;
-        let head = if self.must_avoid_lock(id) {
-            store.head_without_lock(&path)
-        } else {
-            store.head(&path)
-        };
-        Ok(self.run_request(&path, head).await?.is_some())
-    }
-
-    fn must_avoid_lock(&self, id: SnapshotId) -> bool {
-        self.objects.store.has_blocking_reads() && self.locks.is_contended(id)
+        Ok(self.run_request(&path, self.objects.store.head(&path)).await?.is_some())
     }
 
     /// The store's timestamp of an existing entry. It may be older than the commit.

@@ -1,6 +1,7 @@
 //! Calls between the catalogs of a cluster. Each saves store requests, and each has a fallback that
 //! needs only the store.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,10 +13,12 @@ use vlake_cluster::{Address, Cluster, MemberState, Role, Service};
 use vlake_core::{Deadline, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::committer::waiters;
 use crate::log::Entry;
 use crate::{Catalog, Table, entry_locks, forward, write_permit};
 
-const ANNOUNCE: Service<(String, Update), ()> = Service::new("catalog.announce.v3");
+/// Also takes the sender's address and its [`Entry::writer`].
+const ANNOUNCE: Service<(String, Update, (Address, u32)), ()> = Service::new("catalog.announce.v4");
 /// Takes the caller's cached head, and answers after a probe that started later.
 const PROBE: Service<(String, SnapshotId), Update> = Service::new("catalog.probe.v3");
 
@@ -43,11 +46,31 @@ pub(crate) struct Peers {
     table_hash: u64,
     /// Of the last probe that read the store.
     probe_duration: Mutex<Duration>,
+    /// The [`Entry::writer`] of each member that has announced an entry.
+    writers: Mutex<BTreeMap<Address, u32>>,
 }
 
 impl Peers {
     pub fn new(cluster: Cluster, table: &str) -> Self {
-        Self { cluster, table_hash: xxh3_64(table.as_bytes()), probe_duration: Mutex::default() }
+        let (probe_duration, writers) = Default::default();
+        Self { cluster, table_hash: xxh3_64(table.as_bytes()), probe_duration, writers }
+    }
+
+    /// The peer whose entries have this [`Entry::writer`].
+    pub fn find_writer(&self, writer: u32) -> Option<Address> {
+        self.writers
+            .lock()
+            .iter()
+            .find(|(_, it)| **it == writer)
+            .map(|(address, _)| address.clone())
+    }
+
+    fn record_writer(&self, address: Address, writer: u32) {
+        let mut writers = self.writers.lock();
+        if writers.insert(address, writer).is_none() {
+            let view = self.cluster.get_view();
+            writers.retain(|address, _| view.find_member(address).is_some());
+        }
     }
 
     /// The number of available nodes with `role` that are preferred to this one.
@@ -68,11 +91,16 @@ impl Peers {
 pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
     entry_locks::register_service(cluster, catalog);
     forward::register_service(cluster, catalog);
+    waiters::register_service(cluster, catalog);
     write_permit::register_services(cluster, catalog);
     let get_catalog = catalog.create_weak_accessor();
-    cluster.register(&ANNOUNCE, move |(name, update)| {
+    cluster.register(&ANNOUNCE, move |(name, update, (address, writer))| {
         let table = get_catalog().map(|catalog| catalog.insert_table(&name));
-        async move { table?.apply_update(update).await }
+        async move {
+            let table = table?;
+            table.inner.peers.iter().for_each(|peers| peers.record_writer(address.clone(), writer));
+            table.apply_update(update).await
+        }
     });
     let get_catalog = catalog.create_weak_accessor();
     cluster.register(&PROBE, move |(name, known)| {
@@ -109,7 +137,8 @@ impl Table {
     pub(crate) fn announce_entries(&self, after: SnapshotId) {
         let Some(peers) = &self.inner.peers else { return };
         let (table, cluster) = (Arc::downgrade(&self.inner), peers.cluster.clone());
-        let request = (self.get_name().to_owned(), self.create_update(after));
+        let sender = (cluster.get_address().clone(), self.inner.log.objects.writer);
+        let request = (self.get_name().to_owned(), self.create_update(after), sender);
         let mut pending: Vec<Address> =
             cluster.get_view().members.iter().map(|member| member.address.clone()).collect();
         pending.retain(|address| address != cluster.get_address());
@@ -141,7 +170,7 @@ impl Table {
 
     /// One freshness probe. In a large cluster on a slow store, a few nodes probe for all others.
     pub(crate) async fn probe_head(&self, probe_number: u64) -> Result<()> {
-        let Some(peers) = &self.inner.peers else { return self.inner.head.probe_store().await };
+        let Some(peers) = &self.inner.peers else { return self.probe_between_puts().await };
         if *peers.probe_duration.lock() > MAX_FAST_PROBE_DURATION
             && !probe_number.is_multiple_of(DIRECT_PROBE_PERIOD)
             && let Some(address) = self.select_probing_peer(peers, probe_number)
@@ -150,16 +179,20 @@ impl Table {
             return Ok(());
         }
         let started_at = Instant::now();
-        self.inner.head.probe_store().await?;
+        self.probe_between_puts().await?;
         *peers.probe_duration.lock() = started_at.elapsed();
         Ok(())
     }
 
     async fn probe_peer(&self, peers: &Peers, address: &str) -> Result<()> {
         let request = (self.get_name().to_owned(), self.inner.head.get_id());
-        let call_timeout = (self.inner.prober.get_usual_duration() * PEER_PROBE_TIMEOUT_FACTOR)
+        let mut call_timeout = (self.inner.prober.get_usual_duration() * PEER_PROBE_TIMEOUT_FACTOR)
             .min(forward::compute_committer_timeout(Deadline::NONE))
             .max(self.get_options().peer_probe_timeout);
+        // The peer may be waiting for a put. All nodes would then read its entry at once.
+        if self.has_entry_locks() {
+            call_timeout += entry_locks::MAX_PROBE_PAUSE;
+        }
         self.apply_update(peers.cluster.call(address, &PROBE, &request, call_timeout).await?).await
     }
 

@@ -22,8 +22,8 @@ impl Table {
     /// Commits `operation`, which was planned on `seen`, at most once. Afterwards the cached head
     /// includes the commit, or the state that rejected it.
     ///
-    /// After `Unavailable` the outcome is unknown. After `Conflict` it was not applied, although a
-    /// forwarded copy may be once its rule holds again. After other errors it never will be.
+    /// After `Unavailable`, or if the future is dropped, the outcome is unknown, but the operation
+    /// cannot follow a commit that begins later. After other errors it is never applied.
     pub async fn commit(&self, seen: &Snapshot, operation: Operation) -> Result<Receipt> {
         self.commit_with_key(seen, operation, None).await
     }
@@ -64,10 +64,26 @@ impl Table {
         let first_snapshot = self.inner.head.get_id().max(seen.get_id());
         let keys_after = if key.is_some() { 0 } else { first_snapshot };
         let attempts = Box::pin(async {
-            match self
-                .submit_until_decided(seen, command, first_snapshot, keys_after, deadline)
-                .await
+            let waiter = self.register_waiter();
+            let submission = Submission {
+                table_uuid: seen.get_uuid(),
+                waiter: waiter.id.clone(),
+                first_snapshot,
+                checked_snapshot: first_snapshot,
+                command,
+            };
+            let mut result =
+                self.submit_until_decided(seen, submission, keys_after, deadline).await;
+            let last_entry = waiter.end_confirmations();
+            if let Err(error) = &result
+                && last_entry > 0
+                && is_refusal(error)
+                && let Some(found) =
+                    self.settle_copies(seen, &commit_key, keys_after, last_entry).await.transpose()
             {
+                result = found;
+            }
+            match result {
                 Err(error) if error.kind() == ErrorKind::TableNotFound => {
                     self.search_dropped_table(&commit_key, first_snapshot).await?.ok_or(error)
                 }
@@ -80,19 +96,30 @@ impl Table {
         Ok(receipt)
     }
 
+    /// One committer has rejected the command, but another may be putting it into an entry up to
+    /// `last_entry`. Returns its receipt if it is in the log once that entry exists.
+    async fn settle_copies(
+        &self,
+        seen: &Snapshot,
+        key: &CommitKey,
+        keys_after: SnapshotId,
+        last_entry: SnapshotId,
+    ) -> Result<Option<Receipt>> {
+        self.fill_log(last_entry).await?;
+        Ok(self.search_head(seen, key, &[], keys_after).await?.1)
+    }
+
     /// The command's key can be in the key index only after snapshot `keys_after`.
     async fn submit_until_decided(
         &self,
         seen: &Snapshot,
-        mut command: Command,
-        first_snapshot: SnapshotId,
+        mut submission: Submission,
         keys_after: SnapshotId,
         deadline: Deadline,
     ) -> Result<Receipt> {
-        let objects = &self.inner.log.objects;
-        let is_inline = !command.change.has_column_values()
-            && measure_encoded_size(&command.change) <= objects.options.max_inline_size_bytes;
-        let change = command.change.clone();
+        let (objects, change) = (&self.inner.log.objects, submission.command.change.clone());
+        let is_inline = !change.has_column_values()
+            && measure_encoded_size(&change) <= objects.options.max_inline_size_bytes;
         let removed_paths: BTreeSet<_> =
             change.get_removed_files().iter().map(|it| &it.path).collect();
         let mut new_files = Vec::from_iter(change.get_registered_files());
@@ -101,6 +128,7 @@ impl Table {
         // A committer that does not answer costs one timeout, not one in each attempt.
         let mut schedule = None;
         loop {
+            let command = &mut submission.command;
             let (head, receipt) =
                 self.search_head(seen, &command.key, &new_files, keys_after).await?;
             if let Some(receipt) = receipt {
@@ -112,19 +140,14 @@ impl Table {
                 objects.insert(path.clone(), command.change.clone());
                 (command.side_object, side_object_snapshot) = (Some(path), state.id);
             }
-            let submission = Submission {
-                table_uuid: seen.get_uuid(),
-                first_snapshot,
-                checked_snapshot: state.id,
-                command: command.clone(),
-            };
+            submission.checked_snapshot = state.id;
             let schedule = *schedule.get_or_insert_with(|| Schedule::start(deadline, state.id));
-            match self.commit_through_any_node(submission, schedule).await? {
+            match self.commit_through_any_node(&submission, schedule).await? {
                 Outcome::Committed(receipt) => return Ok(receipt),
                 Outcome::Stale if self.inner.head.get_id() == state.id => {
                     self.refresh_head().await?
                 }
-                Outcome::Stale => {}
+                Outcome::Stale | Outcome::Unconfirmed => {}
                 Outcome::Rejected(error) => {
                     let is_side_object_fenced = error.kind() == ErrorKind::Fenced
                         && !is_inline
@@ -257,6 +280,11 @@ impl Table {
         }
         Ok(None)
     }
+}
+
+/// Whether `error` tells the caller that its commit will never be applied.
+fn is_refusal(error: &Error) -> bool {
+    error.kind() != ErrorKind::Unavailable && !error.is_damage()
 }
 
 /// The key under which the snapshot that made a pending write visible is recorded.

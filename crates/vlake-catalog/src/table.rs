@@ -44,6 +44,7 @@ pub(crate) struct TableInner {
     pub peers: Option<Peers>,
     pub head: HeadCache,
     pub prober: Prober,
+    pub entry_locks: EntryLocks,
     pub committer: Committer,
     pub collector: tokio::sync::Mutex<Collector>,
     old_snapshots: Cache<SnapshotId, Snapshot, UnitWeighter, FxBuildHasher>,
@@ -63,14 +64,14 @@ pub struct SnapshotSummary {
 impl Table {
     pub(crate) fn new(name: &str, objects: Arc<Objects>, cluster: Option<Cluster>) -> Self {
         objects.table_count.fetch_add(1, Ordering::Relaxed);
-        let locks = Arc::new(EntryLocks::new(cluster.clone()));
-        let log = Log { table: name.into(), objects, locks, backup_record: Arc::default() };
+        let log = Log { table: name.into(), objects, backup_record: Arc::default() };
         let (count, lifecycle) = (OLD_SNAPSHOT_COUNT, DefaultLifecycle::default());
         let inner = TableInner {
             peers: cluster.map(|cluster| Peers::new(cluster, name)),
             head: HeadCache::new(log.clone()),
             log,
             prober: Prober::new(),
+            entry_locks: EntryLocks::default(),
             committer: Committer::new(),
             collector: Collector::default().into(),
             old_snapshots: Cache::with(count, count as u64, UnitWeighter, FxBuildHasher, lifecycle),

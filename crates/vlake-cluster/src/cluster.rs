@@ -183,9 +183,14 @@ impl Cluster {
         timeout(self.shared.options.heartbeat_interval, removal).await.ok();
     }
 
-    /// Whether the store answers a small put-if-absent within `limit` now. Concurrent calls share
-    /// the request, which is for the node's heartbeat and so changes nothing.
+    /// Whether the store answers a small put-if-absent within `limit` now.
     pub async fn is_store_faster_than(&self, limit: Duration) -> bool {
+        self.measure_put_duration(limit).await.is_some()
+    }
+
+    /// The time that a small put-if-absent takes now, unless it exceeds `limit`. Concurrent calls share
+    /// the request, which is for the node's heartbeat and so changes nothing.
+    pub async fn measure_put_duration(&self, limit: Duration) -> Option<Duration> {
         let Shared { store, address, peers, last_test_put, .. } = &*self.shared;
         let requested_at = Instant::now();
         let measure = async {
@@ -198,8 +203,9 @@ impl Cluster {
                 heartbeat::write_if_absent(&**store, address).await.ok();
                 *last_put = Some(started_at..Instant::now());
             }
+            last_put.as_ref().map_or(Duration::ZERO, |put| put.end - put.start)
         };
-        timeout(limit, measure).await.is_ok()
+        timeout(limit, measure).await.ok()
     }
 
     /// Ends the heartbeats and drops all handlers without telling any peer.

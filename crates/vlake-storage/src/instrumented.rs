@@ -15,7 +15,7 @@ use vlake_core::{Environment, Error, ErrorKind, Result};
 use crate::limiter::TransientFailure;
 use crate::progress::Progress;
 use crate::request::{Outcome, RequestMeter};
-use crate::store::LIST_PAGE_SIZE;
+use crate::store::{LIST_PAGE_SIZE, create_not_found_error};
 use crate::{
     Fault, LatencyProfile, Listing, Multipart, ObjectMetadata, Part, PutOutcome, Request,
     RequestKind, RequestTotals, Store, StoreClass,
@@ -219,6 +219,10 @@ async fn wait_until(deadline: Instant) {
     }
 }
 
+fn describe_get(content: &Option<Bytes>) -> Outcome {
+    content.as_ref().map_or(Outcome::Missed, |content| transfer(content.len()))
+}
+
 fn describe_head(object: &Option<ObjectMetadata>) -> Outcome {
     object.as_ref().map_or(Outcome::Missed, |_| transfer(0))
 }
@@ -231,10 +235,7 @@ fn transfer(size_bytes: usize) -> Outcome {
 impl Store for InstrumentedStore {
     async fn get_if_present(&self, path: &str) -> Result<Option<Bytes>> {
         let operation = self.shared.inner.get_if_present(path);
-        self.run_plain(RequestKind::Get, path, operation, |content| {
-            content.as_ref().map_or(Outcome::Missed, |content| transfer(content.len()))
-        })
-        .await
+        self.run_plain(RequestKind::Get, path, operation, describe_get).await
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
@@ -246,9 +247,15 @@ impl Store for InstrumentedStore {
         self.run_plain(RequestKind::Head, path, self.shared.inner.head(path), describe_head).await
     }
 
-    async fn head_without_lock(&self, path: &str) -> Result<Option<ObjectMetadata>> {
-        let head = self.shared.inner.head_without_lock(path);
-        self.run_plain(RequestKind::Head, path, head, describe_head).await
+    async fn get(&self, path: &str) -> Result<Bytes> {
+        let get = async {
+            match self.shared.inner.get(path).await {
+                Err(error) if error.kind() == ErrorKind::ObjectNotFound => Ok(None),
+                result => result.map(Some),
+            }
+        };
+        let content = self.run_plain(RequestKind::Get, path, get, describe_get).await?;
+        content.ok_or_else(|| create_not_found_error(path))
     }
 
     async fn put(&self, path: &str, content: Bytes) -> Result<()> {

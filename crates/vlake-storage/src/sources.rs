@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, future};
 use vlake_core::{Error, Result};
 
 use crate::open::{Location, find_relative_path};
+use crate::store::create_not_found_error;
 use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, S3Options, Store, StoreClass};
 
 /// Splits the path of a file in a source after its scheme or its leading slash.
@@ -140,8 +141,12 @@ impl Store for SourcedStore {
         self.store.get_min_part_size_bytes()
     }
 
-    async fn head_without_lock(&self, path: &str) -> Result<Option<ObjectMetadata>> {
-        self.store.head_without_lock(path).await
+    async fn get(&self, path: &str) -> Result<Bytes> {
+        // A source is never repaired, because it is read-only.
+        match split_source_path(path) {
+            Some(_) => self.get_if_present(path).await?.ok_or_else(|| create_not_found_error(path)),
+            None => self.store.get(path).await,
+        }
     }
 
     fn expect_put_if_absent(&self, path: &str) {

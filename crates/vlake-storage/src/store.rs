@@ -58,11 +58,6 @@ pub trait Store: Send + Sync + 'static {
     /// Returns `None` if the object is absent.
     async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>>;
 
-    /// As [`Store::head`], but never keeps a write waiting. With blocking reads, it costs the store far more.
-    async fn head_without_lock(&self, path: &str) -> Result<Option<ObjectMetadata>> {
-        self.head(path).await
-    }
-
     /// Creates or replaces an object, durably.
     async fn put(&self, path: &str, content: Bytes) -> Result<()>;
 
@@ -82,7 +77,8 @@ pub trait Store: Send + Sync + 'static {
         0
     }
 
-    /// Whether overlapping reads of a path, even an absent one, can keep a write to it waiting.
+    /// Whether overlapping reads of a path, even an absent one, can keep a write to it waiting, as
+    /// on MinIO. There, a write that is cancelled can also destroy the object that it would replace.
     fn has_blocking_reads(&self) -> bool {
         false
     }
@@ -125,7 +121,10 @@ pub trait Store: Send + Sync + 'static {
         false
     }
 
-    /// Reads a whole object. Fails with `ObjectNotFound` if it is absent.
+    /// Reads a whole object that is expected to exist. Fails with `ObjectNotFound` if it is absent.
+    ///
+    /// A killed writer can leave an object on MinIO that rejects a put-if-absent and that reads miss.
+    /// This call repairs it.
     async fn get(&self, path: &str) -> Result<Bytes> {
         self.get_if_present(path).await?.ok_or_else(|| create_not_found_error(path))
     }

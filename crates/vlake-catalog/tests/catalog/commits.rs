@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join, join_all, pending};
+use futures::future::{join, join_all, join3, pending};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::{CatalogOptions, Operation};
@@ -311,8 +311,13 @@ async fn sender_finds_the_commit_of_a_committer_that_died_after_its_put() {
     let fixture = Fixture::new().await;
     let committer = fixture.start_member(&[Role::Ingest]).await;
     let sender = fixture.start_member(&[Role::Index]).await;
-    let partition = Partition { blocks_outgoing: true, blocks_incoming: false };
-    committer.cluster.as_ref().unwrap().set_partition(partition);
+    let cluster = committer.cluster.clone().unwrap();
+    committer.store.set_fault_hook(move |request| {
+        if is_log_put(&request) {
+            cluster.set_partition(Partition { blocks_outgoing: true, blocks_incoming: false });
+        }
+        None
+    });
     assert_eq!(sender.append(&[7]).await.snapshot, 2);
     assert_eq!(committer.table.get_cached_head().unwrap().get_id(), 2);
     assert!(sender.store.get_totals(RequestKind::PutIfAbsent).request_count > 0);
@@ -401,7 +406,7 @@ async fn check_turns(node_count: usize) {
         longest
     };
     let longest = join_all(nodes.iter().chain(&nodes).map(run_client)).await.into_iter().max();
-    assert!(longest < Some(MAX_BLOCKED_DURATION), "{longest:?}");
+    assert!(longest < Some(MAX_BLOCKED_DURATION), "{node_count} nodes: {longest:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -545,4 +550,155 @@ async fn bulky_operation_leaves_the_log_entry_small() {
     let entries = fixture.store.list_all("media/log").await.unwrap();
     assert!(entries.iter().all(|entry| entry.size_bytes < 400));
     assert_eq!(fixture.start_node().await.read_ids().await, [1_000_000]);
+}
+
+/// Delays the requests of `sender` in the next millisecond by `delay`, as a paused committer does.
+fn delay_next_requests(fixture: &Fixture, sender: &Node, delay: Duration) {
+    let address = sender.cluster.as_ref().unwrap().get_address().clone();
+    let ends_at = Instant::now() + Duration::from_millis(1);
+    fixture.network.set_link_hook(move |source, _| {
+        Some(if *source == *address && Instant::now() < ends_at { delay } else { Duration::ZERO })
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_copy_of_a_refused_commit_is_not_applied_once_its_rule_holds() {
+    let fixture = Fixture::new().await;
+    let committer = fixture.start_member(&[Role::Ingest]).await;
+    let sender = fixture.start_member(&[Role::Index]).await;
+    let build_id = committer.begin_build().await.unwrap().get_build().unwrap().id;
+    let operation = Operation::BeginBuild { replaced_generation: None, parameters: "toy".into() };
+    sleep(Duration::from_millis(10)).await;
+    delay_next_requests(&fixture, &sender, Duration::from_secs(10));
+    assert_eq!(get_error_kind(sender.commit(operation).await), Some(ErrorKind::Conflict));
+    let snapshot = sender.commit(Operation::AbandonBuild { build_id }).await.unwrap().snapshot;
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(sender.get_head().await.get_id(), snapshot);
+}
+
+/// The committer accepts the second command only because the first one precedes it in the entry.
+#[tokio::test(start_paused = true)]
+async fn refusal_is_final_although_a_committer_has_begun_to_put_the_command() {
+    let fixture = Fixture::new().await;
+    let committer = fixture.start_member(&[Role::Ingest]).await;
+    let sender = fixture.start_member(&[Role::Index]).await;
+    let build_id = committer.begin_build().await.unwrap().get_build().unwrap().id;
+    let begin = Operation::BeginBuild { replaced_generation: None, parameters: "toy".into() };
+    // The first put keeps the next two commands in the queue. The second outlasts the sender's hedge.
+    let put_count = Mutex::new(0);
+    committer.store.set_fault_hook(move |request| {
+        let mut put_count = put_count.lock();
+        *put_count += usize::from(is_log_put(&request));
+        let delay = Duration::from_millis(if *put_count == 1 { 50 } else { 1900 });
+        is_log_put(&request).then(|| Fault::PauseBefore(sleep(delay).boxed()))
+    });
+    let commit_later = async |node: &Node, milliseconds, operation| {
+        sleep(Duration::from_millis(milliseconds)).await;
+        let (head, deadline) =
+            (node.get_head().await, Deadline::expire_after(Duration::from_secs(1)));
+        node.table.commit_with_deadline(&head, operation, None, deadline).await
+    };
+    let abandon = commit_later(&committer, 10, Operation::AbandonBuild { build_id });
+    let begin = commit_later(&sender, 20, begin);
+    let deadline = Deadline::expire_after(Duration::from_secs(30));
+    let commits = deadline.wait_for(join3(committer.delete(&[1]), abandon, begin));
+    let (_, abandoned, begun) = commits.await.unwrap();
+    abandoned.unwrap();
+    assert_eq!(get_error_kind(begun), Some(ErrorKind::Conflict));
+    sleep(Duration::from_secs(20)).await;
+    assert!(sender.get_head().await.get_build().is_none());
+}
+
+/// The copy waits on the way to the committer, or in a put of the committer or of its sender.
+#[tokio::test(start_paused = true)]
+async fn abandoned_delete_does_not_follow_a_later_append() {
+    for (is_request_late, is_sender_the_committer) in [(true, false), (false, false), (false, true)]
+    {
+        let fixture = Fixture::new().await;
+        let committer = fixture.start_member(&[Role::Ingest]).await;
+        let other = fixture.start_member(&[Role::Index]).await;
+        let sender = if is_sender_the_committer { &committer } else { &other };
+        let delay = Duration::from_millis(1500);
+        if is_request_late {
+            delay_next_requests(&fixture, sender, delay);
+        } else {
+            committer.store.set_fault_hook(move |request| {
+                is_log_put(&request).then(|| Fault::PauseBefore(sleep(delay).boxed()))
+            });
+        }
+        let deadline = Deadline::expire_after(Duration::from_millis(100));
+        assert!(deadline.wait_for(sender.delete(&[7])).await.is_none());
+        fixture.start_node().await.append(&[7]).await;
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(committer.read_ids().await, [7]);
+    }
+}
+
+/// A read takes one round trip, and a put three, as on MinIO. The first is hidden after an own put.
+fn set_round_trip(node: &Node, round_trip: Duration) {
+    for store in [&node.store, &node.heartbeat_store] {
+        let last_put = Mutex::new(0);
+        store.set_fault_hook(move |request| {
+            let mut trip_count = if request.content.is_some() { 3 } else { 1 };
+            if is_log_put(&request) {
+                let id: u64 = request.path.rsplit('/').next().unwrap()[..].parse().unwrap();
+                trip_count -= u32::from(std::mem::replace(&mut *last_put.lock(), id) + 1 == id);
+            }
+            Some(Fault::PauseBefore(sleep(round_trip * trip_count).boxed()))
+        });
+    }
+}
+
+/// Commits as a call does that has spent `used_time` on its upload.
+async fn assert_commit_in_time(node: &Node, used_time: Duration) {
+    let deadline = Deadline::expire_after(Deadline::CALL_TIMEOUT - used_time);
+    let head = node.table.get_cached_head().unwrap();
+    let operation = Operation::Delete { ids: create_ids([1]) };
+    let commit = node.table.commit_with_deadline(&head, operation, None, deadline);
+    deadline.run_operation("commit", commit).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_senders_commit_in_time_when_the_committer_loses_a_distant_store() {
+    for round_trip in [10, 50, 120].map(Duration::from_millis) {
+        let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+        let committer = fixture.start_member(&[Role::Ingest]).await;
+        let senders = join_all((0..24).map(|_| fixture.start_member(&[Role::Query]))).await;
+        sleep(Duration::from_secs(6)).await;
+        senders.iter().for_each(|sender| set_round_trip(sender, round_trip));
+        committer.store.set_fault_hook(|_| Some(Fault::PauseBefore(pending().boxed())));
+        let commit_later = async |sender| {
+            sleep(Duration::from_millis(600)).await;
+            assert_commit_in_time(sender, 4 * round_trip).await;
+        };
+        let early_commit = assert_commit_in_time(&senders[0], 4 * round_trip);
+        join(early_commit, join_all(senders.iter().map(commit_later))).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_is_cut_off_from_a_busy_committer_commits_in_time_on_a_distant_store() {
+    let (round_trip, fixture) = (
+        Duration::from_millis(120),
+        Fixture::with_options(0, CatalogOptions::default(), RETENTION).await,
+    );
+    let committer = fixture.start_member(&[Role::Ingest]).await;
+    let sender = fixture.start_member(&[Role::Query]).await;
+    [&committer, &sender].into_iter().for_each(|node| set_round_trip(node, round_trip));
+    fixture.network.set_link_hook(|_, _| None);
+    sleep(Duration::from_secs(6)).await;
+    let commit_busily = async |index: u32| {
+        sleep(Duration::from_millis(100) * index).await;
+        assert_commit_in_time(&committer, 4 * round_trip).await;
+    };
+    let commit_seldom = async {
+        for index in 0..60 {
+            sleep(Duration::from_millis(index * 370 % 4000)).await;
+            let started_at = Instant::now();
+            sender.get_head().await;
+            sleep(3 * round_trip).await;
+            assert_commit_in_time(&sender, started_at.elapsed()).await;
+        }
+    };
+    join(join_all((0..2400).map(commit_busily)), commit_seldom).await;
 }

@@ -122,9 +122,9 @@ async fn few_nodes_of_a_large_cluster_probe_the_store_and_all_stay_fresh() {
 }
 
 /// As on MinIO, a read holds a shared lock on its key, even an absent one, and a put that meets one
-/// tries again after 250 ms. A put needs the lock only after its upload, and a listing needs none.
+/// tries again after 250 ms. A put needs the lock only after its upload.
 #[tokio::test(start_paused = true)]
-async fn probes_and_commits_do_not_delay_each_other_on_a_store_whose_reads_block_writes() {
+async fn probes_and_commits_do_not_starve_each_other_on_a_store_whose_reads_block_writes() {
     for read_time in [20, 300].map(Duration::from_millis) {
         let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
         let nodes = join_all((0..8).map(|_| fixture.start_member(&[Role::Query]))).await;
@@ -139,7 +139,8 @@ async fn probes_and_commits_do_not_delay_each_other_on_a_store_whose_reads_block
                 let lock = locks.lock().entry(request.path.to_owned()).or_default().clone();
                 let (kind, conflict_count) = (request.kind, conflict_count.clone());
                 let hold_lock = async move {
-                    let guard = (kind == RequestKind::Get).then(|| lock.try_read());
+                    let is_read = matches!(kind, RequestKind::Get | RequestKind::Head);
+                    let guard = is_read.then(|| lock.try_read());
                     sleep(read_time).await;
                     drop(guard);
                     if kind == RequestKind::PutIfAbsent {
@@ -154,38 +155,37 @@ async fn probes_and_commits_do_not_delay_each_other_on_a_store_whose_reads_block
                 request.path.contains("/log/").then(|| Fault::PauseBefore(hold_lock.boxed()))
             });
         }
-        let run_searches = |node| async move {
+        let run_searches = |node, max_duration| async move {
             let search = async |index: u32| {
                 sleep(Duration::from_millis(10) * index).await;
                 let started_at = Instant::now();
                 Node::get_head(node).await;
-                assert!(started_at.elapsed() < 6 * read_time, "{:?}", started_at.elapsed());
+                assert!(started_at.elapsed() < max_duration, "{:?}", started_at.elapsed());
             };
             join_all((0..600).map(search)).await;
         };
-        let append_files = async || {
+        let append_files = async |max_duration| {
             for id in 0..4 {
                 sleep(Duration::from_millis(500)).await;
                 let (operation, started_at) = (writer.stage_append(&[id]).await, Instant::now());
                 let snapshot = writer.commit(operation).await.unwrap().snapshot;
-                assert!(started_at.elapsed() < 2 * read_time, "{:?}", started_at.elapsed());
+                assert!(started_at.elapsed() < max_duration, "{:?}", started_at.elapsed());
                 assert_eq!(nodes[id as usize].get_head().await.get_id(), snapshot);
             }
         };
-        let load = || join(join_all(nodes.iter().map(run_searches)), append_files());
-        load().await;
-        let count_requests = |kind| -> u64 {
-            nodes.iter().map(|node| node.store.get_totals(kind).request_count).sum()
+        let load = |max_search_duration, max_commit_duration| {
+            let searches = nodes.iter().map(|node| run_searches(node, max_search_duration));
+            join(join_all(searches), append_files(max_commit_duration))
         };
-        let [listing_count, read_count] = [RequestKind::Head, RequestKind::Get].map(count_requests);
-        assert!(listing_count < read_count, "{listing_count} listings and {read_count} reads");
+        load(6 * read_time, 2 * read_time).await;
+        assert_eq!(conflict_count.load(Ordering::Relaxed), 0);
 
-        // The probing nodes now get no message from the writer.
+        // The probing nodes now get no message from the writer, and pause only for a put that is late.
         let partition = Partition { blocks_incoming: true, blocks_outgoing: true };
         writer.cluster.as_ref().unwrap().set_partition(partition);
         sleep(Duration::from_secs(2)).await;
-        load().await;
-        assert_eq!(conflict_count.load(Ordering::Relaxed), 0);
+        load(Duration::from_millis(400) + 6 * read_time, Duration::from_secs(1) + 3 * read_time)
+            .await;
     }
 }
 

@@ -12,6 +12,7 @@ mod classes;
 mod latencies;
 mod limits;
 mod queue;
+mod uploads;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -30,8 +31,10 @@ use self::attempts::{Direction, RequestShape, run_attempts};
 pub use self::classes::StoreClass;
 pub use self::limits::StorePermit;
 use self::limits::{Limiter, Stage, UPDATE_INTERVAL};
+use self::uploads::LimitedMultipart;
+pub(crate) use self::uploads::LostUpload;
 use crate::store::LIST_PAGE_SIZE;
-use crate::{Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, Upload};
+use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, Store, Upload};
 
 /// A larger put goes in parts, so that each can be limited and repeated by itself.
 const MAX_PUT_SIZE_BYTES: usize = 8 << 20;
@@ -162,10 +165,12 @@ impl Store for LimitedStore {
         .await
     }
 
-    async fn head_without_lock(&self, path: &str) -> Result<Option<ObjectMetadata>> {
-        self.run_on_path(path, describe_lookup(0), |store, path| async move {
-            store.head_without_lock(&path).await
-        })
+    async fn get(&self, path: &str) -> Result<Bytes> {
+        self.run_on_path(
+            path,
+            describe_read(0),
+            |store, path| async move { store.get(&path).await },
+        )
         .await
     }
 
@@ -177,6 +182,9 @@ impl Store for LimitedStore {
                 upload.write(content.slice_ref(piece)).await?;
             }
             return upload.finish().await;
+        }
+        if self.has_blocking_reads() {
+            return self.put_by_multipart(path, content).await;
         }
         self.run_on_path(path, describe_write(content.len()), move |store, path| {
             let content = content.clone();
@@ -197,10 +205,7 @@ impl Store for LimitedStore {
     }
 
     async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>> {
-        let start = self.run_on_path(path, describe_write(0), |store, path| async move {
-            store.start_multipart(&path).await
-        });
-        Ok(Arc::new(LimitedMultipart { inner: start.await?, store: self.clone() }))
+        Ok(Arc::new(LimitedMultipart::new(self.clone(), self.start_upload(path).await?)))
     }
 
     fn get_min_part_size_bytes(&self) -> usize {
@@ -285,32 +290,5 @@ impl Store for LimitedStore {
 
     fn is_link_full(&self) -> bool {
         self.limiter.is_link_full()
-    }
-}
-
-struct LimitedMultipart {
-    store: LimitedStore,
-    inner: Arc<dyn Multipart>,
-}
-
-#[async_trait]
-impl Multipart for LimitedMultipart {
-    async fn put_part(&self, part: Part) -> Result<()> {
-        let (inner, shape) = (self.inner.clone(), describe_write(part.content.len()));
-        let attempt = move || {
-            let (inner, part) = (inner.clone(), part.clone());
-            async move { inner.put_part(part).await }
-        };
-        self.store.run_request(shape, attempt).await
-    }
-
-    /// Counts as a part, because the store joins or syncs the parts first.
-    async fn complete(&self) -> Result<()> {
-        let inner = self.inner.clone();
-        let attempt = move || {
-            let inner = inner.clone();
-            async move { inner.complete().await }
-        };
-        self.store.run_request(describe_write(MAX_PUT_SIZE_BYTES), attempt).await
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! MinIO locks a key for each read, even of an absent key, so the probes of the next log entry can
 //! starve its put. It also locks the key of a conditional put before it reads the body, so a writer that
-//! is cut off blocks that key for 30 s. A listing takes no lock, and the completion of a multipart
-//! upload takes it only after the whole request has arrived. See journal/key-locks.md.
+//! is cut off blocks that key for 30 s. The completion of a multipart upload takes the lock only after
+//! the whole request has arrived. See journal/key-locks.md.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -11,16 +11,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::client::{HttpRequest, HttpResponse};
-use object_store::list::PaginatedListOptions;
 use object_store::{GetOptions, ObjectStore};
 use parking_lot::Mutex;
 use vlake_core::Result;
 
+use super::S3Store;
 use super::errors::convert_error;
-use super::listing::read_page;
 use super::multipart::S3Multipart;
-use super::{S3Store, describe_object};
-use crate::{Multipart, ObjectMetadata, Part, PutOutcome};
+use crate::{Multipart, Part, PutOutcome};
 
 /// No object has this path.
 const DETECTION_PATH: &str = "_checks/server";
@@ -31,9 +29,19 @@ const PREPARED_UPLOAD_LIFETIME: Duration = Duration::from_secs(30);
 /// By path, the multipart uploads that were started before their put.
 pub type PreparedUploads = Arc<Mutex<BTreeMap<String, S3Multipart>>>;
 
+/// What must hold for the completion of an upload to store its object.
+#[derive(Clone)]
+pub enum Condition {
+    IsAbsent,
+    HasEtag(String),
+    /// Only with a condition does MinIO take the key's lock before it looks up the upload. Otherwise
+    /// two attempts of one completion can both find the upload, and both write the object.
+    Always,
+}
+
 tokio::task_local! {
     /// `object_store` has no parameter for the condition of a completion.
-    static IS_CONDITIONAL: ();
+    pub static CONDITION: Condition;
 }
 
 /// Whether the server locks keys. It is set from the response to the request that carries it.
@@ -57,9 +65,17 @@ impl KeyLockDetection {
 }
 
 pub fn add_condition(request: &mut HttpRequest) {
-    if request.method() == "POST" && IS_CONDITIONAL.try_get().is_ok() {
-        request.headers_mut().insert("if-none-match", "*".parse().expect("the value is valid"));
-    }
+    let Some(condition) = CONDITION.try_get().ok().filter(|_| request.method() == "POST") else {
+        return;
+    };
+    let (name, value) = match &condition {
+        Condition::IsAbsent => ("if-none-match", "*"),
+        Condition::HasEtag(etag) => ("if-match", etag.as_str()),
+        Condition::Always => ("if-none-match", "\"0\""),
+    };
+    // No object has an ETag that is not a header value, and none has the ETag 0.
+    let value = value.parse().or_else(|_| "\"0\"".parse()).expect("the value is valid");
+    request.headers_mut().insert(name, value);
 }
 
 impl S3Store {
@@ -76,19 +92,6 @@ impl S3Store {
         Ok(self.key_locks.has_key_locks())
     }
 
-    /// A key sorts before all others that start with it.
-    ///
-    /// `max_keys` must not be 1. MinIO answers that with a lookup of the object without its lock, which
-    /// deletes an object that only some drives have yet, although its put then succeeds.
-    pub(super) async fn head_by_listing(&self, path: &str) -> Result<Option<ObjectMetadata>> {
-        let key = self.get_key(path)?;
-        let options = PaginatedListOptions { max_keys: Some(2), ..Default::default() };
-        let page = read_page(&self.client, key.as_ref(), options).await;
-        let (page, _) = page.map_err(|error| convert_error(path, error))?;
-        let object = page.contents.into_iter().find(|object| object.key == key.as_ref());
-        Ok(object.map(|object| describe_object(path, object.size, object.last_modified)))
-    }
-
     /// Takes the first of its three requests off the path of a later put. An open upload holds no lock.
     pub(super) fn prepare_upload(&self, path: &str) {
         let (store, path) = (self.clone(), path.to_owned());
@@ -101,10 +104,11 @@ impl S3Store {
         });
     }
 
-    pub(super) async fn put_if_absent_by_multipart(
+    pub(super) async fn put_conditionally(
         &self,
         path: &str,
         content: Bytes,
+        condition: Condition,
     ) -> Result<PutOutcome> {
         let prepared_upload = self.prepared_uploads.lock().remove(path);
         let upload = match prepared_upload {
@@ -112,7 +116,6 @@ impl S3Store {
             None => S3Multipart::start(self.clone(), path).await?,
         };
         upload.put_part(Part { index: 0, offset: 0, content }).await?;
-        let complete = IS_CONDITIONAL.scope((), async move { upload.complete_if_absent().await });
-        self.run_to_completion(complete).await
+        self.run_to_completion(async move { upload.complete_if(condition).await }).await
     }
 }

@@ -28,6 +28,8 @@ pub struct Object {
     pub key: String,
     pub size: u64,
     pub last_modified: DateTime<Utc>,
+    #[serde(rename = "ETag")]
+    pub etag: Option<String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -10,6 +10,8 @@ mod key_locks;
 mod listing;
 mod multipart;
 mod options;
+mod pools;
+mod repair;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,10 +29,11 @@ use vlake_core::{Error, Result};
 
 use self::credentials::BackgroundCredentials;
 use self::errors::{convert_error, get_status, ignore_absence};
-use self::key_locks::{KeyLockDetection, PreparedUploads};
+use self::key_locks::{Condition, KeyLockDetection, PreparedUploads};
 use self::listing::{Page, read_page};
 use self::multipart::S3Multipart;
 pub use self::options::S3Options;
+use self::pools::PoolCheck;
 use crate::progress::Progress;
 use crate::store::{create_not_found_error, create_range_error, format_directory, validate_prefix};
 use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass, validate_path};
@@ -46,6 +49,7 @@ pub struct S3Store {
     key_prefix: Arc<str>,
     key_locks: KeyLockDetection,
     prepared_uploads: PreparedUploads,
+    pool_check: Arc<PoolCheck>,
     /// Such a bucket lists its keys in any order, and cannot start after one.
     is_directory_bucket: bool,
 }
@@ -75,6 +79,7 @@ impl S3Store {
             key_prefix: key_prefix.into(),
             key_locks: KeyLockDetection::default(),
             prepared_uploads: PreparedUploads::default(),
+            pool_check: Arc::default(),
             is_directory_bucket,
         })
     }
@@ -164,12 +169,12 @@ impl Store for S3Store {
         Ok(object.map(|object| describe_object(path, object.size, object.last_modified)))
     }
 
-    async fn head_without_lock(&self, path: &str) -> Result<Option<ObjectMetadata>> {
-        if self.has_blocking_reads() {
-            self.head_by_listing(path).await
-        } else {
-            self.head(path).await
+    async fn get(&self, path: &str) -> Result<Bytes> {
+        let mut content = self.get_if_present(path).await?;
+        if content.is_none() && self.has_blocking_reads() {
+            content = self.repair_partial_object(path).await?;
         }
+        content.ok_or_else(|| create_not_found_error(path))
     }
 
     async fn put(&self, path: &str, content: Bytes) -> Result<()> {
@@ -180,7 +185,8 @@ impl Store for S3Store {
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
         let key = self.get_key(path)?;
         if self.detect_key_locks().await? {
-            return self.put_if_absent_by_multipart(path, content).await;
+            self.check_pools().await?;
+            return self.put_conditionally(path, content, Condition::IsAbsent).await;
         }
         match self.client.put_opts(&key, content.into(), PutMode::Create.into()).await {
             Ok(_) => Ok(PutOutcome::Created),

@@ -1,0 +1,103 @@
+//! Refuses a MinIO deployment with several server pools.
+//!
+//! MinIO selects the pool of a new object at random, and evaluates a condition only in that pool. So
+//! two conditional writes of one key can both succeed. No response names the pools, so a store runs
+//! trials of that race. See journal/bug-minio-with-two-pools-loses-acknowledged-appends.md.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+use vlake_core::{Error, Result};
+
+use super::S3Store;
+use super::key_locks::Condition;
+use super::multipart::S3Multipart;
+use crate::{Multipart, Part, PutOutcome, Store};
+
+/// A trial detects two pools with the probability 2p(1 - p), where p is one pool's share of the free
+/// space. These miss equal pools once in 10^19 starts, and p = 0.1 once in 300,000.
+const INITIAL_TRIAL_COUNT: usize = 64;
+const MAX_CONCURRENT_TRIAL_COUNT: usize = 32;
+/// A pool can be added under a running node, so one that writes keeps running trials.
+const PERIODIC_TRIAL_COUNT: usize = 4;
+const TRIAL_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_DELETE_COUNT: usize = 8;
+
+const REFUSAL: &str = "store replaced an object on a put-if-absent (If-None-Match: *), as MinIO does \
+                       if it has several server pools, so it would lose commits";
+
+#[derive(Default)]
+pub struct PoolCheck {
+    progress: Mutex<Progress>,
+    has_failed: AtomicBool,
+}
+
+#[derive(Default)]
+struct Progress {
+    passed_count: usize,
+    last_trial_at: Option<Instant>,
+}
+
+impl S3Store {
+    /// The first call waits for the initial trials. Fails once any trial has failed.
+    pub(super) async fn check_pools(&self) -> Result<()> {
+        let mut progress = self.pool_check.progress.lock().await;
+        let has_failed = || self.pool_check.has_failed.load(Ordering::Relaxed);
+        while progress.passed_count < INITIAL_TRIAL_COUNT {
+            if has_failed() {
+                return Err(Error::invalid_argument(REFUSAL));
+            }
+            let count = MAX_CONCURRENT_TRIAL_COUNT.min(INITIAL_TRIAL_COUNT - progress.passed_count);
+            progress.passed_count += self.run_trials(count).await?;
+        }
+        if has_failed() {
+            return Err(Error::unavailable(REFUSAL));
+        }
+        if progress.last_trial_at.get_or_insert_with(Instant::now).elapsed() >= TRIAL_INTERVAL {
+            progress.last_trial_at = Some(Instant::now());
+            let store = self.clone();
+            tokio::runtime::Handle::current()
+                .spawn(async move { store.run_trials(PERIODIC_TRIAL_COUNT).await });
+        }
+        Ok(())
+    }
+
+    /// Returns the number of trials that passed. Fails if none had an outcome.
+    async fn run_trials(&self, count: usize) -> Result<usize> {
+        let results = join_all((0..count).map(|_| self.run_trial())).await;
+        if results.iter().any(|result| matches!(result, Ok(PutOutcome::Created))) {
+            tracing::error!(REFUSAL);
+            self.pool_check.has_failed.store(true, Ordering::Relaxed);
+            return Ok(0);
+        }
+        match results.iter().filter(|result| result.is_ok()).count() {
+            0 => results.into_iter().try_for_each(|result| result.map(drop)).map(|()| 0),
+            passed_count => Ok(passed_count),
+        }
+    }
+
+    /// Completes an upload conditionally, after a plain put of its key. Each selects a pool by itself.
+    async fn run_trial(&self) -> Result<PutOutcome> {
+        #[expect(clippy::disallowed_methods, reason = "the simulator never runs an S3 store")]
+        let path = format!("_checks/{:032x}", rand::random::<u128>());
+        let upload = S3Multipart::start(self.clone(), &path).await?;
+        let complete = async {
+            let part = Part { index: 0, offset: 0, content: Bytes::from_static(b"upload") };
+            let put = self.put(&path, Bytes::from_static(b"put"));
+            futures::try_join!(upload.put_part(part), put)?;
+            upload.complete_if(Condition::IsAbsent).await
+        };
+        let outcome = complete.await;
+        // MinIO closes the connection after a failed condition, which can fail the next request.
+        for _ in 0..MAX_DELETE_COUNT {
+            if self.delete(&path).await.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+}

@@ -1,0 +1,147 @@
+//! The log on MinIO servers whose drives the tests change. `.ci/with-minio` puts `minio` on the path.
+
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use vlake_catalog::{Catalog, CatalogOptions, Operation, Table, TableSettings};
+use vlake_core::{Environment, ErrorKind, Result, RowId, SnapshotId};
+use vlake_storage::{LimitedStore, S3Options, Store, check_put_if_absent, open_store};
+
+struct Server {
+    process: Child,
+    directory: TempDir,
+    endpoint: String,
+}
+
+impl Server {
+    fn start(pools: &[&str]) -> Self {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let directory = TempDir::new().unwrap();
+        let process = Command::new("minio")
+            .args(["server", "--quiet", "--address", &address])
+            .args(pools.iter().map(|pool| directory.path().join(pool)))
+            .envs([("MINIO_ROOT_USER", "testkey"), ("MINIO_ROOT_PASSWORD", "testsecret")])
+            .envs(["MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"].map(|it| (it, "off")))
+            .env("MINIO_CI_CD", "1")
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .expect("minio is on the path");
+        let server = Self { process, directory, endpoint: format!("http://{address}") };
+        let create_bucket = Command::new("curl")
+            .args([
+                "--fail",
+                "--silent",
+                "--retry",
+                "60",
+                "--retry-delay",
+                "1",
+                "--retry-all-errors",
+            ])
+            .args(["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", "testkey:testsecret"])
+            .args(["--request", "PUT", "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"])
+            .arg(format!("{}/lake", server.endpoint))
+            .status();
+        assert!(create_bucket.unwrap().success());
+        server
+    }
+
+    fn get_drive(&self, number: usize) -> PathBuf {
+        self.directory.path().join(format!("drive{number}"))
+    }
+
+    fn open_store(&self) -> Arc<dyn Store> {
+        let options = S3Options::for_endpoint(&self.endpoint, "testkey", "testsecret");
+        let store = open_store("s3://lake", &options).unwrap();
+        Arc::new(LimitedStore::new(store, Environment::for_system(1)))
+    }
+
+    /// Starts as a node without peers does.
+    async fn start_catalog(&self) -> Catalog {
+        let (store, environment) = (self.open_store(), Environment::for_system(1));
+        check_put_if_absent(&*store, &environment).await.unwrap();
+        Catalog::new(environment, store, None, CatalogOptions::default())
+    }
+
+    async fn create_table(&self) -> Table {
+        self.start_catalog().await.create_table("media", TableSettings::new(8), None).await.unwrap()
+    }
+
+    /// Deletes the newest log entry from the drives `numbers`, as if its write had missed them.
+    async fn remove_last_entry(&self, numbers: &[usize]) -> String {
+        let path = self.open_store().list_all("media/log").await.unwrap().pop().unwrap().path;
+        for number in numbers {
+            std::fs::remove_dir_all(self.get_drive(*number).join("lake").join(&path)).unwrap();
+        }
+        path
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).ok();
+    }
+}
+
+async fn delete_row(table: &Table, id: i64) -> Result<SnapshotId> {
+    let operation = Operation::Delete { ids: [RowId::Int64(id)].into() };
+    Ok(table.commit(&table.get_cached_head()?, operation).await?.snapshot)
+}
+
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
+async fn minio_entry_on_half_of_the_drives_is_repaired_by_the_next_writers() {
+    let server = Server::start(&["drive{1...4}"]);
+    assert_eq!(delete_row(&server.create_table().await, 1).await.unwrap(), 2);
+    let path = server.remove_last_entry(&[]).await;
+    let content = server.open_store().get(&path).await.unwrap();
+    server.remove_last_entry(&[1, 3]).await;
+
+    let mut tables = Vec::new();
+    for _ in 0..3 {
+        tables.push(server.start_catalog().await.open_table("media").await.unwrap());
+    }
+    assert!(tables.iter().all(|table| table.get_cached_head().unwrap().get_id() == 1));
+    let deletes = tables.iter().zip(2..).map(|(table, id)| delete_row(table, id));
+    let mut snapshots = futures::future::try_join_all(deletes).await.unwrap();
+    snapshots.sort();
+    assert_eq!(snapshots, [3, 4, 5]);
+    assert_eq!(server.open_store().get(&path).await.unwrap(), content);
+    let table = server.start_catalog().await.open_table("media").await.unwrap();
+    assert_eq!(table.verify().await.unwrap().problems, [""; 0]);
+}
+
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
+async fn minio_without_a_read_quorum_gives_no_fresh_head() {
+    let server = Server::start(&["drive{1...4}"]);
+    let writer = server.create_table().await;
+    let reader = server.start_catalog().await.open_table("media").await.unwrap();
+    delete_row(&writer, 1).await.unwrap();
+    server.remove_last_entry(&[1]).await;
+    for drive in [2, 3, 4].map(|number| server.get_drive(number)) {
+        std::fs::rename(&drive, drive.with_extension("offline")).unwrap();
+    }
+    // MinIO answers listings from one drive once it has noticed that the others are offline.
+    let probe = async |index| {
+        tokio::time::sleep(Duration::from_secs(index)).await;
+        reader.get_fresh_head().await.map(|head| head.get_id()).map_err(|error| error.kind())
+    };
+    let results = futures::future::join_all((0..8).map(probe)).await;
+    assert_eq!(results, [Err(ErrorKind::Unavailable); 8]);
+}
+
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
+async fn minio_with_two_pools_is_refused_at_every_start() {
+    let server = Server::start(&["first{1...2}", "second{1...2}"]);
+    for _ in 0..20 {
+        let result = check_put_if_absent(&*server.open_store(), &Environment::for_system(1)).await;
+        let error = result.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::InvalidArgument, "{error}");
+    }
+}

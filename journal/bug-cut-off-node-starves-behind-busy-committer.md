@@ -1,0 +1,12 @@
+# A node that was cut off starved behind a busy committer
+
+**Found by** an independent tester of faults (a model). With MinIO 120 ms away, a node without peer links got 503 for 38 of 40 appends.
+
+**Cause.** The committer's pause for a competitor was at most 300 ms. On MinIO a competitor needs a read and three requests for its put, and
+it listed before it read. The estimate of a put's duration also began at zero, so the first pauses were shorter still.
+
+**Fix.** A node that does not reach all its peers pauses for four puts, up to 900 ms. The listing is gone, and the first put sets the estimate.
+
+**Cost.** During a partition, the committer's own writes wait up to 900 ms for that pause on a slow store.
+
+**Test.** `node_that_is_cut_off_from_a_busy_committer_commits_in_time_on_a_distant_store`.
