@@ -12,9 +12,12 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 from conftest import BINARY, run_node
+from deltalake import DeltaTable, QueryBuilder
+from pyiceberg.catalog.sql import SqlCatalog
 
 import vlake
 
+DELETION_VECTORS = {"delta.enableDeletionVectors": "true"}
 DIMENSION = 8
 # Above the row count of every test's table, so that a search returns all rows.
 K = 1000
@@ -63,6 +66,23 @@ def create_rows(ids, **columns):
     values = {name: [get_value(id) for id in ids] for name, get_value in columns.items()}
     vectors = pa.array(vectors, pa.list_(pa.float32()))
     return pa.table({"id": pa.array(ids, pa.int64()), "vector": vectors} | values)
+
+
+def create_tenant_rows(ids, **columns):
+    return create_rows(ids, tenant=lambda id: ["a b/%é", "07", None][id % 3], **columns)
+
+
+def read_delta(directory, **options):
+    source = DeltaTable(directory, **options)
+    rows = QueryBuilder().register("source", source).execute("SELECT * FROM source").read_all()
+    return source.version(), pa.table(rows)
+
+
+def open_catalog(directory, warehouse, **properties):
+    uri = f"sqlite:///{directory}/catalog.db"
+    catalog = SqlCatalog("test", uri=uri, warehouse=warehouse, **properties)
+    catalog.create_namespace("media")
+    return catalog
 
 
 def search_rows(table, columns=(), **options):

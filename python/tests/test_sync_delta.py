@@ -3,26 +3,31 @@
 import datetime
 import decimal
 import json
+import os
 import shutil
+import subprocess
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
-from deltalake import DeltaTable, QueryBuilder, write_deltalake
+from conftest import run_node, wait_until
+from deltalake import DeltaTable, write_deltalake
 from lake_support import (
+    DELETION_VECTORS,
     DIMENSION,
     S3_ENDPOINT,
     S3_VARIABLES,
     assert_equal_rows,
     check_followed_steps,
     create_rows,
+    create_tenant_rows,
+    read_delta,
     run_lake,
     search_rows,
 )
 from lake_writers import commit_delta_actions, set_delta_deletion_vectors
 
 import vlake
-
-DELETION_VECTORS = {"delta.enableDeletionVectors": "true"}
 
 
 @pytest.fixture(scope="module")
@@ -31,18 +36,8 @@ def lake(tmp_path_factory):
         yield lake
 
 
-def read_delta(directory, **options):
-    source = DeltaTable(directory, **options)
-    rows = QueryBuilder().register("source", source).execute("SELECT * FROM source").read_all()
-    return source.version(), pa.table(rows)
-
-
 def vacuum(source):
     assert source.vacuum(0, dry_run=False, enforce_retention_duration=False)
-
-
-def create_tenant_rows(ids, **columns):
-    return create_rows(ids, tenant=lambda id: ["a b/%é", "07", None][id % 3], **columns)
 
 
 def test_every_answer_is_one_version_while_the_source_changes(lake):
@@ -126,6 +121,40 @@ def test_sync_catches_up_after_a_vacuum_and_a_cleanup_of_the_log(lake):
     assert lake.run_command("verify", table.name).returncode == 0
 
 
+def test_sync_passes_the_gap_that_an_interrupted_cleanup_leaves_in_the_log(lake):
+    directory, table = lake.warehouse / "gap", lake.create_table("gap")
+    write_deltalake(directory, create_rows([0]))
+    table.sync(delta=directory)
+    for id in [1, 2]:
+        write_deltalake(directory, create_rows([id]), mode="append")
+    DeltaTable(directory).create_checkpoint()
+    # The first leaves a gap, and the second a version that has only its checkpoint.
+    for version in [1, 2]:
+        (directory / f"_delta_log/{version:020}.json").unlink()
+        table.sync(delta=directory)
+        assert_equal_rows(table, create_rows([0, 1, 2]))
+    assert not table.sync(delta=directory).is_changed
+
+
+def test_sync_that_is_far_behind_starts_at_the_newest_checkpoint(tmp_path):
+    directory = tmp_path / "in/source"
+    write_deltalake(directory, create_rows([0]))
+    with run_node(tmp_path, "--memory-limit", "256MiB") as (_, url), vlake.connect(url) as lake:
+        table = lake.create_table("items", DIMENSION, metric="l2")
+        table.sync(delta="in/source")
+        for version in range(1, 21):
+            remove = {"deletionTimestamp": 1, "dataChange": True}
+            paths = [f"{version}-{index:0200}" for index in range(10_000)]
+            actions = [json.dumps({"remove": remove | {"path": path}}) for path in paths]
+            (directory / f"_delta_log/{version:020}.json").write_text("\n".join(actions))
+        write_deltalake(directory, create_rows([1]), mode="append")
+        with pytest.raises(vlake.VlakeError, match="bytes of memory"):
+            table.sync(delta="in/source")
+        DeltaTable(directory).create_checkpoint()
+        table.sync(delta="in/source")
+        assert_equal_rows(table, create_rows([0, 1]))
+
+
 def test_backup_of_a_following_table_survives_restores_and_vacuums(lake, tmp_path):
     directory = lake.store / "in/saved"
     table = lake.connection.create_table("saved", DIMENSION, metric="l2", attributes=["tenant"])
@@ -166,23 +195,125 @@ def test_source_that_was_created_again_replaces_the_rows(lake):
         assert_equal_rows(table, create_rows(ids))
 
 
+def test_source_that_was_created_again_within_the_same_second_replaces_the_rows(lake):
+    directory, table = lake.warehouse / "same second", lake.create_table("same_second")
+    for ids in [[1], [2]]:
+        shutil.rmtree(directory, ignore_errors=True)
+        write_deltalake(directory, create_rows(ids))
+        commit = next(directory.glob("_delta_log/*.json"))
+        commit.write_text(commit.read_text().ljust(4000))
+        os.utime(commit, (1_700_000_000, 1_700_000_000))
+        table.sync(delta=directory)
+        assert_equal_rows(table, create_rows(ids))
+
+
+def test_file_that_is_written_again_with_the_same_size_is_registered_again(lake):
+    directory, table = lake.warehouse / "rewritten", lake.create_table("rewritten")
+    write_deltalake(directory, create_rows([0]))
+    for id in [1, 2]:
+        pq.write_table(create_rows([id]), path := directory / "daily.parquet", compression="none")
+        add = {"path": path.name, "size": path.stat().st_size, "modificationTime": id}
+        add |= {"partitionValues": {}, "dataChange": True}
+        commit_delta_actions(directory, [{"add": add}])
+        table.sync(delta=directory)
+        assert_equal_rows(table, create_rows([0, id]))
+        table.request_rebuild(wait=True)
+
+
 def test_partition_columns_keep_their_types(lake):
-    directory, table = lake.warehouse / "types", lake.create_table("types")
     moment = datetime.datetime(2027, 1, 2, 3, 4, 5)
     values = {
-        "text": "12",
-        "number": -7,
-        "ratio": 0.5,
-        "flag": True,
-        "day": moment.date(),
-        "local": moment,
-        "instant": moment.replace(tzinfo=datetime.timezone.utc),
-        "price": decimal.Decimal("12.50"),
+        "text": pa.array(["12"]),
+        "number": pa.array([-7]),
+        "tiny": pa.array([-7], pa.int8()),
+        "short": pa.array([-7], pa.int16()),
+        "integer": pa.array([-7], pa.int32()),
+        "ratio": pa.array([0.5]),
+        "threshold": pa.array([0.1], pa.float32()),
+        "bound": pa.array([float("inf")]),
+        "flag": pa.array([True]),
+        "day": pa.array([moment.date()]),
+        "local": pa.array([moment]),
+        "instant": pa.array([moment.replace(tzinfo=datetime.timezone.utc)]),
+        "price": pa.array([decimal.Decimal("12.50")], pa.decimal128(9, 2)),
+        "digest": pa.array([b"a\xff"]),
     }
-    rows = create_rows([1], **{name: lambda _, it=value: it for name, value in values.items()})
-    write_deltalake(directory, rows, partition_by=list(values))
-    table.sync(delta=directory)
-    assert search_rows(table, list(values)) == [{"id": 1} | values | {"price": "12.50"}]
+    rows, results = pa.table(create_rows([1]).to_pydict() | values), []
+    for name, partition_by in [("stored_types", None), ("partition_types", list(values))]:
+        write_deltalake(lake.warehouse / name, rows, partition_by=partition_by)
+        table = lake.connection.create_table(name, DIMENSION, attributes=["threshold"])
+        table.sync(delta=lake.warehouse / name)
+        result = table.search([1] * DIMENSION, columns=list(values), filter="threshold = 0.1")
+        results.append(result.select(list(values)))
+    assert results[0].schema.types == results[1].schema.types
+    assert results[0].to_pylist() == results[1].to_pylist() == pa.table(values).to_pylist()
+
+
+def test_deleted_row_may_be_invalid_until_a_restore_brings_it_back(lake):
+    directory = lake.warehouse / "invalid"
+    table = lake.connection.create_table("invalid", DIMENSION, metric="l2", attributes=["title"])
+    rows = create_rows(range(8), title=lambda id: "x" * 100_000 if id == 6 else "short")
+    vectors = rows["vector"].to_pylist()
+    vectors[1:4] = [[float("nan")] * DIMENSION, None, [1.0]]
+    rows = rows.set_column(1, "vector", pa.array(vectors, rows["vector"].type))
+    write_deltalake(directory, rows[:5], configuration=DELETION_VECTORS)
+    write_deltalake(directory, rows[5:], mode="append")
+    for deleted_ids in [[1, 2, 3, 6], [0, 1, 2, 3, 6, 7], [0, 1, 2, 3, 4, 6]]:
+        set_delta_deletion_vectors(directory, deleted_ids)
+        table.sync(delta=directory)
+        table.request_rebuild(wait=True)
+        assert_equal_rows(table, read_delta(directory)[1])
+    set_delta_deletion_vectors(directory, [2, 3, 6])
+    with pytest.raises(vlake.InvalidArgumentError, match="row 1: vector value 0 is NaN"):
+        table.sync(delta=directory)
+    assert lake.run_command("verify", table.name).returncode == 0
+
+
+def test_files_from_before_the_vector_column_have_null_vectors(lake):
+    directory, table = lake.warehouse / "backfill", lake.create_table("backfill")
+    write_deltalake(directory, create_rows([0, 1]).drop_columns("vector"))
+    # A source without the column is more likely a mistake than a table of null vectors.
+    with pytest.raises(vlake.InvalidArgumentError, match='"vector" is missing'):
+        table.sync(delta=directory, skip_null_vectors=True)
+    write_deltalake(directory, create_rows([2, 3]), mode="append", schema_mode="merge")
+    with pytest.raises(vlake.InvalidArgumentError, match="skip_null_vectors"):
+        table.sync(delta=directory)
+    table.sync(delta=directory, skip_null_vectors=True)
+    table.request_rebuild(wait=True)
+    assert_equal_rows(table, create_rows([2, 3]))
+
+
+def test_followers_end_when_the_table_is_detached(lake):
+    directory, table = lake.warehouse / "detached", lake.create_table("detached")
+    write_deltalake(directory, create_rows(range(3)))
+    versions = table.follow(delta=directory, interval_seconds=0)
+    next(versions)
+    command = lake.format_command("sync", table.name, "--delta", directory, "--follow")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as follower:
+        try:
+            follower.stdout.readline()
+            table.detach_source()
+            table.delete([1])
+            wait_until(lambda: follower.poll() is not None or table.get_status().source)
+        finally:
+            follower.terminate()
+        assert (follower.wait(), b"was detached" in follower.stderr.read()) == (1, True)
+    with pytest.raises(vlake.InvalidArgumentError, match="was detached"):
+        next(versions)
+    assert_equal_rows(table, create_rows([0, 2]))
+
+
+def test_add_files_refuses_a_table_whose_root_the_node_does_not_read(tmp_path):
+    write_deltalake(tmp_path / "root", create_rows(range(4), day=lambda id: id), partition_by="day")
+    (tmp_path / "store").mkdir()
+    (tmp_path / "store/link").symlink_to(tmp_path / "root/day=1")
+    name = next(tmp_path.glob("root/day=2/*.parquet")).name
+    for store, paths in [("store", [tmp_path / "root/day=0", "link"]), ("root/day=2", [name])]:
+        with run_lake(tmp_path / store, tmp_path / "root/day=0") as lake:
+            table = lake.create_table("items")
+            for path in paths:
+                with pytest.raises(vlake.InvalidArgumentError, match="is a Delta Lake table"):
+                    table.add_files(path)
 
 
 def test_filter_sees_partition_values_and_deletion_vectors(lake):
@@ -285,3 +416,17 @@ def test_source_on_minio_is_followed(name, monkeypatch):
             source.delete(f"id = {ids[0]}")
             table.sync(delta=location)
             assert_equal_rows(table, read_delta(location, storage_options=options)[1])
+
+
+@pytest.mark.skipif(S3_ENDPOINT is None, reason="needs .ci/with-minio")
+def test_add_files_refuses_a_table_on_minio_whose_root_is_above_the_source(monkeypatch, tmp_path):
+    for variable, value in S3_VARIABLES.items():
+        monkeypatch.setenv(variable, value)
+    location, options = "s3://lake/delta/above", S3_VARIABLES | {"AWS_ALLOW_HTTP": "true"}
+    rows = create_rows([1], day=lambda id: id)
+    write_deltalake(location, rows, partition_by="day", storage_options=options)
+    with (
+        run_lake(tmp_path, f"{location}/day=1") as lake,
+        pytest.raises(vlake.InvalidArgumentError, match="is a Delta Lake table"),
+    ):
+        lake.create_table("items").add_files(f"{location}/day=1")

@@ -1,30 +1,39 @@
 """Tables that follow an Iceberg table, which `pyiceberg` writes."""
 
+import datetime
+import decimal
 import gzip
 import json
+import subprocess
 import threading
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
+from urllib.request import Request, urlopen
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from conftest import wait_until
 from lake_support import (
     S3_ENDPOINT,
     S3_VARIABLES,
     assert_equal_rows,
     check_followed_steps,
     create_rows,
+    create_tenant_rows,
+    open_catalog,
     run_lake,
+    search_rows,
 )
 from lake_writers import (
     add_iceberg_deletion_vectors,
     add_iceberg_equality_deletes,
     add_iceberg_position_deletes,
 )
-from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.table.update import RemoveSchemasUpdate
 from pyiceberg.transforms import BucketTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import LongType, StringType
@@ -44,30 +53,20 @@ def catalog(lake, tmp_path):
         yield catalog
 
 
-def open_catalog(directory, warehouse, **properties):
-    uri = f"sqlite:///{directory}/catalog.db"
-    catalog = SqlCatalog("test", uri=uri, warehouse=warehouse, **properties)
-    catalog.create_namespace("media")
-    return catalog
-
-
 def create_source(catalog, name, rows, **options):
     source = catalog.create_table(f"media.{name}", rows.schema, **options)
     source.append(rows)
     return source
 
 
-def create_tenant_rows(ids, **columns):
-    return create_rows(ids, tenant=lambda id: ["a b/%é", "07", None][id % 3], **columns)
-
-
 @contextmanager
-def serve_rest_catalog(catalog):
+def serve_rest_catalog(catalog, outage_statuses=()):
     """Serve the two calls that a sync makes, and yield the namespace's URL.
 
-    A token is valid for 20 calls, and the last of them fails.
+    A token is valid for 20 calls, and the last of them fails. So do the first calls, with
+    `outage_statuses`.
     """
-    remaining_calls = {}
+    remaining_calls, outage_statuses = {}, list(outage_statuses)
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
@@ -79,6 +78,8 @@ def serve_rest_catalog(catalog):
             return self.send_json(200, {"access_token": token})
 
         def do_GET(self):
+            if outage_statuses:
+                return self.send_json(outage_statuses.pop(), {})
             if not remaining_calls.get(self.headers["Authorization"]):
                 return self.send_json(401, {"error": {"message": "the token has expired"}})
             remaining_calls[self.headers["Authorization"]] -= 1
@@ -172,14 +173,173 @@ def test_metadata_file_names_one_version(lake, catalog, format_version):
     assert (refusal.returncode, "is one version" in refusal.stderr) == (1, True)
 
 
-def test_late_answer_of_a_catalog_brings_no_deleted_row_back(lake, catalog):
-    table, source = lake.create_table("late"), create_source(catalog, "late", create_rows(range(9)))
-    late_source = catalog.load_table("media.late")
-    late_source.refresh = lambda: None
-    source.delete("id = 0")
+def roll_back(source, snapshot):
+    source.manage_snapshots().rollback_to_snapshot(snapshot.snapshot_id).commit()
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("change", ["delete", "rollback", "unseen_rollback"])
+def test_late_answer_of_a_catalog_brings_no_deleted_row_back(lake, catalog, format_version, change):
+    name, properties = f"late_{change}{format_version}", {"format-version": format_version}
+    table = lake.create_table(name)
+    source = create_source(catalog, name, create_rows(range(1, 9)), properties=properties)
     table.sync(iceberg=source)
+    source.append(create_rows([0]))
+    if change != "unseen_rollback":
+        table.sync(iceberg=source)
+    late_source = catalog.load_table(f"media.{name}")
+    late_location = late_source.metadata_location
+
+    def delay_answer():
+        del late_source.refresh
+        source.delete("id = 0") if change == "delete" else roll_back(source, source.snapshots()[0])
+        table.sync(iceberg=source)
+
+    late_source.refresh = delay_answer
     assert not table.sync(iceberg=late_source).is_changed
+    # A client that sends no seen_snapshot.
+    body = json.dumps({"iceberg": late_location, "ignore_older": True}).encode()
+    headers = {"Content-Type": "application/json"}
+    with urlopen(Request(f"{lake.url}/v1/tables/{name}/sync", body, headers)) as response:
+        assert not json.load(response)["is_changed"]
     assert_equal_rows(table, create_rows(range(1, 9)))
+
+
+def test_table_that_is_registered_again_from_an_earlier_file_is_followed(lake, catalog):
+    table, source = (
+        lake.create_table("restore"),
+        create_source(catalog, "restore", create_rows([0, 1])),
+    )
+    location = source.metadata_location
+    source.delete("id = 1")
+    source.append(create_rows([2]))
+    with serve_rest_catalog(catalog) as url:
+        arguments = ["--iceberg", f"{url}/tables/restore", "--catalog-credential", "vlake:secret"]
+        for sync in [
+            lambda source: table.sync(iceberg=source),
+            lambda _: lake.run_command("sync", table.name, *arguments).check_returncode(),
+        ]:
+            source.append(create_rows([3]))
+            sync(source)
+            catalog.drop_table("media.restore")
+            source = catalog.register_table("media.restore", location)
+            sync(source)
+            assert_equal_rows(table, create_rows([0, 1]))
+
+
+def test_follower_waits_for_a_catalog_that_is_unreachable_at_its_start(lake, catalog):
+    table = lake.create_table("outage")
+    create_source(catalog, "outage", create_rows([1]))
+    with serve_rest_catalog(catalog, [408, 503]) as url:
+        arguments = ["--iceberg", f"{url}/tables/outage", "--catalog-credential", "vlake:secret"]
+        command = lake.format_command("sync", table.name, *arguments, "--follow")
+        with subprocess.Popen([*command, "--interval-seconds", "0.02"]) as follower:
+            try:
+                wait_until(lambda: follower.poll() is not None or table.get_status().source)
+                assert follower.poll() is None
+            finally:
+                follower.terminate()
+
+
+def edit_metadata(source, edit, suffix=".metadata.json", encode=bytes):
+    """Write a copy of the current metadata file that `edit` has changed, and return its path."""
+    path = Path(source.metadata_location.removeprefix("file://"))
+    metadata = json.loads(path.read_text())
+    edit(metadata)
+    (path := path.with_name(f"99999-edited{suffix}")).write_bytes(
+        encode(json.dumps(metadata).encode())
+    )
+    return path
+
+
+def test_moved_table_replaces_the_files_of_its_old_location(lake, catalog):
+    table, source = lake.create_table("moved"), create_source(catalog, "moved", create_rows([0, 1]))
+    table.sync(iceberg=source)
+    # A copy with rewritten paths has the table's id, and the ids of its snapshots.
+    copy = create_source(catalog, "moved_copy", create_rows([0, 1]))
+    old_id, new_id = (str(it.current_snapshot().snapshot_id) for it in (copy, source))
+    copy.delete("id = 1")
+
+    def keep_ids(metadata):
+        metadata["table-uuid"] = str(source.metadata.table_uuid)
+        for snapshot in metadata["snapshots"] + metadata["snapshot-log"]:
+            for name in ["snapshot-id", "parent-snapshot-id"]:
+                if str(snapshot.get(name)) == old_id:
+                    snapshot[name] = int(new_id)
+
+    table.sync(iceberg=edit_metadata(copy, keep_ids))
+    assert_equal_rows(table, create_rows([0]))
+
+
+def test_restored_backup_follows_a_source_in_the_old_store(lake, tmp_path):
+    with open_catalog(tmp_path, (lake.store / "in").as_uri()) as catalog:
+        table, source = (
+            lake.create_table("saved"),
+            create_source(catalog, "saved", create_rows([0, 1])),
+        )
+        table.sync(iceberg=source)
+        table.backup(tmp_path / "copy")
+        source.delete("id = 1")
+        with run_lake(tmp_path / "copy", lake.store / "in") as restored_lake:
+            restored_table = restored_lake.connection.open_table("saved")
+            restored_table.sync(iceberg=source)
+            assert_equal_rows(restored_table, create_rows([0]))
+
+
+def test_file_that_is_imported_again_with_the_same_size_is_registered_again(lake, catalog):
+    table, path = lake.create_table("again"), lake.warehouse / "daily.parquet"
+    source = create_source(catalog, "again", create_rows([0]))
+    for id in [1, 2]:
+        source.delete()
+        pq.write_table(create_rows([id]), path, compression="none")
+        source.add_files([path.as_uri()])
+        table.sync(iceberg=source)
+        assert_equal_rows(table, create_rows([id]))
+        table.request_rebuild(wait=True)
+
+
+def test_file_that_was_committed_twice_stays_when_one_commit_is_rolled_back(lake, catalog):
+    table, path = lake.create_table("twice"), lake.warehouse / "twice.parquet"
+    source = create_source(catalog, "twice", create_rows([0]))
+    pq.write_table(create_rows([1]), path)
+    for _ in range(2):
+        source.add_files([path.as_uri()], check_duplicate_files=False)
+        table.sync(iceberg=source)
+    roll_back(source, source.snapshots()[1])
+    table.sync(iceberg=source)
+    assert_equal_rows(table, create_rows([0, 1]))
+
+
+@pytest.mark.parametrize(("name", "column"), [("ascii", "tenant"), ("umlaut", "größe")])
+def test_partition_field_may_have_any_name_and_may_be_removed(lake, catalog, name, column):
+    table, rows = lake.create_table(name), create_rows(range(6), **{column: lambda id: id % 2})
+    source = create_source(catalog, name, rows[:2], properties={"format-version": 1})
+    source.update_spec().add_identity(column).commit()
+    source.append(rows[2:4])
+    source.update_spec().remove_field(column).commit()
+    source.append(rows[4:])
+    table.sync(iceberg=source)
+    assert_equal_rows(table, rows)
+
+
+def test_metadata_may_compress_well_and_lack_the_operation_of_a_snapshot(lake, catalog):
+    table, source = lake.create_table("gzip"), create_source(catalog, "gzip", create_rows([1]))
+
+    def edit(metadata):
+        metadata["properties"]["comment"] = "x" * 500_000
+        del metadata["snapshots"][0]["summary"]["operation"]
+
+    table.sync(iceberg=edit_metadata(source, edit, ".gz.metadata.json", gzip.compress))
+    assert_equal_rows(table, create_rows([1]))
+
+
+def test_memory_of_a_manifest_does_not_grow_with_columns_without_statistics(lake, catalog):
+    table, source = lake.create_table("wide"), create_source(catalog, "wide", create_rows([1]))
+    path = edit_metadata(
+        source, lambda metadata: metadata.update({"last-column-id": 2_000_000_000})
+    )
+    table.sync(iceberg=path)
+    assert_equal_rows(table, create_rows([1]))
 
 
 def test_directory_is_followed_only_if_no_catalog_manages_it(lake, catalog):
@@ -197,19 +357,85 @@ def test_directory_is_followed_only_if_no_catalog_manages_it(lake, catalog):
         assert_equal_rows(table, source.scan().to_arrow())
 
 
-def test_imported_file_gets_the_column_that_only_its_partition_has(lake, catalog):
-    table, rows = lake.create_table("imported"), create_rows([1, 2], year=lambda id: 2027)
-    source = catalog.create_table("media.imported", rows.schema)
-    source.update_spec().add_identity("year").commit()
-    pq.write_table(rows.drop_columns("year"), path := lake.warehouse / "imported.parquet")
-    fields = {"file_path": path.as_uri(), "file_size_in_bytes": path.stat().st_size}
+def import_file(source, location, size_bytes, *partition):
+    fields = {"file_path": location, "file_size_in_bytes": size_bytes}
     fields |= {"content": DataFileContent.DATA, "file_format": FileFormat.PARQUET}
-    file = DataFile.from_args(partition=Record(2027), record_count=2, **fields)
+    file = DataFile.from_args(partition=Record(*partition), record_count=2, **fields)
     file.spec_id = source.spec().spec_id
     with source.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
         append.append_data_file(file)
+
+
+def test_imported_file_gets_the_columns_that_only_its_partition_has(lake, catalog):
+    # Each column's value, its type, and its value in a manifest.
+    columns = {
+        "year": (2027, pa.int32(), 2027),
+        "threshold": (0.25, pa.float32(), 0.25),
+        "price": (decimal.Decimal("-0.00000000001"), pa.decimal128(20, 11), None),
+        "digest": (b"a\xff", pa.binary(), None),
+        "day": (datetime.date(1970, 1, 3), pa.date32(), 2),
+        "hour": (datetime.time(0, 0, 1), pa.time64("us"), 1_000_000),
+        "moment": (datetime.datetime(1970, 1, 1, 0, 0, 1), pa.timestamp("us"), 1_000_000),
+    }
+    table, rows = lake.create_table("imported"), create_rows([1, 2])
+    pq.write_table(rows, path := lake.warehouse / "imported.parquet")
+    for name, (value, value_type, _) in columns.items():
+        rows = rows.append_column(name, pa.array([value] * 2, value_type))
+    source = catalog.create_table("media.imported", rows.schema)
+    with source.update_spec() as update:
+        for name in columns:
+            update.add_identity(name)
+    partition = [stored or value for value, _, stored in columns.values()]
+    import_file(source, path.as_uri(), path.stat().st_size, *partition)
     table.sync(iceberg=source)
     assert_equal_rows(table, rows)
+    results = table.search(rows["vector"][0].as_py(), columns=list(columns))
+    assert results.select(list(columns)).schema.types == [it[1] for it in columns.values()]
+    source.update_schema().rename_column("year", "season").commit()
+    table.sync(iceberg=source)
+    assert_equal_rows(table, rows.rename_columns({"year": "season"}))
+
+
+def test_names_that_the_writer_escapes_are_mapped_back(lake, catalog):
+    columns = {
+        "content-type": lambda id: ["image", "text"][id % 2],
+        "3d": lambda id: {"a b": id, "list": [{"$c": id}]},
+    }
+    rows = create_rows(range(6), **columns).rename_columns({"id": "item id"})
+    source = create_source(catalog, "escaped", rows)
+    settings = {"metric": "l2", "id_column": "item id", "attributes": ["content-type"]}
+    table = lake.connection.create_table("escaped", len(rows["vector"][0]), **settings)
+    table.sync(iceberg=source)
+    expected = rows.rename_columns({"item id": "id"}).select(["id", *columns]).to_pylist()[1::2]
+    for _ in range(2):
+        assert search_rows(table, list(columns), filter=""" "content-type" = 'text' """) == expected
+        table.request_rebuild(wait=True)
+
+
+def test_renaming_of_a_nested_field_of_an_imported_file_is_refused(lake, catalog):
+    table, rows = lake.create_table("nested"), create_rows([1], size=lambda id: [{"w": id}])
+    source = catalog.create_table("media.nested", rows.schema)
+    pq.write_table(rows, path := lake.warehouse / "nested.parquet")
+    source.add_files([path.as_uri()])
+    table.sync(iceberg=source)
+    assert_equal_rows(table, rows)
+    source.update_schema().rename_column("size.element.w", "width").commit()
+    with pytest.raises(vlake.InvalidArgumentError, match='w" was renamed to "width"'):
+        table.sync(iceberg=source)
+
+
+def test_reused_name_is_refused_after_the_schema_with_the_dropped_column_is_gone(lake, catalog):
+    table, source = lake.create_table("reused"), create_source(catalog, "reused", create_rows([1]))
+    first_snapshot = source.current_snapshot()
+    source.update_schema().delete_column("title").commit()
+    source.append(create_rows([2]).drop_columns("title"))
+    table.sync(iceberg=source)
+    source.maintenance.expire_snapshots().by_id(first_snapshot.snapshot_id).commit()
+    with source.refresh().transaction() as transaction:
+        transaction._apply((RemoveSchemasUpdate(schema_ids=[first_snapshot.schema_id]),))
+    source.update_schema().add_column("title", StringType()).commit()
+    with pytest.raises(vlake.InvalidArgumentError, match='"title" was dropped and added again'):
+        table.sync(iceberg=source)
 
 
 def drop_and_add_title(source):
@@ -226,6 +452,11 @@ def drop_and_add_title(source):
             lambda source: source.update_schema().rename_column("title", "caption").commit(),
             '"title" was renamed to "caption"',
         ),
+        (
+            "value",
+            lambda source: source.update_schema().rename_column("title", "value").commit(),
+            '"title" was renamed to "value"',
+        ),
         ("readded", drop_and_add_title, '"title" was dropped and added again'),
     ],
 )
@@ -240,8 +471,9 @@ def test_unsupported_change_is_refused_until_the_files_are_rewritten(
         table.sync(iceberg=source)
     assert len(table.search(rows["vector"][0].as_py())) == 5
     rows = source.scan(snapshot_id=source.snapshots()[0].snapshot_id).to_arrow()
-    if name == "renamed":
-        rows = rows.rename_columns({"title": "caption"})
+    rows = rows.rename_columns(
+        {"title": {"renamed": "caption", "value": "value"}.get(name, "title")}
+    )
     source.overwrite(rows[1:])
     table.sync(iceberg=source)
     assert len(table.search(rows["vector"][0].as_py())) == 4
@@ -266,3 +498,17 @@ def test_source_on_minio_is_followed(directory, monkeypatch, tmp_path):
             source.delete(f"id = {ids[0] - 30}")
             table.sync(iceberg=source)
             assert_equal_rows(table, source.scan().to_arrow())
+
+
+@pytest.mark.skipif(S3_ENDPOINT is None, reason="needs .ci/with-minio")
+def test_key_with_an_empty_segment_is_refused_by_its_name(monkeypatch, tmp_path):
+    for variable, value in S3_VARIABLES.items():
+        monkeypatch.setenv(variable, value)
+    with (
+        open_catalog(tmp_path, (tmp_path / "store/in").as_uri()) as catalog,
+        run_lake(tmp_path / "store", "s3://lake/iceberg/segments") as lake,
+    ):
+        source = create_source(catalog, "items", create_rows([1]))
+        import_file(source, "s3://lake/iceberg/segments//a.parquet", 1000)
+        with pytest.raises(vlake.InvalidArgumentError, match="segments//a.parquet"):
+            lake.create_table("items").sync(iceberg=source)

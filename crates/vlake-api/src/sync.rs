@@ -23,6 +23,10 @@ pub struct SyncRequest {
     /// catalog has named, since another client may have asked it later.
     #[serde(default, skip_serializing_if = "is_default")]
     pub ignore_older: bool,
+    /// A snapshot that the client has seen before it asked a catalog. The call fails if the table was
+    /// detached or dropped after it. With `ignore_older`, exactly the syncs after it count as later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seen_snapshot: Option<u64>,
 }
 
 /// The version of a lake table that a table is equal to.
@@ -45,4 +49,7 @@ pub struct SyncResponse {
     pub removed_file_count: u64,
     /// Rows that were deleted from files that stay.
     pub deleted_row_count: u64,
+    /// True if `ignore_older` has prevented the sync, because another followed `seen_snapshot`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_superseded: bool,
 }

@@ -1,8 +1,9 @@
 //! Makes a table equal to one version of a Delta or an Iceberg table, which is called its source.
 //!
 //! A sync lists the version's files and deleted positions (`delta`, `iceberg`), compares them with the
-//! table's (`plan`), and commits the difference together with the version. That commit names the version
-//! that it expects the table to have, so of concurrent syncs one commits, and the others plan again.
+//! table's (`plan`), and commits the difference together with the version. That commit names the snapshot
+//! that it was planned on, and conflicts with every later write. So of concurrent syncs one commits, and
+//! the others plan again, unless the table was detached or dropped.
 
 mod delta;
 mod iceberg;
@@ -19,15 +20,15 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use vlake_api::{MAX_PATH_COUNT, SyncRequest, SyncResponse, TableStatus};
+use vlake_api::{SyncRequest, SyncResponse, TableStatus};
 use vlake_catalog::{Snapshot, SourceVersion};
-use vlake_core::{Error, ErrorKind, Result};
+use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
 use vlake_node::{Node, describe_source};
 use vlake_table::{FileChange, SourceChange, WriteOptions};
 
 use crate::listing::Listing;
 pub use crate::locations::StoreLocation;
-use crate::reader::LakeReader;
+use crate::reader::{LakeReader, convert_damage};
 
 /// How often a sync starts again because the table or the source has changed under it.
 const MAX_ATTEMPT_COUNT: usize = 10;
@@ -37,7 +38,17 @@ type Turn = tokio::sync::Mutex<Option<FailedSync>>;
 
 struct FailedSync {
     request: SyncRequest,
+    /// The head at its arrival.
+    first_snapshot: SnapshotId,
     ended_at: Instant,
+    error: Error,
+}
+
+struct FailedAttempt {
+    /// The head that it began with.
+    snapshot: SnapshotId,
+    /// `None` if the listing has failed.
+    version: Option<SourceVersion>,
     error: Error,
 }
 
@@ -45,47 +56,61 @@ struct FailedSync {
 pub struct Synchronizer {
     node: Node,
     store_location: StoreLocation,
-    /// The most files in one commit of a first sync.
-    part_file_count: usize,
     turns: Arc<Mutex<HashMap<String, Weak<Turn>>>>,
 }
 
 impl Synchronizer {
     pub fn new(node: Node, store_location: StoreLocation) -> Self {
-        Self { node, store_location, part_file_count: MAX_PATH_COUNT, turns: Arc::default() }
+        Self { node, store_location, turns: Arc::default() }
     }
 
     /// Returns when the version is visible. A sync runs to its end even if the caller gives up, and the
     /// repeated call waits for it, so it may take longer than a client's timeout.
     pub async fn sync_table(&self, table: &str, request: SyncRequest) -> Result<SyncResponse> {
         let arrived_at = Instant::now();
+        let head = self.read_head(table).await?;
+        let first_snapshot = head.get_id();
+        let seen_snapshot =
+            request.seen_snapshot.map_or(first_snapshot, |it| it.min(first_snapshot));
         let mut turn = self.get_turn(table).lock_owned().await;
         if let Some(failed) = &*turn
             && failed.request == request
             && failed.ended_at > arrived_at
+            && check_attachment(&head, failed.first_snapshot).is_ok()
         {
             return Err(failed.error.clone());
         }
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let (synchronizer, table) = (self.clone(), table.to_owned());
         self.node.get_environment().spawn(async move {
-            let result = synchronizer.run_attempts(&table, &request).await;
+            let result = synchronizer.run_attempts(&table, &request, seen_snapshot).await;
             let error = result.as_ref().err().cloned();
-            *turn = error.map(|error| FailedSync { request, ended_at: Instant::now(), error });
+            *turn = error.map(|error| FailedSync {
+                request,
+                first_snapshot,
+                ended_at: Instant::now(),
+                error,
+            });
             drop(sender.send(result));
         });
         receiver.await.map_err(|_| Error::unavailable("the node is stopping"))?
     }
 
-    /// Ends the following of a source. The table keeps its rows, and accepts writes again.
+    /// Ends the following of a source, and the syncs that are running on any node. The table keeps its
+    /// rows, and accepts writes again.
     pub async fn detach_source(&self, table: &str) -> Result<TableStatus> {
-        if let Some(expected) = self.open_settled_head(table).await?.get_source().cloned() {
-            let source =
-                Some(SourceChange { expected: Some(expected), new: None, planned_snapshot: None });
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            // A table without a source may have a first sync running, which this commit ends too.
+            let expected = self.open_settled_head(table).await?.get_source().cloned();
+            let source = Some(SourceChange { expected, new: None, planned_snapshot: None });
             let change = FileChange { source, ..FileChange::default() };
-            self.node.change_files(table, change, WriteOptions::default()).await?;
+            match self.node.change_files(table, change, WriteOptions::default()).await {
+                Ok(_) => return self.node.get_table_status(table).await,
+                Err(error) if error.kind() == ErrorKind::Conflict => {}
+                Err(error) => return Err(error),
+            }
         }
-        self.node.get_table_status(table).await
+        Err(create_contention_error(table))
     }
 
     fn get_turn(&self, table: &str) -> Arc<Turn> {
@@ -97,66 +122,125 @@ impl Synchronizer {
         turn
     }
 
-    /// A version fails if the source has compacted and vacuumed its files since the listing. So a failure
-    /// is final only if the next listing finds the same version.
-    async fn run_attempts(&self, table: &str, request: &SyncRequest) -> Result<SyncResponse> {
-        let mut failure: Option<(SourceVersion, Error)> = None;
-        let (mut failure_count, mut added_file_count) = (0, 0);
-        while failure_count < MAX_ATTEMPT_COUNT {
-            let head = self.open_settled_head(table).await?;
-            let (store, budget) = self.node.get_write_resources();
-            let reader = LakeReader::new(store, self.store_location.clone(), budget);
-            let Some(listing) = list_version(&reader, request, head.get_source()).await? else {
-                let version = head.get_source().expect("only a synced table can be current");
-                return Ok(describe_change(head.get_id(), version, None));
-            };
-            let version = listing.version.clone();
-            if let Some((_, error)) = failure.take_if(|(failed, error)| {
-                *failed == version && error.kind() != ErrorKind::Conflict
-            }) {
-                return Err(error);
-            }
-            match self.commit_version(table, request, reader, &head, listing).await {
-                Ok((response, is_complete)) => {
-                    added_file_count += response.added_file_count;
-                    if is_complete {
-                        return Ok(SyncResponse { added_file_count, ..response });
-                    }
-                }
-                Err(error) => {
-                    (failure, failure_count) = (Some((version, error)), failure_count + 1)
-                }
-            }
-        }
-        Err(failure.expect("every attempt has failed").1)
-    }
-
-    /// Also returns whether the table now has all of the version.
-    async fn commit_version(
+    /// An attempt fails if the source has deleted files of its version meanwhile, or if another write has
+    /// changed the table. So a failure is final only if the next attempt finds both unchanged.
+    async fn run_attempts(
         &self,
         table: &str,
+        request: &SyncRequest,
+        seen_snapshot: SnapshotId,
+    ) -> Result<SyncResponse> {
+        let mut failure: Option<FailedAttempt> = None;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let head = self.open_settled_head(table).await?;
+            check_attachment(&head, seen_snapshot)?;
+            if let Some(version) = head.get_source()
+                && request.ignore_older
+                && request.iceberg.is_some()
+                && request.seen_snapshot.is_some()
+                && !head.is_unchanged_since(seen_snapshot)
+            {
+                let response = describe_change(&head, version, &FileChange::default());
+                return Ok(SyncResponse { is_superseded: true, ..response });
+            }
+            let (store, budget) = self.node.get_write_resources();
+            let reader = LakeReader::new(store, self.store_location.clone(), budget);
+            let previous = failure.take().filter(|it| head.is_unchanged_since(it.snapshot));
+            let lists_all_files =
+                previous.as_ref().is_some_and(|it| it.error.kind() == ErrorKind::Conflict);
+            let listing = list_version(&reader, request, head.get_source(), lists_all_files).await;
+            let (version, error) = match listing {
+                Ok(None) => {
+                    let version = head.get_source().expect("only a synced table can be current");
+                    return Ok(describe_change(&head, version, &FileChange::default()));
+                }
+                Ok(Some(listing)) => {
+                    let version = Some(listing.version.clone());
+                    if let Some(previous) = previous.filter(|it| {
+                        it.version == version && it.error.kind() != ErrorKind::Conflict
+                    }) {
+                        return Err(previous.error);
+                    }
+                    match self.commit_version(request, reader, &head, listing).await {
+                        Ok(response) => return Ok(response),
+                        Err(error) => (version, error),
+                    }
+                }
+                Err(error)
+                    if error.kind() != ErrorKind::InvalidArgument
+                        || previous.is_some_and(|it| it.error.to_string() == error.to_string()) =>
+                {
+                    return Err(error);
+                }
+                Err(error) => (None, error),
+            };
+            failure = Some(FailedAttempt { snapshot: head.get_id(), version, error });
+        }
+        let FailedAttempt { snapshot, version, error } = failure.expect("every attempt has failed");
+        let is_final = version.is_some()
+            && error.kind() != ErrorKind::Conflict
+            && self.read_head(table).await?.is_unchanged_since(snapshot);
+        Err(if is_final { error } else { create_contention_error(table).with_source(error) })
+    }
+
+    async fn commit_version(
+        &self,
         request: &SyncRequest,
         reader: LakeReader,
         head: &Snapshot,
         listing: Listing,
-    ) -> Result<(SyncResponse, bool)> {
+    ) -> Result<SyncResponse> {
         let version = listing.version.clone();
-        let change = plan::plan_change(&reader, head, listing, self.part_file_count).await?;
-        let is_complete = change.source.as_ref().and_then(|it| it.new.as_ref()) == Some(&version);
+        let change = plan::plan_change(&reader, head, listing).await?;
         // The write waits for memory of the same budget.
         drop(reader);
-        let response = describe_change(head.get_id(), &version, Some(&change));
+        let response = describe_change(head, &version, &change);
+        if !response.is_changed && head.get_source() == Some(&version) {
+            return Ok(response);
+        }
         let options =
             WriteOptions { skips_null_vectors: request.skip_null_vectors, ..Default::default() };
-        let snapshot = self.node.change_files(table, change, options).await?.snapshot;
-        Ok((SyncResponse { snapshot, ..response }, is_complete))
+        let write = self.node.change_files(head.get_table_name(), change, options);
+        Ok(SyncResponse { snapshot: write.await?.snapshot, ..response })
     }
 
     /// A version that waits for its index must become visible before the next is planned.
     async fn open_settled_head(&self, table: &str) -> Result<Snapshot> {
+        let head = self.read_head(table).await?;
+        if head.get_pending_writes().iter().next().is_none() {
+            return Ok(head);
+        }
         self.node.flush_writes(table).await?;
-        self.node.get_catalog().open_table(table).await?.get_fresh_head().await
+        self.read_head(table).await
     }
+
+    async fn read_head(&self, table: &str) -> Result<Snapshot> {
+        let read =
+            async { self.node.get_catalog().open_table(table).await?.get_fresh_head().await };
+        Deadline::start_call().run_operation("opening the table", read).await
+    }
+}
+
+/// Fails if the table was dropped or detached after `seen_snapshot`. A sync would undo the operator's act.
+fn check_attachment(head: &Snapshot, seen_snapshot: SnapshotId) -> Result<()> {
+    let (table, detach_snapshot) = (head.get_table_name(), head.get_last_detach_snapshot());
+    if head.get_created_snapshot() > seen_snapshot {
+        let message = format!("table {table:?} was dropped after snapshot {seen_snapshot}");
+        return Err(Error::new(ErrorKind::TableNotFound, message));
+    }
+    if detach_snapshot > seen_snapshot {
+        return Err(Error::invalid_argument(format!(
+            "table {table:?} was detached from its source in snapshot {detach_snapshot}, after this \
+             sync began; a new sync attaches it again"
+        )));
+    }
+    Ok(())
+}
+
+fn create_contention_error(table: &str) -> Error {
+    Error::unavailable(format!(
+        "table {table:?} or its source has changed during each of {MAX_ATTEMPT_COUNT} attempts"
+    ))
 }
 
 /// Returns `None` if there is nothing to do after `previous`.
@@ -164,37 +248,41 @@ async fn list_version(
     reader: &LakeReader,
     request: &SyncRequest,
     previous: Option<&SourceVersion>,
+    lists_all_files: bool,
 ) -> Result<Option<Listing>> {
     let (reader, request, previous) = (reader.clone(), request.clone(), previous.cloned());
     let list = move || match (&request.delta, &request.iceberg) {
         (Some(location), None) => delta::list_version(&reader, location, previous.as_ref()),
         (None, Some(location)) => {
-            iceberg::list_version(&reader, location, previous.as_ref(), request.ignore_older)
+            let ignores_older = request.ignore_older && request.seen_snapshot.is_none();
+            iceberg::list_version(
+                &reader,
+                location,
+                previous.as_ref(),
+                ignores_older,
+                lists_all_files,
+            )
         }
         _ => Err(Error::invalid_argument("a sync needs either delta or iceberg")),
     };
     let result = tokio::task::spawn_blocking(list).await.map_err(|error| {
         Error::invalid_argument("the source's metadata cannot be decoded").with_source(error)
     })?;
-    // A file that the source lacks is no loss of the table's data.
-    result.map_err(|error| match error.is_damage() {
-        true => Error::invalid_argument(error.to_string()),
-        false => error,
-    })
+    result.map_err(convert_damage)
 }
 
-fn describe_change(
-    snapshot: u64,
-    version: &SourceVersion,
-    change: Option<&FileChange>,
-) -> SyncResponse {
-    let deletes = change.iter().flat_map(|change| &change.delete_positions);
+/// `change` brings `head` to `version`.
+fn describe_change(head: &Snapshot, version: &SourceVersion, change: &FileChange) -> SyncResponse {
+    let FileChange { add, remove, delete_positions, .. } = change;
+    let source = describe_source(version);
     SyncResponse {
-        snapshot,
-        source: describe_source(version),
-        is_changed: change.is_some(),
-        added_file_count: change.map_or(0, |change| change.add.len() as u64),
-        removed_file_count: change.map_or(0, |change| change.remove.len() as u64),
-        deleted_row_count: deletes.map(|(_, positions)| positions.len()).sum(),
+        snapshot: head.get_id(),
+        is_changed: head.get_source().map(describe_source).as_ref() != Some(&source)
+            || add.len() + remove.len() + delete_positions.len() > 0,
+        source,
+        added_file_count: add.len() as u64,
+        removed_file_count: remove.len() as u64,
+        deleted_row_count: delete_positions.iter().map(|(_, positions)| positions.len()).sum(),
+        is_superseded: false,
     }
 }

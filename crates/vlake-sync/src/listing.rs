@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use roaring::RoaringBitmap;
+use serde::Serialize;
 use vlake_catalog::SourceVersion;
 use vlake_core::{Error, Result};
-use vlake_table::PartitionValue;
+use vlake_table::{FieldNames, PartitionValue};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::iceberg::ColumnNames;
 
@@ -16,6 +18,10 @@ const PATH_COPY_COUNT: usize = 4;
 #[derive(Debug, Default)]
 pub(crate) struct SourceFile {
     pub size_bytes: u64,
+    /// What the format records about the file's addition. A path that is written again gets another.
+    pub revision: i64,
+    /// `None` until its footer has been read.
+    pub field_names: Option<FieldNames>,
     pub partition_values: Vec<(String, PartitionValue)>,
     pub deleted_positions: RoaringBitmap,
 }
@@ -27,6 +33,10 @@ pub(crate) struct Listing {
     /// With `Some`, `files` has only those that changed since the table's version, and these have left
     /// unless `files` has them. With `None`, it has all files of the version.
     pub removed_locations: Option<Vec<String>>,
+    /// The number of files that the whole version lists, if its format tells.
+    pub entry_count: Option<usize>,
+    /// The names of the version's top-level columns.
+    pub declared_columns: Vec<String>,
     /// For a format that identifies columns by number.
     pub column_names: Option<ColumnNames>,
 }
@@ -41,7 +51,17 @@ pub(crate) fn split_fingerprint(version: &SourceVersion) -> (&str, &str) {
     version.fingerprint.rsplit_once('/').unwrap_or_default()
 }
 
+/// Such hashes are stored, so the types of a `value` must not change.
+pub(crate) fn compute_hash(value: &impl Serialize) -> u64 {
+    xxh3_64(&postcard::to_stdvec(value).expect("the value serializes"))
+}
+
 impl SourceFile {
+    /// The table's file at the same path stays only if it has this identity.
+    pub fn compute_identity(&self, source_id: &str) -> u64 {
+        compute_hash(&(source_id, self.revision, self.size_bytes, &self.partition_values))
+    }
+
     /// Without the deleted positions.
     pub fn estimate_size_bytes(&self, location: &str) -> usize {
         let value_size_bytes = size_of::<(String, PartitionValue)>() + location.len();

@@ -43,6 +43,11 @@ impl StoreLocation {
         }
     }
 
+    /// The same for every spelling of the store.
+    pub(crate) fn get_canonical_prefix(&self) -> &str {
+        self.prefixes.last().expect("the store has a prefix")
+    }
+
     /// Whether the store's directory `name` is `location` or lies below it.
     pub(crate) fn is_below(&self, name: &str, location: &str) -> bool {
         let directory = format_directory(&self.make_absolute(location));

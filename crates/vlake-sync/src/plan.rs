@@ -6,35 +6,32 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
 use vlake_catalog::{DataFile, Snapshot, is_managed_path};
 use vlake_core::{Error, FileId, Result};
-use vlake_table::{AddedFile, FileChange, RowPositions, SourceChange};
+use vlake_table::{AddedFile, FileChange, LakeFile, RowPositions, SourceChange};
 
-use crate::listing::{Listing, SourceFile, format_fingerprint, split_fingerprint};
+use crate::listing::{Listing, SourceFile, split_fingerprint};
 use crate::reader::{CONCURRENT_READ_COUNT, LakeReader};
 
 const PAGE_SIZE: usize = 10_000;
-/// A first sync of over `part_file_count` files commits them in parts, so that it resumes after a failure.
-/// The table has this version until the last one.
-const INCOMPLETE_VERSION: &str = "incomplete";
 
+/// Fails with `Conflict` if only a full listing can tell the change.
 pub(crate) async fn plan_change(
     reader: &LakeReader,
     head: &Snapshot,
     listing: Listing,
-    part_file_count: usize,
 ) -> Result<FileChange> {
     reject_enclosing_source(reader, &listing.version.location, head.get_table_name())?;
-    let resolve_file = |(location, file): (String, _)| Ok((reader.resolve_path(&location)?, file));
-    let files = listing.files.into_iter().map(resolve_file).collect::<Result<_>>()?;
-    let source_id = split_fingerprint(&listing.version).0.to_owned();
-    let keeps_files = head.get_source().is_some_and(|it| split_fingerprint(it).0 == source_id);
-    let mut planner = Planner {
-        reader,
-        head,
-        keeps_files,
-        files,
-        change: FileChange::default(),
-        kept: Vec::new(),
+    let resolve_file = async |(location, file): (String, SourceFile)| {
+        reader.check_key(&location, Some(file.size_bytes)).await?;
+        Ok::<_, Error>((reader.resolve_path(&location)?, file))
     };
+    let files = stream::iter(listing.files).map(resolve_file).buffered(CONCURRENT_READ_COUNT);
+    let mut files = files.try_collect().await?;
+    if let Some(names) = listing.column_names.as_ref().filter(|it| !it.has_checked_table_files) {
+        names.check_files(reader, &mut files).await?;
+    }
+    let source_id = split_fingerprint(&listing.version).0;
+    let mut planner = Planner { reader, head, source_id, files, change: FileChange::default() };
+    let is_incremental = listing.removed_locations.is_some();
     match listing.removed_locations {
         Some(locations) => {
             let paths = locations.iter().map(|location| reader.resolve_path(location));
@@ -57,28 +54,36 @@ pub(crate) async fn plan_change(
             }
         }
     }
-    let Planner { mut files, mut change, kept, .. } = planner;
-    let (expected, mut version) = (head.get_source().cloned(), listing.version);
-    if expected.as_ref().is_none_or(|it| it.version == INCOMPLETE_VERSION)
-        && let Some(first_excess_path) = files.keys().nth(part_file_count).cloned()
+    let Planner { mut files, mut change, .. } = planner;
+    // A file that is listed twice stays in the source when one of its entries leaves.
+    let file_count = head.count_visible_files(0) as usize + files.len() - change.remove.len();
+    if let Some(entry_count) = listing.entry_count.filter(|it| is_incremental && *it != file_count)
     {
-        files.split_off(&first_excess_path);
-        version.version = INCOMPLETE_VERSION.to_owned();
-        version.fingerprint = format_fingerprint(source_id, "");
+        return Err(Error::conflict(format!(
+            "the changes of the source give {file_count} files, but it lists {entry_count}"
+        )));
     }
-    if let Some(column_names) = listing.column_names {
-        let added = files.iter().map(|(path, file)| (path.clone(), file.size_bytes));
-        let kept = kept.into_iter().filter(|_| !column_names.has_checked_table_files);
-        column_names.check_files(reader, added.chain(kept).collect()).await?;
+    if let Some(names) = listing.column_names.as_ref().filter(|it| it.has_checked_table_files) {
+        names.check_files(reader, &mut files).await?;
     }
+    let has_declared_vectors =
+        listing.declared_columns.contains(&head.get_settings().vector_column);
     change.add.extend(files.into_iter().map(|(path, file)| AddedFile {
         path,
+        lake_file: Some(LakeFile {
+            identity: file.compute_identity(source_id),
+            field_names: file.field_names.unwrap_or_default(),
+            has_declared_vectors,
+            ..LakeFile::default()
+        }),
         partition_values: Some(file.partition_values),
         deleted_positions: file.deleted_positions,
-        lake_file: None,
     }));
-    change.source =
-        Some(SourceChange { expected, new: Some(version), planned_snapshot: Some(head.get_id()) });
+    change.source = Some(SourceChange {
+        expected: head.get_source().cloned(),
+        new: Some(listing.version),
+        planned_snapshot: Some(head.get_id()),
+    });
     Ok(change)
 }
 
@@ -96,14 +101,10 @@ fn reject_enclosing_source(reader: &LakeReader, location: &str, table: &str) -> 
 struct Planner<'a> {
     reader: &'a LakeReader,
     head: &'a Snapshot,
-    /// False unless the table's files come from this very source. A file of the same path may otherwise
-    /// have other content, or other partition values.
-    keeps_files: bool,
+    source_id: &'a str,
     /// The listed files that the table is not known to have, by path.
     files: BTreeMap<String, SourceFile>,
     change: FileChange,
-    /// The paths and sizes of the listed files that stay.
-    kept: Vec<(String, u64)>,
 }
 
 impl Planner<'_> {
@@ -125,9 +126,8 @@ impl Planner<'_> {
             };
             self.files.remove(&path);
             if !new_positions.is_empty() {
-                self.change.delete_positions.push((path.clone(), new_positions));
+                self.change.delete_positions.push((path, new_positions));
             }
-            self.kept.push((path, file.size_bytes));
         }
         Ok(())
     }
@@ -146,10 +146,18 @@ impl Planner<'_> {
                 file.path
             )));
         }
-        let source_file = self.files.get(&*file.path).filter(|it| it.size_bytes == file.size_bytes);
-        let Some(source_file) = source_file.filter(|_| self.keeps_files) else {
+        let (Some(source_file), Some(lake_file)) =
+            (self.files.get(&*file.path), LakeFile::from_file(file)?)
+        else {
             return Ok(None);
         };
+        let is_same_file = self.head.get_source().is_some()
+            && lake_file.identity == source_file.compute_identity(self.source_id)
+            && source_file.field_names.as_ref().is_none_or(|names| *names == lake_file.field_names);
+        if !is_same_file || !lake_file.excluded_positions.is_subset(&source_file.deleted_positions)
+        {
+            return Ok(None);
+        }
         // No tombstone hides a row of this file, because the table has refused deletes since its sync.
         let mut deletion_vectors = self.head.get_deletion_vectors(file_id..file_id + 1).await?;
         let deleted_rows = deletion_vectors.remove(&file_id).unwrap_or_default();

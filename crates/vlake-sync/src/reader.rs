@@ -113,6 +113,46 @@ impl LakeReader {
         Ok(())
     }
 
+    /// Returns `None` if `attempt`, which reads only what has changed, has failed in a way that a full
+    /// listing may avoid. The memory that it has kept is then released.
+    pub fn try_incremental<T>(
+        &self,
+        attempt: impl FnOnce() -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let (kept_size_bytes, reservation_count) = {
+            let state = self.state.lock();
+            (state.kept_size_bytes, state.reservations.len())
+        };
+        match attempt().map_err(convert_damage) {
+            Ok(None) => {}
+            Err(error)
+                if matches!(error.kind(), ErrorKind::InvalidArgument | ErrorKind::TooLarge) => {}
+            result => return result,
+        }
+        let mut state = self.state.lock();
+        (state.kept_size_bytes, state.failure) = (kept_size_bytes, None);
+        state.reservations.truncate(reservation_count);
+        Ok(None)
+    }
+
+    /// The store removes the empty segments of a key, as Hadoop's writers do. Other writers keep them.
+    /// Fails if `location` has one, and no object of `size_bytes` has the key without it.
+    pub async fn check_key(&self, location: &str, size_bytes: Option<u64>) -> Result<()> {
+        let url = self.store_location.make_absolute(location);
+        if !url.strip_prefix("s3://").is_some_and(|key| key.contains("//") || key.contains("/./")) {
+            return Ok(());
+        }
+        let object = self.store.head(&self.resolve_path(location)?).await?;
+        if object.is_some_and(|it| size_bytes.is_none_or(|size_bytes| size_bytes == it.size_bytes))
+        {
+            return Ok(());
+        }
+        Err(Error::invalid_argument(format!(
+            "the key of {location:?} has an empty segment or \".\", which vlake does not support; \
+             rewrite the source's files"
+        )))
+    }
+
     /// Remembers an error that is about to be handed to a library.
     pub fn record_failure(&self, error: &Error) {
         self.state.lock().failure = Some(error.clone());
@@ -127,6 +167,7 @@ impl LakeReader {
 
     /// The content stays reserved for as long as it is held.
     pub async fn fetch(&self, location: &str, range: Option<Range<u64>>) -> Result<Bytes> {
+        self.check_key(location, None).await?;
         let path = self.resolve_path(location)?;
         let range = match range {
             Some(range) => range,
@@ -157,6 +198,11 @@ impl LakeReader {
         let (runtime, mut items) = (self.runtime.clone(), items.boxed());
         std::iter::from_fn(move || runtime.block_on(items.next()))
     }
+}
+
+/// A file that the source lacks is no loss of the table's data.
+pub(crate) fn convert_damage(error: Error) -> Error {
+    if error.is_damage() { Error::invalid_argument(error.to_string()) } else { error }
 }
 
 struct ReservedBytes {

@@ -2,16 +2,137 @@
 //! only their metadata tells which files and rows are current.
 
 use std::collections::BTreeSet;
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use vlake_core::{Error, ErrorKind, Result};
-use vlake_storage::{Store, split_source_path};
+use vlake_core::{Deadline, Error, ErrorKind, Result};
+use vlake_storage::{S3Options, Store, open_store, split_source_path};
 
 /// The directories of a table that hold its metadata.
-pub const METADATA_DIRECTORIES: [&str; 3] = ["_delta_log", ".hoodie", "metadata"];
+const METADATA_DIRECTORIES: [&str; 3] = ["_delta_log", ".hoodie", "metadata"];
 /// Nearly every name in a table's metadata directory shows its format.
-pub const MAX_METADATA_NAME_COUNT: usize = 100;
+const MAX_METADATA_NAME_COUNT: usize = 100;
+/// A directory with more names is also listed from here on, where Iceberg has its manifest lists. The
+/// first names can all be Hadoop's checksum files `.NAME.crc`, or a writer's own.
+const MANIFEST_LIST_PREFIX: &str = "snap-";
 const CONCURRENT_LISTING_COUNT: usize = 32;
+/// The keys of a node need not allow a listing outside its prefixes, which then fails each time.
+const BUCKET_ATTEMPT_COUNT: usize = 3;
+
+/// Finds the tables that the store does not show: those whose root is above the store or above a source,
+/// and those behind a symbolic link.
+#[derive(Clone, Debug, Default)]
+pub struct EnclosingTableProbe {
+    store: Option<Root>,
+    /// By the prefix of their paths.
+    sources: Vec<(PathBuf, Root)>,
+}
+
+#[derive(Clone)]
+enum Root {
+    Directory(PathBuf),
+    Prefix { bucket_url: String, bucket: Arc<dyn Store>, key_prefix: String },
+}
+
+impl fmt::Debug for Root {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.get_location().fmt(formatter)
+    }
+}
+
+impl Root {
+    fn open(location: &str, s3_options: &S3Options) -> Result<Self> {
+        let Some(rest) = location.strip_prefix("s3://") else {
+            let path = std::path::absolute(location.strip_prefix("file://").unwrap_or(location));
+            return path.map(Self::Directory).map_err(|error| {
+                Error::invalid_argument(format!("cannot resolve {location:?}")).with_source(error)
+            });
+        };
+        let (bucket, key_prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let bucket_url = format!("s3://{bucket}");
+        let bucket = open_store(&bucket_url, s3_options)?;
+        Ok(Self::Prefix { bucket_url, bucket, key_prefix: key_prefix.trim_matches('/').to_owned() })
+    }
+
+    fn get_location(&self) -> PathBuf {
+        match self {
+            Self::Directory(path) => path.clone(),
+            Self::Prefix { bucket_url, key_prefix, .. } => Path::new(bucket_url).join(key_prefix),
+        }
+    }
+
+    /// `paths` are relative to this root.
+    async fn reject_table_files(&self, paths: Vec<&Path>) -> Result<()> {
+        match self {
+            _ if paths.is_empty() => Ok(()),
+            Self::Directory(directory) => {
+                let paths: Vec<_> = paths.into_iter().map(|path| directory.join(path)).collect();
+                let probe = tokio::task::spawn_blocking(move || reject_local_table_files(&paths));
+                probe
+                    .await
+                    .map_err(|error| Error::internal("a probe has failed").with_source(error))?
+            }
+            Self::Prefix { key_prefix, .. } if key_prefix.is_empty() => Ok(()),
+            Self::Prefix { bucket_url, bucket, key_prefix } => {
+                let probe = async {
+                    for _ in 0..BUCKET_ATTEMPT_COUNT {
+                        match reject_table_files(&**bucket, std::slice::from_ref(key_prefix)).await
+                        {
+                            Err(error) if error.kind() == ErrorKind::Unavailable => {
+                                tracing::debug!(bucket_url, %error, "cannot look for a lake table")
+                            }
+                            result => {
+                                return result.map_err(|error| error.with_context(bucket_url));
+                            }
+                        }
+                    }
+                    Ok(())
+                };
+                Deadline::start_call().run_operation("listing", probe).await
+            }
+        }
+    }
+}
+
+impl EnclosingTableProbe {
+    /// `store` and `sources` are the node's `--store` and `--source`.
+    pub fn open(store: &str, sources: &[String], s3_options: &S3Options) -> Result<Self> {
+        let open_source =
+            |location: &String| Root::open(location, s3_options).map(|it| (it.get_location(), it));
+        let sources = sources.iter().map(open_source).collect::<Result<_>>()?;
+        Ok(Self { store: Some(Root::open(store, s3_options)?), sources })
+    }
+
+    /// `paths` are canonical. One that is neither in the store nor in a source is not probed.
+    pub(crate) async fn reject_table_files(&self, paths: &[String]) -> Result<()> {
+        if let Some(store) = &self.store {
+            let paths = paths.iter().filter(|path| split_source_path(path).is_none());
+            store.reject_table_files(paths.map(Path::new).collect()).await?;
+        }
+        for (prefix, source) in &self.sources {
+            let paths = paths.iter().filter_map(|path| Path::new(path).strip_prefix(prefix).ok());
+            source.reject_table_files(paths.collect()).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Looks for table metadata in every directory above the files, once symbolic links are resolved. It blocks.
+pub fn reject_local_table_files(paths: &[PathBuf]) -> Result<()> {
+    let paths: Vec<PathBuf> = paths.iter().filter_map(|path| path.canonicalize().ok()).collect();
+    let roots: BTreeSet<&Path> = paths.iter().flat_map(|path| path.ancestors().skip(1)).collect();
+    for directory in roots.iter().flat_map(|root| METADATA_DIRECTORIES.map(|name| root.join(name)))
+    {
+        let entries = directory.read_dir().into_iter().flatten().flatten();
+        let entries = entries.filter(|it| !it.file_name().as_encoded_bytes().starts_with(b"."));
+        for entry in entries.take(MAX_METADATA_NAME_COUNT) {
+            reject_metadata_file(&entry.path().to_string_lossy())?;
+        }
+    }
+    Ok(())
+}
 
 /// Fails if `path` is that of a table's metadata file.
 pub fn reject_metadata_file(path: &str) -> Result<()> {
@@ -57,8 +178,15 @@ pub async fn reject_table_files(store: &dyn Store, paths: &[String]) -> Result<(
                 !object.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidArgument),
             )
         };
-        let objects = store.list(&directory).take_while(is_valid).take(MAX_METADATA_NAME_COUNT);
-        objects.try_for_each(|object| future::ready(reject_metadata_file(&object.path))).await
+        for start in [None, Some(format!("{directory}/{MANIFEST_LIST_PREFIX}"))] {
+            let objects = store.list_after(&directory, start.as_deref()).take_while(is_valid);
+            let objects: Vec<_> = objects.take(MAX_METADATA_NAME_COUNT).try_collect().await?;
+            objects.iter().try_for_each(|object| reject_metadata_file(&object.path))?;
+            if objects.len() < MAX_METADATA_NAME_COUNT {
+                break;
+            }
+        }
+        Ok(())
     };
     let list_directories =
         |prefix: &&str| METADATA_DIRECTORIES.map(|name| format!("{prefix}{name}"));

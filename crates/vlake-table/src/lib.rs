@@ -40,7 +40,7 @@ pub use ids::{MAX_ID_SIZE_BYTES, check_id_types};
 pub use inspect::{InputRules, validate_vector};
 pub use lake_file::{FieldNames, LakeFile};
 pub use lake_table::{
-    MAX_METADATA_NAME_COUNT, METADATA_DIRECTORIES, reject_metadata_file, reject_table_files,
+    EnclosingTableProbe, reject_local_table_files, reject_metadata_file, reject_table_files,
 };
 pub use options::TableOptions;
 pub use positions::RowPositions;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use vlake_core::Result;
 
+use crate::EnclosingTableProbe;
 use crate::errors::create_limit_error;
 
 /// A file has about this many checksums, until its blocks have the largest size.
@@ -30,6 +31,8 @@ pub struct TableOptions {
     pub hint_timeout: Duration,
     /// The time from a write's arrival to its deadline, unless its work is larger by itself.
     pub call_timeout: Duration,
+    /// The default probes nothing, as for a store in memory.
+    pub enclosing_table_probe: EnclosingTableProbe,
 }
 
 impl Default for TableOptions {
@@ -43,6 +46,7 @@ impl Default for TableOptions {
             max_file_index_size_bytes: 80 << 20,
             call_timeout: vlake_core::Deadline::CALL_TIMEOUT,
             hint_timeout: Duration::from_millis(500),
+            enclosing_table_probe: EnclosingTableProbe::default(),
         }
     }
 }

@@ -49,25 +49,42 @@ def sync_table(
     delta: DeltaLocation | None,
     iceberg: IcebergLocation | None,
     skip_null_vectors: bool,
+    seen_snapshot: int,
 ) -> Any:
-    """Return the response of the sync call."""
+    """Return the response of the sync call.
+
+    `seen_snapshot` precedes the request to the catalog. By it the node recognizes a late answer,
+    and a table that was detached or dropped meanwhile.
+    """
+    request: dict[str, object] = {
+        "delta": _format_location(delta),
+        "skip_null_vectors": skip_null_vectors,
+        "seen_snapshot": seen_snapshot,
+    }
 
     def send_request(**fields: object) -> Any:
-        request = fields | {"skip_null_vectors": skip_null_vectors}
-        return transport.run_job(f"{table_path}/sync", encode_json(request))
+        return transport.run_job(f"{table_path}/sync", encode_json(request | fields))
+
+    def send_current_version(source: CatalogTable) -> Any:
+        source.refresh()
+        location = source.metadata_location
+        try:
+            return send_request(iceberg=location, ignore_older=True)
+        except InvalidArgumentError:
+            # The files of a version may be deleted as soon as the catalog has a newer one.
+            source.refresh()
+            if source.metadata_location == location:
+                raise
+        return send_request(iceberg=source.metadata_location, ignore_older=True)
 
     if iceberg is None or isinstance(iceberg, str | os.PathLike):
-        return send_request(delta=_format_location(delta), iceberg=_format_location(iceberg))
-    iceberg.refresh()
-    location, fields = iceberg.metadata_location, {"delta": _format_location(delta)}
-    try:
-        return send_request(**fields, iceberg=location, ignore_older=True)
-    except InvalidArgumentError:
-        # The files of a version may be deleted as soon as the catalog has a newer one.
-        iceberg.refresh()
-        if iceberg.metadata_location == location:
-            raise
-    return send_request(**fields, iceberg=iceberg.metadata_location, ignore_older=True)
+        return send_request(iceberg=_format_location(iceberg))
+    response = send_current_version(iceberg)
+    if not response.get("is_superseded"):
+        return response
+    # A second sync that comes in between has asked the catalog after this call began.
+    request["seen_snapshot"] = response["snapshot"]
+    return send_current_version(iceberg)
 
 
 def _format_location(location: str | os.PathLike[str] | None) -> str | None:

@@ -266,7 +266,18 @@ class Table:
         catalog, or a PyIceberg table, which is refreshed. Locations are relative to the store, or
         lie in a source. From then on the table refuses other writes, until `detach_source`.
         """
-        response = sync_table(self._transport, self._path, delta, iceberg, skip_null_vectors)
+        return self._sync_after(self.get_status().snapshot, delta, iceberg, skip_null_vectors)
+
+    def _sync_after(
+        self,
+        seen_snapshot: int,
+        delta: DeltaLocation | None,
+        iceberg: IcebergLocation | None,
+        skip_null_vectors: bool,
+    ) -> SyncResult:
+        response = sync_table(
+            self._transport, self._path, delta, iceberg, skip_null_vectors, seen_snapshot
+        )
         source = _parse_record(SourceStatus, response["source"])
         return _parse_record(SyncResult, response | {"source": source})
 
@@ -278,10 +289,15 @@ class Table:
         skip_null_vectors: bool = False,
         interval_seconds: float = 1.0,
     ) -> Iterator[SyncResult]:
-        """Call `sync` for as long as the result is iterated, and yield each new version."""
-        source = self.get_status().source
+        """Call `sync` for as long as the result is iterated, and yield each new version.
+
+        Raises once the table has been detached or dropped.
+        """
+        status = self.get_status()
+        source, snapshot = status.source, status.snapshot
         while True:
-            result = self.sync(delta=delta, iceberg=iceberg, skip_null_vectors=skip_null_vectors)
+            result = self._sync_after(snapshot, delta, iceberg, skip_null_vectors)
+            snapshot = result.snapshot
             if result.source != source:
                 source = result.source
                 yield result

@@ -18,16 +18,27 @@ pub(super) static SCAN_COLUMNS: ActionColumns =
     LazyLock::new(|| list_columns("", "fileConstantValues."));
 pub(super) static COMMIT_COLUMNS: ActionColumns = LazyLock::new(|| list_columns("add.", "add."));
 
-static COLUMN_TYPES: LazyLock<[DataType; 8]> = LazyLock::new(|| {
+static COLUMN_TYPES: LazyLock<[DataType; 9]> = LazyLock::new(|| {
     let map = MapType::new(DataType::STRING, DataType::STRING, true).into();
     let (string, integer, long) = (DataType::STRING, DataType::INTEGER, DataType::LONG);
-    [string.clone(), long.clone(), map, string.clone(), string, integer.clone(), integer, long]
+    [
+        string.clone(),
+        long.clone(),
+        map,
+        string.clone(),
+        string,
+        integer.clone(),
+        integer,
+        long.clone(),
+        long,
+    ]
 });
 
 pub(super) struct AddAction {
     /// A URI reference, usually relative to the table.
     pub path: String,
     pub size_bytes: i64,
+    pub modification_time: i64,
     /// Without the nulls.
     pub partition_values: HashMap<String, String>,
     pub deletion_vector: Option<DeletionVectorDescriptor>,
@@ -47,6 +58,7 @@ fn list_columns(prefix: &str, partition_prefix: &str) -> Vec<ColumnName> {
     [format!("{prefix}path"), format!("{prefix}size"), format!("{partition_prefix}partitionValues")]
         .into_iter()
         .chain(vector_names.map(|name| format!("{prefix}deletionVector.{name}")))
+        .chain([format!("{prefix}modificationTime")])
         .map(|name| ColumnName::new(name.split('.')))
         .collect()
 }
@@ -82,6 +94,7 @@ impl FilteredRowVisitor for ActionVisitor {
             self.actions.push(AddAction {
                 path,
                 size_bytes: getters[1].get(row, "size")?,
+                modification_time: getters[8].get_opt(row, "modificationTime")?.unwrap_or(0),
                 partition_values: getters[2].get_opt(row, "partitionValues")?.unwrap_or_default(),
                 deletion_vector: storage_type.map(read_descriptor).transpose()?,
             });

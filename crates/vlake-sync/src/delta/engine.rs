@@ -4,6 +4,7 @@ use std::io::Cursor;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use delta_kernel::arrow::array::{AsArray, RecordBatch};
 use delta_kernel::arrow::json::ReaderBuilder;
 use delta_kernel::engine::arrow_conversion::TryFromArrow;
 use delta_kernel::engine::arrow_expression::ArrowEvaluationHandler;
@@ -29,6 +30,10 @@ use crate::reader::LakeReader;
 
 /// The kernel would resolve a `file` URL on the local file system, past the node's store.
 const DIRECTORY_SCHEME: &str = "directory";
+
+/// The memory of a path that the kernel holds, beside its text: that of a file of the log, or that of a
+/// file action, of which its log replay remembers all until it ends.
+const PATH_OVERHEAD_BYTES: usize = 160;
 
 /// The URL of the directory at the absolute `location`.
 pub(super) fn format_directory_url(location: &str) -> KernelResult<Url> {
@@ -73,6 +78,20 @@ impl DeltaEngine {
         KernelError::generic(error)
     }
 
+    fn keep_path(&self, size_bytes: usize) -> KernelResult<()> {
+        let result = self.reader.keep_memory(PATH_OVERHEAD_BYTES + size_bytes);
+        result.map_err(|error| self.convert_error(error))
+    }
+
+    fn keep_action_paths(&self, batch: &RecordBatch) -> KernelResult<()> {
+        let find_paths = |action| {
+            let actions = batch.column_by_name(action)?.as_struct_opt()?;
+            actions.column_by_name("path")?.as_string_opt::<i32>()
+        };
+        let mut paths = ["add", "remove"].into_iter().filter_map(find_paths).flatten().flatten();
+        paths.try_for_each(|path| self.keep_path(path.len()))
+    }
+
     fn open_parquet(&self, file: &FileMeta) -> ParquetFile {
         ParquetFile::new(&self.reader, &format_location(&file.location), file.size)
     }
@@ -96,6 +115,7 @@ impl DeltaEngine {
 }
 
 fn decode_json(
+    engine: DeltaEngine,
     content: Bytes,
     file: FileMeta,
     schema: &SchemaRef,
@@ -104,7 +124,9 @@ fn decode_json(
     let builder = ReaderBuilder::new(Arc::new(json_arrow_schema(schema)?));
     let batches = builder.with_coerce_primitive(true).build(Cursor::new(content))?;
     Ok(batches.map(move |batch| {
-        Ok(Box::new(fixup_json_read(batch?, &ordering, file.location.as_str())?) as _)
+        let batch = batch?;
+        engine.keep_action_paths(&batch)?;
+        Ok(Box::new(fixup_json_read(batch, &ordering, file.location.as_str())?) as _)
     }))
 }
 
@@ -148,6 +170,7 @@ impl StorageHandler for DeltaEngine {
         let files = objects.map_err(|error| self.convert_error(error))?.map(move |object| {
             let object = object.map_err(|error| engine.convert_error(error))?;
             let location = append_names(directory_url.clone(), object.path.split('/'));
+            engine.keep_path(size_of::<FileMeta>() + 3 * location.as_str().len())?;
             Ok(describe_object(location, &object))
         });
         Ok(Box::new(files.take_while(move |file| match (file, &end) {
@@ -204,7 +227,9 @@ impl JsonHandler for DeltaEngine {
     ) -> KernelResult<FileDataReadResultIterator> {
         let slices = files.iter().map(|file| (file.location.clone(), Some(0..file.size))).collect();
         let contents = self.read_files(slices)?.zip(files.to_vec());
-        let batches = contents.map(move |(content, file)| decode_json(content?, file, &schema));
+        let engine = self.clone();
+        let batches = contents
+            .map(move |(content, file)| decode_json(engine.clone(), content?, file, &schema));
         Ok(Box::new(batches.flatten_ok().map(Result::flatten)))
     }
 

@@ -1,8 +1,8 @@
 //! Lists the files of a Delta table's newest version, with `delta_kernel`.
 //!
-//! The fingerprint of a version has the size and the modification time of its commit file. While that file
-//! is unchanged, the table is the one that was synced and not another at the same location, so the later
-//! commits are all that must be read.
+//! The fingerprint of a version has the table's id, and describes its commit file. While that file is
+//! unchanged, the log is the one that was synced and not another at the same location, so the later commits
+//! are all that must be read.
 
 mod actions;
 mod engine;
@@ -13,11 +13,10 @@ use std::sync::Arc;
 use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
 use delta_kernel::engine_data::FilteredEngineData;
 use delta_kernel::expressions::Scalar;
-use delta_kernel::incremental_scan::IncrementalScanStream;
 use delta_kernel::scan::StatsOptions;
 use delta_kernel::schema::{DataType, SchemaRef};
 use delta_kernel::table_features::ColumnMappingMode;
-use delta_kernel::{KernelResult, Snapshot, SnapshotRef, Version};
+use delta_kernel::{KernelResult, Snapshot, Version};
 use url::Url;
 use vlake_catalog::SourceVersion;
 use vlake_core::{Error, Result};
@@ -25,9 +24,12 @@ use vlake_table::PartitionValue;
 
 use self::actions::{ActionColumns, COMMIT_COLUMNS, SCAN_COLUMNS, extract_actions};
 use self::engine::{DeltaEngine, format_directory_url, format_location};
-use crate::listing::{Listing, SourceFile, format_fingerprint, split_fingerprint};
+use crate::listing::{Listing, SourceFile, compute_hash, format_fingerprint, split_fingerprint};
 use crate::locations::format_directory;
 use crate::reader::LakeReader;
+
+/// A commit's `commitInfo` is at its start or at its end, and a commit can be larger than memory.
+const COMMIT_SAMPLE_SIZE_BYTES: u64 = 64 << 10;
 
 /// Returns `None` if `previous` is the newest version of the table at `location`.
 pub(crate) fn list_version(
@@ -36,24 +38,27 @@ pub(crate) fn list_version(
     previous: Option<&SourceVersion>,
 ) -> Result<Option<Listing>> {
     let table = DeltaTable::open(reader, location)?;
-    let mut base_version = None;
     if let Some(previous) = previous.filter(|previous| previous.location == table.name)
         && let Ok(version) = previous.version.parse::<Version>()
     {
-        // In this order, because a cleanup of the log deletes the older commit first.
-        let has_next_version = table.describe_commit(version + 1)?.is_some();
-        if table.describe_commit(version)?.as_deref() == Some(split_fingerprint(previous).1) {
+        let (table_id, commit) = split_fingerprint(previous);
+        let has_commit =
+            || Ok::<_, Error>(table.describe_commit(version)?.as_deref() == Some(commit));
+        let has_next_version = table.has_later_version(version)?;
+        if has_commit()? {
             if !has_next_version {
                 return Ok(None);
             }
-            base_version = Some(version);
+            // The checkpoint below the base may be gone, and a newer one may save the memory of many commits.
+            if let Some(listing) = reader.try_incremental(|| table.list_changes(version))?
+                && split_fingerprint(&listing.version).0 == table_id
+                && has_commit()?
+            {
+                return Ok(Some(listing));
+            }
         }
     }
-    // The checkpoint below the base may be gone. Any other failure recurs in the full listing.
-    match base_version.and_then(|version| table.open_changes(version).ok()?) {
-        Some((snapshot, changes)) => table.list_changes(&snapshot, changes).map(Some),
-        None => table.list_all_files().map(Some),
-    }
+    table.list_all_files().map(Some)
 }
 
 struct DeltaTable {
@@ -75,37 +80,65 @@ impl DeltaTable {
         })
     }
 
+    fn get_log_directory(&self) -> String {
+        format!("{}_delta_log", format_directory(&self.name))
+    }
+
+    /// An interrupted cleanup of the log can have deleted the next commit, and not that of `version`.
+    fn has_later_version(&self, version: Version) -> Result<bool> {
+        let after = format!("{version:020}~");
+        for object in self.engine.reader.list_names(&self.get_log_directory(), &after)? {
+            let name = object?.path;
+            if !name.starts_with(|first: char| first.is_ascii_digit()) {
+                break;
+            }
+            if name.ends_with(".json") || name.ends_with(".parquet") {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Two commits of one job have the same size, and S3 gives their times in seconds. Their content differs.
     fn describe_commit(&self, version: Version) -> Result<Option<String>> {
-        let path = format!("{}_delta_log/{version:020}.json", format_directory(&self.name));
-        let commit = self.engine.reader.head(&path)?;
-        Ok(commit.map(|it| format!("{} {}", it.size_bytes, it.modified_at.as_nanos())))
+        let (reader, path) =
+            (&self.engine.reader, format!("{}/{version:020}.json", self.get_log_directory()));
+        let Some(object) = reader.head(&path)? else { return Ok(None) };
+        let head_end = object.size_bytes.min(COMMIT_SAMPLE_SIZE_BYTES);
+        let tail_start = head_end.max(object.size_bytes.saturating_sub(COMMIT_SAMPLE_SIZE_BYTES));
+        let requests =
+            [0..head_end, tail_start..object.size_bytes].map(|it| (path.clone(), Some(it)));
+        let samples = match reader.read_ahead(requests.into()).collect::<Result<Vec<_>>>() {
+            // The commit was deleted or replaced meanwhile.
+            Err(error) if error.is_damage() => return Ok(None),
+            samples => samples?.concat(),
+        };
+        let (size_bytes, modified_at) = (object.size_bytes, object.modified_at.as_nanos());
+        Ok(Some(format!("{size_bytes} {modified_at} {:x}", compute_hash(&samples))))
     }
 
-    fn open_changes(
-        &self,
-        base_version: Version,
-    ) -> delta_kernel::Result<Option<(SnapshotRef, IncrementalScanStream)>> {
+    fn list_changes(&self, base_version: Version) -> Result<Option<Listing>> {
+        let engine = &self.engine;
         let base =
-            Snapshot::builder_for(&self.root).at_version(base_version).build(&self.engine)?;
-        let newest = Snapshot::builder_from(base).skip_new_checkpoints().build(&self.engine)?;
-        let changes = newest.clone().incremental_scan_builder(base_version).build(&self.engine)?;
-        Ok(changes.map(|changes| (newest, changes)))
-    }
-
-    fn list_changes(
-        &self,
-        snapshot: &Snapshot,
-        mut changes: IncrementalScanStream,
-    ) -> Result<Listing> {
+            self.check(Snapshot::builder_for(&self.root).at_version(base_version).build(engine))?;
+        let newest =
+            self.check(Snapshot::builder_from(base).skip_new_checkpoints().build(engine))?;
+        let changes =
+            self.check(newest.clone().incremental_scan_builder(base_version).build(engine))?;
+        let Some(mut changes) = changes else { return Ok(None) };
         let batches = changes.by_ref().map(|batch| self.check(batch));
-        let listing = self.list_files(snapshot, batches, &COMMIT_COLUMNS)?;
-        let removes = self.check(changes.into_summary())?.removes;
-        let locations = removes.iter().map(|file| self.locate_file(file.path()));
-        Ok(Listing { removed_locations: Some(locations.collect::<Result<_>>()?), ..listing })
+        let listing = self.list_files(&newest, batches, &COMMIT_COLUMNS)?;
+        let mut locations = Vec::new();
+        for file in self.check(changes.into_summary())?.removes {
+            let location = self.locate_file(file.path())?;
+            engine.reader.keep_memory(SourceFile::default().estimate_size_bytes(&location))?;
+            locations.push(location);
+        }
+        Ok(Some(Listing { removed_locations: Some(locations), ..listing }))
     }
 
     fn list_all_files(&self) -> Result<Listing> {
-        let log_directory = format!("{}_delta_log", format_directory(&self.name));
+        let log_directory = self.get_log_directory();
         if self.engine.reader.list_names(&log_directory, "0")?.next().transpose()?.is_none() {
             return Err(Error::invalid_argument(format!(
                 "delta {:?} is not a Delta table: it has no file in _delta_log",
@@ -134,6 +167,7 @@ impl DeltaTable {
                 self.name
             )));
         }
+        let commit = self.describe_commit(snapshot.version())?;
         let (mut files, mut descriptors, schema) = (BTreeMap::new(), Vec::new(), snapshot.schema());
         for batch in batches {
             for action in self.check(extract_actions(&batch?, columns))? {
@@ -145,6 +179,7 @@ impl DeltaTable {
                 let file = SourceFile {
                     size_bytes: action.size_bytes as u64,
                     partition_values: names.map(convert_value).collect::<Result<_>>()?,
+                    revision: action.modification_time,
                     ..SourceFile::default()
                 };
                 let location = self.locate_file(&action.path)?;
@@ -154,13 +189,30 @@ impl DeltaTable {
             }
         }
         self.read_deletion_vectors(descriptors, &mut files)?;
-        let commit = self.describe_commit(snapshot.version())?.unwrap_or_default();
+        if self.describe_commit(snapshot.version())? != commit {
+            return Err(Error::invalid_argument(format!(
+                "version {} of Delta table {:?} has changed while it was read",
+                snapshot.version(),
+                self.name
+            )));
+        }
         let version = SourceVersion {
             location: self.name.clone(),
             version: snapshot.version().to_string(),
-            fingerprint: format_fingerprint(configuration.metadata().id(), commit),
+            fingerprint: format_fingerprint(
+                configuration.metadata().id(),
+                commit.unwrap_or_default(),
+            ),
         };
-        Ok(Listing { version, files, removed_locations: None, column_names: None })
+        let declared_columns = schema.fields().map(|field| field.name().clone()).collect();
+        Ok(Listing {
+            version,
+            files,
+            removed_locations: None,
+            entry_count: None,
+            declared_columns,
+            column_names: None,
+        })
     }
 
     /// One object holds the vectors of many files, and is read once.
@@ -215,15 +267,28 @@ fn parse_value(
     Ok(match data_type.parse_scalar(text)? {
         Scalar::Null(_) => PartitionValue::Null,
         Scalar::Boolean(value) => PartitionValue::Bool(value),
-        Scalar::Byte(value) => PartitionValue::Int(value.into()),
-        Scalar::Short(value) => PartitionValue::Int(value.into()),
-        Scalar::Integer(value) => PartitionValue::Int(value.into()),
+        Scalar::Byte(value) => PartitionValue::Int8(value),
+        Scalar::Short(value) => PartitionValue::Int16(value),
+        Scalar::Integer(value) => PartitionValue::Int32(value),
         Scalar::Long(value) => PartitionValue::Int(value),
-        Scalar::Float(value) => PartitionValue::Float(value.into()),
+        Scalar::Decimal(value) => {
+            PartitionValue::Decimal(value.bits(), value.precision(), value.scale())
+        }
+        Scalar::Binary(bytes) => PartitionValue::Binary(decode_escapes(text).unwrap_or(bytes)),
+        Scalar::Float(value) => PartitionValue::Float32(value),
         Scalar::Double(value) => PartitionValue::Float(value),
         Scalar::Date(days) => PartitionValue::Date(days),
         Scalar::Timestamp(micros) => PartitionValue::Timestamp(micros, true),
         Scalar::TimestampNtz(micros) => PartitionValue::Timestamp(micros, false),
         _ => PartitionValue::String(text.clone()),
     })
+}
+
+/// `deltalake` writes each byte of a binary value as the six characters `\u00XX`, and Spark as it is.
+fn decode_escapes(text: &str) -> Option<Vec<u8>> {
+    let decode = |escape: &[u8]| {
+        let digits = escape.strip_prefix(br"\u00").filter(|digits| digits.len() == 2)?;
+        u8::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    };
+    text.as_bytes().chunks(6).map(decode).collect()
 }

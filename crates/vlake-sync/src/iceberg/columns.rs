@@ -1,29 +1,64 @@
 //! Iceberg identifies a column by its field id, and vlake by its name. The two agree unless a column was
 //! renamed, or dropped and added again, after a file was written. Such a file is refused, because its
-//! values would be returned under the wrong name.
+//! values would be returned under the wrong name. A name that its writer has escaped is mapped back.
+
+use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{NameMapping, Schema, SchemaRef, TableMetadata};
-use parquet::schema::types::Type;
+use iceberg::spec::{
+    MappedField, NameMapping, NestedField, SchemaRef, StructType, TableMetadata, Type,
+};
+use parquet::basic::Repetition;
+use parquet::schema::types::{Type as StoredType, TypePtr};
 use vlake_core::{Error, Result};
+use vlake_table::FieldNames;
 
+use crate::listing::SourceFile;
 use crate::parquet_file::ParquetFile;
-use crate::reader::{CONCURRENT_READ_COUNT, LakeReader};
+use crate::reader::{CONCURRENT_READ_COUNT, LakeReader, convert_damage};
 
-/// The fields of lists and maps, which Parquet writers name as they like.
-const CONTAINER_FIELD_NAMES: [&str; 3] = ["element", "key", "value"];
+/// The memory of one name of [`FieldNames`] beside its text, and the copies that a sync holds.
+const NAME_OVERHEAD_BYTES: usize = 48;
+const NAME_COPY_COUNT: usize = 3;
 
 pub(crate) struct ColumnNames {
     schema: SchemaRef,
+    /// All schemas of the metadata, the newest first.
+    schemas: Vec<SchemaRef>,
     /// Gives the ids of the columns in files that were imported without ids.
     name_mapping: Option<NameMapping>,
-    /// Whether the files that the table already has passed the check against an equivalent schema.
+    /// Whether the files that the table already has passed the check against this schema and mapping.
     pub has_checked_table_files: bool,
 }
 
+/// The struct whose fields are being matched.
+#[derive(Clone, Default)]
+struct Parent<'a> {
+    /// As in [`FieldNames`].
+    stored_path: Vec<String>,
+    /// Its name in the schema and a dot, or nothing at the top level.
+    prefix: String,
+    mapped_fields: Vec<&'a MappedField>,
+}
+
+impl<'a> Parent<'a> {
+    fn find_mapped_field(&self, name: &str) -> Option<&'a MappedField> {
+        self.mapped_fields.iter().copied().find(|it| it.names().iter().any(|other| other == name))
+    }
+
+    /// For the field that the schema calls `name`, and the name mapping `mapped_name`.
+    fn create_child(&self, name: &str, mapped_name: &str) -> Self {
+        let fields = self.find_mapped_field(mapped_name).map_or(&[][..], MappedField::fields);
+        Self {
+            stored_path: self.stored_path.clone(),
+            prefix: format!("{}{name}.", self.prefix),
+            mapped_fields: fields.iter().map(|field| &**field).collect(),
+        }
+    }
+}
+
 impl ColumnNames {
-    /// `checked_schema` is the schema of the version that the table has.
-    pub(super) fn new(metadata: &TableMetadata, checked_schema: Option<&Schema>) -> Result<Self> {
+    pub(super) fn new(metadata: &TableMetadata, has_checked_table_files: bool) -> Result<Self> {
         let schema = metadata.current_schema().clone();
         let mut fields = schema.field_id_to_fields().values();
         if let Some(field) = fields.find(|field| field.initial_default.is_some()) {
@@ -32,75 +67,165 @@ impl ColumnNames {
                 field.name
             )));
         }
-        // A dropped column stays in the files, so any added column could have its name.
-        let has_checked_table_files = checked_schema.is_some_and(|checked| {
-            let checked_names = checked.field_id_to_name_map();
-            let old_schemas: Vec<_> = metadata.schemas_iter().collect();
-            schema.field_id_to_name_map().iter().all(|(id, name)| match checked_names.get(id) {
-                Some(checked_name) => checked_name == name,
-                None => old_schemas.iter().all(|old| {
-                    old.field_id_by_name(name).is_none_or(|old_id| old_id == *id)
-                        && old.name_by_field_id(*id).is_none_or(|old_name| old_name == name)
-                }),
-            })
-        });
         let name_mapping = metadata.table_properties().default_name_mapping().map_err(|error| {
             Error::invalid_argument("the Iceberg table's name mapping is invalid")
                 .with_source(error)
         })?;
-        Ok(Self { schema, name_mapping, has_checked_table_files })
+        let mut schemas: Vec<_> = metadata.schemas_iter().cloned().collect();
+        schemas.sort_by_key(|it| {
+            std::cmp::Reverse((it.schema_id() == schema.schema_id(), it.schema_id()))
+        });
+        Ok(Self { schema, schemas, name_mapping, has_checked_table_files })
     }
 
-    /// Reads the footer of each of `files`, which are paths with their sizes.
-    pub async fn check_files(&self, reader: &LakeReader, files: Vec<(String, u64)>) -> Result<()> {
-        let check_file = async |(path, size_bytes): (String, u64)| {
-            let file = ParquetFile::new(reader, &path, size_bytes).open().await;
-            let (metadata, _) =
-                file.map_err(|error| reader.convert_error(&format!("file {path:?}"), error))?;
-            let mut columns = metadata.parquet_schema().root_schema().get_fields().iter();
-            match columns.find_map(|column| self.find_mismatch(column, Some(""))) {
-                None => Ok(()),
-                Some(mismatch) => Err(Error::invalid_argument(format!(
-                    "{mismatch} after file {path:?} was written. vlake reads columns by name and does not \
-                     support that; rewrite the table's files (rewrite_data_files with rewrite-all)"
-                ))),
-            }
-        };
-        stream::iter(files).map(check_file).buffered(CONCURRENT_READ_COUNT).try_collect().await
+    /// Reads the footer of each of `files`, which are by path, and sets its `field_names`.
+    pub async fn check_files(
+        &self,
+        reader: &LakeReader,
+        files: &mut BTreeMap<String, SourceFile>,
+    ) -> Result<()> {
+        let checks = stream::iter(files).map(|(path, file)| self.check_file(reader, path, file));
+        checks.buffered(CONCURRENT_READ_COUNT).boxed().try_collect().await
     }
 
-    /// `prefix` is the current name of the column's parent and a dot, unless the parent was dropped.
-    fn find_mismatch(&self, column: &Type, prefix: Option<&str>) -> Option<String> {
-        let (information, stored_name) = (column.get_basic_info(), column.name());
-        let id = match information.has_id() {
-            true => Some(information.id()),
-            false if prefix == Some("") => self.find_mapped_id(stored_name),
-            false => None,
-        };
-        let mut child_prefix = prefix.filter(|prefix| !prefix.is_empty()).map(String::from);
-        if let Some(id) = id {
-            child_prefix = self.schema.name_by_field_id(id).map(|name| format!("{name}."));
-            let full_name = format!("{}{stored_name}", prefix?);
-            match self.schema.field_by_id(id) {
-                Some(field) if !is_stored_name(&field.name, stored_name) => {
-                    let name = &field.name;
-                    return Some(format!("Iceberg column {full_name:?} was renamed to {name:?}"));
+    async fn check_file(
+        &self,
+        reader: &LakeReader,
+        path: &str,
+        file: &mut SourceFile,
+    ) -> Result<()> {
+        let (metadata, _) = (ParquetFile::new(reader, path, file.size_bytes).open().await)
+            .map_err(|error| {
+                convert_damage(reader.convert_error(&format!("file {path:?}"), error))
+            })?;
+        let mapped_fields = self.name_mapping.iter().flat_map(NameMapping::fields).collect();
+        let (root, mut names) = (Parent { mapped_fields, ..Parent::default() }, FieldNames::new());
+        let columns = metadata.parquet_schema().root_schema().get_fields();
+        self.match_struct(columns, self.schema.as_struct(), &root, &mut names).map_err(|mismatch| {
+            Error::invalid_argument(format!(
+                "{mismatch} after file {path:?} was written. vlake reads columns by name and does not \
+                 support that; rewrite the table's files (rewrite_data_files with rewrite-all)"
+            ))
+        })?;
+        let texts = names.iter().flat_map(|(path, name)| path.iter().chain([name]));
+        let size_bytes: usize = texts.map(|text| NAME_OVERHEAD_BYTES + text.len()).sum();
+        file.field_names = Some(names);
+        reader.keep_memory(NAME_COPY_COUNT * size_bytes)
+    }
+
+    /// Adds the escaped names of `columns` to `names`, or describes the first mismatch.
+    fn match_struct(
+        &self,
+        columns: &[TypePtr],
+        fields: &StructType,
+        parent: &Parent<'_>,
+        names: &mut FieldNames,
+    ) -> Result<(), String> {
+        for column in columns {
+            let stored_name = column.name();
+            let full_name = format!("{}{stored_name}", parent.prefix);
+            let id = self.find_field_id(column, parent, &full_name);
+            let Some(field) = id.and_then(|id| fields.field_by_id(id)) else {
+                if fields.fields().iter().any(|field| is_stored_name(&field.name, stored_name)) {
+                    return Err(match id {
+                        Some(_) => {
+                            format!("Iceberg column {full_name:?} was dropped and added again")
+                        }
+                        None => {
+                            format!("Iceberg column {full_name:?} was added without a name mapping")
+                        }
+                    });
                 }
-                None if self.schema.field_by_name(&full_name).is_some() => {
-                    return Some(format!(
-                        "Iceberg column {full_name:?} was dropped and added again"
-                    ));
+                // A dropped column stays readable under its last name.
+                let field = self.schemas.iter().find_map(|schema| schema.field_by_id(id?));
+                if let Some(field) = field.filter(|it| is_stored_name(&it.name, stored_name)) {
+                    self.match_field(column, field, parent, names).ok();
                 }
-                _ => {}
+                continue;
+            };
+            if !is_stored_name(&field.name, stored_name) {
+                return Err(format!(
+                    "Iceberg column {full_name:?} was renamed to {:?}",
+                    field.name
+                ));
             }
+            self.match_field(column, field, parent, names)?;
         }
-        let children = if column.is_group() { column.get_fields() } else { &[] };
-        children.iter().find_map(|child| self.find_mismatch(child, child_prefix.as_deref()))
+        Ok(())
     }
 
-    fn find_mapped_id(&self, name: &str) -> Option<i32> {
-        let mut fields = self.name_mapping.as_ref()?.fields().iter();
-        fields.find(|field| field.names().iter().any(|it| it == name))?.field_id()
+    fn match_field(
+        &self,
+        column: &StoredType,
+        field: &NestedField,
+        parent: &Parent<'_>,
+        names: &mut FieldNames,
+    ) -> Result<(), String> {
+        let mut child = parent.create_child(&field.name, column.name());
+        child.stored_path.push(column.name().to_owned());
+        if field.name != column.name() {
+            names.push((child.stored_path.clone(), field.name.clone()));
+        }
+        self.match_value(column, &field.field_type, &child, names)
+    }
+
+    /// Parquet writers name the levels of a list or a map as they like, so those match by position.
+    fn match_value(
+        &self,
+        column: &StoredType,
+        value_type: &Type,
+        parent: &Parent<'_>,
+        names: &mut FieldNames,
+    ) -> Result<(), String> {
+        let (children, fields) = match (value_type, get_children(column)) {
+            (Type::Struct(fields), children) => {
+                return self.match_struct(children, fields, parent, names);
+            }
+            (Type::List(list), _) => (vec![find_element(column)], vec![&list.element_field]),
+            (Type::Map(map), [entry]) => {
+                let children = get_children(entry).iter().map(|child| &**child).collect();
+                (children, vec![&map.key_field, &map.value_field])
+            }
+            _ => return Ok(()),
+        };
+        children.into_iter().zip(fields).try_for_each(|(child, field)| {
+            let parent = parent.create_child(&field.name, &field.name);
+            self.match_value(child, &field.field_type, &parent, names)
+        })
+    }
+
+    /// Without a field id and a name mapping, a column is the last one that had its name.
+    fn find_field_id(
+        &self,
+        column: &StoredType,
+        parent: &Parent<'_>,
+        full_name: &str,
+    ) -> Option<i32> {
+        let information = column.get_basic_info();
+        match &self.name_mapping {
+            _ if information.has_id() => Some(information.id()),
+            Some(_) => parent.find_mapped_field(column.name())?.field_id(),
+            None => self.schemas.iter().find_map(|schema| schema.field_id_by_name(full_name)),
+        }
+    }
+}
+
+fn get_children(column: &StoredType) -> &[TypePtr] {
+    if column.is_group() { column.get_fields() } else { &[] }
+}
+
+/// Follows the rules for lists in Parquet's LogicalTypes.md, also those for old writers.
+fn find_element(list: &StoredType) -> &StoredType {
+    let is_repeated = |column: &StoredType| {
+        let information = column.get_basic_info();
+        information.has_repetition() && information.repetition() == Repetition::REPEATED
+    };
+    let [repeated] = get_children(list) else { return list };
+    let is_element = ["array", &format!("{}_tuple", list.name())].contains(&repeated.name());
+    match get_children(repeated) {
+        _ if !is_repeated(repeated) => list,
+        [element] if !is_element && !is_repeated(element) => element,
+        _ => repeated,
     }
 }
 
@@ -111,7 +236,5 @@ fn is_stored_name(name: &str, stored_name: &str) -> bool {
         _ if character.is_alphanumeric() || character == '_' => character.to_string(),
         _ => format!("_x{:X}", u32::from(character)),
     };
-    name == stored_name
-        || CONTAINER_FIELD_NAMES.contains(&name)
-        || name.chars().enumerate().map(escape).collect::<String>() == stored_name
+    name == stored_name || name.chars().enumerate().map(escape).collect::<String>() == stored_name
 }

@@ -5,47 +5,22 @@ use std::collections::{BTreeMap, HashSet};
 use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{DataContentType, DataFile, DataFileFormat};
 use parquet::arrow::ProjectionMask;
 use parquet::errors::ParquetError;
 use roaring::RoaringTreemap;
 use vlake_core::{Error, Result};
 
 use super::LiveFile;
+use super::manifests::Entry;
 use crate::parquet_file::ParquetFile;
 use crate::reader::{CONCURRENT_READ_COUNT, LakeReader};
 
 const DELETION_VECTOR_MAGIC: [u8; 4] = [0xd1, 0xd3, 0x39, 0x64];
 
-pub(super) struct DeleteFile {
-    location: String,
-    size_bytes: u64,
-    content: DataContentType,
-    format: DataFileFormat,
-    referenced_location: Option<String>,
-    /// Of a deletion vector.
-    offset_and_size: Option<(i64, i64)>,
-    sequence_number: i64,
-}
-
-impl DeleteFile {
-    pub fn new(file: &DataFile, sequence_number: i64) -> Self {
-        Self {
-            location: file.file_path().to_owned(),
-            size_bytes: file.file_size_in_bytes(),
-            content: file.content_type(),
-            format: file.file_format(),
-            referenced_location: file.referenced_data_file(),
-            offset_and_size: file.content_offset().zip(file.content_size_in_bytes()),
-            sequence_number,
-        }
-    }
-}
-
 /// Reads only the delete files that can apply to one of `files`.
 pub(super) fn apply_deletes(
     reader: &LakeReader,
-    deletes: &[DeleteFile],
+    deletes: &[Entry],
     files: &mut BTreeMap<String, LiveFile>,
 ) -> Result<()> {
     let Some(oldest_number) = files.values().map(|file| file.sequence_number).min() else {
@@ -58,12 +33,12 @@ pub(super) fn apply_deletes(
             Some(location) => files.get(location).map(|file| file.sequence_number),
         };
         // An equality delete applies to older files, and a position delete also to those of its commit.
-        let is_equality_delete = delete.content == DataContentType::EqualityDeletes;
+        let is_equality_delete = delete.has_equality_deletes;
         if data_number.is_none_or(|it| it + i64::from(is_equality_delete) > delete.sequence_number)
         {
             continue;
         }
-        match (delete.format, &delete.referenced_location, delete.offset_and_size) {
+        match (&*delete.format, &delete.referenced_location, delete.offset_and_size) {
             _ if is_equality_delete => {
                 return Err(Error::invalid_argument(format!(
                     "Iceberg file {:?} holds equality deletes, which vlake does not support; compact the \
@@ -71,12 +46,12 @@ pub(super) fn apply_deletes(
                     delete.location
                 )));
             }
-            (DataFileFormat::Puffin, Some(location), Some((offset, size))) => {
+            ("puffin", Some(location), Some((offset, size))) => {
                 let range = offset as u64..(offset as u64).saturating_add(size as u64);
                 vectors.push((location, (delete.location.clone(), Some(range))));
             }
-            (DataFileFormat::Parquet, ..) => position_files.push(delete),
-            (format, ..) => return Err(super::create_format_error(&delete.location, format)),
+            ("parquet", ..) => position_files.push(delete),
+            _ => return Err(delete.create_format_error()),
         }
     }
 
@@ -127,7 +102,7 @@ fn decode_deletion_vector(blob: &[u8]) -> Option<RoaringTreemap> {
 /// The deleted positions, by the location of their data file.
 async fn read_position_deletes(
     reader: &LakeReader,
-    delete: &DeleteFile,
+    delete: &Entry,
 ) -> Result<BTreeMap<String, RoaringTreemap>, ParquetError> {
     let (_, builder) = ParquetFile::new(reader, &delete.location, delete.size_bytes).open().await?;
     let mask = ProjectionMask::columns(builder.parquet_schema(), ["file_path", "pos"]);

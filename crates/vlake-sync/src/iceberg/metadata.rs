@@ -2,36 +2,57 @@
 
 use std::io::Read;
 
-use flate2::read::GzDecoder;
+use flate2::read::MultiGzDecoder;
 use iceberg::spec::TableMetadata;
+use serde_json::Value;
 use vlake_core::{Error, Result};
 
 use crate::locations::format_directory;
 use crate::reader::LakeReader;
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
-/// The memory that parsing takes for each byte of JSON, and the JSON in each byte of gzip.
+/// The memory that parsing takes for each byte of JSON.
 const EXPANSION_FACTOR: usize = 8;
+const DECOMPRESSION_STEP_BYTES: u64 = 64 << 10;
 const METADATA_SUFFIXES: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", ".metadata.json"];
 
 /// `location` is a metadata file, or the directory of a table that commits without a catalog.
-pub(super) fn read_metadata(reader: &LakeReader, location: &str) -> Result<TableMetadata> {
+/// Also returns the file's location.
+pub(super) fn read_metadata(
+    reader: &LakeReader,
+    location: &str,
+) -> Result<(TableMetadata, String)> {
     let location = match strip_metadata_suffix(location) {
         Some(_) => location.to_owned(),
         None => find_newest_metadata(reader, location)?,
     };
-    let content = reader.read(&location, None)?;
-    let metadata = if content.starts_with(&GZIP_MAGIC) {
-        let max_size_bytes = content.len() * EXPANSION_FACTOR.pow(2);
-        reader.keep_memory(max_size_bytes)?;
-        serde_json::from_reader(std::io::BufReader::new(
-            GzDecoder::new(&*content).take(max_size_bytes as u64),
-        ))
+    let subject = format!("Iceberg metadata {location:?}");
+    let mut content = reader.read(&location, None)?;
+    if content.starts_with(&GZIP_MAGIC) {
+        let (mut decoder, mut text) = (MultiGzDecoder::new(&*content), Vec::new());
+        while let size_bytes @ 1.. = (decoder.by_ref().take(DECOMPRESSION_STEP_BYTES))
+            .read_to_end(&mut text)
+            .map_err(|error| reader.convert_error(&subject, error))?
+        {
+            reader.keep_memory(size_bytes * EXPANSION_FACTOR)?;
+        }
+        content = text.into();
     } else {
         reader.keep_memory(content.len() * EXPANSION_FACTOR)?;
-        serde_json::from_slice(&content)
-    };
-    metadata.map_err(|error| reader.convert_error(&format!("Iceberg metadata {location:?}"), error))
+    }
+    let metadata = serde_json::from_slice(&content).or_else(|_| parse_without_summaries(&content));
+    Ok((metadata.map_err(|error| reader.convert_error(&subject, error))?, location))
+}
+
+/// Some writers omit the `operation` that the library requires in a snapshot's summary. A sync reads no
+/// summary.
+fn parse_without_summaries(content: &[u8]) -> serde_json::Result<TableMetadata> {
+    let mut metadata: Value = serde_json::from_slice(content)?;
+    let snapshots = metadata.get_mut("snapshots").and_then(Value::as_array_mut);
+    for snapshot in snapshots.into_iter().flatten().filter_map(Value::as_object_mut) {
+        snapshot.insert("summary".into(), serde_json::json!({"operation": "overwrite"}));
+    }
+    serde_json::from_value(metadata)
 }
 
 fn strip_metadata_suffix(name: &str) -> Option<&str> {

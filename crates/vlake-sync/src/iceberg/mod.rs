@@ -1,39 +1,45 @@
 //! Lists the files of an Iceberg table's current snapshot, with the `iceberg` crate's metadata types.
 //!
-//! Manifests are immutable. If the synced snapshot has not expired and has the same delete manifests,
-//! only the data manifests in which the two snapshots differ are read.
+//! Manifests are immutable. If the synced snapshot has not expired, has not moved and has the same delete
+//! manifests and the same schema, only the data manifests in which the two snapshots differ are read.
 
 mod columns;
 mod deletes;
+mod manifests;
 mod metadata;
 
 use std::collections::{BTreeMap, HashSet};
 
-use iceberg::spec::{
-    DataFile, DataFileFormat, Literal, Manifest, ManifestContentType, ManifestFile, ManifestList,
-    ManifestMetadata, PrimitiveLiteral, PrimitiveType, Snapshot, TableMetadata, Transform, Type,
-};
+use iceberg::spec::{Snapshot, TableMetadata, Transform};
 use serde::{Deserialize, Serialize};
 use vlake_catalog::SourceVersion;
 use vlake_core::{Error, Result};
 use vlake_table::PartitionValue;
 
 pub(crate) use self::columns::ColumnNames;
-use self::deletes::{DeleteFile, apply_deletes};
-use crate::listing::{Listing, SourceFile, format_fingerprint, split_fingerprint};
+use self::deletes::apply_deletes;
+use self::manifests::{
+    Entry, Manifest, convert_partition_value, read_manifest_list, reject_encryption,
+};
+use crate::listing::{Listing, SourceFile, compute_hash, format_fingerprint, split_fingerprint};
 use crate::reader::LakeReader;
 
-/// The memory of a parsed manifest entry, and of its statistics for each column.
-const ENTRY_SIZE_BYTES: usize = 1 << 10;
-const COLUMN_STATISTICS_SIZE_BYTES: usize = 400;
 /// The version of a table that has no snapshot yet.
 const NO_SNAPSHOT: &str = "none";
+const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
 
 /// What a fingerprint has beside the table's id.
 #[derive(Serialize, Deserialize)]
 struct State {
-    schema_id: i32,
-    last_sequence_number: i64,
+    /// Of the metadata file. Every new file is recorded, since it supersedes a late answer even if it has
+    /// the table's snapshot.
+    file_hash: u64,
+    /// The latest time in that file and in its log. Writers have different clocks.
+    latest_update_ms: i64,
+    /// Of the schema and the name mapping.
+    schema_hash: u64,
+    /// Of what decides the paths under which the table has the snapshot's files.
+    paths_hash: u64,
 }
 
 struct LiveFile {
@@ -41,60 +47,87 @@ struct LiveFile {
     sequence_number: i64,
 }
 
-/// Returns `None` if `previous` is the current snapshot of the table at `location`, or, with
+/// Returns `None` if `previous` is the current version of the table at `location`, or, with
 /// `ignores_older`, a later one.
 pub(crate) fn list_version(
     reader: &LakeReader,
     location: &str,
     previous: Option<&SourceVersion>,
     ignores_older: bool,
+    lists_all_files: bool,
 ) -> Result<Option<Listing>> {
-    let metadata = metadata::read_metadata(reader, location)?;
+    let (metadata, file_location) = metadata::read_metadata(reader, location)?;
+    let table = IcebergTable { reader, metadata: &metadata };
+    let (schema, snapshot) = (metadata.current_schema().as_struct(), metadata.current_snapshot());
+    let log_times = metadata.metadata_log().iter().map(|entry| entry.timestamp_ms);
     let state = State {
-        schema_id: metadata.current_schema_id(),
-        last_sequence_number: metadata.last_sequence_number(),
+        file_hash: hash_metadata_file(&file_location, metadata.last_updated_ms()),
+        latest_update_ms: log_times.fold(metadata.last_updated_ms(), i64::max),
+        schema_hash: compute_hash(&(
+            serde_json::json!(schema).to_string(),
+            metadata.properties().get(NAME_MAPPING_PROPERTY),
+        )),
+        paths_hash: table.hash_paths(snapshot.map(|snapshot| &**snapshot)),
     };
     let version = SourceVersion {
         location: reader.resolve_path(metadata.location())?,
         version: metadata.current_snapshot_id().map_or(NO_SNAPSHOT.to_owned(), |id| id.to_string()),
         fingerprint: format_fingerprint(metadata.uuid(), serde_json::json!(state)),
     };
-    let (mut base_snapshot, mut base_schema) = (None, None);
+    let (mut base_snapshot, mut has_checked_table_files) = (None, false);
     if let Some(previous) = previous
         && let (source_id, base) = split_fingerprint(previous)
-        && source_id == split_fingerprint(&version).0
         && let Ok(base) = serde_json::from_str::<State>(base)
     {
-        let is_older = state.last_sequence_number < base.last_sequence_number;
+        let mut log = metadata.metadata_log().iter();
+        let is_older = state.file_hash != base.file_hash
+            && state.latest_update_ms <= base.latest_update_ms
+            && !log
+                .any(|it| hash_metadata_file(&it.metadata_file, it.timestamp_ms) == base.file_hash);
         if *previous == version || (ignores_older && is_older) {
             return Ok(None);
         }
-        base_snapshot = previous.version.parse().ok().and_then(|id| metadata.snapshot_by_id(id));
-        base_schema = metadata.schema_by_id(base.schema_id).map(|schema| &**schema);
+        has_checked_table_files =
+            source_id == split_fingerprint(&version).0 && base.schema_hash == state.schema_hash;
+        base_snapshot = (previous.version.parse().ok())
+            .and_then(|id| metadata.snapshot_by_id(id))
+            .filter(|it| has_checked_table_files && table.hash_paths(Some(it)) == base.paths_hash);
     }
-    let column_names = ColumnNames::new(&metadata, base_schema)?;
-    let base_snapshot = base_snapshot.filter(|_| column_names.has_checked_table_files);
+    let column_names = Some(ColumnNames::new(&metadata, has_checked_table_files)?);
 
-    let table = IcebergTable { reader, metadata: &metadata };
-    let manifests = match metadata.current_snapshot() {
-        Some(snapshot) => table.list_manifests(snapshot)?,
-        None => Vec::new(),
-    };
+    let manifests = snapshot.map_or(Ok(Vec::new()), |snapshot| table.list_manifests(snapshot))?;
     let (data_manifests, delete_manifests) = split_manifests(&manifests);
-    // The base's files may have been deleted by now. Any other failure recurs in the full listing.
-    let changes = base_snapshot.and_then(|base| table.list_changes(base, &manifests).ok()?);
-    let (mut files, removed_locations) = match changes {
+    let entry_count: Option<usize> = data_manifests.iter().map(|it| it.live_entry_count).sum();
+    let base_snapshot = base_snapshot.filter(|_| !lists_all_files && entry_count.is_some());
+    // The base's files may have been deleted by now.
+    let list_changes =
+        || base_snapshot.map_or(Ok(None), |base| table.list_changes(base, &manifests));
+    let (mut files, removed_locations) = match reader.try_incremental(list_changes)? {
         Some((files, removed_locations)) => (files, Some(removed_locations)),
         None => (table.list_data_files(&data_manifests)?, None),
     };
     let mut deletes = Vec::new();
-    table.visit_entries(&delete_manifests, |_, file, sequence_number| {
-        deletes.push(DeleteFile::new(file, sequence_number));
-        reader.keep_memory(size_of::<DeleteFile>() + 2 * file.file_path().len())
+    table.visit_entries(&delete_manifests, |_, entry| {
+        reader.keep_memory(size_of::<Entry>() + 2 * entry.location.len())?;
+        deletes.push(Entry { partition: Vec::new(), ..entry });
+        Ok(())
     })?;
     apply_deletes(reader, &deletes, &mut files)?;
     let files = files.into_iter().map(|(location, live)| (location, live.file)).collect();
-    Ok(Some(Listing { version, files, removed_locations, column_names: Some(column_names) }))
+    let declared_columns = schema.fields().iter().map(|field| field.name.clone()).collect();
+    Ok(Some(Listing {
+        version,
+        files,
+        removed_locations,
+        entry_count,
+        declared_columns,
+        column_names,
+    }))
+}
+
+/// The directory is left out, because a client and the log may spell it differently.
+fn hash_metadata_file(location: &str, updated_at_ms: i64) -> u64 {
+    compute_hash(&(location.rsplit('/').next(), updated_at_ms))
 }
 
 struct IcebergTable<'a> {
@@ -106,22 +139,20 @@ struct IcebergTable<'a> {
 type Changes = (BTreeMap<String, LiveFile>, Vec<String>);
 
 impl IcebergTable<'_> {
-    fn list_manifests(&self, snapshot: &Snapshot) -> Result<Vec<ManifestFile>> {
-        let location = snapshot.manifest_list();
-        if snapshot.encryption_key_id().is_some() {
-            return Err(create_encryption_error(location));
-        }
-        let content = self.reader.read(location, None)?;
-        let list = ManifestList::parse_with_version(&content, self.metadata.format_version());
-        let list = list.map_err(|error| {
-            self.reader.convert_error(&format!("Iceberg manifest list {location:?}"), error)
-        })?;
-        self.reader.keep_memory(list.entries().len() * ENTRY_SIZE_BYTES)?;
-        Ok(list.consume_entries().into_iter().collect())
+    /// A table that is moved keeps its id and those of its snapshots. A store that is restored elsewhere
+    /// gives the same locations other paths.
+    fn hash_paths(&self, snapshot: Option<&Snapshot>) -> u64 {
+        let store = self.reader.store_location.get_canonical_prefix();
+        compute_hash(&(store, self.metadata.location(), snapshot.map(Snapshot::manifest_list)))
+    }
+
+    fn list_manifests(&self, snapshot: &Snapshot) -> Result<Vec<Manifest>> {
+        reject_encryption(snapshot.encryption_key_id(), snapshot.manifest_list())?;
+        read_manifest_list(self.reader, snapshot.manifest_list())
     }
 
     /// Returns `None` if the deletes differ, which can affect a file of any manifest.
-    fn list_changes(&self, base: &Snapshot, manifests: &[ManifestFile]) -> Result<Option<Changes>> {
+    fn list_changes(&self, base: &Snapshot, manifests: &[Manifest]) -> Result<Option<Changes>> {
         let base_manifests = self.list_manifests(base)?;
         let (added_data, added_deletes) = split_manifests(subtract(manifests, &base_manifests));
         let (removed_data, removed_deletes) = split_manifests(subtract(&base_manifests, manifests));
@@ -132,55 +163,42 @@ impl IcebergTable<'_> {
         Ok(Some((files, self.list_data_files(&removed_data)?.into_keys().collect())))
     }
 
-    fn list_data_files(&self, manifests: &[&ManifestFile]) -> Result<BTreeMap<String, LiveFile>> {
-        let mut files = BTreeMap::new();
-        self.visit_entries(manifests, |manifest, data_file, sequence_number| {
-            let location = data_file.file_path();
-            if data_file.file_format() != DataFileFormat::Parquet {
-                return Err(create_format_error(location, data_file.file_format()));
+    fn list_data_files(&self, manifests: &[&Manifest]) -> Result<BTreeMap<String, LiveFile>> {
+        let mut files: BTreeMap<String, LiveFile> = BTreeMap::new();
+        self.visit_entries(manifests, |manifest, entry| {
+            if entry.format != "parquet" {
+                return Err(entry.create_format_error());
             }
             let file = SourceFile {
-                size_bytes: data_file.file_size_in_bytes(),
-                partition_values: self.list_partition_values(manifest, data_file),
+                size_bytes: entry.size_bytes,
+                revision: entry.snapshot_id,
+                partition_values: self.list_partition_values(manifest, &entry)?,
                 ..SourceFile::default()
             };
-            self.reader.keep_memory(file.estimate_size_bytes(location))?;
-            files.insert(location.to_owned(), LiveFile { file, sequence_number });
+            self.reader.keep_memory(file.estimate_size_bytes(&entry.location))?;
+            // A file that is listed twice has its rows once. Fewer deletes apply to its newer entry.
+            let Entry { location, sequence_number, .. } = entry;
+            if files.get(&location).is_none_or(|other| other.sequence_number < sequence_number) {
+                files.insert(location, LiveFile { file, sequence_number });
+            }
             Ok(())
         })?;
         Ok(files)
     }
 
-    /// Calls `visit` with each live file and its data sequence number.
     fn visit_entries(
         &self,
-        manifests: &[&ManifestFile],
-        mut visit: impl FnMut(&ManifestMetadata, &DataFile, i64) -> Result<()>,
+        manifests: &[&Manifest],
+        mut visit: impl FnMut(&Manifest, Entry) -> Result<()>,
     ) -> Result<()> {
-        let create_request =
-            |it: &&ManifestFile| (it.manifest_path.clone(), Some(0..it.manifest_length as u64));
-        let contents = self.reader.read_ahead(manifests.iter().map(create_request).collect());
+        let requests = manifests.iter().map(|it| (it.location.clone(), Some(0..it.size_bytes)));
         let column_count = self.metadata.last_column_id() as usize;
-        for (file, content) in manifests.iter().zip(contents) {
-            if file.key_metadata.is_some() {
-                return Err(create_encryption_error(&file.manifest_path));
-            }
-            let counts =
-                [file.added_files_count, file.existing_files_count, file.deleted_files_count];
-            let entry_count: usize = counts.iter().flatten().map(|&count| count as usize).sum();
-            let entry_size_bytes = ENTRY_SIZE_BYTES + column_count * COLUMN_STATISTICS_SIZE_BYTES;
-            let _reservation = self.reader.reserve_memory(entry_count * entry_size_bytes)?;
-            let manifest = Manifest::parse_avro(&content?).map_err(|error| {
-                self.reader
-                    .convert_error(&format!("Iceberg manifest {:?}", file.manifest_path), error)
-            })?;
-            for entry in manifest.entries().iter().filter(|entry| entry.is_alive()) {
-                if entry.data_file().key_metadata().is_some() {
-                    return Err(create_encryption_error(entry.file_path()));
-                }
-                let sequence_number = entry.sequence_number().unwrap_or(file.sequence_number);
-                visit(manifest.metadata(), entry.data_file(), sequence_number)?;
-            }
+        for (manifest, content) in manifests.iter().zip(self.reader.read_ahead(requests.collect()))
+        {
+            let content = content?;
+            let size_bytes = manifest.estimate_block_size_bytes(&content, column_count);
+            let _reservation = self.reader.reserve_memory(size_bytes)?;
+            manifest.visit_entries(&content, |entry| visit(manifest, entry))?;
         }
         Ok(())
     }
@@ -188,56 +206,36 @@ impl IcebergTable<'_> {
     /// A file that was imported from a Hive table lacks the columns of its identity partitions.
     fn list_partition_values(
         &self,
-        manifest: &ManifestMetadata,
-        file: &DataFile,
-    ) -> Vec<(String, PartitionValue)> {
+        manifest: &Manifest,
+        entry: &Entry,
+    ) -> Result<Vec<(String, PartitionValue)>> {
+        let Manifest { location, partition_spec_id, .. } = manifest;
+        let spec = self.metadata.partition_spec_by_id(*partition_spec_id).ok_or_else(|| {
+            Error::invalid_argument(format!(
+                "Iceberg manifest {location:?} has partition_spec_id {partition_spec_id}, which the \
+                 metadata lacks"
+            ))
+        })?;
         let columns = self.metadata.current_schema().as_struct();
-        let fields = manifest.partition_spec().fields().iter().zip(file.partition().iter());
+        let fields = spec.fields().iter().zip(&entry.partition);
         let identity_fields = fields.filter(|(field, _)| field.transform == Transform::Identity);
         let values = identity_fields.filter_map(|(field, value)| {
             let column = columns.field_by_id(field.source_id)?;
-            let value = value.and_then(|value| convert_value(value, &column.field_type));
+            let value = convert_partition_value(value, &column.field_type);
             Some((column.name.clone(), value.unwrap_or(PartitionValue::Null)))
         });
-        values.collect()
+        Ok(values.collect())
     }
-}
-
-fn convert_value(value: &Literal, value_type: &Type) -> Option<PartitionValue> {
-    use {PrimitiveLiteral as Stored, PrimitiveType as Kind};
-    Some(match (value_type.as_primitive_type()?, value.as_primitive_literal()?) {
-        (_, Stored::Boolean(value)) => PartitionValue::Bool(value),
-        (Kind::Int | Kind::Long, Stored::Int(value)) => PartitionValue::Int(value.into()),
-        (Kind::Long, Stored::Long(value)) => PartitionValue::Int(value),
-        (_, Stored::Float(value)) => PartitionValue::Float(value.0.into()),
-        (_, Stored::Double(value)) => PartitionValue::Float(value.0),
-        (Kind::Date, Stored::Int(days)) => PartitionValue::Date(days),
-        (Kind::Timestamp, Stored::Long(micros)) => PartitionValue::Timestamp(micros, false),
-        (Kind::Timestamptz, Stored::Long(micros)) => PartitionValue::Timestamp(micros, true),
-        _ => PartitionValue::String(value.clone().try_into_json(value_type).ok()?.as_str()?.into()),
-    })
 }
 
 /// The data manifests, and the delete manifests.
 fn split_manifests<'a>(
-    manifests: impl IntoIterator<Item = &'a ManifestFile>,
-) -> (Vec<&'a ManifestFile>, Vec<&'a ManifestFile>) {
-    manifests.into_iter().partition(|manifest| manifest.content == ManifestContentType::Data)
+    manifests: impl IntoIterator<Item = &'a Manifest>,
+) -> (Vec<&'a Manifest>, Vec<&'a Manifest>) {
+    manifests.into_iter().partition(|manifest| !manifest.has_deletes)
 }
 
-fn subtract<'a>(left: &'a [ManifestFile], right: &[ManifestFile]) -> Vec<&'a ManifestFile> {
-    let right: HashSet<&String> = right.iter().map(|manifest| &manifest.manifest_path).collect();
-    left.iter().filter(|manifest| !right.contains(&manifest.manifest_path)).collect()
-}
-
-fn create_format_error(location: &str, format: DataFileFormat) -> Error {
-    Error::invalid_argument(format!(
-        "Iceberg file {location:?} has the format {format}, and vlake reads only Parquet"
-    ))
-}
-
-fn create_encryption_error(location: &str) -> Error {
-    Error::invalid_argument(format!(
-        "Iceberg file {location:?} uses table encryption, which vlake does not support"
-    ))
+fn subtract<'a>(left: &'a [Manifest], right: &[Manifest]) -> Vec<&'a Manifest> {
+    let right: HashSet<&String> = right.iter().map(|manifest| &manifest.location).collect();
+    left.iter().filter(|manifest| !right.contains(&manifest.location)).collect()
 }

@@ -73,6 +73,14 @@ impl Writer {
             check_length("paths", change.add.len(), MAX_PATH_COUNT)?;
             check_length("remove", change.remove.len(), MAX_PATH_COUNT)?;
         }
+        // The commit would fail in the same way, after the validation of all files.
+        if let Some(snapshot) = change.source.as_ref().and_then(|source| source.planned_snapshot)
+            && !head.is_unchanged_since(snapshot)
+        {
+            return Err(Error::conflict(format!(
+                "the table has changed since snapshot {snapshot}"
+            )));
+        }
         if change.only_adds_rows() {
             if change.add.is_empty() {
                 return Err(Error::invalid_argument("paths is empty"));
@@ -152,6 +160,7 @@ impl Writer {
         let paths = self.catalog.resolve_registered_paths(&paths).await?;
         if change.source.is_none() {
             reject_table_files(&*self.store, &paths).await?;
+            self.options.enclosing_table_probe.reject_table_files(&paths).await?;
         }
         let validations =
             stream::iter(paths.into_iter().enumerate()).map(|(index, path)| async move {

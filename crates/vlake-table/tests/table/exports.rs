@@ -190,3 +190,14 @@ async fn file_of_a_lake_table_is_refused_at_any_depth() {
         }
     }
 }
+
+#[tokio::test]
+async fn iceberg_table_is_recognized_behind_its_checksum_files() {
+    let fixture = Fixture::new(TableSettings::new(1)).await;
+    let checksum_names = (0..200).map(|index| format!(".{index}-m0.avro.crc"));
+    for name in checksum_names.chain(["v1.metadata.json".into()]) {
+        fixture.store.put(&format!("a/metadata/{name}"), "{}".into()).await.unwrap();
+    }
+    let error = fixture.write(Write::add_files(vec!["a/data/0.parquet".into()])).await.unwrap_err();
+    assert!(error.to_string().contains(r#""a" is an Iceberg table"#), "{error}");
+}

@@ -100,7 +100,7 @@ impl CatalogTable {
     }
 }
 
-/// Fails as a call of a node does. Every server error counts as an outage, which a follower waits out.
+/// Fails as a call of a node does. A server error or a timeout is an outage, which a follower waits out.
 async fn fetch_json(request: RequestBuilder) -> Result<Value, ClientError> {
     let response = request.send().await?;
     let (status, content) = (response.status(), response.bytes().await?);
@@ -111,7 +111,11 @@ async fn fetch_json(request: RequestBuilder) -> Result<Value, ClientError> {
     let reason =
         body["error"]["message"].as_str().or(body["error"].as_str()).unwrap_or("no reason");
     Err(ClientError::Api {
-        status: if status.is_server_error() { 503 } else { status.as_u16() },
+        status: if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT {
+            503
+        } else {
+            status.as_u16()
+        },
         code: vlake_client::ErrorCode::Internal,
         message: format!("HTTP status {status}: {reason}"),
         retry_after: None,

@@ -12,6 +12,9 @@ use super::bulk::show_index_progress;
 use super::output::Output;
 use super::rest_catalog::{CatalogArguments, CatalogTable};
 
+/// How often a failed sync is repeated because the catalog has a newer version.
+const MAX_FAILURE_COUNT: usize = 3;
+
 #[derive(Args)]
 #[command(group(ArgGroup::new("source").required(true)))]
 pub struct Sync {
@@ -56,7 +59,8 @@ impl Command for Sync {
              REST catalog, or the directory of a table without a catalog"
         );
         let ignore_older = catalog.is_some();
-        let mut request = SyncRequest { delta, iceberg, skip_null_vectors, ignore_older };
+        let mut request =
+            SyncRequest { delta, iceberg, skip_null_vectors, ignore_older, seen_snapshot: None };
         let mut printed_source = None;
         loop {
             match sync_newest_version(client, &table, &mut request, catalog.as_mut()).await {
@@ -66,7 +70,7 @@ impl Command for Sync {
                     printed_source = Some(response.source);
                 }
                 Ok(_) => {}
-                Err(error) if printed_source.is_some() && is_retryable(&error) => {
+                Err(error) if self.follow && is_retryable(&error) => {
                     eprintln!("warning: {error:#}")
                 }
                 Err(error) => return Err(error),
@@ -79,31 +83,45 @@ impl Command for Sync {
     }
 }
 
-/// The files of the version that a catalog has named may be deleted once it has a newer one, so a
-/// failure is final only if it names the same version again.
+/// `request.seen_snapshot` stays a snapshot from before the next request to the catalog. By it the node
+/// recognizes a late answer, and a table that was detached or dropped while the command ran.
 async fn sync_newest_version(
     client: &Client,
     table: &str,
     request: &mut SyncRequest,
-    catalog: Option<&mut CatalogTable>,
+    mut catalog: Option<&mut CatalogTable>,
 ) -> Result<SyncResponse> {
-    let sync = async |request: &SyncRequest| {
-        tokio::select! {
-            response = client.sync_table(table, request) => Ok(response?),
-            Err(error) = show_index_progress(client, table) => Err(error),
-        }
-    };
-    let Some(catalog) = catalog else { return sync(request).await };
-    request.iceberg = Some(catalog.fetch_metadata_location().await?);
-    let error = match sync(request).await {
-        Ok(response) => return Ok(response),
-        Err(error) => error,
-    };
-    let location = Some(catalog.fetch_metadata_location().await?);
-    if std::mem::replace(&mut request.iceberg, location) == request.iceberg {
-        return Err(error);
+    if request.seen_snapshot.is_none() {
+        request.seen_snapshot = Some(client.get_table_status(table).await?.snapshot);
     }
-    sync(request).await
+    let (mut failure, mut failure_count, mut was_superseded) = (None, 0, false);
+    loop {
+        if let Some(catalog) = &mut catalog {
+            let location = Some(catalog.fetch_metadata_location().await?);
+            // The files of a version may be deleted once the catalog has a newer one.
+            if let Some(error) = failure.take().filter(|_| location == request.iceberg) {
+                return Err(error);
+            }
+            request.iceberg = location;
+        }
+        let result = tokio::select! {
+            response = client.sync_table(table, request) => response.map_err(Into::into),
+            Err(error) = show_index_progress(client, table) => Err(error),
+        };
+        match result {
+            Ok(response) => {
+                request.seen_snapshot = Some(response.snapshot);
+                // A second sync that comes in between has asked the catalog after this call began.
+                if !response.is_superseded || std::mem::replace(&mut was_superseded, true) {
+                    return Ok(response);
+                }
+            }
+            Err(error) if catalog.is_some() && failure_count < MAX_FAILURE_COUNT => {
+                (failure, failure_count) = (Some(error), failure_count + 1)
+            }
+            Err(error) => return Err(error),
+        }
+    }
 }
 
 fn is_retryable(error: &anyhow::Error) -> bool {

@@ -1,14 +1,10 @@
 //! Local directories of files: their listing, their Hive partitions, and lake tables among them.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use vlake_client::TableStatus;
-use vlake_table::{
-    MAX_METADATA_NAME_COUNT, METADATA_DIRECTORIES, create_constant_columns, is_dataset_file,
-    reject_metadata_file,
-};
+use vlake_table::{create_constant_columns, is_dataset_file, reject_local_table_files};
 use walkdir::WalkDir;
 
 use super::InputFile;
@@ -20,7 +16,7 @@ pub fn open_dataset(paths: &[PathBuf], table: &TableStatus) -> Result<Vec<InputF
     for path in paths {
         file_paths.extend(if path.is_dir() { list_directory(path)? } else { vec![path.clone()] });
     }
-    reject_table_files(&file_paths)?;
+    reject_local_table_files(&file_paths)?;
     let texts: Vec<String> = file_paths.iter().map(|path| path.to_string_lossy().into()).collect();
     let open_file =
         |(path, constants): (&PathBuf, _)| Ok(InputFile { constants, ..InputFile::open(path)? });
@@ -42,17 +38,4 @@ fn list_directory(directory: &Path) -> Result<Vec<PathBuf>> {
     }
     ensure!(!paths.is_empty(), "directory {} has no Parquet file", directory.display());
     Ok(paths)
-}
-
-/// Looks for table metadata in every directory above the files, once symbolic links are resolved.
-fn reject_table_files(paths: &[PathBuf]) -> Result<()> {
-    let paths: Vec<PathBuf> = paths.iter().filter_map(|path| path.canonicalize().ok()).collect();
-    let roots: BTreeSet<&Path> = paths.iter().flat_map(|path| path.ancestors().skip(1)).collect();
-    for directory in roots.iter().flat_map(|root| METADATA_DIRECTORIES.map(|name| root.join(name)))
-    {
-        for entry in directory.read_dir().into_iter().flatten().take(MAX_METADATA_NAME_COUNT) {
-            reject_metadata_file(&entry?.path().to_string_lossy())?;
-        }
-    }
-    Ok(())
 }
