@@ -1,0 +1,16 @@
+# A file that was written again with the same size kept its old vectors
+
+**Found by** an independent tester of the Delta and Iceberg connectors (a model).
+
+**Symptom.** After a file was removed, rewritten and imported again between two syncs, searches used the old vectors.
+
+**Cause.** A path and a size identified a file.
+
+**Fix.** The layout of a file records a hash of the id of the source, the snapshot that added the file (Iceberg) or its `modificationTime` (Delta),
+its size and its partition values. A file stays only while that is equal.
+
+**Cost.** Files that an earlier release has synced have no such hash, so the first sync after the upgrade registers them all again, in one commit.
+That also repairs the names, types and duplicates that the other bugs of the sync have left.
+
+**Tests.** `test_file_that_is_written_again_with_the_same_size_is_registered_again` in `python/tests/test_sync_delta.py`.
+`test_file_that_is_imported_again_with_the_same_size_is_registered_again` in `python/tests/test_sync_iceberg.py`.
