@@ -16,5 +16,5 @@ that have such rows are indexed and searched again.
 **Cost.** Two comparisons for each refined row.
 
 **Tests.** `search_ends_with_k_rows_for_extreme_rows_and_queries` in `vlake-index` trains, encodes and searches 150 seeded tables with values from
-1e-43 to `f32::MAX`, under all metrics and precisions. It does not end without the fix, and found no other such loop.
+1e-43 to `f32::MAX`, under all metrics and precisions. It fails without the fix, and found no other such loop.
 `taken_hits_are_dropped_at_any_threshold` is in `vlake-vector`.

@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 const MAX_CLUSTER_COUNT: usize = 16;
 
 /// Under dot, such a row can be the best result of a query that its cluster's centroid does not attract.
-/// Only the farthest are listed: where many clusters have such rows, every search meets some of them, and
-/// its stop rule then opens more clusters.
+/// Only the farthest are listed, and they stay listed when their rows are deleted.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OutlyingClusters {
     /// Each cluster's id and the largest distance of its rows beyond the radius, farthest first.
@@ -17,6 +16,11 @@ pub struct OutlyingClusters {
 impl OutlyingClusters {
     pub fn iter(&self) -> impl Iterator<Item = (u32, f32)> {
         self.distances.iter().copied()
+    }
+
+    /// If so, any cluster that is not listed may have such rows too.
+    pub fn is_full(&self) -> bool {
+        self.distances.len() >= MAX_CLUSTER_COUNT
     }
 }
 

@@ -23,9 +23,9 @@ pub use run::{
     SegmentDirectory, SegmentInfo, SegmentReader,
 };
 pub use search::{
-    Calibration, MIN_EFFORT, Matches, MissingSections, PROMISED_K, Part, Probe, Query, Refine,
-    Round, RoundFilter, RoundResult, RowOptions, Rows, Search, Selection, StopParameters,
-    TARGET_RECALL, Trial, WorkCounts,
+    Calibration, MAX_AMBIGUOUS_ROW_COUNT, MIN_EFFORT, Matches, MissingSections, PROMISED_K, Part,
+    Probe, Query, Refine, Round, RoundFilter, RoundResult, RowOptions, Rows, Search, Selection,
+    StopParameters, TARGET_RECALL, Trial, WorkCounts,
 };
 
 pub type ClusterId = u32;

@@ -132,15 +132,7 @@ impl ScanCodec {
         levels: &mut [f32],
         compute_factors: impl FnOnce(&[f32]) -> (Bf16, Bf16),
     ) -> (Bf16, Bf16) {
-        let (block_size, row) = (self.get_block_size_bytes(), row % BLOCK_ROW_COUNT);
-        if row == 0 {
-            blocks.resize(blocks.len() + block_size - 64, 0);
-            blocks.extend([PADDING_FACTORS.to_le_bytes(); BLOCK_ROW_COUNT].as_flattened());
-        }
-        let block_start = blocks.len() - block_size;
-        let (words, factors) = blocks[block_start..].split_at_mut(block_size - 64);
-        let code_bytes =
-            words.as_chunks_mut::<BLOCK_ROW_COUNT>().0.iter_mut().map(|rows| &mut rows[row]);
+        let (code_bytes, factors) = self.append_row(blocks, row);
         if self.bit_count == 1 {
             encode_levels::<8>(residual, f32::INFINITY, levels, code_bytes);
         } else {
@@ -148,16 +140,51 @@ impl ScanCodec {
             encode_levels::<4>(residual, TWO_BIT_THRESHOLD * deviation, levels, code_bytes);
         }
         let (factor, offset) = compute_factors(levels);
-        factors[4 * row..][..4].copy_from_slice([factor.0, offset.0].as_flattened());
+        *factors = [factor, offset];
         (factor, offset)
     }
 
-    /// The factor of row `row` of `blocks`.
+    /// Appends row `source_row` of `source_blocks` as row `row` of `blocks`.
+    pub fn copy_row(
+        &self,
+        blocks: &mut Vec<u8>,
+        row: usize,
+        source_blocks: &[u8],
+        source_row: usize,
+    ) {
+        let (code_bytes, factors) = self.append_row(blocks, row);
+        let start = source_row / BLOCK_ROW_COUNT * self.get_block_size_bytes();
+        let source_bytes = source_blocks[start + source_row % BLOCK_ROW_COUNT..].iter();
+        code_bytes
+            .zip(source_bytes.step_by(BLOCK_ROW_COUNT))
+            .for_each(|(byte, source)| *byte = *source);
+        *factors = self.get_factors(source_blocks, source_row);
+    }
+
+    /// Begins a block if row `row` needs one. Returns the row's code bytes, and its factor and offset.
     #[inline]
-    pub fn get_factor(&self, blocks: &[u8], row: usize) -> Bf16 {
+    fn append_row<'a>(
+        &self,
+        blocks: &'a mut Vec<u8>,
+        row: usize,
+    ) -> (impl Iterator<Item = &'a mut u8> + use<'a>, &'a mut [Bf16; 2]) {
+        let (block_size, row) = (self.get_block_size_bytes(), row % BLOCK_ROW_COUNT);
+        if row == 0 {
+            blocks.resize(blocks.len() + block_size - 64, 0);
+            blocks.extend([PADDING_FACTORS.to_le_bytes(); BLOCK_ROW_COUNT].as_flattened());
+        }
+        let block_start = blocks.len() - block_size;
+        let (words, factors) = blocks[block_start..].split_at_mut(block_size - 64);
+        let words = words.as_chunks_mut::<BLOCK_ROW_COUNT>().0.iter_mut();
+        (words.map(move |rows| &mut rows[row]), &mut bytemuck::cast_slice_mut(factors)[row])
+    }
+
+    /// The factor and the offset of row `row` of `blocks`.
+    #[inline]
+    pub fn get_factors(&self, blocks: &[u8], row: usize) -> [Bf16; 2] {
         let block_end = (row / BLOCK_ROW_COUNT + 1) * self.get_block_size_bytes();
         let start = block_end - 4 * (BLOCK_ROW_COUNT - row % BLOCK_ROW_COUNT);
-        Bf16(blocks[start..].as_chunks().0[0])
+        bytemuck::cast(blocks[start..].as_chunks::<4>().0[0])
     }
 
     /// The norm of the vector that a row encodes is about this times the magnitude of its factor.

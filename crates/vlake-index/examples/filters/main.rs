@@ -78,7 +78,7 @@ impl Table {
     ) -> Vec<i64> {
         let mut query = Query::new(&self.index.model, vector);
         let mut search = Search::with_parameters(&query, PROMISED_K, self.effort, parameters)
-            .with_row_options(RowOptions { filter, returns_attributes: false });
+            .with_row_options(RowOptions { filter, ..RowOptions::default() });
         while let Some(mut round) = search.plan_round(&mut query) {
             let matches =
                 round.filter.is_some().then(|| self.groups.find_matches(&self.index, &round));

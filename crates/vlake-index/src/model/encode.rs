@@ -98,7 +98,8 @@ impl Model {
     }
 
     /// Lists the clusters of `entries` that lie more than a typical radius beyond their cluster's. Under the
-    /// other metrics there are none, because a query near such a row is also routed like it.
+    /// other metrics there are none: a query near such a row is routed like it, and one that is far from all rows
+    /// opens distant clusters anyway.
     pub fn find_outlying_clusters(&self, entries: &Entries) -> OutlyingClusters {
         if self.transform.metric != Metric::Dot {
             return OutlyingClusters::default();
@@ -148,8 +149,8 @@ impl Model {
     }
 }
 
-/// Replaces the lowest bits of the first eight values by a hash of `vector`. A search treats rows with
-/// equal codes as copies, so vectors that differ by less than a step must not get equal codes.
+/// Replaces the lowest bits of the first eight values by a hash of `vector`. Vectors that differ by less
+/// than a step then get several codes, from which a search sees that they are not copies.
 fn embed_hash(vector: &[f32], fine_code: &mut [i8]) {
     let hash = xxh3_64(cast_slice(vector)).to_le_bytes();
     fine_code

@@ -24,7 +24,7 @@ pub use self::encode::SourceRow;
 pub(crate) use self::level::Level;
 pub(crate) use self::scan_space::ScanSpace;
 pub use self::transform::Transform;
-pub(crate) use self::transform::{DistanceScale, MAX_STRETCH};
+pub(crate) use self::transform::{DistanceScale, MAX_RELIABLE_NORM, MAX_STRETCH};
 pub use self::tree::Branch;
 pub(crate) use self::tree::Centroids;
 use self::tree::MIN_GROUPED_CLUSTER_COUNT;

@@ -13,6 +13,12 @@ const MAX_KURTOSIS_RATIO: f32 = 2.0;
 /// This share of the rows count as usual queries, for which calibration allows.
 const USUAL_ROW_SHARE: f32 = 0.75;
 
+/// The training rows may miss all rows that use a dimension. It counts as rare if a query has this many
+/// times their share on it. Rarity rises from 0 to 1 over this range of the query's share on such dimensions.
+const UNSEEN_SHARE_RATIO: f32 = 500.0;
+const MIN_UNSEEN_SHARE: f32 = 0.02;
+const MAX_UNSEEN_SHARE: f32 = 0.06;
+
 /// Statistics of each of the table's dimensions. Vectors are given as *shares*: the part of their
 /// squared norm that each dimension has. Format version 1 has no statistics, and no query is rare.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -52,10 +58,19 @@ impl Tails {
             && [0, dimension].contains(&self.mean_shares.len())
     }
 
-    /// From 0 for a query like the rows, or on dimensions that all rows use, to 1.
-    pub fn compute_rarity(&self, query: &[f32]) -> f32 {
+    /// From 0 for a query like the rows, or on dimensions that all rows use, to 1. `get_offset_share` returns
+    /// a dimension's share in a part of the rows that their shares lack, and the query's do not.
+    pub fn compute_rarity(&self, query: &[f32], get_offset_share: impl Fn(usize) -> f32) -> f32 {
         let excess = self.compute_kurtosis(query) - MIN_KURTOSIS_RATIO;
-        (excess / (MAX_KURTOSIS_RATIO - MIN_KURTOSIS_RATIO)).clamp(0.0, 1.0)
+        let is_unseen = |&(axis, (&share, mean_share)): &(usize, (&f32, &f32))| {
+            share > MIN_UNSEEN_SHARE
+                && share > UNSEEN_SHARE_RATIO * (mean_share + get_offset_share(axis))
+        };
+        let unseen = query.iter().zip(&self.mean_shares).enumerate().filter(is_unseen);
+        let unseen_share: f32 = unseen.map(|(_, (share, _))| share).sum();
+        (excess / (MAX_KURTOSIS_RATIO - MIN_KURTOSIS_RATIO))
+            .max((unseen_share - MIN_UNSEEN_SHARE) / (MAX_UNSEEN_SHARE - MIN_UNSEEN_SHARE))
+            .clamp(0.0, 1.0)
     }
 
     /// The mean kurtosis of the dimensions, each weighted by its part in the variance of the scores.
@@ -91,15 +106,23 @@ mod tests {
 
     #[test]
     fn only_a_query_on_dimensions_that_few_rows_use_is_rare() {
-        assert_eq!(measure_tails(50, 2).compute_rarity(&[0.1, 0.9]), 1.0);
-        assert_eq!(measure_tails(50, 2).compute_rarity(&[0.99, 0.01]), 0.0);
-        assert_eq!(measure_tails(1, 2).compute_rarity(&[0.1, 0.9]), 0.0);
-        assert_eq!(Tails::default().compute_rarity(&[0.1, 0.9]), 0.0);
+        assert_eq!(measure_tails(50, 2).compute_rarity(&[0.1, 0.9], |_| 0.0), 1.0);
+        assert_eq!(measure_tails(50, 2).compute_rarity(&[0.99, 0.01], |_| 0.0), 0.0);
+        assert_eq!(measure_tails(1, 2).compute_rarity(&[0.1, 0.9], |_| 0.0), 0.0);
+        assert_eq!(Tails::default().compute_rarity(&[0.1, 0.9], |_| 0.0), 0.0);
+    }
+
+    #[test]
+    fn query_on_a_dimension_that_no_training_row_uses_is_rare_unless_all_rows_have_its_value() {
+        let rows = || (0..100).map(|_| vec![1.0, 0.0]);
+        let tails = Tails::measure(rows(), rows(), 2);
+        assert_eq!(tails.compute_rarity(&[0.9, 0.1], |_| 0.0), 1.0);
+        assert_eq!(tails.compute_rarity(&[0.9, 0.1], |_| 0.1), 0.0);
     }
 
     #[test]
     fn query_like_the_rows_of_a_sparse_table_is_not_rare() {
         let query: Vec<f32> = (0..200).map(|axis| f32::from(axis % 20 == 0) / 10.0).collect();
-        assert_eq!(measure_tails(20, 200).compute_rarity(&query), 0.0);
+        assert_eq!(measure_tails(20, 200).compute_rarity(&query, |_| 0.0), 0.0);
     }
 }

@@ -15,6 +15,8 @@ pub(crate) const MAX_STRETCH: f32 = 4.0;
 const MEDIAN_SAMPLE_ROW_COUNT: usize = 255;
 /// Larger coordinates are clamped, so that squares stay finite in `f32`.
 const MAX_COORDINATE: f64 = 1e12;
+/// A point with a clamped coordinate has a far larger norm.
+pub(crate) const MAX_RELIABLE_NORM: f64 = MAX_COORDINATE / 1e3;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Transform {
@@ -211,7 +213,12 @@ impl Transform {
 
     /// From 0 to 1, how much `query` lies on dimensions that few rows use; see [`super::tails`].
     pub(crate) fn compute_rarity(&self, query: &[f32]) -> f32 {
-        self.tails.compute_rarity(&compute_query_shares(self.metric, &self.center, query))
+        let get_offset_share = |axis: usize| match self.metric {
+            Metric::Dot => (f64::from(self.center[axis]) / self.typical_norm).powi(2) as f32,
+            Metric::Cosine | Metric::L2 => 0.0,
+        };
+        let shares = compute_query_shares(self.metric, &self.center, query);
+        self.tails.compute_rarity(&shares, get_offset_share)
     }
 
     pub(crate) fn get_scan_codec(&self) -> ScanCodec {

@@ -7,6 +7,7 @@ mod cells;
 mod detail;
 mod directory;
 mod entry;
+mod extreme_rows;
 mod format_v1;
 mod overlay;
 mod packing;

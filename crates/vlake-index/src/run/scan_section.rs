@@ -14,6 +14,7 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
 use vlake_vector::{BLOCK_ROW_COUNT, Bf16};
 
+use super::extreme_rows::ExtremeRows;
 use super::segment::MAX_BUILT_CELL_ROW_COUNT;
 use super::{AttributeTable, MAX_CELL_ROW_COUNT, seal_section};
 use crate::{Model, SegmentInfo};
@@ -67,6 +68,7 @@ pub struct ScanSection {
     pub(crate) row_count: u32,
     pub(crate) ordinal: u32,
     pub(crate) attribute_table: AttributeTable,
+    pub(crate) extreme_rows: ExtremeRows,
 }
 
 impl ScanSection {
@@ -101,14 +103,23 @@ impl ScanSection {
             row_count: info.row_count,
             ordinal: info.ordinal,
             attribute_table: info.attribute_table,
+            extreme_rows: ExtremeRows::default(),
         };
-        section.is_tiled(max_block_count).then_some(section).ok_or_else(create_error)
+        if !section.is_tiled(max_block_count) {
+            return Err(create_error());
+        }
+        Ok(Self { extreme_rows: ExtremeRows::select(model, &section), ..section })
+    }
+
+    /// An upper bound on the memory of an opened section.
+    pub fn estimate_size_bytes(info: &SegmentInfo) -> u64 {
+        info.scan.end.saturating_sub(info.scan.start) + ExtremeRows::estimate_size_bytes(info)
     }
 
     /// A copy without the blocks of the cells, which a scan then gets from a [`crate::SegmentReader`].
     pub fn copy_head(&self) -> Self {
         let bytes = Bytes::copy_from_slice(self.get_head());
-        Self { bytes, ..*self }
+        Self { bytes, extreme_rows: self.extreme_rows.clone(), ..*self }
     }
 
     /// An upper bound on the size of [`Self::copy_head`].
@@ -117,6 +128,7 @@ impl ScanSection {
         let cell_count =
             row_count.div_ceil(model.options.cell_row_count) + row_count / MAX_BUILT_CELL_ROW_COUNT;
         locate_parts(cell_count, model.transform.get_scan_codec().get_block_size_bytes()).1 as u64
+            + ExtremeRows::estimate_size_bytes(info)
     }
 
     #[inline]

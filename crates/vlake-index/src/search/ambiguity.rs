@@ -37,7 +37,8 @@ pub(super) fn is_ambiguous(
     let (scale, last_score) = (query.distance_scale, results[k - 1].score);
     let tie_limit = query.model.transform.metric.compute_tie_limit(scale.get_distance(last_score));
     let tie_width = (last_score - scale.get_score(tie_limit)) as f32;
-    let get_limit = |loss: ByNovelty| loss.interpolate(novelty) * k as f32 / rule.get_strictness();
+    let get_limit =
+        |loss: ByNovelty| loss.interpolate(novelty) * k as f32 / rule.get_order_strictness();
     estimate_density_loss(query, &samples[k / 2..], tie_width) > get_limit(MAX_CODE_RECALL_LOSS)
         || estimate_group_loss(results, others, tie_width) > get_limit(MAX_GROUP_RECALL_LOSS)
 }

@@ -5,9 +5,8 @@ pub const PROMISED_K: usize = 10;
 
 /// The promise is 0.95. The rest covers the sampling error, and queries unlike the measured ones.
 pub const TARGET_RECALL: f64 = 0.965;
-/// Classes of queries that no calibration has seen need this much. See journal/search-cost.md for what a
-/// lower limit would gain.
-pub const MIN_EFFORT: f32 = 0.45;
+/// Stored rows often pass with less, but say nothing about the classes of queries that no calibration has seen.
+pub const MIN_EFFORT: f32 = 1.0;
 const MAX_EFFORT: f32 = 16.0;
 /// The search ends when a passing and a failing effort are within this ratio.
 const RESOLUTION: f32 = 1.12;
@@ -59,12 +58,7 @@ impl<T> Calibration<T> {
     /// If a few rows answer all queries, as under dot with a large offset, each missed row costs a class of
     /// queries much of its recall. A sample cannot show that this is rare enough, however large it is.
     pub fn allow_for_overlap(&mut self, overlap: f64) {
-        self.raise_min_effort(MAX_EFFORT * overlap.powf(OVERLAP_EXPONENT) as f32);
-    }
-
-    /// Rules out efforts below `effort`. Call it before the first trial.
-    pub fn raise_min_effort(&mut self, effort: f32) {
-        self.min_effort = self.min_effort.max(effort);
+        self.min_effort = self.min_effort.max(MAX_EFFORT * overlap.powf(OVERLAP_EXPONENT) as f32);
         self.trial_effort = self.trial_effort.map(|effort| effort.max(self.min_effort));
     }
 

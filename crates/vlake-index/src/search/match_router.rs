@@ -102,8 +102,9 @@ impl MatchRouter {
             samples.iter().map(|row| (row.key, self.clusters.get_node(row.cluster_node))).collect();
         let mean_rank =
             self.clusters.rank_nodes(rule.measure_ranking(&rows, f32::MIN), rows.iter().copied());
-        self.clusters
-            .find_pending(rule.compute_target(&rule.parameters.cluster, mean_rank).ceil() as usize)
+        let count =
+            rule.compute_tree_target(&rule.parameters.cluster, mean_rank, rule.cluster_count);
+        self.clusters.find_pending(count)
     }
 
     pub fn find_outlying_nodes(

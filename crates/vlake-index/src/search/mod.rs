@@ -41,6 +41,6 @@ pub use self::matches::Matches;
 pub use self::parameters::StopParameters;
 pub use self::planner::Search;
 pub use self::query::{MissingSections, Part, Query, Refine, Rows};
-pub use self::round::{Probe, Round, RoundResult, WorkCounts};
+pub use self::round::{MAX_AMBIGUOUS_ROW_COUNT, Probe, Round, RoundResult, WorkCounts};
 pub use self::round_filter::{RoundFilter, RowOptions};
 pub use self::selection::Selection;

@@ -11,12 +11,13 @@ use vlake_vector::{
 };
 
 use super::buffers::{Buffers, borrow_buffers};
+use super::matches::read_bits;
 use super::query::{Part, Query, Rows};
 use super::ranking::Node;
 use super::round::{CellMask, Probe, Round, RoundResult};
 use super::selection::{SelectedCell, SelectedWord, Selection};
 use crate::ScanSection;
-use crate::run::CellExtent;
+use crate::run::{CellExtent, get_centroid_share};
 
 /// The cells of at most this many segments of a shard are scored before the best are selected.
 const MAX_GROUP_SEGMENT_COUNT: usize = 64;
@@ -26,6 +27,9 @@ const PREFETCH_SEGMENT_COUNT: usize = 3;
 
 /// The pages of this many heads are looked up in one burst; see [`vlake_vector::Scanner`].
 const BURST_SEGMENT_COUNT: usize = 16;
+
+/// The priority of a cell that a round scans beyond its limits.
+const REQUIRED_PRIORITY: f32 = f32::INFINITY;
 
 /// A little above the number of cells that a round usually selects in a segment.
 const EXPECTED_CELLS_PER_SEGMENT: usize = 12;
@@ -54,7 +58,10 @@ impl HeadLoader<'_> {
             self.list_sections(index + BURST_SEGMENT_COUNT).for_each(prefetch_line);
             self.list_sections(index).for_each(|scan| prefetch_ends(scan.get_head()));
         }
-        self.segments.get(index).inspect(|segment| prefetch(segment.scan.get_head()));
+        if let Some(OpenedSegment { scan, .. }) = self.segments.get(index) {
+            prefetch(scan.get_head());
+            prefetch(scan.extreme_rows.get_bytes());
+        }
         self.next_index += 1;
     }
 }
@@ -142,6 +149,7 @@ impl Query<'_> {
             }
             filter.exclude_cells(probe_index, scan, priorities.as_flattened_mut());
         }
+        self.require_cells(round, segment, scores.as_flattened(), priorities.as_flattened_mut());
         if !probe.is_new {
             for mask in round.find_scanned_masks(probe.cluster, scan.ordinal) {
                 let priorities = priorities.as_flattened_mut();
@@ -151,6 +159,39 @@ impl Query<'_> {
                         *priority = f32::NEG_INFINITY;
                     }
                 });
+            }
+        }
+    }
+
+    /// Gives [`REQUIRED_PRIORITY`] to each cell with an extreme row whose bound reaches the k-th key of the
+    /// earlier rounds. `scores` are those of the segment's cells.
+    #[inline]
+    fn require_cells(
+        &self,
+        round: &Round,
+        &OpenedSegment { probe_index, probe, scan }: &OpenedSegment<'_>,
+        scores: &[f32],
+        priorities: &mut [f32],
+    ) {
+        let Some(threshold) = round.get_threshold() else { return };
+        let (codec, cluster_score) = (self.model.transform.get_scan_codec(), probe.centroid.score);
+        let squared_distance = self.get_squared_error_scale(cluster_score);
+        let margins = self.errors.compute_margins(round.deviation_count, squared_distance);
+        let [margin, outlier_margin] = margins.compute_for_cell(squared_distance, 0.0);
+        let is_match = |row: usize| {
+            round.filter.as_ref().is_none_or(|filter| {
+                read_bits(filter.get_words(probe_index, scan.ordinal), row..row + 1) != 0
+            })
+        };
+        let (centroid_share, mut bounds) = (get_centroid_share(codec), [[0.0; BLOCK_ROW_COUNT]]);
+        for (blocks, positions) in scan.extreme_rows.list_blocks(codec.get_block_size_bytes()) {
+            let job = ScanJob { blocks, margin, outlier_margin, ..ScanJob::default() };
+            self.row_tables.score_rows(&job, &mut bounds);
+            for (bound, (cell, row)) in bounds[0].into_iter().zip(positions) {
+                let base_score = cluster_score + centroid_share * (scores[cell] - cluster_score);
+                if base_score + bound >= threshold && is_match(row) {
+                    priorities[cell] = REQUIRED_PRIORITY;
+                }
             }
         }
     }
@@ -166,10 +207,12 @@ impl Query<'_> {
     ) {
         let codec = self.model.transform.get_scan_codec();
         let [mut remaining_scores, mut remaining_priorities] = buffers.get_cells();
+        let required_count: u32 =
+            select_greater(remaining_priorities, f32::MAX).map(u64::count_ones).sum();
         let min_priority = find_selection_threshold(
             remaining_priorities,
             round.min_priority,
-            round.max_shard_cell_count,
+            round.max_shard_cell_count.saturating_add(required_count as usize),
         );
         for &OpenedSegment { probe_index, probe, scan } in group {
             let (blocks, radii, starts) =
@@ -210,7 +253,8 @@ impl Query<'_> {
                         score: scores[index],
                         cluster_score: probe.centroid.score,
                         radius: radii[index],
-                        factor: codec.get_factor(blocks, index),
+                        factor: codec.get_factors(blocks, index)[0],
+                        is_required: priorities[index] == REQUIRED_PRIORITY,
                         extent: CellExtent::new(starts[index], starts[index + 1]),
                     });
                 });

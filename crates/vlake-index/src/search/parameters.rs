@@ -58,8 +58,6 @@ pub(super) struct FilterRule {
     pub familiar_range: (f32, f32),
     /// At a familiarity and a sparsity of 1, novelty stays this far below 1.
     pub novelty_discount: f32,
-    /// [`StopParameters::min_growth`] at a skew or sparsity of 1.
-    pub min_growth: f32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,7 +120,7 @@ pub struct StopParameters {
 
 impl StopParameters {
     /// An effort means the same only under one version. Raise it with each new fit.
-    pub const VERSION: u32 = 3;
+    pub const VERSION: u32 = 4;
 
     /// For the recall monitor's reference search. This bound prunes only rows that hardly any error of
     /// the scan codes could bring into the result.
@@ -138,7 +136,6 @@ impl StopParameters {
             opening_cost: 8000.0,
             exhaustive_row_count: 600.0,
             seed_row_count: 200.0,
-            min_growth: 0.4,
             rank_multiple: 11.0,
             noise_deviation_count: 1.5,
             max_deficit: 0.15,
@@ -182,7 +179,7 @@ impl StopParameters {
         seed_cell_count: ByNovelty(96.0, 98.0),
         seed_sample_count: 32.0,
         seed_deviation_count: 0.4,
-        min_growth: 1.4,
+        min_growth: 0.4,
         novelty_range: (1.45, 2.6),
         novel_base_effort: 1.3,
         novel_effort_exponent: 1.2,

@@ -31,7 +31,7 @@ use super::router::Router;
 use super::routes::Routes;
 use super::stop_rule::StopRule;
 use super::stretch::{MIN_STRETCHED_DISTANCE, choose_stretch};
-use crate::model::DistanceScale;
+use crate::model::{DistanceScale, MAX_RELIABLE_NORM};
 
 /// The stop rule needs this many samples, even for a smaller `k`.
 const MIN_SAMPLE_COUNT: usize = 48;
@@ -131,7 +131,7 @@ impl<'a> Search<'a> {
     }
 
     pub fn with_row_options(self, options: RowOptions) -> Self {
-        Self { options, ..self }
+        Self { filter_state: FilterState::new(options.filter.as_deref()), options, ..self }
     }
 
     /// Returns `None` when the search is complete.
@@ -161,7 +161,7 @@ impl<'a> Search<'a> {
             let min_growth = if is_seeded {
                 NEGLIGIBLE_GROWTH
             } else {
-                self.rule.get_min_growth(self.hidden_keys.len())
+                self.rule.get_min_growth(self.count_hidden_rows())
             };
             return self.check_bound(query).or_else(|| self.plan_wide_round(query, min_growth));
         }
@@ -189,7 +189,9 @@ impl<'a> Search<'a> {
         concatenate(&mut self.hidden_keys, result.hidden_keys);
         concatenate(&mut self.candidates, result.candidates);
         concatenate(&mut self.samples, result.samples);
-        let threshold = select_candidates(&mut self.candidates, self.rule.k, f32::MIN);
+        let keeps_equal_codes = self.options.keeps_equal_codes;
+        let threshold =
+            select_candidates(&mut self.candidates, self.rule.k, f32::MIN, keeps_equal_codes);
         self.samples.retain(|sample| sample.bound >= threshold);
         self.hidden_keys.retain(|key| *key >= threshold);
         self.sort_best_samples();
@@ -210,6 +212,15 @@ impl<'a> Search<'a> {
         work
     }
 
+    /// Whether the query or a result is so large that its coordinates were clamped. The estimates then say
+    /// nothing, and only an exact scan finds the nearest rows.
+    pub fn is_out_of_range(&self, query: &Query<'_>) -> bool {
+        let max_score = if query.is_dot() { MAX_RELIABLE_NORM } else { MAX_RELIABLE_NORM.powi(2) };
+        let mut results = self.candidates.iter().take(self.k);
+        query.half_squared_norm.is_some_and(|it| f64::from(it) > max_score)
+            || results.any(|row| row.score.abs() > max_score)
+    }
+
     /// The nearest `k` live rows, or all if the index has fewer, with estimated distances.
     ///
     /// Around a deleted region the best rows lie too close together for their codes to order them.
@@ -218,7 +229,7 @@ impl<'a> Search<'a> {
         query.set_stretch(self.stretch);
         let samples = &self.samples[..self.get_sample_count().min(self.samples.len())];
         // Deleted neighbors make any query look novel.
-        let novelty = if self.hidden_keys.len() < self.rule.k { self.rule.novelty } else { 0.0 };
+        let novelty = if self.count_hidden_rows() < self.rule.k { self.rule.novelty } else { 0.0 };
         let is_ambiguous = is_ambiguous(query, samples, &self.candidates, &self.rule, novelty);
         if is_ambiguous {
             retain_ambiguous(&mut self.candidates, self.rule.k);
@@ -237,11 +248,16 @@ impl<'a> Search<'a> {
         neighbors
     }
 
+    /// The rows that are nearer than the k-th, and that are deleted or that the filter singles out.
+    fn count_hidden_rows(&self) -> usize {
+        self.hidden_keys.len() + self.filter_state.excluded_row_count
+    }
+
     fn compute_hidden_deviation_count(&self) -> f32 {
         let seen_share = if self.round_count == 1 { SEED_HIDDEN_SHARE } else { 1.0 };
-        compute_hidden_deviation_count(
-            self.hidden_keys.len() as f32 / seen_share / self.rule.k as f32,
-        )
+        let hidden_count = self.hidden_keys.len() as f32 / seen_share
+            + self.filter_state.excluded_row_count as f32;
+        compute_hidden_deviation_count(hidden_count / self.rule.k as f32)
     }
 
     /// Starts again if the results, or the deleted rows among them, show that the bound was too narrow.
@@ -354,16 +370,13 @@ impl<'a> Search<'a> {
             false => self.get_sample_count(),
         };
         let samples = &self.samples[..sample_count.min(self.samples.len())];
-        self.rule.measure_samples(
-            query,
-            self.router.get_clusters(),
-            samples,
-            self.hidden_keys.len(),
-        );
+        let hidden_count = self.count_hidden_rows();
+        self.rule.measure_samples(query, self.router.get_clusters(), samples, hidden_count);
         let cells_per_cluster =
             self.work.opened_cell_count as f32 / self.get_probed_cluster_count() as f32;
         self.rule.measure_growth(query, cells_per_cluster);
         let threshold = self.candidates.get(self.rule.k - 1).map_or(f32::MIN, |last| last.key);
+        self.rule.measure_uncertainty(query, threshold, self.outlying_clusters.is_full());
         let outlying_nodes =
             self.router.find_outlying_nodes(query, &self.rule, &self.outlying_clusters, threshold);
         let mut new_nodes = self.router.find_pending_clusters(query, &self.rule, samples);
@@ -381,14 +394,18 @@ impl<'a> Search<'a> {
         let ranks = CellRanks::new(ranking, &self.sampled_cells, create_forecast(&new_nodes));
         let mean_rank = ranks.estimate_mean_rank(&rows, 0.0);
         let required_count = ranks.count_required_cells(query, clusters, &self.moments, samples);
-        let target_count = (self.rule.compute_target(&self.rule.parameters.cell, mean_rank))
-            .max(REQUIRED_CELL_FACTOR * required_count);
+        let target_count = self.rule.compute_target(&self.rule.parameters.cell, mean_rank);
+        // Nothing but a row's own code shows that it uses a rare dimension, or is a near-duplicate.
+        let blindness = if self.options.keeps_equal_codes { 1.0 } else { query.rarity };
+        let cell_count = cells_per_cluster * (opened_nodes.len() + new_nodes.len()) as f32;
+        let required_count = required_count.max(blindness.powi(3) * cell_count);
+        let target_count = target_count.max(REQUIRED_CELL_FACTOR * required_count);
 
         let scanned_count = self.work.scanned_cell_count as f32;
         let needs_cells = required_count.max(target_count / (1.0 + min_growth)) > scanned_count
             && self.count_unscanned_cells() > 0;
-        let needs_clusters = !outlying_nodes.is_empty()
-            || new_nodes.len() as f32 > min_growth * opened_nodes.len() as f32;
+        let min_new_count = (1.0 - self.rule.uncertainty) * min_growth * opened_nodes.len() as f32;
+        let needs_clusters = !outlying_nodes.is_empty() || new_nodes.len() as f32 > min_new_count;
         if !needs_cells && !needs_clusters {
             return None;
         }
@@ -451,6 +468,7 @@ impl<'a> Search<'a> {
             best_keys: self.candidates.iter().take(self.rule.k).map(|row| row.key).collect(),
             filter,
             returns_attributes: self.options.returns_attributes,
+            keeps_equal_codes: self.options.keeps_equal_codes,
         }
     }
 }

@@ -140,7 +140,8 @@ impl<'a> Refiner<'a> {
     pub fn finish(mut self, mut result: RoundResult) -> Result<RoundResult, MissingSections> {
         let threshold = self.get_threshold();
         self.unreadable_hits.retain(|(_, _, bound)| *bound >= threshold);
-        select_candidates(&mut self.candidates, self.round.candidate_count, threshold);
+        let Round { candidate_count, keeps_equal_codes, .. } = *self.round;
+        select_candidates(&mut self.candidates, candidate_count, threshold, keeps_equal_codes);
         if self.round.returns_attributes && self.unreadable_hits.is_empty() {
             self.read_attributes();
         }

@@ -17,8 +17,9 @@ use super::ranking::{Node, Ranking};
 use super::round_filter::{MatchReport, RoundFilter};
 use crate::{ClusterId, Model, ShardId};
 
-/// Bounds the candidates beyond [`Round::candidate_count`], and so the rows that are rescored.
-const MAX_AMBIGUOUS_ROW_COUNT: usize = 20_000;
+/// Bounds the candidates beyond [`Round::candidate_count`], and so the rows that are rescored. A search that
+/// returns more rows than this may have dropped others that its codes cannot tell from them.
+pub const MAX_AMBIGUOUS_ROW_COUNT: usize = 20_000;
 
 /// One step of a search, in which owners open, scan and refine. [`Round::select`] splits it among them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +53,8 @@ pub struct Round {
     pub filter: Option<RoundFilter>,
     /// Whether the candidates get their attribute values.
     pub(super) returns_attributes: bool,
+    /// See [`super::RowOptions::keeps_equal_codes`].
+    pub(super) keeps_equal_codes: bool,
 }
 
 /// A cluster that a round opens.
@@ -94,6 +97,12 @@ impl Round {
             filter: self.filter.as_ref().map(|filter| filter.select(&is_selected)),
             ..*self
         }
+    }
+
+    /// The k-th key of the earlier rounds, if they have found that many rows.
+    #[inline]
+    pub(super) fn get_threshold(&self) -> Option<f32> {
+        self.best_keys.get(self.candidate_count - 1).copied()
     }
 
     /// In increasing order.
@@ -196,25 +205,29 @@ impl Candidate {
     }
 }
 
-/// Sorts `candidates` best first. Keeps `count` of them, and further ones that could belong among
-/// those within the error of their codes, but at most `count` copies of a row. Returns the key of the last of those `count`, or
-/// `min_threshold` if that is higher.
+/// Sorts `candidates` best first. Keeps `count` of them, and further ones that could belong among those within
+/// the error of their codes. Of rows with equal codes these are the first `count` and the last, unless
+/// `keeps_equal_codes`. Returns the key of the last of the best `count`, or `min_threshold` if that is higher.
 pub(super) fn select_candidates(
     candidates: &mut Vec<Candidate>,
     count: usize,
     min_threshold: f32,
+    keeps_equal_codes: bool,
 ) -> f32 {
     candidates.retain(|candidate| candidate.max_key >= min_threshold);
     candidates.sort_unstable_by(Candidate::compare_best_first);
     let threshold = candidates.get(count - 1).map_or(f32::MIN, |last| last.key).max(min_threshold);
-    let (mut rank, mut copy_count, mut previous_keys) = (0, 0, None);
-    candidates.retain(|row| {
-        rank += 1;
-        let keys = Some((row.key, row.score, row.max_key));
-        copy_count = if keys == previous_keys { copy_count + 1 } else { 1 };
-        previous_keys = keys;
-        rank <= count || copy_count <= count && row.max_key > row.key && row.max_key >= threshold
-    });
+    let get_keys = |row: &Candidate| (row.key, row.score, row.max_key);
+    let mut is_kept = Vec::with_capacity(candidates.len());
+    for rows in candidates.chunk_by(|left, right| get_keys(left) == get_keys(right)) {
+        let is_ambiguous = rows[0].max_key > rows[0].key && rows[0].max_key >= threshold;
+        for index in 0..rows.len() {
+            let is_sampled = keeps_equal_codes || index < count || index == rows.len() - 1;
+            is_kept.push(is_kept.len() < count || is_ambiguous && is_sampled);
+        }
+    }
+    let mut is_kept = is_kept.into_iter();
+    candidates.retain(|_| is_kept.next() == Some(true));
     candidates.truncate(count + MAX_AMBIGUOUS_ROW_COUNT);
     threshold
 }

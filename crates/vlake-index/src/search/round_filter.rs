@@ -24,6 +24,9 @@ pub struct RowOptions {
     pub filter: Option<Arc<Predicate>>,
     /// Whether the results get [`vlake_core::Neighbor::attributes`].
     pub returns_attributes: bool,
+    /// Equal codes usually mean copies, of which a search returns `k` and one more. If the exact distances of
+    /// those differ, search again with this set. That scans the opened clusters whole, and keeps all such rows.
+    pub keeps_equal_codes: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -78,10 +78,13 @@ impl Router {
         // A radius from training may not describe the present rows, so no such node counts as narrow.
         let [branch_ranking, group_ranking, ranking] =
             [&branch_rows, &group_rows, &rows].map(|rows| rule.measure_ranking(rows, f32::MIN));
-        let compute_count = |level_rule, children: &mut Children, ranking, rows: &[_]| {
-            let mean_rank = children.scored.rank_nodes(ranking, rows.iter().copied());
-            rule.compute_target(level_rule, mean_rank).ceil() as usize
-        };
+        let compute_count =
+            |(level_rule, node_count), children: &mut Children, ranking, rows: &[_]| {
+                let mean_rank = children.scored.rank_nodes(ranking, rows.iter().copied());
+                rule.compute_tree_target(level_rule, mean_rank, node_count)
+            };
+        let branch_level = (&rule.parameters.branch, query.model.branches.len() as f32);
+        let cluster_level = (&rule.parameters.cluster, rule.cluster_count);
         let is_covered =
             |count: usize, scored_count: usize| count - count / SLACK_DIVISOR <= scored_count;
 
@@ -89,9 +92,8 @@ impl Router {
         let mut scored_count = 0;
         while !descent.branches.is_exhausted() {
             let branches = &mut descent.branches;
-            let count =
-                compute_count(&rule.parameters.branch, branches, branch_ranking, &branch_rows)
-                    .saturating_mul(branch_factor);
+            let count = compute_count(branch_level, branches, branch_ranking, &branch_rows)
+                .saturating_mul(branch_factor);
             if branches.coded.is_exhausted() || is_covered(count, scored_count) {
                 let nodes = branches.scored.find_pending(count);
                 descent.open_branches(&scorer, &nodes);
@@ -103,8 +105,7 @@ impl Router {
 
         let mut scored_count = 0;
         loop {
-            let count =
-                compute_count(&rule.parameters.cluster, &mut descent.clusters, ranking, &rows);
+            let count = compute_count(cluster_level, &mut descent.clusters, ranking, &rows);
             if descent.has_all_clusters() || is_covered(count.min(max_count), scored_count) {
                 return descent.clusters.scored.find_pending(count);
             }

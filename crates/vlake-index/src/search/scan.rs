@@ -35,7 +35,7 @@ impl Query<'_> {
         borrow_buffers(|Buffers { hits, .. }| {
             hits.clear();
             // Until there is a threshold, every row is a hit, so the jobs are postponed and sorted.
-            let threshold = round.best_keys.get(round.candidate_count - 1).copied();
+            let threshold = round.get_threshold();
             let capacity = selection.cells.len() + round.probes.len();
             let mut jobs = JobList {
                 scanner: threshold.map(|threshold| Scanner::new(&self.row_tables, threshold, hits)),

@@ -21,6 +21,8 @@ pub(super) struct SelectedCell {
     /// Of the cell's code.
     pub factor: Bf16,
     pub extent: CellExtent,
+    /// Whether an extreme row of the cell may be a result. Such a cell does not count against a round's limit.
+    pub is_required: bool,
 }
 
 /// The selected ones among 64 consecutive cells of a segment.
@@ -127,20 +129,24 @@ impl Selection {
 
     /// Of cells with equal priorities, the first ones stay.
     fn limit_shards(&mut self, model: &Model, round: &Round) {
-        let (limit, mut remaining) = (round.max_shard_cell_count, &mut self.words[..]);
+        let mut remaining = &mut self.words[..];
         while let Some(first) = remaining.first() {
             let end = model.get_shard_clusters(model.get_shard(first.mask.cluster)).end;
             let (words, word_count);
             word_count = remaining.iter().take_while(|word| word.mask.cluster < end).count();
             (words, remaining) = remaining.split_at_mut(word_count);
-            if words.iter().map(|word| word.get_positions().len()).sum::<usize>() <= limit {
+            let cells = words.iter().flat_map(|word| &self.cells[word.get_positions()]);
+            let required_count = cells.clone().filter(|cell| cell.is_required).count();
+            let limit = round.max_shard_cell_count + required_count;
+            if cells.count() <= limit {
                 continue;
             }
             let mut keys = Vec::new();
             for word in &*words {
                 for cell in &self.cells[word.get_positions()] {
                     let node = cell.get_node(&round.probes[word.probe_index as usize]);
-                    keys.push((!get_sort_key(round.ranking.compute_priority(node)), keys.len()));
+                    let priority = round.ranking.compute_priority(node);
+                    keys.push((!cell.is_required, !get_sort_key(priority), keys.len()));
                 }
             }
             let first_dropped_key = *keys.clone().select_nth_unstable(limit).1;

@@ -7,7 +7,7 @@
 //! the other rows from which the rank comes, and one among deleted rows or among rows that have
 //! *drifted* from the training rows.
 
-use super::calibration::{MIN_EFFORT, PROMISED_K};
+use super::calibration::PROMISED_K;
 use super::frontier::Frontier;
 use super::parameters::{ByNovelty, FilterRule, LevelRule, StopParameters};
 use super::query::Query;
@@ -47,6 +47,10 @@ const HIDDEN_EXPONENT: f32 = 0.75;
 /// This many deleted rows per k halve the growth that a further round needs. Otherwise the last clusters
 /// of a table would never be opened, however many of their rows have stayed behind.
 const HIDDEN_GROWTH_RATIO: f32 = 10.0;
+/// Over this range of the deleted rows per k, the loss that the codes' order may cause falls by up to the factor.
+const HIDDEN_ORDER_START: f32 = 2.0;
+const HIDDEN_ORDER_END: f32 = 16.0;
+const MAX_HIDDEN_STRICTNESS: f32 = 3.0;
 
 /// The best rows lie at least this many deviations above their cells' means, if the rows vary alike in all
 /// directions. A lower bonus comes from cells that are narrower than the errors of their scores.
@@ -61,12 +65,29 @@ const CONCENTRATED_DEVIATION_COUNT: f32 = 1.0;
 /// In that case a better cell would replace them all, so a further round needs only this share of the growth.
 const CONCENTRATED_GROWTH_FACTOR: f32 = 0.2;
 
+/// Uncertainty rises from 0 to 1 over this range of the k-th row's squared distance from the query, relative to
+/// that of the table's center. Every cluster may have a few rows near the center.
+const CENTER_RATIO_START: f32 = 0.9;
+const CENTER_RATIO_END: f32 = 1.1;
+/// A filter singles out the rows next to the query, and not their topic, over this range of its share in the
+/// clusters around them.
+const SINGLED_OUT_START: f32 = 0.5;
+const SINGLED_OUT_END: f32 = 0.9;
+/// These bound the clusters that a search opens without a sign of a result in them, and those that it opens for
+/// rows that are known to exist. They are all clusters of 8 and of 130 million rows.
+const MAX_UNCERTAIN_CLUSTER_COUNT: f32 = 4096.0;
+const MAX_OUTLYING_CLUSTER_COUNT: f32 = 65_536.0;
+
 pub(super) struct StopRule<'a> {
     pub parameters: &'a StopParameters,
     pub effort: f32,
     /// The number of rows that the search keeps. A smaller `k` is searched as the calibrated one.
     pub k: usize,
     pub novelty: f32,
+    /// From 0 to 1: how little the centroids' scores exclude that a cluster's extreme rows are results.
+    pub uncertainty: f32,
+    /// The clusters that a search opens at an uncertainty of 1.
+    uncertain_cluster_count: f32,
     /// Multiplies all targets. It grows while the search has fewer than `k` live rows.
     pub shortage_factor: f32,
     /// The share of the routed clusters that have a match for the search's filter.
@@ -98,6 +119,8 @@ impl<'a> StopRule<'a> {
             effort,
             k: k.max(PROMISED_K),
             novelty: 0.0,
+            uncertainty: 0.0,
+            uncertain_cluster_count: 0.0,
             shortage_factor: 1.0,
             cluster_share: 1.0,
             skew: 0.0,
@@ -178,8 +201,13 @@ impl<'a> StopRule<'a> {
     }
 
     /// A filter matches `share` of the rows of the opened clusters, and `near_share` of those of the
-    /// `near_cell_count` cells that are nearest to the query.
-    pub fn measure_matches(&mut self, share: f32, near_share: f32, near_cell_count: usize) {
+    /// `near_cell_count` cells that are nearest to the query. Returns how many rows it singles out in these.
+    pub fn measure_matches(
+        &mut self,
+        share: f32,
+        near_share: f32,
+        near_cell_count: usize,
+    ) -> usize {
         let FilterRule { noise_deviation_count, max_deficit, sparse_range, .. } =
             self.parameters.filter;
         let (cluster_row_count, cell_row_count) = self.row_counts;
@@ -188,6 +216,36 @@ impl<'a> StopRule<'a> {
         self.skew = compute_ramp(deficit, 0.0, max_deficit);
         let match_count = share * cluster_row_count as f32;
         self.sparsity = compute_ramp(-match_count.ln(), -sparse_range.0.ln(), -sparse_range.1.ln());
+        let missing_count = deficit * share * (near_cell_count * cell_row_count) as f32;
+        (missing_count * compute_ramp(share, SINGLED_OUT_START, SINGLED_OUT_END)) as usize
+    }
+
+    /// Call it after [`Self::measure_samples`]. `threshold` is the k-th key. With `has_unlisted_outliers`, any
+    /// cluster may hold a row far beyond its radius.
+    pub fn measure_uncertainty(
+        &mut self,
+        query: &Query<'_>,
+        threshold: f32,
+        has_unlisted_outliers: bool,
+    ) {
+        let center_ratio =
+            query.half_squared_norm.map_or(0.0, |center_gap| -threshold / center_gap);
+        (self.uncertainty, self.uncertain_cluster_count) = match has_unlisted_outliers {
+            true => (1.0, MAX_OUTLYING_CLUSTER_COUNT),
+            false => {
+                let centrality = compute_ramp(center_ratio, CENTER_RATIO_START, CENTER_RATIO_END);
+                let uncertainty = centrality.max(self.novelty).max(query.rarity);
+                (uncertainty * self.effort.min(1.0), MAX_UNCERTAIN_CLUSTER_COUNT)
+            }
+        };
+    }
+
+    /// As [`Self::compute_target`], for a level of the centroid tree that has `node_count` nodes. At an uncertainty of
+    /// 1 the target includes all of them, or in a larger table their share of [`Self::uncertain_cluster_count`].
+    pub fn compute_tree_target(&self, rule: &LevelRule, mean_rank: f32, node_count: f32) -> usize {
+        let target = self.compute_target(rule, mean_rank);
+        let share = (self.uncertain_cluster_count / self.cluster_count).min(1.0);
+        (target * (share * node_count / target).max(1.0).powf(self.uncertainty)).ceil() as usize
     }
 
     /// `cells_per_cluster` is the mean of the opened clusters.
@@ -220,6 +278,13 @@ impl<'a> StopRule<'a> {
             + self.parameters.deviation_count_per_doubling * self.effort.log2().max(0.0)
             + STRICT_DEVIATION_COUNT * self.get_strictness().log2()
             + CONCENTRATED_DEVIATION_COUNT * self.concentration
+    }
+
+    /// As [`Self::get_strictness`], for the order of the results. Each deleted row near the query has given the codes
+    /// one more chance to leave a row behind.
+    pub fn get_order_strictness(&self) -> f32 {
+        let weight = compute_ramp(self.hidden_ratio, HIDDEN_ORDER_START, HIDDEN_ORDER_END);
+        self.get_strictness() * MAX_HIDDEN_STRICTNESS.powf(weight)
     }
 
     /// By this factor, the codes may lose fewer results than on a usual table.
@@ -260,19 +325,17 @@ impl<'a> StopRule<'a> {
         // Calibration on stored rows says little about a novel query, and never that it needs less.
         let novel_effort = (self.effort / parameters.novel_base_effort).max(1.0);
         let novel_effort = novel_effort.powf(parameters.novel_effort_exponent);
-        // An effort below 1 holds only for searches like those that calibration has measured.
-        let unfamiliarity = self.growth.max(self.drift).max(self.skew).max(self.sparsity).min(1.0);
-        let familiar_effort = self.effort / self.effort.clamp(MIN_EFFORT, 1.0).powf(unfamiliarity);
-        let effort = self.interpolate(ByNovelty(familiar_effort, novel_effort));
+        let effort = self.interpolate(ByNovelty(self.effort, novel_effort));
         let flatness_weight = 1.0 - (1.0 - parameters.novel_flatness_weight) * self.novelty;
         let hidden_factor =
             (1.0 + self.hidden_ratio / parameters.hidden_rows_per_effort).powf(HIDDEN_EXPONENT);
         let FilterRule { rank_multiple, sparse_rank_multiple, .. } = parameters.filter;
         let min_multiple =
             f32::max(self.skew * rank_multiple, self.sparsity * sparse_rank_multiple);
-        let ranked_count = ranked_count.max(min_multiple * mean_rank);
-        ranked_count.max(initial_count)
-            * (effort * hidden_factor).powf(rule.effort_exponent)
+        let hidden_count =
+            ranked_count.max(initial_count) * hidden_factor.powf(rule.effort_exponent);
+        hidden_count.max(min_multiple * mean_rank)
+            * effort.powf(rule.effort_exponent)
             * parameters.drift_factor.powf(self.drift.max(GROWTH_DRIFT * self.growth))
             * self.flatness.powf(rule.flatness_exponent * flatness_weight)
             * self.shortage_factor
@@ -282,9 +345,7 @@ impl<'a> StopRule<'a> {
     /// A round after the second runs only if a target exceeds the work so far by this share.
     /// `hidden_count` includes the deleted rows of the last round, which has not been measured yet.
     pub fn get_min_growth(&self, hidden_count: usize) -> f32 {
-        ByNovelty(self.parameters.min_growth, self.parameters.filter.min_growth)
-            .interpolate(self.skew.max(self.sparsity))
-            * CONCENTRATED_GROWTH_FACTOR.powf(self.concentration)
+        self.parameters.min_growth * CONCENTRATED_GROWTH_FACTOR.powf(self.concentration)
             / (1.0 + hidden_count as f32 / self.k as f32 / HIDDEN_GROWTH_RATIO)
     }
 

@@ -42,7 +42,7 @@ fn build_index(shard_map: ShardMap) -> Index {
     Index::build(model, &entries, 30)
 }
 
-fn bind_filter(text: &str) -> Arc<Predicate> {
+pub fn bind_filter(text: &str) -> Arc<Predicate> {
     let create_attribute = |(id, (name, value_type)): (u32, (&str, AttributeType))| Attribute {
         id,
         name: name.into(),
@@ -79,7 +79,7 @@ fn generate_filter(rng: &mut Xoshiro256PlusPlus, depth: u32) -> String {
     }
 }
 
-fn is_match(predicate: &Predicate, number: usize) -> bool {
+pub fn is_match(predicate: &Predicate, number: usize) -> bool {
     let (id, values) = (number.to_string(), encode_attributes(number));
     predicate.matches_row(&|attribute_id| match attribute_id {
         ID_ATTRIBUTE => Value::String(&id),
@@ -87,7 +87,7 @@ fn is_match(predicate: &Predicate, number: usize) -> bool {
     })
 }
 
-fn list_numbers(neighbors: &[Neighbor]) -> BTreeSet<usize> {
+pub fn list_numbers(neighbors: &[Neighbor]) -> BTreeSet<usize> {
     neighbors.iter().map(|neighbor| parse_number((&neighbor.id).into())).collect()
 }
 

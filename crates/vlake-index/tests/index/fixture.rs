@@ -41,6 +41,8 @@ pub struct Training<'a> {
     pub queries: &'a [f32],
     pub branch_count: usize,
     pub cluster_row_count: usize,
+    /// The table has this many rows for each training row.
+    pub sample_stride: usize,
 }
 
 impl Default for Training<'_> {
@@ -52,6 +54,7 @@ impl Default for Training<'_> {
             queries: &[],
             branch_count: 6,
             cluster_row_count: 100,
+            sample_stride: 1,
         }
     }
 }
@@ -61,10 +64,10 @@ pub fn train_model_with(
     rows: &[f32],
     dimension: usize,
     shard_map: ShardMap,
-    Training { precision, has_two_scan_bits, queries, branch_count, cluster_row_count }: Training<
-        '_,
-    >,
+    training: Training<'_>,
 ) -> Model {
+    let Training { precision, has_two_scan_bits, queries, branch_count, cluster_row_count, .. } =
+        training;
     let options =
         IndexOptions { cluster_row_count, cell_row_count: 25, precision, has_two_scan_bits };
     let transform = Transform::train(metric, dimension, rows, queries, precision, 1)
@@ -77,7 +80,8 @@ pub fn train_model_with(
             .filter(|(_, nearest)| **nearest as usize == branch)
             .map(|(point, _)| point)
             .collect();
-        Branch::train(&transform, &members.concat(), members.len() / options.cluster_row_count, 1)
+        let cluster_count = members.len() * training.sample_stride / cluster_row_count;
+        Branch::train(&transform, &members.concat(), cluster_count, 1)
     });
     let model = Model::new(transform.clone(), branches.collect(), options.clone(), 7, shard_map);
     Model::decode(&model.encode()).unwrap()

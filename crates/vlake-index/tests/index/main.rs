@@ -6,3 +6,4 @@ mod fixture;
 mod formats;
 mod routing;
 mod search;
+mod unusual_rows;

@@ -13,6 +13,7 @@ const DIMENSION: usize = 320;
 const ROW_COUNT: usize = 12_000;
 /// Large branches, whose rows are assigned through their groups.
 const DEEP: Training<'_> = Training {
+    sample_stride: 1,
     precision: 0,
     has_two_scan_bits: false,
     queries: &[],

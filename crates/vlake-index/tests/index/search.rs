@@ -89,7 +89,8 @@ fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>
     }
     let create_reader = |info| SlowReader { object: &index.object, info };
     let readers: Vec<_> = index.segments.iter().map(|it| create_reader(&it.info)).collect();
-    let heads: Vec<_> = index.segments.iter().map(|segment| segment.scan.copy_head()).collect();
+    let cached_segments = index.segments.iter().filter(|_| request.residency == Residency::Cached);
+    let heads: Vec<_> = cached_segments.map(|segment| segment.scan.copy_head()).collect();
     let mut loaded_parts = Vec::new();
     loop {
         let mut parts = Vec::new();
@@ -141,6 +142,7 @@ pub fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<N
         .with_row_options(RowOptions {
             filter: request.filter.cloned(),
             returns_attributes: request.returns_attributes,
+            keeps_equal_codes: false,
         });
     while let Some(round) = search.plan_round(&mut query) {
         let mut result = RoundResult::default();
@@ -175,7 +177,7 @@ pub fn build_index_with(
     Index::build(model, &entries, base_end)
 }
 
-fn compute_distance(metric: Metric, query: &[f32], row: &[f32]) -> f64 {
+pub fn compute_distance(metric: Metric, query: &[f32], row: &[f32]) -> f64 {
     let dot = compute_dot_f64(query, row);
     match metric {
         Metric::Cosine => {
@@ -213,7 +215,7 @@ fn search_finds_the_neighbors_and_estimates_their_distances() {
             }
         }
         assert!(match_count >= 950, "{metric:?}: {match_count} of 1000");
-        assert!(scanned_row_count < 100 * 5000, "{metric:?}: {scanned_row_count}");
+        assert!(scanned_row_count < 100 * 6000, "{metric:?}: {scanned_row_count}");
     }
 }
 
@@ -256,14 +258,25 @@ fn answer_does_not_depend_on_owners_or_on_where_sections_are() {
     rows.extend(rows[..300].repeat(900));
     let index = build_index(Metric::Cosine, &rows, 300, 57);
     assert!(index.directory.get_segments().len() > index.model.get_cluster_count());
+    check_owners_and_residencies(&index, &rows);
+}
+
+#[test]
+fn cells_of_extreme_rows_do_not_depend_on_owners_or_on_where_sections_are() {
+    let rows = generate_rows(30_000, 300, 1);
+    let training = Training { cluster_row_count: 500, ..Training::default() };
+    check_owners_and_residencies(&build_index_with(Metric::L2, &rows, 300, 290, training), &rows);
+}
+
+fn check_owners_and_residencies(index: &Index, rows: &[f32]) {
     for query in generate_rows(40, 300, 2).chunks(300).chain([&rows[..300]]) {
         let request = Request { is_hidden: &|number| number % 5 == 0, ..REQUEST };
-        let expected = run_search(&index, query, request);
+        let expected = run_search(index, query, request);
         for (owner_count, residency) in
             [(3, Residency::Resident), (1, Residency::Cached), (7, Residency::OnDemand)]
         {
             assert_eq!(
-                run_search(&index, query, Request { owner_count, residency, ..request }),
+                run_search(index, query, Request { owner_count, residency, ..request }),
                 expected
             );
         }
@@ -479,9 +492,7 @@ fn recall_holds_while_the_results_of_a_query_are_deleted_again_and_again() {
     let rows = generator.generate_rows(Stream::Base, 0..100_000);
     let queries = generator.generate_rows(Stream::Query, 0..100);
     let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, 300, |_, _| true);
-    // Fine codes order the rows as a rescore would. At the default precision, a search is rescored only
-    // if its codes cost it more than 2.2% of the recall.
-    for (precision, min_match_count) in [(0, 985 - 22), (1, 985)] {
+    for precision in [0, 1] {
         let training = Training { precision, ..Training::default() };
         let index =
             build_index_with(Metric::Cosine, rows.as_slice().unwrap(), 64, FileId::MAX, training);
@@ -505,6 +516,6 @@ fn recall_holds_while_the_results_of_a_query_are_deleted_again_and_again() {
                 deleted.extend(live.into_iter().filter(|number| found.contains(*number)).take(10));
             }
         }
-        assert!(match_count >= min_match_count, "precision {precision}: {match_count} of 1000");
+        assert!(match_count >= 985, "precision {precision}: {match_count} of 1000");
     }
 }

@@ -83,6 +83,12 @@ async fn check_distributions(cases: impl IntoIterator<Item = (u64, Distribution)
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
+/// Checks each distribution with its seed, and with that seed plus 1,000.
+async fn check_with_two_seeds(cases: impl IntoIterator<Item = (u64, Distribution)>) {
+    let list_cases = |(seed, distribution)| [(seed, distribution), (seed + 1000, distribution)];
+    check_distributions(cases.into_iter().flat_map(list_cases)).await;
+}
+
 async fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
     check_distributions(seeds.into_iter().map(|seed| (seed, Distribution::draw(seed)))).await;
 }
@@ -104,7 +110,7 @@ async fn few_rows_that_answer_all_queries() {
 
 #[tokio::test(start_paused = true)]
 async fn scores_that_rounding_or_the_codes_cannot_order() {
-    check_seeds([610, 2198, 2246, 6239]).await;
+    check_seeds([610, 2198, 2246, 2810, 6239]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -125,9 +131,9 @@ async fn stored_rows_that_need_less_effort_than_other_queries() {
 #[tokio::test(start_paused = true)]
 async fn small_groups_in_many_dimensions() {
     let groups = Distribution { group_size: 30, spread: 0.3, ..PLAIN };
-    check_distributions([
-        (1001, Distribution { metric: Metric::Cosine, dimension: 768, ..groups }),
-        (1002, Distribution { metric: Metric::Dot, dimension: 1024, ..groups }),
+    check_with_two_seeds([
+        (1, Distribution { metric: Metric::Cosine, dimension: 768, ..groups }),
+        (2, Distribution { metric: Metric::Dot, dimension: 1024, ..groups }),
     ])
     .await;
 }
@@ -135,9 +141,9 @@ async fn small_groups_in_many_dimensions() {
 #[tokio::test(start_paused = true)]
 async fn groups_of_near_duplicates() {
     let groups = Distribution { dimension: 128, group_size: 50, spread: 1e-4, ..PLAIN };
-    check_distributions([
-        (1003, groups),
-        (1004, Distribution { group_size: 12, spread: 1e-6, ..groups }),
+    check_with_two_seeds([
+        (3, groups),
+        (4, Distribution { group_size: 12, spread: 1e-6, ..groups }),
     ])
     .await;
 }
@@ -145,17 +151,17 @@ async fn groups_of_near_duplicates() {
 #[tokio::test(start_paused = true)]
 async fn one_component_of_a_much_larger_scale() {
     let plain = Distribution { dimension: 32, ..PLAIN };
-    check_distributions([
-        (1005, Distribution { large_component: LargeComponent::Discrete(2e5), ..plain }),
-        (1006, Distribution { large_component: LargeComponent::Normal(1e3), ..plain }),
+    check_with_two_seeds([
+        (5, Distribution { large_component: LargeComponent::Discrete(2e5), ..plain }),
+        (6, Distribution { large_component: LargeComponent::Normal(1e3), ..plain }),
     ])
     .await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn few_distinct_vectors() {
-    check_distributions([(
-        1007,
+    check_with_two_seeds([(
+        7,
         Distribution { group_size: 6000 * get_scale(), spread: 0.0, ..PLAIN },
     )])
     .await;
@@ -164,19 +170,16 @@ async fn few_distinct_vectors() {
 #[tokio::test(start_paused = true)]
 async fn rarely_used_dimensions() {
     let rare = Distribution { dimension: 384, decay: 1.0, ..PLAIN };
-    check_distributions([
+    check_with_two_seeds([
         (
-            1008,
+            8,
             Distribution {
                 metric: Metric::Cosine,
                 rare_dimensions: RareDimensions::FewRows,
                 ..rare
             },
         ),
-        (
-            1009,
-            Distribution { metric: Metric::Dot, rare_dimensions: RareDimensions::Sparse, ..rare },
-        ),
+        (9, Distribution { metric: Metric::Dot, rare_dimensions: RareDimensions::Sparse, ..rare }),
     ])
     .await;
 }

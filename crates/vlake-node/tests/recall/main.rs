@@ -216,6 +216,45 @@ async fn bursts_of_almost_identical_rows() {
     check_bursts(&[3e-4]).await;
 }
 
+/// The smaller group has about 256 distinct codes. The larger one has more rows than a search rescores.
+#[tokio::test(start_paused = true)]
+async fn appended_rows_that_differ_by_rounding_or_by_a_few_steps_of_their_codes() {
+    let data = Data::generate(26, ROW_COUNT);
+    let center = data.queries.slice(s![..1, ..]).to_owned();
+    for (row_count, spread) in [(12_000, 3e-8), (70_000, 3e-8), (70_000, 3e-6)] {
+        let mut table = TestTable::build_once(Metric::L2, data.rows.clone()).await;
+        let group = generate_bursts(27, &center, row_count, spread);
+        table.append(&group).await;
+        table.wait_until(|status| status.uncovered_row_count == 0).await;
+        let queries = group.slice(s![..;row_count / 20, ..]).to_owned();
+        table.check_recall(&format!("{row_count} rows of spread {spread}"), &queries, 10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_rows_under_a_model_that_was_trained_without_rows() {
+    let data = Data::generate(28, ROW_COUNT);
+    for metric in [Metric::L2, Metric::Dot] {
+        let mut table = TestTable::build_once(metric, &data.rows * 1e-5).await;
+        table.delete(0..ROW_COUNT as i64).await;
+        table.rebuild().await;
+        table.append(&(&data.rows * 1e-5)).await;
+        table.wait_until(|status| status.uncovered_row_count == 0).await;
+        table.check_recall("appended to an emptied table", &(&data.queries * 1e-5), 10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn appended_rows_beyond_the_range_of_the_coordinates() {
+    let data = Data::generate(29, ROW_COUNT);
+    for (metric, query_norm) in [(Metric::L2, 1e15), (Metric::Dot, 1.0)] {
+        let mut table = TestTable::build_once(metric, data.rows.clone()).await;
+        table.append(&(&data.rows.slice(s![..ADDED_ROW_COUNT, ..]) * 1e15)).await;
+        table.wait_until(|status| status.uncovered_row_count == 0).await;
+        table.check_recall("clamped rows", &(&data.queries * query_norm), 10).await;
+    }
+}
+
 async fn check_bursts(spreads: &[f32]) {
     let data = Data::generate(16, ROW_COUNT / 2);
     let centers = data.rows.slice(s![..20, ..]).to_owned();

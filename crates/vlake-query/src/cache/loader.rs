@@ -43,6 +43,10 @@ impl Section for ScanSection {
         info.scan.clone()
     }
 
+    fn get_memory_bytes(info: &SegmentInfo) -> u64 {
+        Self::estimate_size_bytes(info)
+    }
+
     fn open(model: &Model, info: &SegmentInfo, bytes: Bytes) -> Result<Self> {
         ScanSection::open(model, info, bytes)
     }

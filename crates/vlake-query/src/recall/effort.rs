@@ -19,16 +19,6 @@ use super::evaluator::{Evaluator, MIN_CLASS_SIZE, list_classes};
 const SEARCHES_PER_THREAD: usize = 2;
 const MAX_CONCURRENT_SEARCH_COUNT: usize = 128;
 
-/// Enough for both classes of live queries.
-const MIN_LIVE_QUERY_COUNT: usize = 4 * MIN_CLASS_SIZE;
-/// Until live queries are known, stored rows stand for them. An effort below this one is then chosen only
-/// with the margin, and not if this share of the rows has near-duplicates, which real queries may lack.
-const SAFE_EFFORT: f32 = 1.0;
-const STORED_RECALL_MARGIN: f64 = 0.01;
-const MAX_NEAR_DUPLICATE_SHARE: f64 = 0.25;
-/// On a smaller table, the least work of a search covers so many rows that stored ones pass at any effort.
-const MIN_ROW_COUNT_FOR_LOW_EFFORT: u64 = 250_000;
-
 impl Evaluator<'_> {
     /// With `may_decrease`, the result is below `initial_effort` if enough live queries have shown
     /// that this suffices.
@@ -45,15 +35,6 @@ impl Evaluator<'_> {
         let (stored, live): (Vec<_>, Vec<_>) = queries.into_iter().partition(|it| it.is_stored_row);
         let mut calibration = Calibration::new(initial_effort);
         calibration.allow_for_overlap(TestQuery::measure_overlap(&stored, PROMISED_K));
-        let lacks_live_queries = live.len() < MIN_LIVE_QUERY_COUNT;
-        let dense_count = stored.iter().filter(|it| it.has_near_duplicates(PROMISED_K)).count();
-        let row_count: u64 = self.index.generation.bases.iter().map(|base| base.row_count).sum();
-        let is_stored_class_easy = stored.len() < MIN_CLASS_SIZE
-            || row_count < MIN_ROW_COUNT_FOR_LOW_EFFORT
-            || dense_count as f64 > MAX_NEAR_DUPLICATE_SHARE * stored.len() as f64;
-        if lacks_live_queries && is_stored_class_easy {
-            calibration.raise_min_effort(SAFE_EFFORT);
-        }
         let first_effort = calibration.get_trial_effort().expect("a calibration has a first trial");
         let (mut queries, mut recalls) = self.select_queries(stored, first_effort).await?;
         let (live_queries, live_recalls) = self.select_queries(live, first_effort).await?;
@@ -76,9 +57,7 @@ impl Evaluator<'_> {
             let (effort, read_count) =
                 (calibration.get_trial_effort(), self.context.get_read_count());
             tracing::debug!(effort, read_count, ?measurement, "calibration trial ended");
-            let needs_margin = lacks_live_queries && effort < Some(SAFE_EFFORT);
-            let margin = if needs_margin { STORED_RECALL_MARGIN } else { 0.0 };
-            calibration.record_trial(min_recall - margin, measurement);
+            calibration.record_trial(min_recall, measurement);
             let Some(effort) = calibration.get_trial_effort() else { break };
             let searches = queries.iter_mut().map(|query| self.measure_recall(query, effort));
             recalls = self.run_searches(searches.collect()).await?;

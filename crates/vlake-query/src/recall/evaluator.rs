@@ -136,7 +136,7 @@ impl Evaluator<'_> {
     ) -> Result<Vec<Neighbor>> {
         let Self { searcher, context, table, index, .. } = *self;
         let filter = query.selection.get_filter().cloned();
-        let effort = (effort, parameters, RowOptions { filter, returns_attributes: false });
+        let effort = (effort, parameters, RowOptions { filter, ..RowOptions::default() });
         let answer = search_index(&searcher.peers, context, table, index, &query.vector, k, effort);
         Ok(answer.await?.neighbors)
     }

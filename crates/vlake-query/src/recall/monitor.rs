@@ -15,6 +15,7 @@ use super::evaluator::Evaluator;
 use super::samples::TableSamples;
 use crate::admission::Context;
 use crate::cache::TableState;
+use crate::search::select_effort;
 
 /// The most queries that share one pass of brute force.
 const BATCH_QUERY_COUNT: usize = 64;
@@ -130,7 +131,7 @@ impl RecallMonitor {
             return Ok(());
         }
         evaluator.retain_indexed_rows(std::slice::from_mut(&mut query)).await?;
-        let recall = evaluator.measure_recall(&mut query, index.generation.search_effort).await?;
+        let recall = evaluator.measure_recall(&mut query, select_effort(&index.generation)).await?;
         drop(view);
         let is_low = {
             let (mut samples, options) = (self.samples.lock(), &searcher.resources.options);

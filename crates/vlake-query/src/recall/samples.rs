@@ -42,6 +42,9 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RECENT_QUERY_COUNT: usize = 512;
 /// Of all tables together, recent or measured.
 const MAX_QUERY_COUNT: usize = 4096;
+/// Each this many bytes of a filter count as one more query. So 30 filters of the greatest length fit, which
+/// suffice for their class.
+const FILTER_BYTES_PER_QUERY: usize = 2 << 10;
 
 #[derive(Default)]
 pub(super) struct Samples(BTreeMap<TableKey, TableSamples>);
@@ -62,7 +65,9 @@ pub(super) struct TableSamples {
 
 impl TableSamples {
     fn count_queries(&self) -> usize {
-        self.recent_queries.len() + self.measured_queries.len()
+        let queries =
+            self.recent_queries.iter().chain(self.measured_queries.iter().map(|it| &it.0));
+        queries.map(|query| 1 + query.filter_size_bytes / FILTER_BYTES_PER_QUERY).sum()
     }
 
     /// Returns the mean recall and the size of each class of the newest `count` measured queries.
@@ -123,7 +128,10 @@ impl Samples {
         while self.0.values().map(TableSamples::count_queries).sum::<usize>() > MAX_QUERY_COUNT
             && let Some(largest) = self.0.values_mut().max_by_key(|it| it.count_queries())
         {
-            if largest.recent_queries.pop_front().is_none() {
+            // The monitor needs both kinds, however long their filters are.
+            if largest.recent_queries.len() > largest.measured_queries.len() / 4 {
+                largest.recent_queries.pop_front();
+            } else {
                 largest.measured_queries.pop_front();
             }
         }

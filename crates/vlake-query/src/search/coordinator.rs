@@ -100,7 +100,7 @@ async fn search_newest_snapshot(
     let value_count =
         table.handle.get_cached_head().map_or(0, |head| count_uncovered_values(&head));
     let _cost_permit = context.admit_scans(value_count, 1)?;
-    searcher.sampler.sample_query(table, vector, &parameters.criteria);
+    searcher.sampler.sample_query(table, &[vector], &parameters.criteria, false);
     let (view, answer) =
         search_fresh_head(searcher, context, table, vector, &parameters.criteria).await?;
     let outcome = async {
@@ -281,8 +281,13 @@ async fn search_vectors(
             query_stats.scanned_row_count
         };
     }
-    if let Some(vector) = vectors.first().filter(|_| !parameters.criteria.is_exact) {
-        searcher.sampler.sample_query(table, vector, &parameters.criteria);
+    if !parameters.criteria.is_exact {
+        searcher.sampler.sample_query(
+            table,
+            vectors,
+            &parameters.criteria,
+            plan.query_row.is_some(),
+        );
     }
     let results = outcomes.into_iter().map(|outcome| outcome.results).collect();
     let (snapshot, generation) = describe_snapshot(snapshot);

@@ -21,7 +21,7 @@ pub(crate) struct Goal {
 pub(super) struct Criteria {
     pub k: usize,
     filter: Option<Filter>,
-    filter_size_bytes: usize,
+    pub filter_size_bytes: usize,
     pub columns: Vec<String>,
     /// Brute force reads attributes from the data files, and so has those that the index lacks.
     pub is_exact: bool,
@@ -46,13 +46,6 @@ impl Criteria {
 
     pub fn bind(&self, snapshot: &Snapshot) -> Result<Goal> {
         Ok(Goal { k: self.k, selection: self.bind_selection(snapshot)? })
-    }
-
-    /// For the recall monitor, which keeps thousands of samples. It measures a search with a long or invalid
-    /// filter as one without.
-    pub fn bind_sample(&self, snapshot: &Snapshot) -> Selection {
-        let is_short = self.filter_size_bytes <= MAX_INLINE_FILTER_SIZE_BYTES;
-        is_short.then(|| self.bind_selection(snapshot).ok()).flatten().unwrap_or_default()
     }
 
     fn bind_selection(&self, snapshot: &Snapshot) -> Result<Selection> {

@@ -4,7 +4,7 @@ use std::iter;
 use std::sync::Arc;
 
 use vlake_core::{Error, Neighbor, Priority, Result};
-use vlake_index::{Query, RowOptions, Search, StopParameters};
+use vlake_index::{MAX_AMBIGUOUS_ROW_COUNT, Query, RowOptions, Search, StopParameters};
 
 use super::executor::Executor;
 use super::remote_round::distribute_round;
@@ -20,6 +20,8 @@ pub(crate) struct Answer {
     pub scanned_row_count: u64,
     /// If so, `neighbors` has more than `k` rows. See [`Search::finish`].
     pub is_ambiguous: bool,
+    /// If so, even a rescoring of `neighbors` may miss the nearest rows.
+    pub is_inconclusive: bool,
 }
 
 pub(crate) async fn search_index(
@@ -63,7 +65,9 @@ pub(crate) async fn search_index(
     }
     let probed_cluster_count = search.get_probed_cluster_count() as u64;
     let scanned_row_count = search.get_work().scanned_row_count;
+    let is_out_of_range = search.is_out_of_range(&query);
     let neighbors = search.finish(&mut query);
     let is_ambiguous = neighbors.len() > k;
-    Ok(Answer { neighbors, probed_cluster_count, scanned_row_count, is_ambiguous })
+    let is_inconclusive = is_out_of_range || neighbors.len() > MAX_AMBIGUOUS_ROW_COUNT;
+    Ok(Answer { neighbors, probed_cluster_count, scanned_row_count, is_ambiguous, is_inconclusive })
 }

@@ -1,13 +1,15 @@
 //! Coordinates queries, and serves the parts of other nodes' queries.
 //!
 //! A query runs on the cached head while a probe checks that the head is fresh (`speculation`).
-//! On that snapshot (`view_search`), the index is searched in rounds (`index_search`), and the files
-//! that it does not cover are scanned exactly (`uncovered_scan`). What this node holds in memory it
-//! scans itself; the rest goes to the owners, and in the last resort is read from the store.
+//! On that snapshot (`view_search`), the index is searched in rounds (`index_search`), its near ties
+//! are resolved (`covered_search`), and the files that it does not cover are scanned exactly (`uncovered_scan`).
+//! What this node holds in memory it scans itself; the rest goes to the owners, and in the last resort is
+//! read from the store.
 //! `criteria` binds a filter to the snapshot. `id_lookup` finds rows by their ids, for `get`.
 
 mod attempts;
 mod coordinator;
+mod covered_search;
 mod criteria;
 mod data_files;
 mod executor;
@@ -24,6 +26,7 @@ mod view_search;
 use std::sync::Arc;
 
 pub(crate) use self::coordinator::{search, search_batch};
+pub(crate) use self::covered_search::select_effort;
 pub(crate) use self::data_files::rescore_neighbors;
 pub(crate) use self::get::get_rows;
 pub(crate) use self::index_search::search_index;

@@ -16,7 +16,7 @@ use crate::admission::{Context, Resources};
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::{Peers, Placement, Work, distribute_work};
 
-const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.execute_round.v5");
+const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.execute_round.v6");
 
 /// What every request to an owner names. The owner answers for exactly this snapshot.
 #[derive(Clone, Serialize, Deserialize)]

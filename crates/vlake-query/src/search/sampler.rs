@@ -1,7 +1,7 @@
 //! Passes live queries to the recall monitor.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -10,31 +10,42 @@ use vlake_table::TestQuery;
 use super::criteria::Criteria;
 use crate::cache::TableState;
 
+/// 2^32 over the golden ratio. Its multiples spread the samples evenly over the positions of a batch.
+const GOLDEN_STEP: u32 = 0x9e37_79b9;
+
 type SampledQuery = (Arc<TableState>, TestQuery);
 
 /// Hands the monitor the next query after it asks for one.
 #[derive(Default)]
 pub(crate) struct Sampler {
     is_waiting: AtomicBool,
+    sample_count: AtomicU32,
     sender: Mutex<Option<oneshot::Sender<SampledQuery>>>,
 }
 
 impl Sampler {
     /// Costs one relaxed load unless the query is taken. Call it when a search begins: those that end
-    /// first are the easy ones.
+    /// first are the easy ones. `vectors` are those of one request, of which it takes any.
     pub(super) fn sample_query(
         &self,
         table: &Arc<TableState>,
-        vector: &[f32],
+        vectors: &[impl AsRef<[f32]>],
         criteria: &Criteria,
+        is_search_by_id: bool,
     ) {
         if self.is_waiting.load(Ordering::Relaxed)
+            && !vectors.is_empty()
             && self.is_waiting.swap(false, Ordering::AcqRel)
             && let Some(sender) = self.sender.lock().take()
         {
-            let mut query = TestQuery::new(vector.into(), false);
-            if let Ok(head) = table.handle.get_cached_head() {
-                query.selection = criteria.bind_sample(&head);
+            let hash = self.sample_count.fetch_add(1, Ordering::Relaxed).wrapping_mul(GOLDEN_STEP);
+            let index = (u64::from(hash) * vectors.len() as u64) >> u32::BITS;
+            let mut query = TestQuery::new(vectors[index as usize].as_ref().into(), false);
+            query.is_search_by_id = is_search_by_id;
+            // A search with an invalid filter is measured without it.
+            if let Ok(goal) = table.handle.get_cached_head().and_then(|head| criteria.bind(&head)) {
+                (query.selection, query.filter_size_bytes) =
+                    (goal.selection, criteria.filter_size_bytes);
             }
             sender.send((table.clone(), query)).ok();
         }

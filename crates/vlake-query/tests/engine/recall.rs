@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::time::sleep;
-use vlake_api::RecallStatus;
+use vlake_api::{BatchSearchRequest, RecallStatus, SearchRequest};
 use vlake_catalog::{
-    BuildOutput, Calibration, ObjectKind, ObjectRef, Operation, RunObject, Snapshot,
+    BuildOutput, Calibration, ClassRecall, MeasuredRecall, ObjectKind, ObjectRef, Operation,
+    QueryClass, RunObject, Snapshot,
 };
 use vlake_cluster::Role;
-use vlake_core::Metric;
+use vlake_core::{Metric, RowId};
+use vlake_index::StopParameters;
 use vlake_node::NodeOptions;
 use vlake_storage::Store;
 use vlake_workload::{Generator, GroundTruth, Stream, Vectors, compute_distance};
@@ -22,11 +24,26 @@ const QUERY_COUNT: usize = 200;
 /// Three standard errors of the difference between two samples of [`QUERY_COUNT`] queries.
 const SAMPLING_ERROR: f64 = 0.045;
 
+/// A wrong calibration, which claims that [`BAD_EFFORT`] meets the target.
+fn create_bad_measurement() -> MeasuredRecall {
+    MeasuredRecall {
+        search_effort: BAD_EFFORT,
+        stop_rule_version: StopParameters::VERSION,
+        meets_target: true,
+        classes: vec![ClassRecall { class: QueryClass::Stored, query_count: 512, recall: 1.0 }],
+        ..MeasuredRecall::default()
+    }
+}
+
 pub async fn commit_bad_effort(cluster: &TestCluster) -> Snapshot {
+    commit_measurement(cluster, Some(create_bad_measurement())).await
+}
+
+async fn commit_measurement(cluster: &TestCluster, recall: Option<MeasuredRecall>) -> Snapshot {
     let head = cluster.get_head().await;
     let (generation, search_effort) = (head.get_generation().unwrap().number, BAD_EFFORT);
     let operation =
-        Operation::SetSearchEffort { generation, search_effort, recall: None, ground_truth: None };
+        Operation::SetSearchEffort { generation, search_effort, recall, ground_truth: None };
     cluster.writer.open_table().await.commit(&head, operation).await.unwrap();
     cluster.get_head().await
 }
@@ -80,6 +97,14 @@ pub fn enable_monitor(options: &mut NodeOptions) {
     options.query.calibration_interval = Duration::from_secs(20);
 }
 
+/// Uses brute force. No calibration repairs the index during a measurement.
+fn enable_monitor_without_repair(options: &mut NodeOptions) {
+    enable_monitor(options);
+    options.query.max_brute_force_read_count = 100;
+    options.query.monitor_window_size = 100 * QUERY_COUNT;
+    options.query.table_discovery_interval = Duration::from_secs(3600);
+}
+
 async fn wait_for_measurement(cluster: &TestCluster) -> RecallStatus {
     let min_snapshot = cluster.get_head().await.get_id();
     let is_measured = |head: &Snapshot| {
@@ -101,9 +126,77 @@ async fn run_monitor(
         results.push(node.search(query).await.results);
         sleep(Duration::from_millis(250)).await;
     }
+    (read_measured_recall(metrics), cluster.compute_recall(&results))
+}
+
+fn read_measured_recall(metrics: &PrometheusHandle) -> f64 {
     let text = metrics.render();
     let line = text.lines().find(|line| line.starts_with("vlake_query_measured_recall")).unwrap();
-    (line.rsplit(' ').next().unwrap().parse().unwrap(), cluster.compute_recall(&results))
+    line.rsplit(' ').next().unwrap().parse().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_effort_counts_only_if_a_current_calibration_has_met_the_target() {
+    let mut cluster = create_cluster().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    let trusted = create_bad_measurement();
+    for recall in [
+        None,
+        Some(MeasuredRecall { meets_target: false, ..trusted.clone() }),
+        Some(MeasuredRecall { classes: Vec::new(), ..trusted.clone() }),
+        Some(MeasuredRecall { stop_rule_version: 3, ..trusted.clone() }),
+        Some(trusted.clone()),
+    ] {
+        commit_measurement(&cluster, recall.clone()).await;
+        let actual = cluster.compute_recall(&cluster.search_all(&node).await);
+        assert_eq!(actual < 0.95, recall.as_ref() == Some(&trusted), "{actual} with {recall:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn monitor_samples_whole_batches_searches_by_id_and_long_filters() {
+    for kind in ["batch", "id", "filter"] {
+        let recorder = PrometheusBuilder::new().build_recorder();
+        let _guard = metrics::set_default_local_recorder(&recorder);
+        let mut cluster = create_cluster().await;
+        publish_index_that_lacks_rows(&mut cluster).await;
+        let node = cluster.start_node("query", Role::Query, enable_monitor_without_repair).await;
+        let search = async |request| node.node.search(TABLE, request).await.unwrap().results;
+        let mut found_count = 0;
+        for (index, vector) in cluster.queries.iter().enumerate() {
+            let mut request = SearchRequest::new(vector.clone(), K);
+            match kind {
+                "id" => {
+                    (request.vector.values, request.id) =
+                        (Vec::new(), Some(RowId::Int64(index as i64)))
+                }
+                // It excludes the rows that the index lacks.
+                "filter" => {
+                    request.filter = Some(format!("id < {BASE_ROW_COUNT}{}", " ".repeat(5000)))
+                }
+                _ => {}
+            }
+            let expected = search(SearchRequest { exact: true, ..request.clone() }).await;
+            let results = if kind == "batch" {
+                // The first vector is always the same.
+                let mut vectors = vec![vector.clone(); 50];
+                vectors[0].clone_from(&cluster.queries[0]);
+                let response =
+                    node.node.search_batch(TABLE, BatchSearchRequest::new(vectors, K)).await;
+                response.unwrap().results.remove(1)
+            } else {
+                search(request).await
+            };
+            found_count +=
+                results.iter().filter(|row| expected.iter().any(|it| it.id == row.id)).count();
+            sleep(Duration::from_millis(250)).await;
+        }
+        let (actual, expected) = (
+            read_measured_recall(&recorder.handle()),
+            found_count as f64 / (K * QUERY_COUNT) as f64,
+        );
+        assert!((actual - expected).abs() < 0.01, "{kind}: {actual}, expected {expected}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -138,11 +231,8 @@ async fn monitor_equals_brute_force_on_a_bad_index() {
         }
         cluster.delete_rows((0..BASE_ROW_COUNT as i64).step_by(3).collect()).await;
         let configure = |options: &mut NodeOptions| {
-            enable_monitor(options);
+            enable_monitor_without_repair(options);
             options.query.max_brute_force_read_count = if uses_brute_force { 100 } else { 0 };
-            // No calibration repairs the index during the measurement.
-            options.query.monitor_window_size = 100 * QUERY_COUNT;
-            options.query.table_discovery_interval = Duration::from_secs(3600);
         };
         let node = cluster.start_node("query", Role::Query, configure).await;
         let (actual, expected) = run_monitor(&cluster, &node, &recorder.handle()).await;

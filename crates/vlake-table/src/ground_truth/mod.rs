@@ -21,8 +21,6 @@ const FORMAT: Format = Format { name: "ground truth", magic: *b"VLGT", version: 
 
 /// The rows that a scan keeps for each query: the promised ten, and a reserve for deletes.
 const NEIGHBOR_COUNT: usize = 24;
-/// Among embeddings without groups, the fifth row has 0.8 to 0.95 of the distance of the 24th.
-const NEAR_DUPLICATE_DISTANCE_RATIO: f64 = 0.7;
 /// Deletion vectors are read for this many files at a time.
 const FILE_PAGE_SIZE: FileId = 1 << 14;
 
@@ -55,6 +53,12 @@ pub struct TestQuery {
     /// Only matching rows count. A stored ground truth has no such query.
     #[serde(skip)]
     pub selection: Selection,
+    /// The length of the text of the filter in `selection`.
+    #[serde(skip)]
+    pub filter_size_bytes: usize,
+    /// A sampled search by id leaves out its own row too, but is a live query.
+    #[serde(skip)]
+    pub is_search_by_id: bool,
     /// Nearest first. Includes every live row that is nearer than `radius` in the files below
     /// `file_id_end`.
     neighbors: Vec<Neighbor>,
@@ -68,6 +72,8 @@ impl TestQuery {
             vector,
             is_stored_row,
             selection: Selection::default(),
+            filter_size_bytes: 0,
+            is_search_by_id: false,
             neighbors: Vec::new(),
             file_id_end: 0,
             radius: f64::INFINITY,
@@ -81,7 +87,7 @@ impl TestQuery {
 
     /// The number of results that a search needs for recall at `k`.
     pub fn get_result_count(&self, k: usize) -> usize {
-        k + usize::from(self.is_stored_row)
+        k + usize::from(self.is_stored_row || self.is_search_by_id)
     }
 
     /// The distance of the farthest row that counts for recall at `k`.
@@ -113,15 +119,6 @@ impl TestQuery {
         }
         let pair_count = queries.len() * queries.len().saturating_sub(1) / 2;
         common_count as f64 / (k * pair_count).max(1) as f64
-    }
-
-    /// Whether half of the `k` nearest rows are much nearer than the farthest known one.
-    pub fn has_near_duplicates(&self, k: usize) -> bool {
-        let get_magnitude = |row: &Neighbor| row.distance.abs();
-        let middle = self.neighbors.get(k / 2).map_or(0.0, get_magnitude);
-        let farthest = self.neighbors.last().map_or(0.0, get_magnitude);
-        // Under dot, a nearer row has the larger magnitude.
-        middle.min(farthest) <= NEAR_DUPLICATE_DISTANCE_RATIO * middle.max(farthest)
     }
 
     /// Records rows with their exact distances.
@@ -160,7 +157,7 @@ impl TestQuery {
         let mut distances: Vec<f64> =
             results.iter().filter_map(|result| self.find_distance(result)).collect();
         distances.sort_by(f64::total_cmp);
-        let skipped_count = usize::from(self.is_stored_row);
+        let skipped_count = self.get_result_count(0);
         let expected = self.neighbors.iter().skip(skipped_count).map(|neighbor| neighbor.distance);
         metric.compute_recall(k, expected, distances.into_iter().skip(skipped_count))
     }

@@ -33,6 +33,7 @@ pub const DESCRIPTIONS: &[(&str, &str)] = &[
     ("vlake_indexer_step_seconds", "Duration of the steps of rebuilds."),
     ("vlake_memory_limit_bytes", "The memory limit of the process."),
     ("vlake_node_degraded", "1 while the process stalls or its disk is slow."),
+    ("vlake_query_exact_fallbacks_total", "Searches that the index could not decide."),
     ("vlake_query_failovers_total", "Scans that went to another replica after a failure."),
     ("vlake_query_hedges_total", "Late scans that also went to a second replica."),
     ("vlake_query_index_memory_bytes", "Size of the resident index."),

@@ -59,8 +59,10 @@ async fn commit_bad_effort(server: &Server) -> u64 {
     let table = catalog.open_table("t").await.unwrap();
     let head = table.get_fresh_head().await.unwrap();
     let (generation, search_effort) = (head.get_generation().unwrap().number, 0.001);
+    let mut recall = head.get_generation().unwrap().calibration.recall.clone();
+    recall.as_mut().unwrap().search_effort = search_effort;
     let operation =
-        Operation::SetSearchEffort { generation, search_effort, recall: None, ground_truth: None };
+        Operation::SetSearchEffort { generation, search_effort, recall, ground_truth: None };
     table.commit(&head, operation).await.unwrap().snapshot
 }
 

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 
+use vlake_filter::{Predicate, RangeSet, Test};
 use vlake_vector::get_sort_key;
 
 use super::Search;
@@ -31,6 +32,36 @@ pub(super) struct FilterState {
     near_share: Option<f32>,
     /// From the clusters of the first round too.
     familiarity: Option<f32>,
+    /// The rows that the filter may have singled out among the nearest. A client that excludes what searches have
+    /// returned keeps the rows that they have missed, so these count like deleted rows.
+    pub excluded_row_count: usize,
+}
+
+impl FilterState {
+    pub fn new(filter: Option<&Predicate>) -> Self {
+        Self { excluded_row_count: filter.map_or(0, count_excluded_values), ..Self::default() }
+    }
+}
+
+/// A wider gap between two ranges of numbers is a condition on a quantity, not a run of consecutive ids.
+const MAX_EXCLUDED_RUN_LENGTH: u128 = 16;
+
+/// The number of single values that `predicate` excludes, as `NOT IN` does. Each may be one row.
+fn count_excluded_values(predicate: &Predicate) -> usize {
+    fn sum_gaps<T>(set: &RangeSet<T>, measure_gap: impl Fn(&T, &T) -> usize) -> usize {
+        let is_unbounded = set.iterate_ranges().last().is_some_and(|(_, end)| end.is_none());
+        let pairs = set.iterate_ranges().zip(set.iterate_ranges().skip(1)).filter(|_| is_unbounded);
+        pairs.filter_map(|((_, end), (start, _))| Some(measure_gap(end?, start))).sum()
+    }
+    match predicate {
+        Predicate::And(operands) => operands.iter().map(count_excluded_values).sum(),
+        Predicate::Or(operands) => operands.iter().map(count_excluded_values).max().unwrap_or(0),
+        Predicate::Condition { test: Test::Numbers(set), .. } => {
+            sum_gaps(set, |start, end| end.abs_diff(*start).min(MAX_EXCLUDED_RUN_LENGTH) as usize)
+        }
+        Predicate::Condition { test: Test::Strings(set), .. } => sum_gaps(set, |_, _| 1),
+        Predicate::Condition { .. } | Predicate::Comparison(_) => 0,
+    }
 }
 
 /// Reporting and scoring a cluster with matches costs this many times as much as listing one without.
@@ -71,7 +102,8 @@ impl Search<'_> {
         }
         let near_share =
             *state.near_share.get_or_insert_with(|| measure_near_share(clusters, &report));
-        self.rule.measure_matches(share, near_share, NEAR_CELL_COUNT);
+        let missing_count = self.rule.measure_matches(share, near_share, NEAR_CELL_COUNT);
+        state.excluded_row_count = state.excluded_row_count.max(missing_count);
         false
     }
 
@@ -163,6 +195,7 @@ impl Search<'_> {
             deviation_count: 0.0,
             best_keys: Vec::new(),
             returns_attributes: false,
+            keeps_equal_codes: false,
         })
     }
 

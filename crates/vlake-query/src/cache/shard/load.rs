@@ -257,7 +257,7 @@ impl IndexView {
                 .iter()
                 .map(|info| ScanSection::estimate_head_size_bytes(&model, info))
                 .sum(),
-            scan_bytes: segments.iter().map(|info| get_range_size(&info.scan)).sum(),
+            scan_bytes: segments.iter().map(ScanSection::estimate_size_bytes).sum(),
             refine_bytes: segments.iter().map(|info| get_range_size(&info.refine)).sum(),
             attribute_bytes: measure_resident_columns(&directory),
             key: self.create_key(&object.path),

@@ -1,0 +1,233 @@
+//! Searches whose results are the few rows that their clusters and cells do not describe.
+//!
+//! `VLAKE_RECALL_SCALE=4` multiplies the rows, and `VLAKE_RECALL_SEED=2` selects other ones.
+
+use std::collections::BTreeSet;
+use std::env;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::index;
+use rand::{RngExt, SeedableRng};
+use rand_distr::{Distribution, Gamma, StandardNormal};
+use rayon::prelude::*;
+use vlake_core::{FileId, Metric};
+use vlake_index::{MIN_EFFORT, ShardMap};
+use vlake_vector::{Rotation, compute_dot, get_sort_key};
+
+use crate::filters::{bind_filter, is_match, list_numbers};
+use crate::fixture::{FILE_ROW_COUNT, Index, Training, encode_rows, train_model_with};
+use crate::search::{REQUEST, Request, compute_distance, run_search};
+
+const QUERY_COUNT: usize = 100;
+/// Well above the promise, because larger tables of these kinds lose more.
+const MIN_RECALL: f64 = 0.985;
+
+type Vectors = Vec<Vec<f32>>;
+
+fn get_setting(name: &str) -> usize {
+    env::var(name).map_or(1, |value| value.parse().unwrap())
+}
+
+fn get_row_count() -> usize {
+    get_setting("VLAKE_RECALL_SCALE") * 300_000
+}
+
+fn create_rng() -> Xoshiro256PlusPlus {
+    Xoshiro256PlusPlus::seed_from_u64(get_setting("VLAKE_RECALL_SEED") as u64)
+}
+
+fn generate_normal(rng: &mut Xoshiro256PlusPlus, dimension: usize) -> Vec<f32> {
+    (0..dimension).map(|_| rng.sample(StandardNormal)).collect()
+}
+
+fn scale_vector(vector: &[f32], factor: f32) -> Vec<f32> {
+    vector.iter().map(|value| factor * value).collect()
+}
+
+fn normalize_vector(vector: &[f32]) -> Vec<f32> {
+    scale_vector(vector, compute_dot(vector, vector).sqrt().recip())
+}
+
+fn add_vectors(left: &[f32], right: &[f32]) -> Vec<f32> {
+    left.iter().zip(right).map(|(left, right)| left + right).collect()
+}
+
+/// Unit vectors with a common offset, 500 topics of unequal sizes and a decaying spectrum.
+fn generate_embeddings(rng: &mut Xoshiro256PlusPlus, count: usize, dimension: usize) -> Vectors {
+    let spectrum =
+        normalize_vector(&Vec::from_iter((1..=dimension).map(|i| (i as f32).powf(-0.5))));
+    let offset = scale_vector(&normalize_vector(&generate_normal(rng, dimension)), 0.6);
+    let generate_offset = |rng: &mut Xoshiro256PlusPlus, norm: f32| -> Vec<f32> {
+        spectrum.iter().map(|it| norm * it * rng.sample::<f32, _>(StandardNormal)).collect()
+    };
+    let topics: Vectors =
+        (0..500).map(|_| add_vectors(&generate_offset(rng, 1.0), &offset)).collect();
+    let generate_row = |_| {
+        let topic = &topics[(rng.random::<f32>().powi(3) * 500.0) as usize];
+        normalize_vector(&add_vectors(topic, &generate_offset(rng, 0.7)))
+    };
+    (0..count).map(generate_row).collect()
+}
+
+/// Has clusters of the default size, and is trained on a sample of the first `trained_count` rows. The
+/// other rows are in overlays, unless `is_folded`.
+fn build_index(metric: Metric, rows: &Vectors, trained_count: usize, is_folded: bool) -> Index {
+    let (dimension, values) = (rows[0].len(), rows.concat());
+    let sample = Vec::from_iter(rows[..trained_count].iter().step_by(16).flatten().copied());
+    let training = Training {
+        cluster_row_count: 2000,
+        sample_stride: 16,
+        branch_count: 2,
+        ..Training::default()
+    };
+    let model = train_model_with(metric, &sample, dimension, ShardMap::Neighboring, training);
+    let entries = encode_rows(&model, &values, dimension);
+    let base_end = if is_folded { FileId::MAX } else { (trained_count / FILE_ROW_COUNT) as FileId };
+    Index::build(model, &entries, base_end)
+}
+
+fn assert_recall(label: &str, match_count: usize) {
+    let recall = match_count as f64 / (10 * QUERY_COUNT) as f64;
+    println!("{label}: recall {recall}");
+    assert!(recall >= MIN_RECALL, "{label}: recall {recall}");
+}
+
+fn check_recall(label: &str, index: &Index, metric: Metric, rows: &Vectors, queries: &Vectors) {
+    let count_matches = |query: &Vec<f32>| {
+        let distances = Vec::from_iter(rows.iter().map(|row| compute_distance(metric, query, row)));
+        let limit = *distances.clone().select_nth_unstable_by(9, f64::total_cmp).1;
+        let numbers =
+            list_numbers(&run_search(index, query, Request { effort: MIN_EFFORT, ..REQUEST }).0);
+        numbers.into_iter().filter(|&number| distances[number] <= limit).count().min(10)
+    };
+    assert_recall(&format!("{label}, {metric:?}"), queries.par_iter().map(count_matches).sum());
+}
+
+/// The rows vary in a subspace of `rank`. Each of 24 further dimensions has `value` in 20 rows, and each query
+/// has one of them. With `is_rotated`, the statistics of the table's dimensions do not show that.
+fn check_rare_dimensions(metric: Metric, rank: usize, value: f32, is_rotated: bool) {
+    const COMMON_COUNT: usize = 104;
+    const RARE_COUNT: usize = 24;
+    let (mut rng, row_count) = (create_rng(), get_row_count());
+    let axes: Vectors = (0..COMMON_COUNT).map(|_| generate_normal(&mut rng, rank)).collect();
+    let factor = 2.6 / ((rank * COMMON_COUNT) as f32).sqrt();
+    let mut generate_vectors = |count: usize, rare_row_count: usize| -> Vectors {
+        let generate_vector = |_| {
+            let latent = generate_normal(&mut rng, rank);
+            let values = axes.iter().map(|axis| factor * compute_dot(axis, &latent));
+            values.chain([0.0; RARE_COUNT]).collect()
+        };
+        let mut vectors: Vectors = (0..count).map(generate_vector).collect();
+        for (index, number) in index::sample(&mut rng, count, rare_row_count).iter().enumerate() {
+            vectors[number][COMMON_COUNT + index % RARE_COUNT] = value;
+        }
+        if is_rotated {
+            let rotation = Rotation::new(COMMON_COUNT + RARE_COUNT, 7);
+            vectors.iter_mut().for_each(|vector| rotation.apply(vector));
+        }
+        vectors
+    };
+    let rows = generate_vectors(row_count, 20 * RARE_COUNT);
+    let queries = generate_vectors(QUERY_COUNT, QUERY_COUNT);
+    check_recall(
+        "rare dimensions",
+        &build_index(metric, &rows, row_count, true),
+        metric,
+        &rows,
+        &queries,
+    );
+}
+
+#[test]
+fn query_in_a_rare_direction_finds_the_rows_that_lie_far_out_in_it() {
+    check_rare_dimensions(Metric::Cosine, 6, 3.5, true);
+}
+
+#[test]
+fn query_on_a_rare_dimension_finds_rows_that_are_otherwise_usual() {
+    check_rare_dimensions(Metric::Dot, 24, 2.0, false);
+}
+
+#[test]
+fn cross_modal_query_finds_a_few_short_rows() {
+    let (mut rng, row_count) = (create_rng(), get_row_count());
+    let mut rows = generate_embeddings(&mut rng, row_count + QUERY_COUNT, 128);
+    let offset = normalize_vector(&generate_normal(&mut rng, 128));
+    let add_offset =
+        |row: Vec<f32>| normalize_vector(&add_vectors(&scale_vector(&row, 0.4), &offset));
+    let queries = rows.drain(row_count..).map(add_offset).collect();
+    rows[row_count - 12..].iter_mut().for_each(|row| *row = scale_vector(row, 0.6));
+    check_recall(
+        "short rows",
+        &build_index(Metric::L2, &rows, row_count, true),
+        Metric::L2,
+        &rows,
+        &queries,
+    );
+}
+
+#[test]
+fn mean_of_topic_distributions_finds_the_rows_with_many_topics() {
+    const DIMENSION: usize = 128;
+    let (mut rng, row_count) = (create_rng(), get_row_count());
+    let gamma = Gamma::<f64>::new(0.05, 1.0).unwrap();
+    let generate_row = |_| {
+        let weights = Vec::from_iter((&gamma).sample_iter(&mut rng).take(DIMENSION));
+        let sum: f64 = weights.iter().sum();
+        weights.iter().map(|weight| (weight / sum) as f32).collect()
+    };
+    let rows: Vectors = (0..row_count).map(generate_row).collect();
+    let index = build_index(Metric::L2, &rows, row_count, true);
+    for count in [3, 10, 30] {
+        let compute_mean = |rows: &[Vec<f32>]| {
+            let sum = rows.iter().fold(vec![0.0; DIMENSION], |sum, row| add_vectors(&sum, row));
+            scale_vector(&sum, 1.0 / count as f32)
+        };
+        let queries = rows.chunks(count).take(QUERY_COUNT).map(compute_mean).collect();
+        check_recall(&format!("mean of {count} rows"), &index, Metric::L2, &rows, &queries);
+    }
+}
+
+#[test]
+fn dot_search_finds_long_rows_in_more_clusters_than_the_generation_lists() {
+    const LONG_ROW_COUNT: usize = 60;
+    let (mut rng, row_count) = (create_rng(), get_row_count());
+    let mut rows = generate_embeddings(&mut rng, row_count + LONG_ROW_COUNT + QUERY_COUNT, 128);
+    let queries = rows.split_off(row_count + LONG_ROW_COUNT);
+    rows[row_count..].iter_mut().for_each(|row| *row = scale_vector(row, 2.5));
+    for is_folded in [false, true] {
+        let index = build_index(Metric::Dot, &rows, row_count, is_folded);
+        check_recall(&format!("is_folded {is_folded}"), &index, Metric::Dot, &rows, &queries);
+    }
+}
+
+/// A row that one page misses stays among the nearest matches of all later pages.
+#[test]
+fn recall_holds_on_the_last_of_many_pages_that_exclude_the_earlier_results() {
+    const PAGE_COUNT: usize = 100;
+    let (mut rng, row_count) = (create_rng(), get_row_count());
+    let mut rows = generate_embeddings(&mut rng, row_count + QUERY_COUNT, 64);
+    let queries = rows.split_off(row_count);
+    let index = build_index(Metric::Cosine, &rows, row_count, true);
+    let has_serial = bind_filter("serial >= 0");
+    let matches = Vec::from_iter((0..row_count).filter(|&number| is_match(&has_serial, number)));
+    let count_last_matches = |query: &Vec<f32>| {
+        let select_nearest = |mut numbers: Vec<usize>| {
+            numbers.sort_by_cached_key(|&number| !get_sort_key(compute_dot(query, &rows[number])));
+            numbers.truncate(10);
+            numbers
+        };
+        let (mut excluded, mut page) = (BTreeSet::from([row_count]), Vec::new());
+        for _ in 0..PAGE_COUNT {
+            excluded.extend(page);
+            let list = Vec::from_iter(excluded.iter().map(usize::to_string)).join(",");
+            let filter = bind_filter(&format!("serial NOT IN ({list})"));
+            let neighbors =
+                run_search(&index, query, Request { filter: Some(&filter), ..REQUEST }).0;
+            page = select_nearest(Vec::from_iter(list_numbers(&neighbors)));
+        }
+        let remaining = matches.iter().copied().filter(|number| !excluded.contains(number));
+        select_nearest(remaining.collect()).iter().filter(|number| page.contains(number)).count()
+    };
+    assert_recall("last page", queries.par_iter().map(count_last_matches).sum());
+}

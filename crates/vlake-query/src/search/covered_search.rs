@@ -1,0 +1,110 @@
+//! Searches the files that the index covers. Where its codes cannot order the best rows, it reads the data
+//! files: those rows, or in the last resort all.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use vlake_catalog::{Generation, QueryClass};
+use vlake_core::{Neighbor, Result};
+use vlake_index::{MIN_EFFORT, PROMISED_K, RowOptions, StopParameters};
+
+use super::Searcher;
+use super::criteria::Goal;
+use super::data_files::rescore_neighbors;
+use super::index_search::{Answer, search_index};
+use super::shared_scan::search_file_range;
+use crate::admission::{Context, Stage};
+use crate::cache::{TableState, View};
+
+/// For a generation whose stored rows no calibration has measured. Few tables need more.
+const UNMEASURED_EFFORT: f32 = 2.0;
+/// For a generation that has missed the target at every calibrated effort. It scans a few million rows, and
+/// rescores every near tie.
+const MISSED_TARGET_EFFORT: f32 = 256.0;
+
+/// The generation's `search_effort`, or a higher one unless a calibration has shown that it meets the target.
+pub(crate) fn select_effort(generation: &Generation) -> f32 {
+    let min_effort = match &generation.calibration.recall {
+        Some(recall) if !recall.meets_target => MISSED_TARGET_EFFORT,
+        Some(recall) if recall.classes.iter().any(|it| it.class == QueryClass::Stored) => {
+            // Earlier versions calibrated efforts below the minimum.
+            if recall.stop_rule_version == StopParameters::VERSION { 0.0 } else { MIN_EFFORT }
+        }
+        _ => UNMEASURED_EFFORT,
+    };
+    generation.search_effort.max(min_effort)
+}
+
+pub(super) async fn search_covered_files(
+    searcher: &Arc<Searcher>,
+    context: &Context<'_>,
+    table: &Arc<TableState>,
+    view: &View,
+    vector: &[f32],
+    goal: &Goal,
+) -> Result<Answer> {
+    let Some(index) = &view.index else { return Ok(Answer::default()) };
+    let mut options = RowOptions {
+        filter: goal.selection.get_filter().cloned(),
+        returns_attributes: goal.selection.returns_attributes(),
+        keeps_equal_codes: false,
+    };
+    loop {
+        let effort = (select_effort(&index.generation), &StopParameters::FITTED, options.clone());
+        let mut answer =
+            search_index(&searcher.peers, context, table, index, vector, goal.k, effort).await?;
+        if answer.is_inconclusive {
+            context.stages.start_stage(Stage::Rescoring);
+            answer.neighbors =
+                Box::pin(scan_exactly(searcher, context, view, vector, goal)).await?;
+        } else if answer.is_ambiguous {
+            context.stages.start_stage(Stage::Rescoring);
+            let rescore = rescore_ambiguous(context, view, vector, goal.k, &mut answer.neighbors);
+            if !Box::pin(rescore).await? && !options.keeps_equal_codes {
+                options.keeps_equal_codes = true;
+                continue;
+            }
+            answer.neighbors.truncate(goal.k);
+        }
+        context.stages.start_stage(Stage::UncoveredFiles);
+        return Ok(answer);
+    }
+}
+
+/// Orders `neighbors` by their exact distances. Of many rows with equal codes, a search returns only some.
+/// Returns whether those of each such group tie, as copies do.
+async fn rescore_ambiguous(
+    context: &Context<'_>,
+    view: &View,
+    vector: &[f32],
+    k: usize,
+    neighbors: &mut [Neighbor],
+) -> Result<bool> {
+    let groups = neighbors.chunk_by(|left, right| left.distance == right.distance);
+    let mut group_indexes = FxHashMap::default();
+    for (index, rows) in groups.filter(|rows| rows.len() > k.max(PROMISED_K)).enumerate() {
+        group_indexes.extend(rows.iter().map(|row| ((row.file_id, row.row), index)));
+    }
+    rescore_neighbors(context, view, vector, neighbors).await?;
+    let (metric, mut tie_limits) = (view.snapshot.get_settings().metric, FxHashMap::default());
+    Ok(neighbors.iter().all(|row| {
+        group_indexes.get(&(row.file_id, row.row)).is_none_or(|index| {
+            row.distance
+                <= *tie_limits.entry(index).or_insert(metric.compute_tie_limit(row.distance))
+        })
+    }))
+}
+
+async fn scan_exactly(
+    searcher: &Arc<Searcher>,
+    context: &Context<'_>,
+    view: &View,
+    vector: &[f32],
+    goal: &Goal,
+) -> Result<Vec<Neighbor>> {
+    let _cost_permit =
+        context.admit_scans(view.snapshot.get_row_count() * vector.len() as u64, 1)?;
+    metrics::counter!("vlake_query_exact_fallbacks_total").increment(1);
+    let (file_ids, vectors) = (0..view.snapshot.get_covered_end(), Arc::new(vec![vector.to_vec()]));
+    Ok(search_file_range(searcher, context, view, file_ids, &vectors, goal).await?.remove(0))
+}
