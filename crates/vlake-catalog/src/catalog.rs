@@ -41,7 +41,8 @@ struct CatalogInner {
 #[derive(Clone, Copy, Debug)]
 pub struct TombstoneUsage {
     pub size_bytes: usize,
-    pub max_table_size_bytes: usize,
+    /// The tables that have tombstones.
+    pub table_count: usize,
     /// The least limit of the cluster's members.
     pub limit_bytes: usize,
 }
@@ -58,12 +59,6 @@ impl TombstoneUsage {
              --memory-limit of the cluster leaves {limit_bytes} for them"
         );
         Err(Error::overloaded(Resource::Memory, message))
-    }
-
-    /// Whether a table with `table_size_bytes` of tombstones should retire them now, so that the
-    /// limit is not reached.
-    pub fn should_retire(self, table_size_bytes: usize) -> bool {
-        self.size_bytes >= self.limit_bytes / 2 && table_size_bytes >= self.max_table_size_bytes / 2
     }
 }
 
@@ -99,15 +94,26 @@ impl Catalog {
     pub fn measure_tombstones(&self) -> TombstoneUsage {
         let view = self.inner.cluster.as_ref().map(Cluster::get_view);
         let limit_bytes = view.map_or(usize::MAX, |view| view.get_tombstone_limit_bytes());
-        let mut usage = TombstoneUsage { size_bytes: 0, max_table_size_bytes: 0, limit_bytes };
+        let mut usage = TombstoneUsage { size_bytes: 0, table_count: 0, limit_bytes };
         for head in
             self.inner.tables.read().values().filter_map(|table| table.inner.head.get().snapshot)
         {
             let size_bytes = head.get_tombstone_size_bytes();
             usage.size_bytes += size_bytes;
-            usage.max_table_size_bytes = usage.max_table_size_bytes.max(size_bytes);
+            usage.table_count += usize::from(head.get_tombstone_count() > 0);
         }
         usage
+    }
+
+    /// Whether the table of `head` should retire its tombstones now, so that their limit is not reached.
+    /// The tables that need not do so together hold less than an eighth of the limit.
+    pub fn should_retire_tombstones(&self, head: &Snapshot) -> bool {
+        if head.get_tombstone_count() == 0 {
+            return false;
+        }
+        let TombstoneUsage { size_bytes, table_count, limit_bytes } = self.measure_tombstones();
+        size_bytes >= limit_bytes / 2
+            && head.get_tombstone_size_bytes() >= limit_bytes / 8 / table_count.max(1)
     }
 
     /// An estimate of the memory that cached chunks take.

@@ -60,7 +60,7 @@ fn compute_scan_budget(options: &IndexerOptions, head: &Snapshot) -> u64 {
 }
 
 /// The rows beyond which the current clusters are too large to search. A rebuild is due at half of
-/// them at the latest, and further writes wait for it.
+/// them at the latest, and further bulk writes wait for it.
 pub fn compute_model_capacity(options: &IndexerOptions, head: &Snapshot) -> u64 {
     let Some(generation) = head.get_generation() else { return u64::MAX };
     let trained_row_count = generation.trained_row_count.max(options.first_generation_row_count);
@@ -77,8 +77,18 @@ pub fn compute_max_delta_rows(
     min_row_count.max((options.max_delta_ratio * base_row_count as f64) as u64)
 }
 
-/// Whether the uncovered files of `head` are too many for deltas. Only writes that were committed
-/// while indexing made no progress leave as many.
+/// Whether the uncovered files of `head` are too many for deltas. Only writes that did not wait for the
+/// index leave as many. Writers and index nodes must agree on this, so it ignores the node's memory.
 pub fn has_bulk_backlog(options: &IndexerOptions, head: &Snapshot) -> bool {
-    head.get_uncovered_row_count() > compute_backlog_limits(options, head).max_delta_row_count
+    let base_row_count = head.get_generation().map_or(0, |it| it.count_base_rows());
+    head.get_uncovered_row_count()
+        > compute_max_delta_rows(options, head.get_settings(), base_row_count)
+}
+
+/// Whether the table's leader has a delta to build. A write gets `Overloaded` for the index only then.
+pub fn is_delta_due(options: &IndexerOptions, head: &Snapshot) -> bool {
+    let skipped_files = head.get_pending_writes().list_files_without_deltas();
+    head.get_generation().is_some()
+        && skipped_files.list_gaps(head.get_covered_end()..head.get_next_file_id()).next().is_some()
+        && !has_bulk_backlog(options, head)
 }

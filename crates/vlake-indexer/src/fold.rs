@@ -117,8 +117,7 @@ fn is_fold_due(
     let has_many_tombstones = head.get_tombstone_count() as u64
         >= compute_fold_tombstone_count(options, base_row_count)
         || head.get_tombstone_size_bytes() >= options.memory_bytes / TOMBSTONE_MEMORY_DIVISOR
-        || head.get_tombstone_count() > 0
-            && catalog.measure_tombstones().should_retire(head.get_tombstone_size_bytes());
+        || catalog.should_retire_tombstones(head);
     let has_many_hidden_rows =
         head.get_hidden_row_count() >= compute_fold_row_count(options, base_row_count);
     let has_old_tombstone = tombstone_age >= compute_max_tombstone_age(options, base_row_count);

@@ -3,10 +3,11 @@
 //! | Write | While the index is full | While its rows are pending |
 //! | --- | --- | --- |
 //! | Within the reserved rate | Commits at once | Never pending |
-//! | Within the scan's budget | Waits briefly, then gets `Overloaded` | Waits briefly, then is released |
+//! | Within the scan's budget | Waits briefly. Then it commits, or gets `Overloaded` if the queue for deltas is full | Waits briefly, then is released |
 //! | Bulk | Waits | Waits |
 //!
-//! No write waits for indexing that makes no progress. See journal/bulk-load.md.
+//! So a fold or a rebuild only slows such a write down. No write waits for indexing that makes no
+//! progress. See journal/bulk-load.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,7 +22,7 @@ use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Resource, Result, Sna
 use vlake_table::{CommitPermit, WriteGate};
 
 use crate::IndexerOptions;
-use crate::backlog::{compute_backlog_limits, compute_model_capacity};
+use crate::backlog::{compute_backlog_limits, compute_model_capacity, is_delta_due};
 use crate::context::select_leader;
 use crate::health::wait_for_stall;
 use crate::resources::REQUEST_CONCURRENCY;
@@ -36,6 +37,8 @@ const RESERVED_BURST_DURATION: Duration = Duration::from_secs(2);
 const ROOM_TIMEOUT: Duration = Duration::from_millis(700);
 const PENDING_TIMEOUT: Duration = Duration::from_millis(1900);
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(300);
+/// After this share of its [`ROOM_TIMEOUT`], a write no longer waits for a fold or a rebuild.
+const SLOW_WORK_TIMEOUT_SHARE: f64 = 0.5;
 const TIMEOUT_VALUES_PER_SECOND: f64 = 1e6;
 /// Uncovered and queued rows together stay within this many budgets of the exact scan: one for the
 /// delta that is being built, and one for the next. A longer queue would only add latency.
@@ -208,8 +211,14 @@ impl IndexGate {
     }
 
     /// The limits for a commit of `row_count` rows, or `None` while the index has no room. A bulk
-    /// write needs no more room than another, so that small writes cannot starve it.
-    fn select_limits(&self, head: &Snapshot, row_count: u64) -> Option<BacklogLimits> {
+    /// write needs no more room than another, so that small writes cannot starve it. One that
+    /// `is_overdue` needs room only in the queue for deltas.
+    fn select_limits(
+        &self,
+        head: &Snapshot,
+        row_count: u64,
+        is_overdue: bool,
+    ) -> Option<BacklogLimits> {
         let limits = compute_backlog_limits(&self.options, head);
         if head.route_write(&limits, row_count) == WriteRoute::Deferred {
             return Some(limits);
@@ -219,18 +228,24 @@ impl IndexGate {
             // No delta would end the wait of a queued write.
             let limits =
                 BacklogLimits { max_uncovered_row_count: budget.saturating_mul(2), ..limits };
-            return (head.get_uncovered_row_count() <= budget).then_some(limits);
+            // The leader may have a larger budget, and begins the build at the latest for a queued write.
+            let has_room = head.get_uncovered_row_count() <= budget || head.get_build().is_none();
+            return has_room.then_some(limits);
         }
         let queued = head.get_pending_writes().get_queued_row_count();
         let unindexed = head.get_uncovered_row_count() + queued;
         let unfolded = head.get_generation().map_or(0, |it| it.estimate_unfolded_rows());
         let is_queue_short = queued as f64 <= *self.queue_limit.lock() * budget as f64;
+        let has_room_in_runs = unindexed + unfolded <= max_delta_row_count
+            && head.get_row_count() + queued <= compute_model_capacity(&self.options, head);
         let has_room = (is_queue_short || row_count > budget)
             && unindexed / MAX_UNINDEXED_BUDGET_COUNT <= budget
-            && unindexed + unfolded <= max_delta_row_count
-            && head.get_row_count() + queued <= compute_model_capacity(&self.options, head);
+            && (has_room_in_runs || is_overdue);
 
-        if !has_room || unindexed > budget / LOAD_BUDGET_DIVISOR || unindexed + row_count > budget {
+        if !(has_room && has_room_in_runs)
+            || unindexed > budget / LOAD_BUDGET_DIVISOR
+            || unindexed + row_count > budget
+        {
             self.record_load(head);
         }
         let mut loads = self.loads.lock();
@@ -249,13 +264,15 @@ impl IndexGate {
         table: &Table,
         seen: &Snapshot,
         row_count: u64,
+        is_overdue: bool,
     ) -> Result<CommitPermit> {
         let mut heads = None;
         loop {
             let reservation =
                 self.committing_values.reserve(count_values(seen, row_count) as usize).await;
             let head = get_head(table, seen)?;
-            if let limits @ Some(_) = self.select_limits(&head, row_count) {
+            let limits = self.select_limits(&head, row_count, is_overdue);
+            if limits.is_some() || is_overdue && !is_delta_due(&self.options, &head) {
                 return Ok(CommitPermit { limits, reservation: Some(reservation) });
             }
             drop(reservation);
@@ -275,7 +292,7 @@ impl WriteGate for IndexGate {
             return Some(CommitPermit::default());
         }
         let value_count = count_values(head, row_count);
-        let limits = self.select_limits(head, row_count);
+        let limits = self.select_limits(head, row_count, false);
         if limits.is_some_and(|limits| head.route_write(&limits, row_count) == WriteRoute::Direct) {
             let capacity = self.direct_values.get_capacity_bytes();
             match self.direct_values.try_reserve(capacity.min(value_count as usize)) {
@@ -298,11 +315,20 @@ impl WriteGate for IndexGate {
         row_count: u64,
     ) -> Result<CommitPermit> {
         let is_bulk = self.is_bulk(seen, row_count);
+        let room_timeout = extend_timeout(ROOM_TIMEOUT, seen, row_count);
+        let wait_for_room = async {
+            tokio::select! {
+                biased;
+                permit = self.wait_for_room(table, seen, row_count, false) => return permit,
+                () = sleep(room_timeout.mul_f64(SLOW_WORK_TIMEOUT_SHARE)), if !is_bulk => {}
+            }
+            self.wait_for_room(table, seen, row_count, true).await
+        };
         tokio::select! {
             biased;
-            permit = self.wait_for_room(table, seen, row_count) => permit,
+            permit = wait_for_room => permit,
             () = self.wait_for_stall(seen, is_bulk) => Ok(CommitPermit::default()),
-            () = sleep(extend_timeout(ROOM_TIMEOUT, seen, row_count)), if !is_bulk => {
+            () = sleep(room_timeout), if !is_bulk => {
                 let message = format!("the index has no room yet for {row_count} more rows");
                 Err(Error::overloaded(Resource::Index, message))
             }

@@ -14,6 +14,8 @@ use vlake_core::{Error, Result};
 use crate::context::{NodeContext, select_leader};
 
 const CHECK_PROGRESS: Service<Arc<str>, ()> = Service::new("indexer.check_progress.v1");
+/// No write waits for the id index.
+const AWAITED_WORK: [&str; 4] = ["delta", "merge", "fold", "rebuild"];
 /// Most waits end before their first check.
 const FIRST_CHECK_DELAY: Duration = Duration::from_millis(200);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -27,8 +29,8 @@ pub fn register_service(node: &Arc<NodeContext>, catalog: Catalog) {
             let node = node.ok_or_else(|| Error::unavailable("the indexer has stopped"))?;
             let uuid = catalog.open_table(&name).await?.get_fresh_head().await?.get_uuid();
             let failing_work = node.failing_work.lock();
-            match failing_work.range((uuid, "")..).next().filter(|(other, _)| *other == uuid) {
-                Some((_, work)) => Err(Error::unavailable(format!("the latest {work} failed"))),
+            match AWAITED_WORK.iter().find(|work| failing_work.contains(&(uuid, work))) {
+                Some(work) => Err(Error::unavailable(format!("the latest {work} failed"))),
                 None => Ok(()),
             }
         }

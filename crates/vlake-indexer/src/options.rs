@@ -63,8 +63,8 @@ pub struct IndexerOptions {
     pub id_run_fan_out: usize,
     /// A table is rebuilt when it has grown by this factor since its last rebuild.
     pub rebuild_growth_factor: f64,
-    /// Drift and imbalance start a rebuild only after this much growth, which bounds the cost of
-    /// data that no rebuild can improve.
+    /// Drift and imbalance start a rebuild only after the added rows would have grown the table by
+    /// this factor, which bounds the cost of data that no rebuild can improve.
     pub min_rebuild_growth_factor: f64,
     /// Drift: the added rows' mean squared distance to their centroids, over the training rows'.
     pub max_drift_factor: f64,
@@ -81,7 +81,7 @@ pub struct IndexerOptions {
     /// Another node takes over a rebuild task whose claim has not been renewed for this long. It
     /// must exceed three times the resolution of the store's timestamps.
     pub claim_timeout: Duration,
-    /// A rebuild that completes no task for this long is abandoned.
+    /// A rebuild that makes no progress for this long is abandoned.
     pub stall_timeout: Duration,
     /// A rebuild that keeps failing without progress for this long records its error in the catalog.
     pub failure_report_delay: Duration,

@@ -10,6 +10,8 @@ use futures::{Stream, TryStreamExt};
 use vlake_core::{Environment, MemoryBudget, Priority, Reservation, Result};
 use vlake_storage::{Store, Upload};
 
+use crate::rebuild::Activity;
+
 /// Below this size, without its upload, a task's reads and spills are too small to be efficient.
 const MIN_TASK_SIZE_BYTES: usize = 56 << 20;
 /// Tasks that only overlap their uploads are added while each keeps this size. Smaller ones would
@@ -180,13 +182,15 @@ impl ResourcePool {
 
     /// Waits for the memory of one task that reads about `input_size_bytes`.
     pub async fn reserve(&self, input_size_bytes: u64) -> Arc<Resources> {
-        self.reserve_with_spill_store(input_size_bytes, self.store.clone()).await
+        self.reserve_for_build(input_size_bytes, self.store.clone(), Activity::default()).await
     }
 
-    pub async fn reserve_with_spill_store(
+    /// The task records its jobs in `activity`.
+    pub async fn reserve_for_build(
         &self,
         input_size_bytes: u64,
         spill_store: Arc<dyn Store>,
+        activity: Activity,
     ) -> Arc<Resources> {
         let input_size_bytes = usize::try_from(input_size_bytes).unwrap_or(usize::MAX);
         let size_bytes = input_size_bytes.saturating_mul(16).saturating_add(1 << 20);
@@ -196,6 +200,7 @@ impl ResourcePool {
             environment: self.environment.clone(),
             store: self.store.clone(),
             spill_store,
+            activity,
             priority: self.priority,
             memory: self.subtract_upload(size_bytes.min(self.get_usable_task_size_bytes())),
         })
@@ -227,6 +232,7 @@ pub struct Resources {
     pub store: Arc<dyn Store>,
     /// Holds block runs and samples. It is `store`, unless a rebuild keeps them in memory.
     pub spill_store: Arc<dyn Store>,
+    activity: Activity,
     priority: Priority,
     pub memory: TaskMemory,
 }
@@ -277,8 +283,9 @@ impl Resources {
     ) -> impl FnOnce() -> T + use<T, F> {
         let resources = self.clone();
         move || {
-            let _resources = resources;
-            function()
+            let output = function();
+            resources.activity.record_job();
+            output
         }
     }
 

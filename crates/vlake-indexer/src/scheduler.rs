@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use futures::future::RemoteHandle;
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use vlake_catalog::{Catalog, Snapshot, Table};
 use vlake_cluster::Cluster;
 use vlake_core::{Environment, ErrorKind, Priority, Result};
 use vlake_storage::{Store, StoreClass};
 
-use crate::context::{Context, NodeContext};
+use crate::context::{Context, NodeContext, catch_panic};
 use crate::models::ModelCache;
 use crate::resources::ResourcePool;
 use crate::{IndexObserver, IndexerOptions, delta, fold, health, id_index, merge, rebuild};
@@ -111,18 +111,33 @@ async fn run_table(node: Arc<NodeContext>, table: Table) {
         let _loops = uuid.map(|uuid| {
             let context = Arc::new(Context::new(node.clone(), table.clone(), uuid));
             [
-                node.environment.spawn_scoped(count_held_memory(context.clone())),
-                node.environment.spawn_scoped(delta::run_deltas(context.clone())),
-                node.environment.spawn_scoped(merge::run_merges(context.clone())),
-                node.environment.spawn_scoped(fold::run_folds(context.clone())),
-                node.environment.spawn_scoped(id_index::run_id_index(context.clone())),
-                node.environment.spawn_scoped(rebuild::run_rebuilds(context)),
+                spawn_loop(&context, "memory", count_held_memory),
+                spawn_loop(&context, "delta", delta::run_deltas),
+                spawn_loop(&context, "merge", merge::run_merges),
+                spawn_loop(&context, "fold", fold::run_folds),
+                spawn_loop(&context, "id_append", id_index::run_id_index),
+                spawn_loop(&context, "rebuild", rebuild::run_rebuilds),
             ]
         });
         if head.wait_for(|head| get_uuid(head) != uuid).await.is_err() {
             return;
         }
     }
+}
+
+/// Reports a panic of `run_loop` as a failure of `work`, and starts the loop again.
+fn spawn_loop<F: Future<Output = ()> + Send + 'static>(
+    context: &Arc<Context>,
+    work: &'static str,
+    run_loop: fn(Arc<Context>) -> F,
+) -> RemoteHandle<()> {
+    let owner = context.clone();
+    context.node.environment.spawn_scoped(async move {
+        while let Err(error) = catch_panic(run_loop(owner.clone())).await {
+            owner.record_failure(work, &error);
+            sleep(owner.node.options.max_retry_delay).await;
+        }
+    })
 }
 
 /// Counts the table's tombstones and models against the memory of background work.

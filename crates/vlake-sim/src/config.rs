@@ -52,6 +52,8 @@ pub struct Config {
     pub is_search_cold: bool,
     /// For all machines, apart from `address` and `roles`.
     pub options: NodeOptions,
+    /// Machines with only the index role have this multiple of the scan budget, as larger ones do.
+    pub index_machine_budget_factor: u64,
 }
 
 impl Config {
@@ -75,6 +77,7 @@ impl Config {
             client_timeout: Duration::from_secs(6),
             is_search_cold: false,
             options: create_small_options(dimension),
+            index_machine_budget_factor: 1,
         }
     }
 
@@ -97,6 +100,7 @@ impl Config {
         indexer.min_bulk_size_bytes = 0;
         indexer.fold_ratio = 0.08;
         indexer.bulk_stall_timeout = Duration::from_secs(1);
+        self.index_machine_budget_factor = [1, 1, 16][self.seed as usize % 3];
         self
     }
 

@@ -88,6 +88,9 @@ impl Machine {
             roles: world.config.roles[self.index].clone(),
             ..world.config.options.clone()
         };
+        if options.roles == [vlake_cluster::Role::Index] {
+            options.indexer.max_uncovered_value_count *= world.config.index_machine_budget_factor;
+        }
         let zone_index = self.index.checked_rem(world.config.zone_count);
         options.cluster.zone = zone_index.map(|index| format!("zone-{index}").into());
         let transport = world.network.create_transport(&environment, &options.address);

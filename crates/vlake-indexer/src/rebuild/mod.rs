@@ -7,6 +7,7 @@
 //! Each step but the last is a set of [`tasks`] that all index nodes share. A node that joins late
 //! runs the same steps and finds their outputs in the store.
 
+mod activity;
 mod catch_up;
 mod claims;
 #[cfg(test)]
@@ -28,10 +29,11 @@ mod trigger;
 
 use std::sync::Arc;
 
+pub(crate) use activity::Activity;
 pub use ground_truth::TaskScan;
 pub use progress::{Phase, Progress, read_progress};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 pub use trigger::request_repair;
 use vlake_catalog::{
     BaseExtension, Build, BuildOutput, Calibration, ObjectKind, Operation, Snapshot,
@@ -45,7 +47,7 @@ use self::spill_store::SpillStore;
 use self::tasks::Step;
 use self::trigger::{Trigger, is_outgrown};
 use crate::backlog::FilePrefix;
-use crate::context::{Backoff, Context};
+use crate::context::{Backoff, Context, catch_panic};
 use crate::rows::{Boundary, split_rows};
 
 /// One node's part in a registered build.
@@ -57,6 +59,7 @@ struct Rebuild {
     snapshot: Snapshot,
     progress: ProgressReporter,
     failures: Arc<FailureTracker>,
+    activity: Activity,
     /// Present if the build is not shared.
     _permit: Option<OwnedSemaphorePermit>,
     spills: SpillStore,
@@ -108,11 +111,13 @@ async fn join_build(
     let is_registered = |head: Snapshot| head.get_build().is_some_and(|other| other.id == build.id);
     let started_at = Instant::now();
     let scratch_directory = head.get_scratch_directory(build.id);
+    let activity = Activity::default();
+    let work = run_with_retries(context, head, build, restart_deadline, failures, &activity);
     let error = tokio::select! {
         biased;
         () = context.wait_until(|| !context.get_head().is_ok_and(is_registered)) => None,
-        outcome = run_with_retries(context, head, build, restart_deadline, failures) => outcome.err(),
-        error = wait_for_stall(context, &scratch_directory) => Some(error),
+        outcome = work => outcome.err(),
+        error = activity.wait_for_stall(&context.node, &scratch_directory) => Some(error),
     };
     let Some(error) = error else {
         let (table, generation) = (context.table.get_name(), build.generation);
@@ -134,34 +139,22 @@ async fn run_with_retries(
     build: &Build,
     restart_deadline: Instant,
     failures: &Arc<FailureTracker>,
+    activity: &Activity,
 ) -> Result<()> {
     let mut backoff = Backoff::new(context, WORK);
     loop {
         let attempt = async {
-            Rebuild::start(context, head, build, failures).await?.run_steps(restart_deadline).await
+            let rebuild = Rebuild::start(context, head, build, failures, activity).await?;
+            rebuild.run_steps(restart_deadline).await
         };
-        match attempt.await {
+        match catch_panic(attempt).await.flatten() {
             Err(error) if !error.is_damage() => {
+                activity.record_failure();
                 failures.report_if_lasting(build.id, &error).await;
                 backoff.record_outcome(Err(error)).await;
             }
             outcome => return outcome,
         }
-    }
-}
-
-/// Returns when no node has completed a task for `stall_timeout`. It compares the store's markers,
-/// so a node that was itself paused or cut off does not mistake that for a stall.
-async fn wait_for_stall(context: &Context, scratch_directory: &str) -> Error {
-    let stall_timeout = context.node.options.stall_timeout;
-    let mut previous_count = None;
-    loop {
-        sleep(stall_timeout).await;
-        let count = claims::count_markers(&*context.node.store, scratch_directory).await.ok();
-        if count.is_some() && count == previous_count {
-            return Error::unavailable(format!("no task completed in {stall_timeout:?}"));
-        }
-        previous_count = count;
     }
 }
 
@@ -172,12 +165,14 @@ impl Rebuild {
         head: &Snapshot,
         build: &Build,
         failures: &Arc<FailureTracker>,
+        activity: &Activity,
     ) -> Result<Arc<Self>> {
         let plan = Plan::new(build, head.get_settings())?;
         let mut permit = None;
         if !plan.is_shared {
             context.wait_until(|| context.is_leader()).await;
-            permit = context.node.local_builds.clone().acquire_owned().await.ok();
+            permit =
+                activity.run_wait(context.node.local_builds.clone().acquire_owned()).await.ok();
         }
         // The plan does not know the size of attribute values.
         let memory_size_bytes =
@@ -193,6 +188,7 @@ impl Rebuild {
                 head.get_scratch_directory(build.id),
             ),
             failures: failures.clone(),
+            activity: activity.clone(),
             _permit: permit,
             spills,
         }))

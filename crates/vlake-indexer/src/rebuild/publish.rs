@@ -1,17 +1,14 @@
 //! The last step of a rebuild: catch up, warm, calibrate and commit.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use vlake_catalog::{BuildOutput, Generation, MeasuredRecall, ObjectKind, ObjectRef, Operation};
 use vlake_core::{Error, Result};
 use vlake_index::{MAX_PRECISION, Model};
 use vlake_table::GroundTruth;
 
 use super::catch_up::Owners;
-use super::claims::MARKER_EXTENSION;
 use super::{Phase, Rebuild};
 
 impl Rebuild {
@@ -63,22 +60,6 @@ impl Rebuild {
         if head.get_build().is_none_or(|build| build.id != self.build.id) {
             return Err(Error::conflict(format!("build {} has ended", self.build.id)));
         }
-        tokio::select! {
-            biased;
-            recall = observer.observe_generation(&head, generation) => Ok(recall),
-            never = self.write_progress_markers() => match never {},
-        }
-    }
-
-    /// Keeps the index nodes from taking a long load for a stalled build.
-    async fn write_progress_markers(&self) -> Infallible {
-        let node = &self.context.node;
-        loop {
-            sleep(node.options.stall_timeout / 3).await;
-            let (directory, id) = (self.get_scratch_directory(), node.environment.generate_id());
-            let path = format!("{directory}/tasks/publish/{id:032x}.{MARKER_EXTENSION}");
-            // The next marker can still be in time.
-            node.store.put(&path, Bytes::new()).await.ok();
-        }
+        Ok(self.activity.run_wait(observer.observe_generation(&head, generation)).await)
     }
 }

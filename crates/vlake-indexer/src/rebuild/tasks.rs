@@ -135,11 +135,18 @@ impl<'a, T: Output> StepRunner<'a, T> {
             } else if reservation.is_none() {
                 let (start, spill_store) = (next_start, self.rebuild.spills.get_store());
                 let size_bytes = estimate_table_size_bytes(&self.rebuild.context.get_head()?);
+                let (activity, is_idle) = (&self.rebuild.activity, running.is_empty());
                 reservation = Some(Box::pin(async move {
                     if !start_interval.is_zero() {
-                        sleep_until(start + start_interval).await;
+                        activity.run_wait(sleep_until(start + start_interval)).await;
                     }
-                    node.background.reserve_with_spill_store(size_bytes, spill_store).await
+                    let resources = node.background.reserve_for_build(
+                        size_bytes,
+                        spill_store,
+                        activity.clone(),
+                    );
+                    // A task of this build that hangs also holds memory.
+                    if is_idle { activity.run_wait(resources).await } else { resources.await }
                 }));
             }
             tokio::select! {
@@ -229,7 +236,8 @@ impl<'a, T: Output> StepRunner<'a, T> {
             Err(error) if error.is_damage() || !self.rebuild.plan.is_shared => return Err(error),
             outcome => {
                 if let Err(error) = outcome {
-                    let Rebuild { context, build, failures, .. } = self.rebuild;
+                    let Rebuild { context, build, failures, activity, .. } = self.rebuild;
+                    activity.record_failure();
                     let error =
                         error.with_context(format_args!("task {index} of step {}", self.step.name));
                     context.record_failure(WORK, &error);
@@ -248,12 +256,10 @@ impl<'a, T: Output> StepRunner<'a, T> {
             self.states[index] = TaskState::Done(output);
             self.done_count += 1;
             let completed_share = self.done_count as f64 / self.step.task_count as f64;
-            let Rebuild { progress, failures, .. } = self.rebuild;
-            failures.record_progress(progress.record(
-                self.step.phase,
-                &self.step.fractions,
-                completed_share,
-            ));
+            let Rebuild { progress, failures, activity, .. } = self.rebuild;
+            let fraction = progress.record(self.step.phase, &self.step.fractions, completed_share);
+            failures.record_progress(fraction);
+            activity.record_progress(fraction);
         }
     }
 

@@ -58,7 +58,9 @@ impl Trigger {
     /// Returns whether it began a build. `head` has none.
     pub async fn begin_build_if_due(&mut self, context: &Context, head: &Snapshot) -> Result<bool> {
         let row_count = FilePrefix::from_all_files(head).row_count;
-        if !context.is_leader() || row_count + head.get_removed_row_count() == 0 {
+        let is_empty =
+            row_count + head.get_removed_row_count() == 0 && head.get_tombstone_count() == 0;
+        if !context.is_leader() || is_empty {
             return Ok(false);
         }
         let Some(reason) = self.find_reason(context, head).await? else { return Ok(false) };
@@ -95,6 +97,7 @@ impl Trigger {
                 + head.get_tombstone_count() as u64;
             // The scan budget of a small node may end sooner, and then writes wait.
             let is_due = scan_cost >= options.first_generation_row_count
+                || context.node.catalog.should_retire_tombstones(head)
                 || head.get_pending_writes().get_row_count() > 0
                 || row_count > compute_backlog_limits(options, head).max_uncovered_row_count;
             return Ok(is_due.then_some("first"));
@@ -102,6 +105,10 @@ impl Trigger {
         let trained_row_count =
             generation.trained_row_count.max(options.first_generation_row_count);
         let growth_factor = head.get_row_count() as f64 / trained_row_count as f64;
+        // Removed files hide the added rows from `growth_factor`.
+        let old_row_count =
+            trained_row_count.min(head.get_row_count()).max(options.first_generation_row_count);
+        let change_factor = 1.0 + generation.added_row_count as f64 / old_row_count as f64;
         Ok(if growth_factor >= options.rebuild_growth_factor {
             Some("growth")
         } else if has_bulk_backlog(options, head) {
@@ -110,7 +117,7 @@ impl Trigger {
             Some("format")
         } else if needs_more_precision(generation) {
             Some("recall")
-        } else if growth_factor < options.min_rebuild_growth_factor {
+        } else if growth_factor.max(change_factor) < options.min_rebuild_growth_factor {
             None
         } else if self.has_drifted(context, generation).await? {
             Some("drift")

@@ -172,6 +172,46 @@ async fn stalled_build_is_abandoned_and_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_build_is_not_abandoned() {
+    // The smaller build runs on the leader alone. Each task of the larger one waits for minutes.
+    for row_count in [200, 1000] {
+        let mut harness = Harness::new(2).await;
+        harness.append(row_count).await;
+        let options = IndexerOptions {
+            max_rebuild_row_rate: Some(row_count as f64 / 400.0),
+            stall_timeout: Duration::from_secs(6),
+            ..create_manual_options()
+        };
+        let _nodes = [harness.start_node(options.clone()).await, harness.start_node(options).await];
+        let head = harness
+            .wait_until(|head| {
+                head.get_generation().is_some() || head.get_build_failure().is_some()
+            })
+            .await;
+        assert_eq!(head.get_build_failure(), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_that_panics_is_repeated() {
+    let mut harness = Harness::new(2).await;
+    let node = harness.start_node(create_manual_options()).await;
+    for (extension, row_count) in [(".base", 200), (".delta", 10)] {
+        let put_count = Arc::new(AtomicUsize::new(0));
+        let counter = put_count.clone();
+        node.store.set_fault_hook(move |request| {
+            if request.path.ends_with(extension) && counter.fetch_add(1, Ordering::Relaxed) == 0 {
+                panic!("the first request for {extension} panics");
+            }
+            None
+        });
+        harness.append(row_count).await;
+        harness.wait_for_generation(1).await;
+        assert!(put_count.load(Ordering::Relaxed) > 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn lasting_failure_is_recorded_until_a_generation_is_published() {
     // The smaller build runs on the leader alone, and repeats its first steps after each failure.
     for row_count in [200, 1000] {

@@ -16,7 +16,7 @@ use vlake_cluster::{Cluster, ClusterOptions, LocalNetwork, MemberState, Partitio
 use vlake_core::{Environment, FileId, IdType, MemoryBudget, RowId};
 use vlake_indexer::{IndexObserver, Indexer, IndexerOptions};
 use vlake_storage::{InstrumentedStore, LimitedStore, MemoryStore, RequestKind, Store, StoreClass};
-use vlake_table::{RowFormat, TableOptions, Write, Writer};
+use vlake_table::{FileChange, RowFormat, TableOptions, Write, Writer};
 use vlake_workload::{Generator, Stream};
 
 use crate::contents;
@@ -192,6 +192,13 @@ impl Harness {
         let ids: Vec<RowId> = row_numbers.map(|number| self.create_id(number)).collect();
         self.deleted_rows.extend(self.live_rows.extract_if(.., |_, id| ids.contains(id)));
         self.writer.write(&self.table, Write::Delete { ids }, None).await.unwrap();
+    }
+
+    pub async fn remove_file(&mut self, file_id: FileId) {
+        let files = self.get_head().get_files(file_id..file_id + 1).await.unwrap();
+        self.live_rows.retain(|(id, _), _| *id != file_id);
+        let change = FileChange { remove: vec![files[0].path.to_string()], ..Default::default() };
+        self.writer.write(&self.table, Write::ChangeFiles(change), None).await.unwrap();
     }
 
     fn create_id(&self, number: usize) -> RowId {

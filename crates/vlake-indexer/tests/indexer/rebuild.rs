@@ -136,6 +136,24 @@ async fn drift_and_imbalance_each_start_one_rebuild() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn drift_starts_a_rebuild_of_a_table_of_constant_size() {
+    let settings = TableSettings { metric: Metric::L2, ..TableSettings::new(DIMENSION) };
+    let mut harness = Harness::with_settings(6, settings).await;
+    harness.append_files(8, 500).await;
+    let options = IndexerOptions::default().with_small_thresholds(4000, DIMENSION);
+    let _node = harness.start_node(options).await;
+    harness.wait_for_generation(1).await;
+    for file_id in 0..3 {
+        harness.remove_file(file_id).await;
+        let start = 4000 + 500 * file_id as usize;
+        let vectors = 3.0 * harness.generator.generate_rows(Stream::Base, start..start + 500);
+        harness.append_vectors(vectors.rows().into_iter().map(|row| row.to_vec()).collect()).await;
+        sleep(Duration::from_secs(20)).await;
+    }
+    assert_eq!(harness.get_generation().number, 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn request_during_a_rebuild_starts_another_and_progress_rises() {
     let mut harness = Harness::new(7).await;
     harness.append(1000).await;

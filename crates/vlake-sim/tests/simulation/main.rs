@@ -13,4 +13,5 @@ mod query_races;
 mod removal_races;
 mod seeds;
 mod support;
+mod write_progress;
 mod write_races;
