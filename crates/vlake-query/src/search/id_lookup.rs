@@ -19,7 +19,7 @@ use crate::cache::{Item, ObjectKey, TableState, View};
 const CONCURRENT_READ_COUNT: usize = 32;
 /// The records of the data files without a run are listed in pages of this many.
 const FILE_PAGE_SIZE: FileId = 1024;
-/// Of rows with the requested keys that are neither hidden by a tombstone nor known to be live.
+/// A lookup applies the deletion vectors whenever it holds more rows than this.
 const MAX_CANDIDATE_COUNT: usize = 1 << 18;
 /// About the rows of a page of string ids.
 const ID_GROUP_ROW_COUNT: u32 = 1 << 13;
@@ -61,7 +61,7 @@ pub(super) async fn find_rows(
     let tail = snapshot.get_id_index_end()..RowPosition::at_file(snapshot.get_next_file_id());
     future::try_join(future::try_join_all(runs), lookup.search_files(tail)).await?;
     let mut rows = remove_deleted_rows(snapshot, lookup.candidates.into_inner()).await?;
-    check_count(rows.len(), MAX_GET_ROW_COUNT)?;
+    check_count(rows.len())?;
     if snapshot.get_settings().id_type == IdType::String {
         let read = |_, file: DataFile, rows: Vec<u32>| async move {
             read_ids(context, view, &file, &rows).await
@@ -139,8 +139,8 @@ async fn read_ids(
     Ok(rows.iter().map(|row| ids[sorted_rows.partition_point(|it| it < row)].clone()).collect())
 }
 
-fn check_count(row_count: usize, max_count: usize) -> Result<()> {
-    if row_count > max_count {
+fn check_count(row_count: usize) -> Result<()> {
+    if row_count > MAX_GET_ROW_COUNT {
         let message =
             format!("more than {MAX_GET_ROW_COUNT} rows have these ids; request fewer ids");
         return Err(Error::new(ErrorKind::TooLarge, message));
@@ -149,13 +149,13 @@ fn check_count(row_count: usize, max_count: usize) -> Result<()> {
 }
 
 impl<'a> Lookup<'a> {
-    fn add_candidates(
+    async fn add_candidates(
         &self,
         leaf: &IdLeaf,
         keys: &[u64],
         positions: &Range<RowPosition>,
     ) -> Result<()> {
-        let (snapshot, mut candidates) = (&self.view.snapshot, self.candidates.lock());
+        let (snapshot, mut candidates) = (&self.view.snapshot, Vec::new());
         for IdEntry { key, position } in keys.iter().flat_map(|&key| leaf.find_entries(key)) {
             let first = self.indexed_keys.partition_point(|&(other, _)| other < key);
             for &(_, index) in self.indexed_keys[first..].iter().take_while(|it| it.0 == key) {
@@ -168,7 +168,19 @@ impl<'a> Lookup<'a> {
                 }
             }
         }
-        check_count(candidates.len(), MAX_CANDIDATE_COUNT)
+        {
+            let mut all_candidates = self.candidates.lock();
+            all_candidates.append(&mut candidates);
+            if all_candidates.len() <= MAX_CANDIDATE_COUNT {
+                return Ok(());
+            }
+            candidates = std::mem::take(&mut all_candidates);
+        }
+        // The runs keep the rows that upserts have replaced until a merge drops them.
+        let rows = remove_deleted_rows(snapshot, candidates).await?;
+        check_count(rows.len())?;
+        self.candidates.lock().extend(rows);
+        Ok(())
     }
 
     /// If the run is damaged, reads its data files, and has the indexer write it again.
@@ -202,11 +214,8 @@ impl<'a> Lookup<'a> {
         });
         let leaves = branches.buffer_unordered(CONCURRENT_READ_COUNT).try_flatten().boxed();
         let search_leaf = |(range, keys)| async move {
-            self.add_candidates(
-                &*self.load_node(run, range, IdLeaf::decode).await?,
-                keys,
-                &run.positions,
-            )
+            let leaf = self.load_node(run, range, IdLeaf::decode).await?;
+            self.add_candidates(&leaf, keys, &run.positions).await
         };
         leaves.try_for_each_concurrent(CONCURRENT_READ_COUNT, search_leaf).await
     }
@@ -278,6 +287,6 @@ impl<'a> Lookup<'a> {
             Ok((IdLeaf(entries), size_bytes))
         };
         let leaf = view.loader.sections.get_or_load(self.context, key, load).await?;
-        self.add_candidates(&leaf, &self.keys, positions)
+        self.add_candidates(&leaf, &self.keys, positions).await
     }
 }

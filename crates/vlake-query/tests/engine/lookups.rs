@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use tokio::time::sleep;
-use vlake_api::{GetRequest, RowFormat, SearchRequest};
+use vlake_api::{CreateTableRequest, GetRequest, RowFormat, SearchRequest};
 use vlake_catalog::RowPosition;
 use vlake_cluster::Role;
 use vlake_core::{ErrorKind, RowId};
@@ -41,6 +41,26 @@ async fn get_returns_the_live_rows_before_and_after_their_tombstones_retire() {
     assert_all_rows(&cluster, &cluster.writer).await;
     let pinned = GetRequest { snapshot: Some(head.get_id() - 1), ..create_request([0, 7]) };
     assert_eq!(cluster.writer.node.get_rows(TABLE, pinned).await.unwrap().rows.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn get_finds_the_live_row_among_any_number_of_deleted_rows_of_its_id() {
+    let mut cluster = TestCluster::create_empty(3600).await;
+    let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+    let node = &cluster.writer.node;
+    node.create_table(CreateTableRequest::new("versions", 1), None).await.unwrap();
+    let encode_rows = |row_count| {
+        format!(r#"{{"rows": [{}]}}"#, vec![r#"{"id": 1, "vector": [1]}"#; row_count].join(","))
+    };
+    node.append("versions", RowFormat::Json, encode_rows(270_000).into(), None).await.unwrap();
+    // The id index takes the rows while they are live.
+    sleep(Duration::from_secs(60)).await;
+    node.upsert("versions", RowFormat::Json, encode_rows(1).into(), None).await.unwrap();
+    while node.get_table_status("versions").await.unwrap().tombstone_count > 0 {
+        sleep(Duration::from_secs(1)).await;
+    }
+    let request = GetRequest::new(vec![RowId::Int64(1)]);
+    assert_eq!(node.get_rows("versions", request).await.unwrap().rows.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
