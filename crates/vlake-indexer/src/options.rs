@@ -61,10 +61,11 @@ pub struct IndexerOptions {
     pub id_run_row_count: u64,
     /// The entries of a leaf of an id run, and the children of a branch.
     pub id_run_fan_out: usize,
-    /// A table is rebuilt when it has grown by this factor since its last rebuild.
+    /// A table is rebuilt when it has grown by this factor since its last rebuild, or when the added rows
+    /// have grown what remains of the trained ones by this factor.
     pub rebuild_growth_factor: f64,
-    /// Drift and imbalance start a rebuild only after the added rows would have grown the table by
-    /// this factor, which bounds the cost of data that no rebuild can improve.
+    /// Drift and imbalance start a rebuild only after this much growth, which bounds the cost of
+    /// data that no rebuild can improve.
     pub min_rebuild_growth_factor: f64,
     /// Drift: the added rows' mean squared distance to their centroids, over the training rows'.
     pub max_drift_factor: f64,

@@ -104,11 +104,13 @@ impl Trigger {
         };
         let trained_row_count =
             generation.trained_row_count.max(options.first_generation_row_count);
-        let growth_factor = head.get_row_count() as f64 / trained_row_count as f64;
-        // Removed files hide the added rows from `growth_factor`.
-        let old_row_count =
-            trained_row_count.min(head.get_row_count()).max(options.first_generation_row_count);
-        let change_factor = 1.0 + generation.added_row_count as f64 / old_row_count as f64;
+        // Where rows also leave the table, the added ones count against the trained ones that remain.
+        let remaining_row_count = (generation.count_base_rows() + generation.count_delta_rows())
+            .saturating_sub(generation.added_row_count)
+            .max(options.first_generation_row_count);
+        let added_ratio = generation.added_row_count as f64 / remaining_row_count as f64;
+        let growth_factor =
+            (head.get_row_count() as f64 / trained_row_count as f64).max(1.0 + added_ratio);
         Ok(if growth_factor >= options.rebuild_growth_factor {
             Some("growth")
         } else if has_bulk_backlog(options, head) {
@@ -117,7 +119,7 @@ impl Trigger {
             Some("format")
         } else if needs_more_precision(generation) {
             Some("recall")
-        } else if growth_factor.max(change_factor) < options.min_rebuild_growth_factor {
+        } else if growth_factor < options.min_rebuild_growth_factor {
             None
         } else if self.has_drifted(context, generation).await? {
             Some("drift")

@@ -143,14 +143,16 @@ async fn drift_starts_a_rebuild_of_a_table_of_constant_size() {
     let options = IndexerOptions::default().with_small_thresholds(4000, DIMENSION);
     let _node = harness.start_node(options).await;
     harness.wait_for_generation(1).await;
-    for file_id in 0..3 {
+    for file_id in 0..8 {
         harness.remove_file(file_id).await;
         let start = 4000 + 500 * file_id as usize;
         let vectors = 3.0 * harness.generator.generate_rows(Stream::Base, start..start + 500);
         harness.append_vectors(vectors.rows().into_iter().map(|row| row.to_vec()).collect()).await;
         sleep(Duration::from_secs(20)).await;
     }
-    assert_eq!(harness.get_generation().number, 2);
+    // The last model must have been trained mostly on the new rows.
+    let generation = harness.get_generation();
+    assert!((2..=4).contains(&generation.number) && generation.added_row_count <= 2000);
 }
 
 #[tokio::test(start_paused = true)]
