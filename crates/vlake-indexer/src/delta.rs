@@ -80,6 +80,14 @@ pub async fn announce_delta(
     generation: &Generation,
     delta: &DeltaRun,
 ) {
+    // Another node's delta of these files is published. This one may lack the values of rows that the
+    // first snapshots with that delta still have.
+    let covers_files = |current: &Arc<Generation>| {
+        current.model == generation.model && current.get_covered_end() > delta.file_ids.start
+    };
+    if context.get_head().is_ok_and(|head| head.get_generation().is_some_and(covers_files)) {
+        return;
+    }
     let load_time =
         Duration::from_secs_f64(delta.object.size_bytes as f64 / MIN_WARM_BYTES_PER_SECOND);
     let timeout = context.node.options.delta_warm_timeout + load_time;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::RemoteHandle;
 use futures::stream::{FuturesUnordered, StreamExt};
 use vlake_catalog::{DeltaRun, Generation, ObjectKind, Operation};
-use vlake_core::{FileId, Result};
+use vlake_core::{Error, FileId, Result};
 
 use crate::IndexerOptions;
 use crate::context::{Backoff, Context};
@@ -152,6 +152,10 @@ async fn merge_deltas(
     let size_bytes = runs.iter().map(|run| run.size_bytes).sum();
     let resources = context.node.select_pool(4 * size_bytes).reserve(size_bytes).await;
     let head = context.get_head()?;
+    // A purge deletes only what was staged before its generation.
+    if head.get_generation().is_none_or(|current| current.number != generation.number) {
+        return Err(Error::conflict(format!("generation {} is not current", generation.number)));
+    }
     let _lease = context.table.hold_fence(&head);
     let path = head.create_staged_path(ObjectKind::DeltaRun);
     let block_size_bytes = context.node.options.block_size_bytes;

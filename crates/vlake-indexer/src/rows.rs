@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::future;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use roaring::RoaringBitmap;
-use vlake_catalog::{DataFile, DeletionVectors, FileSet};
+use vlake_catalog::{DataFile, DeletionVectors, FileSet, is_managed_path};
 use vlake_core::{Error, FileId, Reservation, Result, RowIdRef};
 use vlake_table::{EncodedBatch, Reader, RowStream, VectorBatch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -128,6 +128,12 @@ pub struct File {
     is_removed: bool,
     /// The file's deletion vector. Tombstones may hide further rows.
     pub deleted_rows: RoaringBitmap,
+}
+
+impl File {
+    pub fn is_registered(&self) -> bool {
+        !is_managed_path(&self.record.path)
+    }
 }
 
 fn stream_files(

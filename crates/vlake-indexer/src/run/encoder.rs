@@ -12,7 +12,9 @@ use super::writer::write_block_run;
 use crate::context::Context;
 use crate::rebuild::TaskScan;
 use crate::resources::Resources;
-use crate::rows::{BatchSizes, Deletes, FileRows, RowRange, Subsample, iterate_rows, map_batches};
+use crate::rows::{
+    BatchSizes, Deletes, File, FileRows, RowRange, Subsample, iterate_rows, map_batches,
+};
 
 #[derive(Default)]
 pub struct EncodedRows {
@@ -56,10 +58,9 @@ pub async fn encode_rows(
     };
     let write_run = |buffer| write_buffer(context, resources, model, buffer, create_path());
 
-    let tombstones = (deletes == Deletes::Apply).then_some(head);
     let shared_model = model.clone();
     let encode = move |batch: &[FileRows]| {
-        encode_batch(&shared_model, tombstones.as_ref(), scan.as_deref(), batch)
+        encode_batch(&shared_model, &head, deletes, scan.as_deref(), batch)
     };
     let sizes = BatchSizes {
         row_count: model.get_batch_row_count(),
@@ -93,7 +94,8 @@ pub async fn encode_rows(
 
 fn encode_batch(
     model: &Model,
-    tombstones: Option<&Snapshot>,
+    head: &Snapshot,
+    deletes: Deletes,
     scan: Option<&TaskScan>,
     batch: &[FileRows],
 ) -> EncodedBatch {
@@ -101,17 +103,28 @@ fn encode_batch(
     let mut rows = Vec::with_capacity(batch.iter().map(|(_, rows)| rows.get_rows().len()).sum());
     let (values, offsets) = encode_attributes(batch);
     let mut size_bytes = values.len() + offsets.len() * size_of::<u32>();
+    // A registered file can bring purged rows back after the rebuild of the purge. A delta keeps their
+    // entries, from which a fold learns their positions, but with the vector of another row.
+    let is_purged = |file: &File, row, id: RowIdRef<'_>| {
+        head.get_purge().is_some() && head.is_hidden(id, file.id, row) && file.is_registered()
+    };
+    let constant_vector = vec![1.0; head.get_settings().dimension];
+    let first_row = iterate_rows(batch).find(|&(file, (row, id, _))| !is_purged(file, row, id));
+    let mut last_vector = first_row.map_or(&constant_vector[..], |(_, (.., vector))| vector);
     for (index, (file, (row, id, vector))) in iterate_rows(batch).enumerate() {
         if file.deleted_rows.contains(row) {
             continue;
         }
-        if tombstones.is_some_and(|snapshot| snapshot.is_hidden(id, file.id, row)) {
+        if deletes == Deletes::Apply && head.is_hidden(id, file.id, row) {
             hidden_rows.entry(file.id).or_default().insert(row);
             continue;
         }
-        let attributes =
-            offsets.get(index..index + 2).map_or(&[][..], |span| &values[span[0]..span[1]]);
-        rows.push(SourceRow { id, file_id: file.id, row, vector, attributes });
+        let mut attributes = &[][..];
+        if !is_purged(file, row, id) {
+            last_vector = vector;
+            attributes = offsets.get(index..index + 2).map_or(&[], |it| &values[it[0]..it[1]]);
+        }
+        rows.push(SourceRow { id, file_id: file.id, row, vector: last_vector, attributes });
         size_bytes += model.get_entry_size_bytes();
         if let RowIdRef::String(text) = id {
             size_bytes += text.len();
