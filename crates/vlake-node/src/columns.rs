@@ -17,31 +17,25 @@ const CONCURRENT_READ_COUNT: usize = 16;
 /// Also after a conflict, which shows that another node is doing the work.
 const RETRY_DELAY: Duration = Duration::from_secs(60);
 
-/// Returns when all tables are done. No later commit adds a file of version 1.
+/// Never returns, because a table of version 1 may be copied into the store at any time.
 pub(crate) async fn record_all_columns(
     environment: Environment,
     store: Arc<dyn Store>,
     catalog: Catalog,
 ) {
-    let mut names = loop {
-        match catalog.list_tables().await {
-            Ok(names) => break names,
-            Err(_) => sleep(RETRY_DELAY).await,
-        }
-    };
-    while !names.is_empty() {
-        for name in std::mem::take(&mut names) {
+    loop {
+        for name in catalog.list_known_tables().await.unwrap_or_default() {
             match record_columns(&environment, &store, &catalog, &name).await {
+                Err(error) if error.is_damage() => {
+                    tracing::warn!(table = name, %error, "recording the columns of old files waits for a repair");
+                }
                 Err(error) if error.kind() != ErrorKind::TableNotFound => {
                     tracing::info!(table = name, %error, "recording the columns of old files will resume");
-                    names.push(name);
                 }
                 _ => {}
             }
         }
-        if !names.is_empty() {
-            sleep(RETRY_DELAY).await;
-        }
+        sleep(RETRY_DELAY).await;
     }
 }
 
@@ -52,8 +46,8 @@ async fn record_columns(
     name: &str,
 ) -> Result<()> {
     let table = catalog.open_table(name).await?;
-    loop {
-        let head = table.get_fresh_head().await?;
+    while !table.get_cached_head()?.get_columns().get_unrecorded_file_ids().is_empty() {
+        let head = &table.get_fresh_head().await?;
         let end = head.get_columns().get_unrecorded_file_ids().end;
         let file_ids = end.saturating_sub(COMMIT_FILE_COUNT)..end;
         if file_ids.is_empty() {
@@ -61,12 +55,15 @@ async fn record_columns(
         }
         let reader = &Reader::new(environment.clone(), store.clone(), head.get_settings())
             .with_priority(Priority::Background);
-        let lists = stream::iter(head.get_files(file_ids.clone()).await?).map(|file| async move {
-            // No search can read a column of a lost file.
-            reader
-                .list_columns(&file)
-                .await
-                .or_else(|error| if error.is_damage() { Ok(Vec::new()) } else { Err(error) })
+        let files = file_ids.clone().zip(head.get_files(file_ids.clone()).await?);
+        let lists = stream::iter(files).map(|(file_id, file)| async move {
+            match reader.list_columns(&file).await {
+                // Any other file may be restored, and its columns would then be missing for good.
+                Err(error) if error.is_damage() && head.get_removed_files().contains(file_id) => {
+                    Ok(Vec::new())
+                }
+                list => list,
+            }
         });
         let mut columns = BTreeSet::new();
         let add_columns = |list| {
@@ -75,6 +72,7 @@ async fn record_columns(
         };
         lists.buffer_unordered(CONCURRENT_READ_COUNT).try_for_each(add_columns).await?;
         let columns = columns.into_iter().collect();
-        table.commit_with_key(&head, Operation::RecordColumns { file_ids, columns }, None).await?;
+        table.commit_with_key(head, Operation::RecordColumns { file_ids, columns }, None).await?;
     }
+    Ok(())
 }

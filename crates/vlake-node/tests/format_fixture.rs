@@ -13,6 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 use vlake_api::{RowFormat, SearchRequest};
+use vlake_catalog::Operation;
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Environment, RowId};
@@ -224,4 +225,65 @@ async fn columns_of_stored_files_are_read_and_an_index_node_records_their_names(
         }
         node.stop().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn columns_are_not_recorded_while_a_file_is_absent() {
+    let (store, table) = (copy_store().await, read_expected_tables().remove(0));
+    let mut files = Vec::new();
+    for object in store.list_all("").await.unwrap() {
+        if object.path.ends_with(".parquet") {
+            files.push((store.get(&object.path).await.unwrap(), object.path.clone()));
+            store.delete(&object.path).await.unwrap();
+        }
+    }
+    let node = start_node(store.clone(), &Role::ALL).await;
+    sleep(Duration::from_secs(5)).await;
+    for (content, path) in files {
+        store.put(&path, content).await.unwrap();
+    }
+    sleep(Duration::from_secs(120)).await;
+    let request = SearchRequest::new(table.queries[0].clone(), 1);
+    let search_column = |name: &str| {
+        node.search(
+            &table.name,
+            SearchRequest { columns: vec![name.to_owned()], ..request.clone() },
+        )
+    };
+    search_column("label").await.unwrap();
+    search_column("lable").await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_tables_are_backed_up() {
+    let (node, copy) = (start_node(copy_store().await, &[Role::Query]).await, MemoryStore::new());
+    let copy = Arc::new(copy);
+    for table in read_expected_tables() {
+        let report = node.back_up_table(&table.name, copy.clone(), |_| Ok(())).await.unwrap();
+        assert_eq!(report.damaged_paths, [""; 0]);
+    }
+    let node = start_node(copy, &[Role::Query]).await;
+    for table in read_expected_tables() {
+        check_objects(&node, &table.name).await;
+        for expected in &table.snapshots {
+            check_searches(&node, &table, Some(expected.snapshot), expected).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn build_of_an_earlier_release_is_replaced() {
+    let (store, table) = (copy_store().await, read_expected_tables().remove(0));
+    let (node, generation) =
+        (start_node(store.clone(), &[Role::Ingest]).await, table.snapshots[1].generation);
+    let handle = node.get_catalog().open_table(&table.name).await.unwrap();
+    let parameters = Format { name: "", magic: *b"VLBP", version: 1 }.seal(vec![0; 16]);
+    let operation = Operation::BeginBuild { replaced_generation: Some(generation), parameters };
+    handle.commit(&handle.get_fresh_head().await.unwrap(), operation).await.unwrap();
+    node.stop().await;
+
+    let node = start_node(store, &Role::ALL).await;
+    sleep(Duration::from_secs(60)).await;
+    let status = node.get_table_status(&table.name).await.unwrap();
+    assert_eq!((status.generation, status.rebuild_error), (Some(generation + 1), None));
 }

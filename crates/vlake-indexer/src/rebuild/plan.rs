@@ -59,7 +59,12 @@ impl Parameters {
 
     /// Rejects values with which the plan would divide by zero, overflow or never end.
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let parameters: Self = PARAMETERS_FORMAT.decode(bytes)?;
+        // Damage abandons the build. The scratch objects of another version cannot be read either.
+        let (version, payload) = PARAMETERS_FORMAT.open_any_version(bytes)?;
+        if version < PARAMETERS_FORMAT.version {
+            return Err(Error::corrupt("an earlier release has begun the build"));
+        }
+        let parameters: Self = PARAMETERS_FORMAT.deserialize(payload)?;
         let options = &parameters.options;
         let counts = [
             ("cluster_row_count", options.index.cluster_row_count as u64, 1),
