@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::DataFile;
 use crate::objects::{FORMAT_VERSION, StoredObject, measure_encoded_size};
 
-const BLOCK_PATH_COUNT: usize = 32;
+pub(crate) const BLOCK_PATH_COUNT: usize = 32;
 
 /// The prefix length, the suffix length and the bytes between them.
 type Difference<'a> = (usize, usize, &'a [u8]);
@@ -40,6 +40,17 @@ pub(crate) struct RecordBlock {
 }
 
 impl RecordBlock {
+    /// Whether `files` are the block's records.
+    pub fn has_files(&self, files: &[DataFile]) -> bool {
+        let add_file = |bytes, file| {
+            let mut bytes: Vec<u8> = postcard::to_extend(file, bytes).expect("a vector grows");
+            // Version 2 lacks the last field, which is `None` and takes one byte.
+            bytes.truncate(bytes.len() - usize::from(self.format_version < 3));
+            bytes
+        };
+        xxh3_64(&files.iter().fold(Vec::new(), add_file)) as u32 == self.checksum
+    }
+
     /// Returns `None` if `content` is damaged, or comes from a chunk of another format version.
     pub fn decode(&self, mut content: &[u8]) -> Option<Vec<DataFile>> {
         (xxh3_64(content) as u32 == self.checksum).then_some(())?;

@@ -146,3 +146,36 @@ async fn removed_file_is_deleted_with_its_last_snapshot_unless_it_was_registered
     assert!(fixture.contains("lake/0.parquet").await);
     collector.assert_verified().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn file_chunk_is_never_restored_from_another_registration_of_its_paths() {
+    // The second registration is in a side object, which expires, or in the log entry.
+    for layout_size_bytes in [1000, 1] {
+        let fixture = Fixture::new().await;
+        let node = fixture.start_node().await;
+        let (mut files, mut replacement) = (Vec::new(), Replacement::default());
+        for id in 0..4 {
+            let file = write_export(&node, &id.to_string(), &[1]).await;
+            node.commit(Operation::RegisterFiles { files: vec![file] }).await.unwrap();
+            replacement.removed_files.extend(remove_file(&node, id).await.removed_files);
+            let file = write_export(&node, &id.to_string(), &[2, 3]).await;
+            files.push(DataFile { layout: vec![0; layout_size_bytes].into(), ..file });
+        }
+        replace_files(&node, files, replacement).await.unwrap();
+        for _ in 0..3 {
+            node.force_checkpoint(&fixture.options).await;
+        }
+        node.expire_history().await;
+        let expected = node.get_head().await.get_files(0..8).await.unwrap();
+        let paths = fixture.list_paths(".files").await;
+        assert_eq!(paths.len(), 2);
+        for path in &paths {
+            fixture.store.delete(path).await.unwrap();
+        }
+        fixture.start_node().await.table.verify().await.unwrap();
+        let head = fixture.start_node().await.get_head().await;
+        assert_eq!(head.get_files(0..4).await.unwrap(), expected[..4]);
+        let restored = head.get_files(4..8).await.ok();
+        assert_eq!(restored.as_deref(), (layout_size_bytes == 1).then_some(&expected[4..]));
+    }
+}
