@@ -10,9 +10,6 @@ use vlake_table::Reader;
 
 use crate::{Node, Shared};
 
-/// A backup takes this fraction of the memory for writes.
-const WRITE_MEMORY_DIVISOR: usize = 4;
-
 impl Node {
     /// Runs to its end even if the caller gives up. A node runs one backup at a time, so a repeated
     /// call waits for the first and then finds little to copy. `check_path` refuses the paths of
@@ -32,11 +29,9 @@ impl Node {
             let destination = Arc::new(LimitedStore::new(destination, environment.clone()));
             let destination = destination.with_class(StoreClass::Write);
             check_put_if_absent(&*destination, environment).await?;
-            let memory_bytes = write_budget.get_capacity_bytes() / WRITE_MEMORY_DIVISOR;
-            let _reservation = write_budget.reserve(memory_bytes).await;
             let destination =
                 BackupDestination { store: destination, check_path: Box::new(check_path) };
-            table.back_up(destination, Reader::create_file_check, memory_bytes).await
+            table.back_up(destination, Reader::create_file_check, write_budget.clone()).await
         };
         self.shared.environment.spawn(async move { drop(sender.send(back_up.await)) });
         let report = receiver.await.map_err(|_| Error::unavailable("the node is stopping"))??;

@@ -48,11 +48,16 @@ class PurgeResult:
 
 @dataclass(frozen=True)
 class BackupResult:
-    """The copy has `snapshot`. The counts are of what it lacked before the call."""
+    """The copy has `oldest_snapshot` to `snapshot`. The counts are of what it lacked before.
+
+    The table has lost the objects at `damaged_paths`, which those snapshots do not need.
+    """
 
     snapshot: int
     copied_object_count: int
     copied_size_bytes: int
+    oldest_snapshot: int = 0
+    damaged_paths: Sequence[str] = ()
 
 
 @dataclass(frozen=True)
@@ -438,12 +443,13 @@ class Table:
             parts.append(self._transport.write(f"{self._path}/purge?cursor={cursor}"))
         snapshot = parts[-1]["snapshot"]
         if wait:
-            self._poll_status(
-                lambda _: self._transport.read(f"{self._path}/purge")["phase"] == "done",
-                snapshot,
-                timeout,
-                "purged",
-            )
+
+            def is_purged(_: TableStatus) -> bool:
+                purge = self._transport.read(f"{self._path}/purge")
+                completed_snapshot = purge.get("completed_snapshot") or 0
+                return bool(purge["phase"] == "done" or completed_snapshot >= snapshot)
+
+            self._poll_status(is_purged, snapshot, timeout, "purged")
         files = (file for part in parts for file in part["registered_files"])
         return PurgeResult(
             snapshot,

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
-use vlake_core::{Error, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use vlake_storage::PutOutcome;
 
 use crate::log::Log;
@@ -101,6 +101,7 @@ impl<'a> Import<'a> {
             if log.objects.store.put_if_absent(&path, content).await? == PutOutcome::Created {
                 return log.write_bundled_entries(self.placeholder).await;
             }
+            log.read_rejected_entry(&path).await?;
         }
         // The winner may be a repeat of this put, which needs the bundles.
         if log.read_if_present(placeholder_id).await?.is_some() {
@@ -142,7 +143,10 @@ impl Log {
     }
 
     pub(super) async fn write_backup_record(&self, record: BackupRecord) -> Result<()> {
-        self.objects.store.put(&self.get_record_path(), RECORD_FORMAT.encode(&record)).await?;
+        // On some stores, an overwrite that is cancelled destroys the object.
+        if self.read_backup_record().await? != Some(record) {
+            self.objects.store.put(&self.get_record_path(), RECORD_FORMAT.encode(&record)).await?;
+        }
         *self.backup_record.lock() = Some(record);
         Ok(())
     }
@@ -197,7 +201,21 @@ impl Log {
             writes.buffer_unordered(REQUEST_CONCURRENCY).boxed().try_collect::<()>().await?;
             store.delete(&path).await?;
         }
-        store.put(&self.get_path(placeholder.record.placeholder_id), placeholder.entry).await
+        let path = self.get_path(placeholder.record.placeholder_id);
+        if store.get(&path).await? == placeholder.entry {
+            return store.sync(&path).await;
+        }
+        store.put(&path, placeholder.entry).await
+    }
+
+    /// Only [`Store::get`](vlake_storage::Store::get) finds an object whose writer was killed.
+    async fn read_rejected_entry(&self, path: &str) -> Result<Bytes> {
+        self.objects.store.get(path).await.map_err(|error| match error.kind() {
+            ErrorKind::ObjectNotFound => {
+                Error::unavailable(format!("another request is writing {path}"))
+            }
+            _ => error,
+        })
     }
 
     /// Succeeds if the entry has `content` already.
@@ -206,11 +224,10 @@ impl Log {
         if store.put_if_absent(&path, content.clone()).await? == PutOutcome::Created {
             return Ok(());
         }
-        match store.get_if_present(&path).await? {
-            Some(existing) if existing == content => store.sync(&path).await,
-            Some(_) => Err(Error::corrupt(format!("{path} differs from the entry of the backup"))),
-            None => Err(Error::unavailable(format!("another request is writing {path}"))),
+        if self.read_rejected_entry(&path).await? != content {
+            return Err(Error::corrupt(format!("{path} differs from the entry of the backup")));
         }
+        store.sync(&path).await
     }
 
     /// Deletes the bundles of the imports that have failed, given that entry `last_id` is real.

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future};
 use parking_lot::Mutex;
-use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Reservation, Result, SnapshotId};
 use vlake_storage::Store;
 
 pub use self::content::{ContentCheck, CreateFileCheck};
@@ -33,6 +33,10 @@ use crate::{Catalog, CatalogOptions, DataFile, Snapshot, Table, is_managed_path}
 
 /// A round fails if its lease has lapsed, or if another backup has extended the copy meanwhile.
 const MAX_ROUND_COUNT: usize = 3;
+/// A backup takes at most this fraction of the memory that it shares with other work.
+const MEMORY_DIVISOR: usize = 4;
+/// A backup reads most catalog objects of the copy once.
+const CACHE_SIZE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct BackupReport {
@@ -66,7 +70,9 @@ struct Backup {
     catalog: Catalog,
     destination: BackupDestination,
     create_check: CreateFileCheck,
+    /// The backup's share of `shared_memory`.
     memory: MemoryBudget,
+    shared_memory: MemoryBudget,
     report: Mutex<BackupReport>,
 }
 
@@ -91,15 +97,16 @@ impl Table {
         &self,
         destination: BackupDestination,
         create_check: CreateFileCheck,
-        memory_bytes: usize,
+        shared_memory: MemoryBudget,
     ) -> Result<BackupReport> {
         let environment = self.get_environment().clone();
         let options =
-            CatalogOptions { cache_size_bytes: memory_bytes / 2, ..self.get_options().clone() };
+            CatalogOptions { cache_size_bytes: CACHE_SIZE_BYTES, ..self.get_options().clone() };
         let catalog = Catalog::new(environment, destination.store.clone(), None, options);
         let copy = catalog.insert_table(self.get_name());
-        let (memory, report) = (MemoryBudget::new(memory_bytes / 2), Mutex::default());
-        let backup = Backup { catalog, destination, create_check, memory, report };
+        let memory = MemoryBudget::new(shared_memory.get_capacity_bytes() / MEMORY_DIVISOR);
+        let report = Mutex::default();
+        let backup = Backup { catalog, destination, create_check, memory, shared_memory, report };
         let mut round_count = 0;
         loop {
             round_count += 1;
@@ -127,6 +134,12 @@ impl Table {
 }
 
 impl Backup {
+    /// For one object at a time, because a request that waits for the memory blocks all behind it.
+    async fn reserve_memory(&self, object: &RetainedObject) -> [Reservation; 2] {
+        let size_bytes = object.estimate_memory_bytes().min(self.memory.get_capacity_bytes());
+        [self.memory.reserve(size_bytes).await, self.shared_memory.reserve(size_bytes).await]
+    }
+
     async fn run_round(
         &self,
         table: &Table,
@@ -167,9 +180,7 @@ impl Backup {
         lease.release().await;
         if copied_id < snapshot {
             import.commit().await?;
-        } else if (destination.read_backup_record().await?)
-            .is_none_or(|it| (it.snapshot, it.oldest_snapshot) != (snapshot, oldest_snapshot))
-        {
+        } else {
             destination.write_backup_record(record).await?;
         }
 
@@ -199,7 +210,7 @@ impl Round<'_> {
             {
                 return Ok(());
             }
-            let _reservation = self.backup.memory.reserve(it.estimate_memory_bytes()).await;
+            let _reservation = self.backup.reserve_memory(&it).await;
             match it.check(&self.destination.objects, self.backup.create_check).await {
                 Err(error) if error.kind() == ErrorKind::Corrupt => Err(create_path_error(file)),
                 Err(error) if error.kind() != ErrorKind::ObjectNotFound => Err(error),
@@ -212,7 +223,7 @@ impl Round<'_> {
 
     async fn copy_objects(&self) -> Result<()> {
         let copy = |it: RetainedObject| async move {
-            let _reservation = self.backup.memory.reserve(it.estimate_memory_bytes()).await;
+            let _reservation = self.backup.reserve_memory(&it).await;
             match self.copy_object(&it).await {
                 Err(error) if error.is_damage() => {
                     self.losses.lock().add_object(self.head, it, error)

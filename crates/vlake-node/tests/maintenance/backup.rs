@@ -337,3 +337,36 @@ async fn copy_without_a_record_and_with_a_gap_in_its_last_entries_is_continued()
     source.back_up(&copy).await.unwrap();
     copy.assert_restores(&source.read_history().await.unwrap()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn backup_that_waits_for_its_destination_holds_only_the_memory_of_its_objects() {
+    let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..10).await;
+    copy.0.set_fault_hook(|request| {
+        request.path.ends_with(".parquet").then(|| Fault::Hold(std::future::pending().boxed()))
+    });
+    timeout(Duration::from_secs(1), source.back_up(&copy)).await.unwrap_err();
+    let (_, budget) = source.node.get_write_resources();
+    assert!(budget.try_reserve(budget.get_capacity_bytes() / 10 * 9).is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_across_a_drop_and_a_new_creation_keeps_the_earlier_backup() {
+    let (source, copy) = (TestNode::start(&Role::ALL).await, TestStore::new());
+    source.append_rows(0..10).await;
+    source.back_up(&copy).await.unwrap();
+    let history = source.read_history().await.unwrap();
+    source.append_rows(10..20).await;
+    let dropper = source.clone();
+    let recreate_table = async move {
+        dropper.node.drop_table(TABLE, None).await.unwrap();
+        dropper.create_table(TABLE).await;
+        dropper.expire_history().await;
+    };
+    let recreate_table = recreate_table.boxed().shared();
+    copy.0.set_fault_hook(move |request| {
+        request.path.ends_with(".parquet").then(|| Fault::Hold(recreate_table.clone().boxed()))
+    });
+    assert_eq!(source.back_up(&copy).await.unwrap_err().kind(), ErrorKind::InvalidArgument);
+    copy.assert_restores(&history).await;
+}

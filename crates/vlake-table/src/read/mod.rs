@@ -30,7 +30,7 @@ use crate::{ExactSearch, LoadedFile, Residency, Selection, merge_neighbors};
 use attributes::AttributeRead;
 pub(crate) use columns::LeafDecoder;
 pub use columns::{ColumnBudgets, ColumnRead};
-pub(crate) use file::{OpenFile, Source};
+pub(crate) use file::{FetchedRange, OpenFile, Source};
 pub use stream::{EncodedBatch, RowStream, VectorBatch};
 
 /// The `f32` size of a block of a loaded file.

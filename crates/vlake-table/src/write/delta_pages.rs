@@ -1,5 +1,7 @@
-//! DuckDB computes the deltas of INT32 values in 64 bits, and the `parquet` crate refuses those that
-//! overflow 32. This hands it such pages as PLAIN.
+//! Hands the `parquet` crate the pages of a column in a form that it can read.
+//!
+//! DuckDB computes the deltas of INT32 values in 64 bits, and the crate refuses those that overflow 32.
+//! Such pages become PLAIN. It takes a page without values for the end of the column, so those are skipped.
 
 use bytes::Bytes;
 use parquet::basic::Encoding;
@@ -9,12 +11,13 @@ use vlake_core::Result;
 
 use crate::page::{ByteReader, MaxLevels, decode_int32_deltas};
 
-pub(super) struct Int32Pages {
+pub(super) struct ReadablePages {
     pub pages: Box<dyn PageReader>,
     pub levels: MaxLevels,
+    pub is_int32: bool,
 }
 
-impl Int32Pages {
+impl ReadablePages {
     fn convert_page(&self, page: &mut Page) -> Result<()> {
         let entry_count = page.num_values() as usize;
         let (body, encoding, values_offset) = match page {
@@ -45,7 +48,7 @@ impl Int32Pages {
     }
 }
 
-impl Iterator for Int32Pages {
+impl Iterator for ReadablePages {
     type Item = ParquetResult<Page>;
 
     fn next(&mut self) -> Option<Self::Item> {
@@ -53,18 +56,29 @@ impl Iterator for Int32Pages {
     }
 }
 
-impl PageReader for Int32Pages {
+impl PageReader for ReadablePages {
     fn get_next_page(&mut self) -> ParquetResult<Option<Page>> {
+        self.peek_next_page()?;
         let Some(mut page) = self.pages.get_next_page()? else { return Ok(None) };
-        self.convert_page(&mut page).map_err(|error| ParquetError::External(error.into()))?;
+        if self.is_int32 {
+            self.convert_page(&mut page).map_err(|error| ParquetError::External(error.into()))?;
+        }
         Ok(Some(page))
     }
 
     fn peek_next_page(&mut self) -> ParquetResult<Option<PageMetadata>> {
-        self.pages.peek_next_page()
+        loop {
+            match self.pages.peek_next_page()? {
+                Some(PageMetadata { num_levels: Some(0), is_dict: false, .. }) => {
+                    self.pages.skip_next_page()?;
+                }
+                metadata => return Ok(metadata),
+            }
+        }
     }
 
     fn skip_next_page(&mut self) -> ParquetResult<()> {
+        self.peek_next_page()?;
         self.pages.skip_next_page()
     }
 }

@@ -11,7 +11,7 @@ use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::writer::SerializedRowGroupWriter;
 use parquet::schema::types::ColumnDescPtr;
 
-use super::delta_pages::Int32Pages;
+use super::delta_pages::ReadablePages;
 use super::vector_chunk::{FlatValues, encode_vector_chunk};
 use crate::InputRules;
 use crate::page::MaxLevels;
@@ -100,12 +100,12 @@ impl<T: DataType> TypedBuffer<T> {
 }
 
 impl<T: DataType> LeafBuffer for TypedBuffer<T> {
-    fn start_chunk(&mut self, mut pages: Box<dyn PageReader>) {
-        if T::get_physical_type() == PhysicalType::INT32 {
-            let (repetition, definition) =
-                (self.column.max_rep_level() as u8, self.column.max_def_level() as u8);
-            pages = Box::new(Int32Pages { pages, levels: MaxLevels { repetition, definition } });
-        }
+    fn start_chunk(&mut self, pages: Box<dyn PageReader>) {
+        let (repetition, definition) =
+            (self.column.max_rep_level() as u8, self.column.max_def_level() as u8);
+        let (levels, is_int32) =
+            (MaxLevels { repetition, definition }, T::get_physical_type() == PhysicalType::INT32);
+        let pages = Box::new(ReadablePages { pages, levels, is_int32 });
         self.reader = Some(ColumnReaderImpl::new(self.column.clone(), pages));
     }
 

@@ -1,5 +1,7 @@
 //! Replaces data files by copies without their deleted rows. Only a purge does this.
 
+mod stored_file;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -11,11 +13,13 @@ use vlake_catalog::{
 };
 use vlake_core::{Deadline, Error, ErrorKind, FileId, MemoryBudget, Priority, Result};
 
+use self::stored_file::StoredFile;
 use super::prepare::{PreparedWrite, remove_known_columns};
 use super::replacement::ReplacementPlan;
 use super::validate::{MemoryShare, Validation};
 use super::{ParquetSplitter, WriteGate, Writer};
 use crate::errors::add_file_context;
+use crate::layout::FileLayout;
 use crate::read::{OpenFile, Source};
 use crate::{InputRules, RowPositions};
 
@@ -23,8 +27,9 @@ use crate::{InputRules, RowPositions};
 const MAX_COPY_SIZE_BYTES: usize = 32 << 20;
 /// A copy is held as values with their levels, as a column chunk and as a file.
 const COPY_MEMORY_FACTOR: usize = 6;
-/// The copies of one file take at most one part in this many of the memory for writes.
-const MEMORY_DIVISOR: usize = 4;
+/// A call takes at most this fraction of the memory for writes, unless a single page needs more. Half
+/// of that is for the copies.
+const MEMORY_DIVISOR: usize = 2;
 const CONCURRENT_FILE_COUNT: usize = 8;
 
 /// A file, with all of its rows that a snapshot has deleted.
@@ -45,7 +50,8 @@ impl Writer {
         gate: &dyn WriteGate,
     ) -> Result<Receipt> {
         let _lease = table.hold_fence(head);
-        let copies = stream::iter(0..files.len()).map(|index| self.copy_file(head, &files[index]));
+        let share = &MemoryBudget::new(self.memory_budget.get_capacity_bytes() / MEMORY_DIVISOR);
+        let copies = stream::iter(0..files.len()).map(|it| self.copy_file(head, &files[it], share));
         let copies = copies.buffered(CONCURRENT_FILE_COUNT).try_concat().await?;
         let (removed_files, deleted_rows): (BTreeMap<_, _>, BTreeMap<_, _>) =
             files.into_iter().map(|it| ((it.id, it.record), (it.id, it.deleted_rows))).unzip();
@@ -64,44 +70,55 @@ impl Writer {
     }
 
     /// The copies are staged under `head`, whose deleted rows they lack.
-    async fn copy_file(&self, head: &Snapshot, file: &PurgedFile) -> Result<Vec<DataFile>> {
+    async fn copy_file(
+        &self,
+        head: &Snapshot,
+        file: &PurgedFile,
+        share: &MemoryBudget,
+    ) -> Result<Vec<DataFile>> {
         let PurgedFile { id, record, deleted_rows } = file;
         if deleted_rows.len() == u64::from(record.row_count) {
             return Ok(Vec::new());
         }
-        let capacity_bytes = self.memory_budget.get_capacity_bytes();
-        let copy_size_bytes =
-            MAX_COPY_SIZE_BYTES.min(capacity_bytes / MEMORY_DIVISOR / COPY_MEMORY_FACTOR);
-        let memory_bytes = record.size_bytes as usize + COPY_MEMORY_FACTOR * copy_size_bytes;
-        if memory_bytes > capacity_bytes {
+        let open_file = OpenFile::new(record, Source::Store(self.store.clone()))?;
+        let (capacity_bytes, share_bytes) =
+            (self.memory_budget.get_capacity_bytes(), share.get_capacity_bytes());
+        let copy_size_bytes = MAX_COPY_SIZE_BYTES.min(share_bytes / 2 / COPY_MEMORY_FACTOR);
+        let copy_memory_bytes = COPY_MEMORY_FACTOR * copy_size_bytes;
+        let is_streamed = copy_memory_bytes + record.size_bytes as usize > share_bytes;
+        let page_bytes = measure_largest_page(&open_file.layout);
+        if is_streamed && page_bytes > capacity_bytes {
             let message = format!(
-                "copying {:?} needs {memory_bytes} bytes, but the node's memory limit leaves \
+                "a page of {:?} needs {page_bytes} bytes, but the node's memory limit leaves \
                  {capacity_bytes} for writes: send the purge to a larger node",
                 record.path
             );
             return Err(Error::new(ErrorKind::TooLarge, message));
         }
+        let memory_bytes = match is_streamed {
+            true => (copy_memory_bytes + page_bytes).clamp(share_bytes, capacity_bytes),
+            false => copy_memory_bytes + record.size_bytes as usize,
+        };
+        let _share = share.reserve(memory_bytes.min(share_bytes)).await;
         let _memory = self.memory_budget.reserve(memory_bytes).await;
 
         let (settings, options) = (head.get_settings().clone(), self.options.clone());
         let rules = Arc::new(InputRules { options, ..InputRules::new(settings) });
         let positions = RowPositions::from_file(record)?.list_hidden_positions(deleted_rows);
-        let open_file = OpenFile::new(record, Source::Store(self.store.clone()))?;
-        let content = open_file.fetch_range(0..record.size_bytes).await?;
-        let splitter_rules = rules.clone();
+        let start = if is_streamed { open_file.layout.footer.start } else { 0 };
+        let stored_file = StoredFile::open(open_file, start..record.size_bytes).await?;
+        let (splitter_rules, reader) = (rules.clone(), stored_file.clone());
         let open = move || {
-            let splitter =
-                ParquetSplitter::new(&splitter_rules, content.verify()?, &[], copy_size_bytes)?;
+            let splitter = ParquetSplitter::new(&splitter_rules, reader, &[], copy_size_bytes)?;
             Ok(splitter.omit_rows(positions))
         };
-        let compute = self.environment.get_compute();
-        let add_path = |error| add_file_context(error, &record.path);
-        let mut splitter = compute.run(Priority::Background, open).await.map_err(add_path)?;
+        let add_path = |error| add_file_context(stored_file.explain_error(error), &record.path);
+        let mut splitter = self.run_splitter(is_streamed, open).await?.map_err(add_path)?;
         let mut copies = Vec::new();
         loop {
             let piece;
             (piece, splitter) =
-                compute.run(Priority::Background, move || (splitter.next(), splitter)).await;
+                self.run_splitter(is_streamed, move || (splitter.next(), splitter)).await?;
             let Some((_, content)) = piece.transpose().map_err(add_path)? else { break };
             copies.push(self.stage_copy(head, &rules, content).await.map_err(add_path)?);
         }
@@ -116,6 +133,19 @@ impl Writer {
             return Err(add_path(Error::internal(format!("its copies have {row_count} rows"))));
         }
         Ok(copies)
+    }
+
+    /// The splitter of a streamed file waits for the store, which no compute thread may do.
+    async fn run_splitter<T: Send + 'static>(
+        &self,
+        is_streamed: bool,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        if !is_streamed {
+            return Ok(self.environment.get_compute().run(Priority::Background, job).await);
+        }
+        let output = tokio::task::spawn_blocking(job).await;
+        output.map_err(|error| Error::internal("the copy of a file has failed").with_source(error))
     }
 
     async fn stage_copy(
@@ -138,4 +168,11 @@ impl Writer {
         self.store.put(&file.path, content).await?;
         Ok(remove_known_columns(file, &mut head.get_columns().clone()))
     }
+}
+
+/// The memory of the largest page that `layout` describes. The other pages are small.
+fn measure_largest_page(layout: &FileLayout) -> usize {
+    let pages = layout.page_maps.iter().flat_map(|map| &map.pages);
+    let sizes = pages.map(|page| page.size_bytes as usize);
+    sizes.fold(layout.vectors.get_max_pages_memory_bytes(), usize::max)
 }
