@@ -254,7 +254,7 @@ impl From<Entry> for log::Entry {
     fn from(Entry(snapshot, body): Entry) -> Self {
         let body = match body {
             Body::CreateTable(key, uuid, settings) => {
-                log::Body::CreateTable { key, uuid, settings, attributes: Vec::new() }
+                log::Body::CreateTable { key, uuid, settings, attributes: Vec::new(), name: None }
             }
             Body::DropTable(key, created_snapshot, retention_seconds) => {
                 log::Body::DropTable { key, created_snapshot, retention_seconds }

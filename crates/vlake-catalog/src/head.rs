@@ -3,8 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use futures::stream::FuturesOrdered;
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{TryStreamExt, future};
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
@@ -17,6 +16,10 @@ use crate::{Snapshot, files};
 
 /// The number of entries that a node asks for at once when it has found that it is behind.
 pub(crate) const READ_AHEAD_COUNT: u64 = 3;
+
+/// A check of the log's end is valid for this many times its own duration, up to the limit below.
+const CHECK_VALIDITY_FACTOR: u32 = 50;
+const MAX_CHECK_VALIDITY: Duration = Duration::from_secs(1);
 
 /// Searches in flight name the last few snapshots, so they stay in memory for a while, even if
 /// they exceed a small cache by the size below.
@@ -35,9 +38,13 @@ pub(crate) struct Head {
 }
 
 impl Head {
+    fn get_nonce(&self) -> u64 {
+        self.snapshot.as_ref().map_or(0, |it| it.get_state().entry_nonce)
+    }
+
     /// The entry that follows this head.
     pub fn create_entry(&self, objects: &Objects, body: Body) -> Entry {
-        let parent_nonce = self.snapshot.as_ref().map_or(0, |it| it.get_state().entry_nonce);
+        let parent_nonce = self.get_nonce();
         let (nonce, writer) = (objects.environment.generate_u64(), objects.writer);
         Entry {
             snapshot: self.id + 1,
@@ -82,6 +89,8 @@ pub(crate) struct HeadCache {
     /// These two only avoid duplicate work: every node derives the same state from an entry.
     apply_lock: Mutex<()>,
     catch_up_lock: Mutex<()>,
+    /// The time from which a probe must check the log's end again.
+    next_check_at: RwLock<Instant>,
 }
 
 impl HeadCache {
@@ -93,6 +102,7 @@ impl HeadCache {
             id_watch: watch::Sender::new(0),
             apply_lock: Mutex::default(),
             catch_up_lock: Mutex::default(),
+            next_check_at: Instant::now().into(),
         }
     }
 
@@ -217,26 +227,52 @@ impl HeadCache {
     }
 
     /// The freshness probe: on success, the cached head is at least the log's head at the time of
-    /// the call. With nothing new, that takes one request.
+    /// the call. With nothing new, that takes one request, and now and then two more beside it.
     pub async fn probe_store(&self) -> Result<()> {
-        let id = self.get_id();
-        match self.log.read_if_present(id + 1).await? {
-            None => Ok(()),
-            Some(entry) => Box::pin(self.read_ahead(id, Some(entry))).await,
+        let (id, started_at) = (self.get_id(), Instant::now());
+        if started_at < *self.next_check_at.read() {
+            return match self.log.read_if_present(id + 1).await? {
+                None => Ok(()),
+                Some(entry) => Box::pin(self.read_ahead(id, Some(entry))).await,
+            };
         }
+        let head = self.get();
+        let (first, has_later_entry, ()) = Box::pin(future::try_join3(
+            self.log.read_if_present(id + 1),
+            self.log.contains(id + 2),
+            self.check_head(&head),
+        ))
+        .await?;
+        let validity = (started_at.elapsed() * CHECK_VALIDITY_FACTOR).min(MAX_CHECK_VALIDITY);
+        if first.is_some() {
+            Box::pin(self.read_ahead(id, first)).await?;
+        } else if has_later_entry {
+            Box::pin(self.catch_up(id + 2)).await?;
+        }
+        *self.next_check_at.write() = started_at + validity;
+        Ok(())
+    }
+
+    async fn check_head(&self, head: &Head) -> Result<()> {
+        let result = self.log.check_known_entry(head.id, head.get_nonce()).await;
+        result.inspect_err(|_| *self.next_check_at.write() = Instant::now())
     }
 
     /// As [`Self::probe_store`], for a caller that expects entries after `id`, an earlier head.
     pub async fn read_ahead(&self, id: SnapshotId, first: Option<Entry>) -> Result<()> {
         if id == 0 {
-            return self.catch_up().await;
+            return self.catch_up(1).await;
         }
         let first_id = id + 1 + u64::from(first.is_some());
-        let reads = (first_id..first_id + READ_AHEAD_COUNT).map(|id| self.log.read_if_present(id));
-        let reads: FuturesOrdered<_> = reads.collect();
-        let mut entries = futures::stream::iter(first.map(|entry| Ok(Some(entry)))).chain(reads);
-        while let Some(entry) = entries.next().await {
-            let Some(entry) = entry? else { return Ok(()) };
+        let end_id = first_id + READ_AHEAD_COUNT;
+        let reads = future::try_join_all((first_id..end_id).map(|id| self.log.read_if_present(id)));
+        // A put may have created the next entry behind a gap, before it noticed the gap.
+        let (entries, has_more, ()) =
+            future::try_join3(reads, self.log.contains(end_id), self.check_head(&self.get()))
+                .await?;
+        let last_id = entries.iter().flatten().last().map_or(0, |entry| entry.snapshot);
+        let last_id = if has_more { end_id } else { last_id.max(first_id - 1) };
+        for entry in first.into_iter().chain(entries.into_iter().map_while(|entry| entry)) {
             if entry.snapshot > self.get_id() {
                 self.log.sync(entry.snapshot).await?;
             }
@@ -246,17 +282,25 @@ impl HeadCache {
                 result => result?,
             }
         }
-        self.catch_up().await
+        // An absent entry before `last_id` is lost, or was created after its read.
+        if has_more || self.get_id() < last_id { self.catch_up(last_id).await } else { Ok(()) }
     }
 
-    /// Searches for the head, and replays to it from the cached head or from its checkpoint.
-    async fn catch_up(&self) -> Result<()> {
+    /// If entry `first_id` exists, searches for the head from there, and replays to it from the cached
+    /// head or from its checkpoint. Fails if that needs a lost entry.
+    pub async fn catch_up(&self, first_id: SnapshotId) -> Result<()> {
         let _guard = self.catch_up_lock.lock().await;
         let head = self.get();
-        if !self.log.contains(head.id + 1).await? {
+        let first_id = first_id.max(head.id + 1);
+        let (is_present, ()) =
+            future::try_join(self.log.contains(first_id), self.check_head(&head)).await?;
+        if !is_present {
             return Ok(());
         }
-        let id = self.log.find_head(head.id + 1).await?;
+        let id = match head.id {
+            0 => self.log.find_last_entry(first_id).await?,
+            _ => self.log.find_head_behind_lost_entry(first_id).await?,
+        };
         let cached = head.snapshot.map(|snapshot| snapshot.get_state().clone());
         let (start, ()) =
             future::try_join(self.log.load_start(id, cached), self.log.sync(id)).await?;
@@ -267,6 +311,12 @@ impl HeadCache {
                 while let Some(loaded) = entries.try_next().await? {
                     self.advance_loaded(loaded).await?;
                 }
+            }
+            Some(start) if head.id == 0 => {
+                let replay = self.log.replay_until(start.clone(), id);
+                let (state, ()) =
+                    future::try_join(replay, self.log.detect_partial_copy(&start)).await?;
+                self.install(id, Some(state), None);
             }
             Some(start) => self.install(id, Some(self.log.replay_until(start, id).await?), None),
             None => self.install(id, None, None),

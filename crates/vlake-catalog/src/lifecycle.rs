@@ -47,6 +47,7 @@ impl Table {
                 uuid,
                 settings: settings.clone(),
                 attributes: attributes.to_vec(),
+                name: Some(self.get_name().to_owned()),
             }),
             Some(_) => {
                 let message = format!("table {:?} already exists", self.get_name());

@@ -1,7 +1,7 @@
 //! The log of one table name: entries 1, 2, ... without gaps, each created by put-if-absent.
 //!
 //! No entry is ever deleted. So a paused writer cannot create an old entry again, and the absence of
-//! entry N+1 proves that N is the head.
+//! entry N+1 proves that N is the head. `log_checks` notices where that assumption fails.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -22,6 +22,7 @@ use crate::apply::apply;
 use crate::backup::BackupRecord;
 use crate::command::{Change, Command, Payload, StoredCommand};
 use crate::keys::CommitKey;
+use crate::log_checks::CopyProgress;
 use crate::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::state::{CheckpointRef, Identity, State};
 use crate::{AttributeDefinition, TableSettings, format_v1, paths};
@@ -68,6 +69,9 @@ pub(crate) enum Body {
         uuid: u128,
         settings: TableSettings,
         attributes: Vec<AttributeDefinition>,
+        /// `None` before version 3.
+        #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+        name: Option<String>,
     },
     DropTable {
         key: CommitKey,
@@ -93,6 +97,7 @@ pub(crate) struct Log {
     pub objects: Arc<Objects>,
     /// As last read, if the table is a backup.
     pub backup_record: Arc<Mutex<Option<BackupRecord>>>,
+    pub copy_progress: Arc<Mutex<CopyProgress>>,
 }
 
 impl Log {
@@ -159,8 +164,11 @@ impl Log {
     pub async fn put(&self, entry: &Entry) -> Result<bool> {
         let path = self.get_path(entry.snapshot);
         self.objects.store.expect_put_if_absent(&self.get_path(entry.snapshot + 1));
-        let put = self.objects.store.put_if_absent(&path, ENTRY_FORMAT.encode(entry));
-        Ok(self.run_request(&path, put).await? == PutOutcome::Created)
+        let put = async {
+            let put = self.objects.store.put_if_absent(&path, ENTRY_FORMAT.encode(entry));
+            Ok(self.run_request(&path, put).await? == PutOutcome::Created)
+        };
+        self.put_between_neighbors(entry, put).await
     }
 
     /// Makes an entry durable, since its writer may have died before it did. Its predecessors are
@@ -241,7 +249,8 @@ impl Log {
     ) -> Result<Option<State>> {
         let id = loaded.entry.snapshot;
         match (&loaded.entry.body, state) {
-            (Body::CreateTable { uuid, settings, attributes, .. }, _) => {
+            (Body::CreateTable { uuid, settings, attributes, name, .. }, _) => {
+                name.iter().try_for_each(|name| self.check_table_name(name))?;
                 let (name, settings) = (self.table.to_string(), settings.clone());
                 let identity = Identity { name, uuid: *uuid, created_snapshot: id, settings };
                 let mut state = State { entry_nonce: loaded.entry.nonce, ..State::new(identity) };
@@ -302,7 +311,11 @@ impl Log {
         Ok(match self.read(id).await?.body {
             Body::CreateTable { .. } => Some(CheckpointRef { snapshot: id, root: None }),
             Body::DropTable { .. } => None,
-            Body::Commands { checkpoint, .. } => Some(checkpoint),
+            Body::Commands { checkpoint, .. } => {
+                let owner = checkpoint.root.as_ref().and_then(|root| root.split_once('/'));
+                owner.iter().try_for_each(|(name, _)| self.check_table_name(name))?;
+                Some(checkpoint)
+            }
         })
     }
 

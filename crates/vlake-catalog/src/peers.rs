@@ -126,10 +126,15 @@ impl Table {
                 break;
             }
         }
-        match self.inner.head.get_id() {
-            id if id >= update.head => Ok(()),
-            id => self.inner.head.read_ahead(id, None).await,
+        let head = &self.inner.head;
+        if head.get_id() < update.head {
+            head.read_ahead(head.get_id(), None).await?;
         }
+        if head.get_id() < update.head {
+            // An entry in between is lost.
+            head.catch_up(update.head).await?;
+        }
+        Ok(())
     }
 
     /// Sends the entries after `after` to all peers, so that their next probe finds nothing new. Tries

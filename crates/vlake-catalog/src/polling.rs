@@ -76,6 +76,12 @@ impl Table {
 
     pub(crate) async fn poll_head(&self) -> Result<()> {
         let cluster = self.inner.peers.as_ref().map(|peers| &peers.cluster);
-        self.inner.poll_schedule.run_if_due(cluster, self.get_options(), self.refresh_head()).await
+        // One request. A probe would also check the log's end, which each commit does anyway.
+        let poll = async {
+            let id = self.inner.head.get_id();
+            let is_behind = id == 0 || self.inner.log.contains(id + 1).await?;
+            if is_behind { self.refresh_head().await } else { Ok(()) }
+        };
+        self.inner.poll_schedule.run_if_due(cluster, self.get_options(), poll).await
     }
 }

@@ -64,7 +64,12 @@ pub struct SnapshotSummary {
 impl Table {
     pub(crate) fn new(name: &str, objects: Arc<Objects>, cluster: Option<Cluster>) -> Self {
         objects.table_count.fetch_add(1, Ordering::Relaxed);
-        let log = Log { table: name.into(), objects, backup_record: Arc::default() };
+        let log = Log {
+            table: name.into(),
+            objects,
+            backup_record: Arc::default(),
+            copy_progress: Arc::default(),
+        };
         let (count, lifecycle) = (OLD_SNAPSHOT_COUNT, DefaultLifecycle::default());
         let inner = TableInner {
             peers: cluster.map(|cluster| Peers::new(cluster, name)),

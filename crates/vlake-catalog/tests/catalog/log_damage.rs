@@ -1,7 +1,12 @@
 //! Logs with lost entries, and logs that mix the entries of two copies of a store.
 
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::sleep;
+use vlake_catalog::{CatalogOptions, Operation};
 use vlake_core::ErrorKind;
-use vlake_storage::Store;
+use vlake_storage::{Fault, Store};
 
 use crate::harness::*;
 
@@ -51,4 +56,152 @@ async fn entry_from_a_diverged_copy_of_the_store_is_not_applied() {
     assert_eq!(get_error_kind(copy_node.table.get_fresh_head().await), Some(ErrorKind::Corrupt));
     let problems = copy_node.table.verify().await.unwrap().problems;
     assert!(problems[0].contains("different copies of the store"), "{problems:?}");
+}
+
+async fn create_log(entry_count: u64) -> (Fixture, Node) {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let node = fixture.start_node().await;
+    for _ in 1..entry_count {
+        node.delete(&[1]).await;
+    }
+    (fixture, node)
+}
+
+async fn commit_delete(node: &Node) -> Option<ErrorKind> {
+    get_error_kind(node.commit(Operation::Delete { ids: create_ids([1]) }).await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn starting_node_takes_no_gap_for_the_end_of_the_log() {
+    let (fixture, _) = create_log(100).await;
+    for lost_ids in (2..100).map(|id| id..id + 1).chain([9..99, 2..100, 60..90]) {
+        let mut entries = Vec::new();
+        for path in lost_ids.clone().map(format_entry_path) {
+            entries.push((fixture.store.get(&path).await.unwrap(), path.clone()));
+            fixture.store.delete(&path).await.unwrap();
+        }
+        let catalog = fixture.create_catalog();
+        let error_kind = get_error_kind(catalog.open_table(TABLE).await);
+        assert_eq!(error_kind, Some(ErrorKind::Corrupt), "{lost_ids:?}");
+        for (content, path) in entries {
+            fixture.store.put(&path, content).await.unwrap();
+        }
+        let head = catalog.open_table(TABLE).await.unwrap().get_fresh_head().await;
+        assert_eq!(head.unwrap().get_id(), 100);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_is_behind_a_lost_entry_neither_answers_nor_fills_the_gap() {
+    for lost_id in 6..40 {
+        let (fixture, behind) = create_log(5).await;
+        let writer = fixture.start_node().await;
+        while writer.delete(&[1]).await.snapshot < 40 {}
+        fixture.store.delete(&format_entry_path(lost_id)).await.unwrap();
+        assert!(commit_delete(&behind).await.is_some(), "{lost_id}");
+        assert!(!fixture.contains(&format_entry_path(lost_id)).await);
+        let error_kind = get_error_kind(behind.table.get_fresh_head().await);
+        assert_eq!(error_kind, Some(ErrorKind::Corrupt), "{lost_id}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_refuses_a_table_that_was_restored_under_it() {
+    // The restored log is shorter than the node's, or has since grown as long or past a checkpoint.
+    for (entry_count, latency_ms) in [(5, 0), (5, 30), (10, 0), (11, 0), (300, 0)] {
+        let (fixture, node) = create_log(10).await;
+        let latency = Duration::from_millis(latency_ms);
+        node.store.set_fault_hook(move |_| Some(Fault::PauseBefore(sleep(latency).boxed())));
+        for id in 6..=10 {
+            fixture.store.delete(&format_entry_path(id)).await.unwrap();
+        }
+        let restarted = fixture.start_node().await;
+        while restarted.get_head().await.get_id() < entry_count {
+            restarted.delete(&[2]).await;
+        }
+        sleep(Duration::from_secs(1)).await;
+        let entries = fixture.list_paths("/log/").await;
+        assert_eq!(commit_delete(&node).await, Some(ErrorKind::Corrupt));
+        if latency.is_zero() {
+            assert_eq!(fixture.list_paths("/log/").await, entries);
+        }
+        let error = node.table.get_fresh_head().await.unwrap_err();
+        assert!(error.to_string().contains("restart all nodes"), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_table_under_another_name_does_not_open() {
+    for file_count in [0, 1, 40] {
+        let fixture = Fixture::new().await;
+        let node = fixture.start_node().await;
+        for id in 0..file_count {
+            node.append(&[id]).await;
+        }
+        sleep(Duration::from_secs(1)).await;
+        for path in fixture.list_paths("").await {
+            let content = fixture.store.get(&path).await.unwrap();
+            fixture.store.put(&path.replacen(TABLE, "copy", 1), content).await.unwrap();
+        }
+        let error = node.catalog.open_table("copy").await.err().unwrap();
+        assert!(error.to_string().contains("is a copy of table \"media\""), "{error}");
+        assert!(node.catalog.open_log("copy").await.unwrap().collect_garbage().await.is_err());
+        assert_eq!(node.read_ids().await.len() as i64, file_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn catalog_object_with_the_content_of_another_one_is_damaged() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    for id in 0..60 {
+        node.append(&[id, id + 100]).await;
+        node.delete(&[id]).await;
+        if id % 20 == 10 {
+            node.rebuild().await;
+        }
+    }
+    sleep(Duration::from_secs(1)).await;
+    node.assert_verified().await;
+    for extension in [".deletions", ".keys", ".tombstones", ".checkpoint"] {
+        let paths = fixture.list_paths(extension).await;
+        let [.., other, path] = &paths[..] else { panic!("{extension} has {paths:?}") };
+        let content = fixture.store.get(path).await.unwrap();
+        fixture.store.put(path, fixture.store.get(other).await.unwrap()).await.unwrap();
+        let problems = node.table.verify().await.unwrap().problems;
+        let is_reported = |it: &String| it.contains(path) && it.contains("another path");
+        assert!(problems.iter().any(is_reported), "{path}: {problems:?}");
+        fixture.store.put(path, content).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_that_is_still_being_copied_takes_no_commit() {
+    for is_completed in [true, false] {
+        let fixture = Fixture::new().await;
+        let original = fixture.start_node().await;
+        for id in 2..=10 {
+            original.append(&[id]).await;
+        }
+        let mut entries = Vec::new();
+        for path in (5..=10).map(format_entry_path) {
+            entries.push((fixture.store.get(&path).await.unwrap(), path.clone()));
+            fixture.store.delete(&path).await.unwrap();
+        }
+        let node = fixture.start_node().await;
+        for (content, path) in entries.drain(..if is_completed { 5 } else { 2 }) {
+            sleep(Duration::from_secs(40)).await;
+            assert_eq!(commit_delete(&node).await, Some(ErrorKind::Unavailable));
+            assert!(!fixture.contains(&path).await);
+            fixture.store.put(&path, content).await.unwrap();
+        }
+        if is_completed {
+            let (content, path) = entries.remove(0);
+            fixture.store.put(&path, content).await.unwrap();
+        } else {
+            assert_eq!(commit_delete(&node).await, Some(ErrorKind::Unavailable));
+            sleep(Duration::from_secs(60)).await;
+        }
+        assert_eq!(node.delete(&[1]).await.snapshot, if is_completed { 11 } else { 7 });
+    }
 }

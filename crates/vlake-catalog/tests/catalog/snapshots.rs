@@ -45,7 +45,7 @@ async fn cold_node_reads_every_snapshot_as_the_writer_saw_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn cold_start_reads_no_chunk_and_commits_and_warm_path_lookups_read_nothing() {
+async fn cold_start_and_commits_read_no_chunk_and_warm_path_lookups_read_nothing() {
     let fixture = Fixture::new().await;
     let node = fixture.start_node().await;
     for id in 0..1500 {
@@ -54,7 +54,8 @@ async fn cold_start_reads_no_chunk_and_commits_and_warm_path_lookups_read_nothin
     let cold = fixture.start_node().await;
     let count_reads = |node: &Node| node.store.get_totals(RequestKind::Get).request_count;
     assert!(count_reads(&cold) < 25 && cold.store.get_totals(RequestKind::Head).request_count < 70);
-    assert_eq!(cold.store.get_totals(RequestKind::List).request_count, 0);
+    // One page at each level of the log's directories, and of the data directories.
+    assert_eq!(cold.store.get_totals(RequestKind::List).request_count, 5);
 
     cold.get_head().await.prefetch_file_paths().await.unwrap();
     let heads = [node.get_head().await, cold.get_head().await];
@@ -63,8 +64,10 @@ async fn cold_start_reads_no_chunk_and_commits_and_warm_path_lookups_read_nothin
         let paths = join_all(heads.iter().map(|head| head.get_file_path(file_id))).await;
         assert_eq!(paths[0].as_ref().unwrap(), paths[1].as_ref().unwrap());
     }
-    node.delete(&[1]).await;
     assert_eq!([&node, &cold].map(count_reads), read_counts);
+    // A commit reads only the entry before its own.
+    node.delete(&[1]).await;
+    assert_eq!(count_reads(&node), read_counts[0] + 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,168 @@
+//! Checks that the log is what its readers and writers assume. The absence of entry N+1 proves that N is
+//! the head only while no entry is lost, and nobody has restored an earlier copy of the table.
+
+use std::time::Duration;
+
+use futures::future::{self, MaybeDone};
+use futures::{StreamExt, TryStreamExt};
+use tokio::time::{Instant, timeout};
+use vlake_core::{Error, Result, SnapshotId};
+use vlake_storage::ObjectMetadata;
+
+use crate::log::{Entry, Log};
+use crate::paths::{self, Scope};
+use crate::state::State;
+
+/// A put waits this long for the check of its neighbors. On a slower store the two overlap.
+const NEIGHBOR_CHECK_DELAY: Duration = Duration::from_millis(10);
+
+/// A log that lacks its last entries takes no commit until it has not grown for this long. After that it
+/// counts as complete, as a copy of a table that was being written may stay that way.
+const COPY_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_LISTED_FILE_COUNT: usize = 1000;
+
+/// What tells that the table's directory is still being copied into the store.
+#[derive(Default)]
+pub(crate) struct CopyProgress {
+    /// An object of the table names this entry.
+    last_id: SnapshotId,
+    /// The entry whose put was last refused, and the time of its first refusal.
+    refused_put: Option<(SnapshotId, Instant)>,
+}
+
+impl Log {
+    /// Finds the last entry that the backup record or a data file of the table of `state` names.
+    pub async fn detect_partial_copy(&self, state: &State) -> Result<()> {
+        let record = *self.backup_record.lock();
+        self.copy_progress.lock().last_id = match record {
+            Some(record) => record.snapshot,
+            None => self.find_last_staging_snapshot(state).await?,
+        };
+        Ok(())
+    }
+
+    async fn find_last_staging_snapshot(&self, state: &State) -> Result<SnapshotId> {
+        let namespace = state.get_namespace();
+        let buckets = self.list_numbered_directories(namespace.get_data_directory()).await?;
+        let Some(bucket) = buckets.first() else { return Ok(0) };
+        let find_last =
+            |last: SnapshotId, object: ObjectMetadata| match namespace.parse_scope(&object.path) {
+                Some(Scope::Staged(seen)) => future::ok(last.max(seen)),
+                _ => future::ok(last),
+            };
+        self.objects.store.list(bucket).take(MAX_LISTED_FILE_COUNT).try_fold(0, find_last).await
+    }
+
+    fn check_copy_progress(&self, id: SnapshotId) -> Result<()> {
+        let mut progress = self.copy_progress.lock();
+        if id > progress.last_id {
+            return Ok(());
+        }
+        let refused_put = progress.refused_put.filter(|(refused_id, _)| *refused_id == id);
+        let (_, refused_at) =
+            *progress.refused_put.insert(refused_put.unwrap_or((id, Instant::now())));
+        if refused_at.elapsed() >= COPY_TIMEOUT {
+            *progress = CopyProgress::default();
+            return Ok(());
+        }
+        Err(Error::unavailable(format!(
+            "table {:?} has an object of snapshot {}, but its log ends before entry {id}, so it may be \
+             a copy in progress. It takes writes once the log is complete, or has not grown for {COPY_TIMEOUT:?}",
+            self.table, progress.last_id
+        )))
+    }
+
+    /// Fails unless entry `id`, which this node has read, is still in the store. A `nonce` of 0 is unknown.
+    pub async fn check_known_entry(&self, id: SnapshotId, nonce: u64) -> Result<()> {
+        let is_known = |entry: Entry| nonce == 0 || entry.nonce == nonce;
+        if id == 0 || self.read_if_present(id).await?.is_some_and(is_known) {
+            return Ok(());
+        }
+        Err(Error::corrupt(format!(
+            "log entry {} has been deleted or replaced since this node read it. If the table was \
+             restored from a copy, restart all nodes. Otherwise restore that entry",
+            self.get_path(id)
+        )))
+    }
+
+    /// Runs `put`, unless `entry` would follow a gap or fill one. Returns whether it created the entry.
+    pub async fn put_between_neighbors(
+        &self,
+        entry: &Entry,
+        put: impl Future<Output = Result<bool>>,
+    ) -> Result<bool> {
+        self.check_copy_progress(entry.snapshot)?;
+        let parent = self.check_known_entry(entry.snapshot - 1, entry.parent_nonce);
+        let mut parent = Box::pin(future::maybe_done(parent));
+        let neighbors = future::join(parent.as_mut(), self.contains(entry.snapshot + 1));
+        let has_successor = timeout(NEIGHBOR_CHECK_DELAY, neighbors).await.map(|it| it.1);
+        if let MaybeDone::Done(Err(error)) = &*parent
+            && error.is_damage()
+        {
+            return Err(error.clone());
+        }
+        if matches!(has_successor, Ok(Ok(true))) {
+            return Ok(false);
+        }
+        let ((), is_created) = future::join(parent.as_mut(), put).await;
+        parent.as_mut().take_output().expect("it was awaited").and(is_created)
+    }
+
+    /// As [`Self::find_head`], but one lost entry does not hide the later ones from it.
+    pub async fn find_head_behind_lost_entry(&self, known: SnapshotId) -> Result<SnapshotId> {
+        let found = self.find_head(known).await?;
+        if self.contains(found + 2).await? { self.find_head(found + 2).await } else { Ok(found) }
+    }
+
+    /// As [`Self::find_head`], but no gap can hide later entries from it.
+    pub async fn find_last_entry(&self, known: SnapshotId) -> Result<SnapshotId> {
+        let (found, listed) =
+            future::try_join(self.find_head(known), self.list_last_entry()).await?;
+        match listed > found && self.contains(listed).await? {
+            true => self.find_head(listed).await,
+            false => Ok(found),
+        }
+    }
+
+    /// Lists only the last directory that has an entry. Returns 0 if there is none.
+    async fn list_last_entry(&self) -> Result<SnapshotId> {
+        for millions in
+            self.list_numbered_directories(paths::format_log_directory(&self.table)).await?
+        {
+            for thousands in self.list_numbered_directories(millions).await? {
+                let find_last = |last: Option<_>, object: ObjectMetadata| {
+                    future::ok(
+                        last.max(paths::parse_snapshot(&object.path, |id| self.get_path(id))),
+                    )
+                };
+                if let Some(id) =
+                    self.objects.store.list(&thousands).try_fold(None, find_last).await?
+                {
+                    return Ok(id);
+                }
+            }
+        }
+        Ok(0)
+    }
+
+    /// The paths of the directories below `parent` whose names are numbers, in descending order.
+    async fn list_numbered_directories(&self, parent: String) -> Result<Vec<String>> {
+        let names = self.objects.store.list_directories(&parent).await?.into_iter();
+        let mut names =
+            Vec::from_iter(names.filter_map(|name| Some((name.parse::<u64>().ok()?, name))));
+        names.sort_unstable();
+        Ok(names.into_iter().rev().map(|(_, name)| format!("{parent}/{name}")).collect())
+    }
+
+    /// Fails unless this log is in the directory of table `name`. All paths in a log contain that name.
+    pub fn check_table_name(&self, name: &str) -> Result<()> {
+        if name == &*self.table {
+            return Ok(());
+        }
+        Err(Error::corrupt(format!(
+            "directory {:?} is a copy of table {name:?}, and a table cannot change its name. Move the \
+             copy to another store, as {name:?}, or delete it",
+            self.table
+        )))
+    }
+}
