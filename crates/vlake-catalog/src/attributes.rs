@@ -137,6 +137,18 @@ impl Snapshot {
     }
 }
 
+impl ColumnSet {
+    /// The type that the attribute `name`, which has `value_type`, has after a commit of these columns.
+    /// Fails as that commit would.
+    pub fn select_attribute_type(
+        &self,
+        name: &str,
+        value_type: Option<AttributeType>,
+    ) -> Result<Option<AttributeType>> {
+        select_type(name, value_type, self)
+    }
+}
+
 impl TableSettings {
     /// The attribute that stands for the id column in a filter.
     pub fn create_id_attribute(&self) -> Attribute {

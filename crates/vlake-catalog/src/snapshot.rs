@@ -162,9 +162,14 @@ impl Snapshot {
 
     /// The id of the visible or pending file at each of `paths`, which are canonical.
     pub async fn find_file_ids(&self, paths: &[String]) -> Result<Vec<Option<FileId>>> {
-        let file_ids = files::find_file_ids(self.get_objects(), self.get_state(), paths).await?;
+        let file_ids = self.find_latest_file_ids(paths).await?;
         let is_present = |file_id: &FileId| !self.get_removed_files().contains(*file_id);
         Ok(file_ids.into_iter().map(|file_id| file_id.filter(is_present)).collect())
+    }
+
+    /// As [`Self::find_file_ids`], but also finds the files that were removed.
+    pub async fn find_latest_file_ids(&self, paths: &[String]) -> Result<Vec<Option<FileId>>> {
+        files::find_file_ids(self.get_objects(), self.get_state(), paths).await
     }
 
     /// The number of visible files from `start` on.

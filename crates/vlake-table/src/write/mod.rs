@@ -73,6 +73,8 @@ pub struct WriteOptions {
     pub is_deferred: bool,
     /// Asks the node for [`Writer::validate_write`] in place of the write.
     pub is_dry_run: bool,
+    /// The hash that `idempotency_key` is bound to, if the write was derived from another request.
+    pub request_hash: Option<u128>,
 }
 
 impl From<Option<String>> for WriteOptions {
@@ -154,12 +156,12 @@ impl Writer {
         gate: &dyn WriteGate,
     ) -> Result<Receipt> {
         let small_call_deadline = Deadline::expire_after(self.options.call_timeout);
-        let WriteOptions { idempotency_key, skips_null_vectors, .. } = options;
+        let WriteOptions { idempotency_key, skips_null_vectors, request_hash, .. } = options;
         let (write, key) = match idempotency_key {
             None => (write, None),
             Some(key) => {
                 let add_hash = move || {
-                    let content_hash = write.compute_hash();
+                    let content_hash = request_hash.unwrap_or_else(|| write.compute_hash());
                     (write, Some(IdempotencyKey { key, content_hash }))
                 };
                 self.environment.get_compute().run(Priority::Foreground, add_hash).await
@@ -336,7 +338,7 @@ impl Write {
     }
 
     /// Stored with idempotency keys, so it must be the same in every release.
-    fn compute_hash(&self) -> u128 {
+    pub fn compute_hash(&self) -> u128 {
         let mut hasher = Xxh3::new();
         let mut add_field = |tag: u8, bytes: &[u8]| {
             hasher.update(&[tag]);

@@ -80,6 +80,7 @@ impl<S: Send + Sync> FromRequestParts<S> for RowWrite {
             skips_null_vectors: skip_null_vectors,
             is_deferred: defer,
             is_dry_run: dry_run,
+            request_hash: None,
         }))
     }
 }
