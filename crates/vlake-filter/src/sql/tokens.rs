@@ -2,7 +2,7 @@
 
 use sqlparser::dialect::DuckDbDialect;
 use sqlparser::keywords::Keyword;
-use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, Whitespace};
 use vlake_core::Result;
 
 use super::{MAX_FILTER_SIZE_BYTES, create_error, format_excerpt};
@@ -39,6 +39,15 @@ pub(super) fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             create_error(error.location, format!("{}; {SYNTAX_HELP}", error.message))
         })?;
     let end = tokens.last().map_or(Location::new(1, 1), |token| token.span.end);
+    // The library ends a comment only at a line feed, and SQL also at a carriage return.
+    let hides_text = |token: &&TokenWithSpan| {
+        matches!(&token.token, Token::Whitespace(Whitespace::SingleLineComment { comment, .. })
+            if comment.trim_end().contains('\r'))
+    };
+    if let Some(token) = tokens.iter().find(hides_text) {
+        let message = "a comment ends with a carriage return; end its line with a line feed";
+        return Err(create_error(token.span.start, message));
+    }
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let (mut comma_count, mut operator_count) = (0, 0);
     let mut follows_comma = false;
