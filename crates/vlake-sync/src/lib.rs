@@ -26,7 +26,7 @@ use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
 use vlake_node::{Node, describe_source};
 use vlake_table::{FileChange, SourceChange, WriteOptions};
 
-use crate::listing::Listing;
+use crate::listing::{Base, Listing};
 pub use crate::locations::StoreLocation;
 use crate::reader::{LakeReader, convert_damage};
 
@@ -131,6 +131,7 @@ impl Synchronizer {
         seen_snapshot: SnapshotId,
     ) -> Result<SyncResponse> {
         let mut failure: Option<FailedAttempt> = None;
+        let mut preferred_base = Base::Proven;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let head = self.open_settled_head(table).await?;
             check_attachment(&head, seen_snapshot)?;
@@ -146,9 +147,12 @@ impl Synchronizer {
             let (store, budget) = self.node.get_write_resources();
             let reader = LakeReader::new(store, self.store_location.clone(), budget);
             let previous = failure.take().filter(|it| head.is_unchanged_since(it.snapshot));
-            let lists_all_files =
-                previous.as_ref().is_some_and(|it| it.error.kind() == ErrorKind::Conflict);
-            let listing = list_version(&reader, request, head.get_source(), lists_all_files).await;
+            let base = match &previous {
+                Some(previous) if previous.error.kind() == ErrorKind::Conflict => Base::None,
+                _ => preferred_base,
+            };
+            let is_upgrade = base == Base::Proven && head.get_source().is_some_and(is_of_format_2);
+            let listing = list_version(&reader, request, head.get_source(), base).await;
             let (version, error) = match listing {
                 Ok(None) => {
                     let version = head.get_source().expect("only a synced table can be current");
@@ -166,6 +170,7 @@ impl Synchronizer {
                         Err(error) => (version, error),
                     }
                 }
+                Err(error) if is_upgrade && error.kind() == ErrorKind::TooLarge => (None, error),
                 Err(error)
                     if error.kind() != ErrorKind::InvalidArgument
                         || previous.is_some_and(|it| it.error.to_string() == error.to_string()) =>
@@ -174,6 +179,12 @@ impl Synchronizer {
                 }
                 Err(error) => (None, error),
             };
+            if is_upgrade && error.kind() == ErrorKind::TooLarge {
+                tracing::warn!(table, %error, "keeping the files that an earlier release has synced");
+                preferred_base = Base::Format2;
+            }
+            // With another base, the same version need not fail.
+            let version = version.filter(|_| !is_upgrade || preferred_base == Base::Proven);
             failure = Some(FailedAttempt { snapshot: head.get_id(), version, error });
         }
         let FailedAttempt { snapshot, version, error } = failure.expect("every attempt has failed");
@@ -237,6 +248,10 @@ fn check_attachment(head: &Snapshot, seen_snapshot: SnapshotId) -> Result<()> {
     Ok(())
 }
 
+fn is_of_format_2(version: &SourceVersion) -> bool {
+    delta::is_of_format_2(version) || iceberg::find_format_2_schema_id(version).is_some()
+}
+
 fn create_contention_error(table: &str) -> Error {
     Error::unavailable(format!(
         "table {table:?} or its source has changed during each of {MAX_ATTEMPT_COUNT} attempts"
@@ -248,20 +263,14 @@ async fn list_version(
     reader: &LakeReader,
     request: &SyncRequest,
     previous: Option<&SourceVersion>,
-    lists_all_files: bool,
+    base: Base,
 ) -> Result<Option<Listing>> {
     let (reader, request, previous) = (reader.clone(), request.clone(), previous.cloned());
     let list = move || match (&request.delta, &request.iceberg) {
-        (Some(location), None) => delta::list_version(&reader, location, previous.as_ref()),
+        (Some(location), None) => delta::list_version(&reader, location, previous.as_ref(), base),
         (None, Some(location)) => {
             let ignores_older = request.ignore_older && request.seen_snapshot.is_none();
-            iceberg::list_version(
-                &reader,
-                location,
-                previous.as_ref(),
-                ignores_older,
-                lists_all_files,
-            )
+            iceberg::list_version(&reader, location, previous.as_ref(), ignores_older, base)
         }
         _ => Err(Error::invalid_argument("a sync needs either delta or iceberg")),
     };

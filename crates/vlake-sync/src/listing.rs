@@ -41,6 +41,18 @@ pub(crate) struct Listing {
     pub column_names: Option<ColumnNames>,
 }
 
+/// Where a listing may start.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Base {
+    /// At the table's version, if its fingerprint proves that the source still has it.
+    Proven,
+    /// Also at a version with the weaker fingerprint of format version 2. Such a table's files have no
+    /// identity and are all registered again, unless that needs too much memory.
+    Format2,
+    /// At the first file.
+    None,
+}
+
 /// A fingerprint is the source's unique id, and after it whatever its format needs to resume.
 pub(crate) fn format_fingerprint(source_id: impl Display, state: impl Display) -> String {
     format!("{source_id}/{state}")

@@ -9,10 +9,13 @@ use parquet::arrow::ArrowWriter;
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
 use vlake_api::{CreateTableRequest, MAX_PATH_COUNT, RowFormat, SyncRequest, SyncResponse};
+use vlake_catalog::{SourceChange, SourceVersion};
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::{Environment, ErrorKind, Result};
 use vlake_node::{Node, NodeOptions};
 use vlake_storage::{Fault, InstrumentedStore, MemoryStore, Store};
+
+use vlake_table::FileChange;
 
 use crate::{StoreLocation, Synchronizer};
 
@@ -211,6 +214,31 @@ async fn listing_that_fails_because_of_a_cleanup_is_repeated() {
     fixture.append_files(2, 1..2).await;
     let delete = fixture.store.delete(PATH).map(|it| it.unwrap());
     assert_eq!(fixture.interrupt_sync(PATH, delete).await.unwrap().source.version, "1");
+}
+
+#[tokio::test]
+async fn files_of_format_version_2_are_registered_again_unless_that_needs_too_much_memory() {
+    for (file_count, expected_added_count) in [(10, 10), (5000, 0)] {
+        let fixture =
+            Fixture::start(|options| NodeOptions { write_memory_bytes: 4 << 20, ..options }).await;
+        fixture.append_files(1, 0..file_count).await;
+        let commit = fixture.store.head(&format!("source/_delta_log/{:020}.json", 1)).await;
+        let commit = commit.unwrap().unwrap();
+        let fingerprint = format!("0/{} {}", commit.size_bytes, commit.modified_at.as_nanos());
+        let new =
+            Some(SourceVersion { location: "source".into(), version: "1".into(), fingerprint });
+        let paths = (0..file_count).map(|number| format!("source/{number}.parquet")).collect();
+        let change = FileChange {
+            source: Some(SourceChange { expected: None, new, planned_snapshot: None }),
+            ..FileChange::from_paths(paths, Vec::new())
+        };
+        fixture.synchronizer.node.change_files("items", change, None).await.unwrap();
+        assert_eq!(fixture.sync_table().await.unwrap().added_file_count, expected_added_count);
+        fixture.append_files(2, file_count..file_count + 1).await;
+        assert_eq!(fixture.sync_table().await.unwrap().added_file_count, 1);
+        let expected = (Some("2".into()), u64::from(file_count) + 1);
+        assert_eq!(fixture.get_version_and_file_count().await, expected);
+    }
 }
 
 #[tokio::test]

@@ -24,7 +24,9 @@ use vlake_table::PartitionValue;
 
 use self::actions::{ActionColumns, COMMIT_COLUMNS, SCAN_COLUMNS, extract_actions};
 use self::engine::{DeltaEngine, format_directory_url, format_location};
-use crate::listing::{Listing, SourceFile, compute_hash, format_fingerprint, split_fingerprint};
+use crate::listing::{
+    Base, Listing, SourceFile, compute_hash, format_fingerprint, split_fingerprint,
+};
 use crate::locations::format_directory;
 use crate::reader::LakeReader;
 
@@ -36,29 +38,47 @@ pub(crate) fn list_version(
     reader: &LakeReader,
     location: &str,
     previous: Option<&SourceVersion>,
+    base: Base,
 ) -> Result<Option<Listing>> {
     let table = DeltaTable::open(reader, location)?;
     if let Some(previous) = previous.filter(|previous| previous.location == table.name)
         && let Ok(version) = previous.version.parse::<Version>()
     {
         let (table_id, commit) = split_fingerprint(previous);
-        let has_commit =
-            || Ok::<_, Error>(table.describe_commit(version)?.as_deref() == Some(commit));
+        let is_trusted = base == Base::Format2 && is_of_format_2(previous);
+        let is_synced_commit = |description: &String| {
+            description == commit || (is_trusted && description.starts_with(&format!("{commit} ")))
+        };
+        let find_commit =
+            || Ok::<_, Error>(table.describe_commit(version)?.filter(is_synced_commit));
         let has_next_version = table.has_later_version(version)?;
-        if has_commit()? {
+        if let Some(commit) = find_commit()? {
             if !has_next_version {
-                return Ok(None);
+                let fingerprint = format_fingerprint(table_id, commit);
+                return Ok(is_trusted.then(|| Listing {
+                    version: SourceVersion { fingerprint, ..previous.clone() },
+                    files: BTreeMap::new(),
+                    removed_locations: Some(Vec::new()),
+                    entry_count: None,
+                    declared_columns: Vec::new(),
+                    column_names: None,
+                }));
             }
             // The checkpoint below the base may be gone, and a newer one may save the memory of many commits.
             if let Some(listing) = reader.try_incremental(|| table.list_changes(version))?
                 && split_fingerprint(&listing.version).0 == table_id
-                && has_commit()?
+                && find_commit()?.is_some()
             {
                 return Ok(Some(listing));
             }
         }
     }
     table.list_all_files().map(Some)
+}
+
+/// Its fingerprint has only the size and the time of the commit.
+pub(crate) fn is_of_format_2(version: &SourceVersion) -> bool {
+    split_fingerprint(version).1.split(' ').count() == 2
 }
 
 struct DeltaTable {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
-    MappedField, NameMapping, NestedField, SchemaRef, StructType, TableMetadata, Type,
+    MappedField, NameMapping, NestedField, Schema, SchemaRef, StructType, TableMetadata, Type,
 };
 use parquet::basic::Repetition;
 use parquet::schema::types::{Type as StoredType, TypePtr};
@@ -229,12 +229,20 @@ fn find_element(list: &StoredType) -> &StoredType {
     }
 }
 
-/// Writers escape a name that is not an identifier, as `a_x20b` for `a b`.
+pub(super) fn has_escaped_names(schema: &Schema) -> bool {
+    schema.field_id_to_fields().values().any(|field| escape_name(&field.name) != field.name)
+}
+
 fn is_stored_name(name: &str, stored_name: &str) -> bool {
+    name == stored_name || escape_name(name) == stored_name
+}
+
+/// Writers escape a name that is not an identifier, as `a_x20b` for `a b`.
+fn escape_name(name: &str) -> String {
     let escape = |(index, character): (usize, char)| match character {
         '0'..='9' if index == 0 => format!("_{character}"),
         _ if character.is_alphanumeric() || character == '_' => character.to_string(),
         _ => format!("_x{:X}", u32::from(character)),
     };
-    name == stored_name || name.chars().enumerate().map(escape).collect::<String>() == stored_name
+    name.chars().enumerate().map(escape).collect()
 }

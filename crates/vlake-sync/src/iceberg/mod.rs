@@ -21,7 +21,9 @@ use self::deletes::apply_deletes;
 use self::manifests::{
     Entry, Manifest, convert_partition_value, read_manifest_list, reject_encryption,
 };
-use crate::listing::{Listing, SourceFile, compute_hash, format_fingerprint, split_fingerprint};
+use crate::listing::{
+    Base, Listing, SourceFile, compute_hash, format_fingerprint, split_fingerprint,
+};
 use crate::reader::LakeReader;
 
 /// The version of a table that has no snapshot yet.
@@ -54,7 +56,7 @@ pub(crate) fn list_version(
     location: &str,
     previous: Option<&SourceVersion>,
     ignores_older: bool,
-    lists_all_files: bool,
+    base: Base,
 ) -> Result<Option<Listing>> {
     let (metadata, file_location) = metadata::read_metadata(reader, location)?;
     let table = IcebergTable { reader, metadata: &metadata };
@@ -76,29 +78,39 @@ pub(crate) fn list_version(
     };
     let (mut base_snapshot, mut has_checked_table_files) = (None, false);
     if let Some(previous) = previous
-        && let (source_id, base) = split_fingerprint(previous)
-        && let Ok(base) = serde_json::from_str::<State>(base)
+        && let (source_id, text) = split_fingerprint(previous)
+        && let Ok(synced) = serde_json::from_str::<State>(text)
     {
         let mut log = metadata.metadata_log().iter();
-        let is_older = state.file_hash != base.file_hash
-            && state.latest_update_ms <= base.latest_update_ms
-            && !log
-                .any(|it| hash_metadata_file(&it.metadata_file, it.timestamp_ms) == base.file_hash);
+        let is_older = state.file_hash != synced.file_hash
+            && state.latest_update_ms <= synced.latest_update_ms
+            && !log.any(|it| {
+                hash_metadata_file(&it.metadata_file, it.timestamp_ms) == synced.file_hash
+            });
         if *previous == version || (ignores_older && is_older) {
             return Ok(None);
         }
         has_checked_table_files =
-            source_id == split_fingerprint(&version).0 && base.schema_hash == state.schema_hash;
+            source_id == split_fingerprint(&version).0 && synced.schema_hash == state.schema_hash;
+        base_snapshot =
+            (previous.version.parse().ok()).and_then(|id| metadata.snapshot_by_id(id)).filter(
+                |it| has_checked_table_files && table.hash_paths(Some(it)) == synced.paths_hash,
+            );
+    } else if let Some(previous) = previous.filter(|_| base == Base::Format2) {
+        has_checked_table_files = previous.location == version.location
+            && split_fingerprint(previous).0 == split_fingerprint(&version).0
+            && find_format_2_schema_id(previous) == Some(metadata.current_schema_id().into())
+            && !columns::has_escaped_names(metadata.current_schema());
         base_snapshot = (previous.version.parse().ok())
             .and_then(|id| metadata.snapshot_by_id(id))
-            .filter(|it| has_checked_table_files && table.hash_paths(Some(it)) == base.paths_hash);
+            .filter(|_| has_checked_table_files);
     }
     let column_names = Some(ColumnNames::new(&metadata, has_checked_table_files)?);
 
     let manifests = snapshot.map_or(Ok(Vec::new()), |snapshot| table.list_manifests(snapshot))?;
     let (data_manifests, delete_manifests) = split_manifests(&manifests);
     let entry_count: Option<usize> = data_manifests.iter().map(|it| it.live_entry_count).sum();
-    let base_snapshot = base_snapshot.filter(|_| !lists_all_files && entry_count.is_some());
+    let base_snapshot = base_snapshot.filter(|_| base != Base::None && entry_count.is_some());
     // The base's files may have been deleted by now.
     let list_changes =
         || base_snapshot.map_or(Ok(None), |base| table.list_changes(base, &manifests));
@@ -123,6 +135,12 @@ pub(crate) fn list_version(
         declared_columns,
         column_names,
     }))
+}
+
+/// Only a fingerprint of format version 2 has it.
+pub(crate) fn find_format_2_schema_id(version: &SourceVersion) -> Option<i64> {
+    serde_json::from_str::<serde_json::Value>(split_fingerprint(version).1).ok()?["schema_id"]
+        .as_i64()
 }
 
 /// The directory is left out, because a client and the log may spell it differently.
