@@ -52,6 +52,9 @@ pub struct PurgeStatus {
     pub phase: PurgePhase,
     /// In the phase `caches`, the nodes that have not confirmed the erasure.
     pub waiting_nodes: Vec<String>,
+    /// The purges up to this snapshot are done, also while a later one is not.
+    #[serde(default)]
+    pub completed_snapshot: Option<u64>,
 }
 
 /// What a purge waits for.

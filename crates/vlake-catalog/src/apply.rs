@@ -17,9 +17,7 @@ use crate::tombstones::TombstoneBatch;
 use crate::{
     AttributeDefinition, BaseRun, Build, BuildOutput, DataFile, DeltaRun, FoldRound, Generation,
 };
-use crate::{
-    BacklogLimits, Purge, RemovedFile, Replacement, RowOrigins, RowPosition, is_managed_path,
-};
+use crate::{BacklogLimits, RemovedFile, Replacement, RowOrigins, RowPosition, is_managed_path};
 use crate::{BuildFailure, FileSet, ObjectKind, Operation, PendingWrite, Receipt, WriteRoute};
 
 /// Returns `Conflict` with the formatted message unless the condition holds.
@@ -50,10 +48,7 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
         Change::Checkpoint(checkpoint) => checkpoint.install(&mut next)?,
         Change::RecordSweep { oldest_snapshot } => {
             next.removals.forget_garbage(*oldest_snapshot);
-            if let Some(purge) = &mut next.purge {
-                purge.is_collected |=
-                    purge.indexed_snapshot.is_some_and(|id| id <= *oldest_snapshot);
-            }
+            next.collect_purges(*oldest_snapshot);
         }
     }
     next.recovery_objects.extend(command.side_object.clone().map(|path| (state.id, path)));
@@ -197,12 +192,7 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             calibration.ground_truth = ground_truth.clone().or(calibration.ground_truth.take());
         }
         Operation::RequestRebuild => state.is_rebuild_requested = true,
-        Operation::RequestPurge => {
-            let has_index = state.generation.is_some() || state.build.is_some();
-            let indexed_snapshot = (!has_index).then_some(state.id);
-            state.is_rebuild_requested |= has_index;
-            state.purge = Some(Purge { snapshot: state.id, indexed_snapshot, is_collected: false });
-        }
+        Operation::RequestPurge => state.request_purge(),
         Operation::UpdateSettings { retention_seconds, attributes } => {
             if let Some(retention_seconds) = retention_seconds {
                 Arc::make_mut(&mut state.identity).settings.retention_seconds = *retention_seconds;
@@ -545,9 +535,8 @@ fn publish_generation(state: &mut State, build_id: SnapshotId, output: &BuildOut
     state.removals.retire_files(&build.skipped_files);
     state.build_failure = None;
     state.attributes.publish_build();
-    if let Some(purge) = state.purge.as_mut().filter(|it| Some(it.snapshot) == build.purge_snapshot)
-    {
-        purge.indexed_snapshot = Some(state.id);
+    if let Some(purge_snapshot) = build.purge_snapshot {
+        state.record_purged_index(purge_snapshot);
     }
     state.generation = Some(Arc::new(build.create_generation(output)));
     state.deletion_vectors.extend(output.deletion_vectors.iter().cloned());

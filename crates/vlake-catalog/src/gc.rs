@@ -124,8 +124,7 @@ impl Table {
         .await?;
         let mut fence = fence.min(ages.leases.max_fence).max(old.fence);
         // What was staged up to a purge's publication must go with its snapshots, however young it is.
-        let indexed_snapshot = head.get_purge().and_then(|purge| purge.indexed_snapshot);
-        fence = fence.max(indexed_snapshot.filter(|id| *id <= oldest_snapshot).unwrap_or(0));
+        fence = fence.max(head.get_state().find_expired_purge(oldest_snapshot).unwrap_or(0));
         // This commit is a snapshot that the fence will pass too. If that alone caused another, an
         // idle table would get a commit in every round.
         if oldest_snapshot == old.oldest_snapshot && fence < old.fence + options.checkpoint_interval
@@ -298,6 +297,5 @@ impl Table {
 
 /// Whether a purge waits only for a sweep.
 fn is_purge_expired(head: &Snapshot) -> bool {
-    let purge = head.get_purge().filter(|purge| !purge.is_collected);
-    purge.and_then(|it| it.indexed_snapshot).is_some_and(|id| id <= head.get_oldest_snapshot())
+    head.get_state().find_expired_purge(head.get_oldest_snapshot()).is_some()
 }

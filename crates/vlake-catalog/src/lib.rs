@@ -47,6 +47,7 @@ mod peers;
 mod pending;
 mod polling;
 mod probe;
+mod purges;
 mod reachability;
 mod removals;
 mod replacement;

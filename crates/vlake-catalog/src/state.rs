@@ -92,7 +92,11 @@ pub(crate) struct State {
     /// The last such entry that set `source` to `None`.
     #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub last_detach_snapshot: SnapshotId,
+    /// The latest.
     pub purge: Option<Purge>,
+    /// Oldest first: the last one that GC has collected, and those that are ahead of `purge`.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub earlier_purges: Vec<Purge>,
 
     /// A stored root has only those that are not in `tombstone_chunks`.
     pub tombstones: Tombstones,
@@ -145,6 +149,7 @@ impl State {
             last_write_snapshot: 0,
             last_detach_snapshot: 0,
             purge: None,
+            earlier_purges: Vec::new(),
             tombstones: Tombstones::default(),
             tombstone_chunks: Arc::default(),
             last_delete_snapshot: id,

@@ -68,8 +68,7 @@ impl Node {
         loop {
             let (table, head) = self.open_snapshot(name, None).await?;
             if !(head.get_created_snapshot()..=head.get_id()).contains(&cursor.snapshot) {
-                let message = format!("table {name:?} was dropped during the purge");
-                return Err(Error::new(ErrorKind::TableNotFound, message));
+                return Err(create_drop_error(name));
             }
             match Box::pin(self.purge_part(&table, &head, cursor)).await {
                 Ok((part, next_cursor)) => {
@@ -98,26 +97,43 @@ impl Node {
         }
         response.snapshot =
             self.commit_operation(name, Operation::RequestPurge, None).await?.1.snapshot;
-        while request.wait && self.get_purge_status(name).await?.phase != PurgePhase::Done {
-            sleep(POLL_INTERVAL).await;
+        if request.wait {
+            self.wait_for_purge(name, response.snapshot).await?;
         }
         Ok(response)
     }
 
+    async fn wait_for_purge(&self, name: &str, snapshot: SnapshotId) -> Result<()> {
+        loop {
+            let status = self.get_purge_status(name).await?;
+            if status.completed_snapshot >= Some(snapshot) {
+                return Ok(());
+            }
+            if status.phase == PurgePhase::None {
+                return Err(create_drop_error(name));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     pub async fn get_purge_status(&self, name: &str) -> Result<PurgeStatus> {
         let (_, head) = self.open_snapshot(name, None).await?;
-        let mut waiting_nodes = Vec::new();
+        let (mut addresses, mut completed_snapshot) = (Vec::new(), None);
+        if let Some(purge) = head.get_collected_purge() {
+            addresses = self.shared.query_engine.evict_purged_rows(&head).await;
+            completed_snapshot = addresses.is_empty().then_some(purge.snapshot);
+        }
         let phase = match head.get_purge() {
             None => PurgePhase::None,
             Some(Purge { indexed_snapshot: None, .. }) => PurgePhase::Rebuild,
             Some(Purge { is_collected: false, .. }) => PurgePhase::Retention,
-            Some(_) => {
-                let addresses = self.shared.query_engine.evict_purged_rows(&head).await;
-                waiting_nodes.extend(addresses.iter().map(|it| get_api_address(it).to_owned()));
-                if waiting_nodes.is_empty() { PurgePhase::Done } else { PurgePhase::Caches }
-            }
+            Some(_) if addresses.is_empty() => PurgePhase::Done,
+            Some(_) => PurgePhase::Caches,
         };
-        Ok(PurgeStatus { snapshot: head.get_purge().map(|it| it.snapshot), phase, waiting_nodes })
+        let addresses = addresses.iter().filter(|_| phase == PurgePhase::Caches);
+        let waiting_nodes = addresses.map(|it| get_api_address(it).to_owned()).collect();
+        let snapshot = head.get_purge().map(|it| it.snapshot);
+        Ok(PurgeStatus { snapshot, phase, waiting_nodes, completed_snapshot })
     }
 
     /// Pending files can have deleted rows, and only visible ones can be replaced.
@@ -194,4 +210,8 @@ impl Node {
         };
         Ok(PurgedFile { id, record, deleted_rows })
     }
+}
+
+fn create_drop_error(name: &str) -> Error {
+    Error::new(ErrorKind::TableNotFound, format!("table {name:?} was dropped during the purge"))
 }

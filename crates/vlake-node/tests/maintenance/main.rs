@@ -1,4 +1,5 @@
 //! Backups and purges of real tables, on in-memory stores with a simulated clock.
 
 mod backup;
+mod purge;
 mod support;

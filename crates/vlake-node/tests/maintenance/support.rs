@@ -56,6 +56,15 @@ impl TestStore {
         self.read_objects().await.into_keys().filter(|path| path.contains(pattern)).collect()
     }
 
+    /// The objects of [`TABLE`] that hold `value`.
+    pub async fn find_value(&self, value: &[u8]) -> Vec<String> {
+        let mut objects = self.read_objects().await;
+        objects.retain(|path, content| {
+            path.starts_with(TABLE) && content.windows(value.len()).any(|bytes| bytes == value)
+        });
+        objects.into_keys().collect()
+    }
+
     /// Returns the intact content.
     pub async fn flip_bit(&self, path: &str) -> Bytes {
         let content = self.0.get(path).await.unwrap();

@@ -1,4 +1,4 @@
-//! Evicts what a node holds of a table from before its latest purge.
+//! Evicts what a node holds of a table from before its latest collected purge.
 
 use std::sync::Arc;
 
@@ -17,7 +17,7 @@ impl Cache {
         table: &TableState,
         head: &Snapshot,
     ) -> bool {
-        let Some(purge) = head.get_purge() else { return true };
+        let Some(purge) = head.get_collected_purge() else { return true };
         let is_purged = |key: &ObjectKey| {
             key.table_uuid == head.get_uuid()
                 && head.find_staging_snapshot(&key.path).is_none_or(|id| id < purge.snapshot)

@@ -58,7 +58,7 @@ impl RecallMonitor {
     }
 
     async fn evict_purged_rows(&self, table: &TableState, head: &Snapshot) -> bool {
-        let Some(purge) = head.get_purge().filter(|purge| purge.is_collected) else { return false };
+        let Some(purge) = head.get_collected_purge() else { return false };
         if table.evicted_purge.load(Ordering::Relaxed) >= purge.snapshot {
             return true;
         }

@@ -47,6 +47,9 @@ impl Purge {
     ) -> Result<()> {
         loop {
             let purge = client.get_purge_status(&self.table).await?;
+            if purge.completed_snapshot >= Some(snapshot) {
+                return Ok(());
+            }
             let table = client.get_table_status(&self.table).await?;
             if let Some(error) = table.rebuild_error.as_ref().filter(|it| it.snapshot > snapshot) {
                 bail!("the rebuild failed, and the index nodes keep trying: {}", error.message);

@@ -1,0 +1,108 @@
+//! Every purge ends, and then no object holds a value of its rows.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+use vlake_api::{PurgePhase, PurgeRequest, RowFormat, SearchRequest};
+use vlake_cluster::Role;
+use vlake_core::RowId;
+use vlake_table::WriteOptions;
+
+use crate::support::*;
+
+const WAIT: PurgeRequest = PurgeRequest { cursor: None, wait: true };
+
+async fn wait_for_phase(node: &TestNode, phase: PurgePhase) {
+    let wait = async {
+        while node.node.get_purge_status(TABLE).await.unwrap().phase != phase {
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    timeout(3 * RETENTION, wait).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_ends_while_further_purges_are_requested() {
+    // The requests arrive during the rebuilds, or only during the retention.
+    for (has_index, interval) in
+        [(true, RETENTION / 500), (true, RETENTION / 2), (false, RETENTION / 2)]
+    {
+        let node = TestNode::start(&Role::ALL).await;
+        node.append_rows(0..if has_index { 200 } else { 10 }).await;
+        if has_index {
+            node.rebuild_index().await;
+        }
+        node.delete_rows(7..8).await;
+        let request_purges = async {
+            for count in 0.. {
+                sleep(if count < 20 { interval } else { RETENTION / 2 }).await;
+                node.node.purge_table(TABLE, PurgeRequest::default()).await.unwrap();
+            }
+        };
+        let first_purge = timeout(RETENTION + RETENTION / 3, node.node.purge_table(TABLE, WAIT));
+        tokio::select! {
+            response = first_purge => drop(response.unwrap().unwrap()),
+            () = request_purges => unreachable!(),
+        }
+        assert_eq!(node.store.find_value(format_email(7).as_bytes()).await, [""; 0]);
+        let status = node.node.get_purge_status(TABLE).await.unwrap();
+        assert!(status.completed_snapshot < status.snapshot, "{status:?}");
+        wait_for_phase(&node, PurgePhase::Done).await;
+        node.node.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_during_or_after_a_purge_puts_no_deleted_value_into_the_index() {
+    let node = TestNode::start(&Role::ALL).await;
+    node.append_rows(100..500).await;
+    for path in ["exports/a.parquet", "exports/b.parquet", "exports/c.parquet"] {
+        node.write_export(path, 0..10).await;
+    }
+    node.change_files(&["exports/a.parquet"], &[]).await;
+    node.rebuild_index().await;
+    node.delete_rows(7..8).await;
+    node.node.purge_table(TABLE, PurgeRequest::default()).await.unwrap();
+    wait_for_phase(&node, PurgePhase::Retention).await;
+
+    for (old_path, new_path) in [("a", "b"), ("b", "c")] {
+        let [old_path, new_path] = [old_path, new_path].map(|it| format!("exports/{it}.parquet"));
+        node.change_files(&[&new_path], &[&old_path]).await;
+        wait_for_phase(&node, PurgePhase::Done).await;
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(node.get_status().await.uncovered_row_count, 0);
+        assert_eq!(node.store.find_value(format_email(7).as_bytes()).await, [""; 0]);
+        assert!(!node.store.find_value(format_email(8).as_bytes()).await.is_empty());
+        let request = SearchRequest::new(create_vector(6), 1);
+        assert_eq!(node.node.search(TABLE, request).await.unwrap().results[0].id, RowId::Int64(6));
+    }
+    // The row stays deleted when its position has moved into a deletion vector.
+    node.rebuild_index().await;
+    let expected = Vec::from_iter((0..10).chain(100..500).filter(|id| *id != 7).map(RowId::Int64));
+    assert_eq!(node.read_history().await.unwrap().pop_last().unwrap().1, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_deletes_the_file_index_of_a_released_write() {
+    let store = TestStore::new();
+    let writer = store.start_node(&[Role::Query, Role::Ingest], 2).await;
+    let request =
+        json!({"name": TABLE, "dimension": 2, "id_type": "string", "retention_seconds": 10});
+    writer.node.create_table(serde_json::from_value(request).unwrap(), None).await.unwrap();
+    let rows =
+        json!({"rows": [{"id": "erased-row", "vector": [1, 2]}, {"id": "b", "vector": [2, 1]}]});
+    let options = WriteOptions { is_deferred: true, ..WriteOptions::default() };
+    writer.node.append(TABLE, RowFormat::Json, rows.to_string().into(), options).await.unwrap();
+    writer.node.flush_writes(TABLE).await.unwrap();
+    writer.node.stop().await;
+    let has_file_index = async || {
+        store.find_value(b"erased-row").await.iter().any(|path| path.ends_with(".file-index"))
+    };
+    assert!(has_file_index().await);
+
+    let node = store.start_node(&Role::ALL, 3).await.node;
+    node.delete(TABLE, vec![RowId::String("erased-row".into())], None).await.unwrap();
+    node.purge_table(TABLE, WAIT).await.unwrap();
+    assert!(!has_file_index().await);
+}
