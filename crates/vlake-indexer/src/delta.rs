@@ -10,7 +10,7 @@ use vlake_catalog::{DeltaRun, Generation, ObjectKind, Operation, Snapshot};
 use vlake_core::{FileId, Result};
 use vlake_index::Model;
 
-use crate::backlog::has_bulk_backlog;
+use crate::backlog::is_delta_due;
 use crate::context::{Backoff, Context};
 use crate::resources::Resources;
 use crate::rows::{Boundary, Deletes, RowRange, split_rows};
@@ -25,15 +25,13 @@ impl<F: Fn(&Snapshot) -> Arc<str> + Copy + Send + Sync + 'static> CreatePath for
 
 pub async fn run_deltas(context: Arc<Context>) {
     let mut backoff = Backoff::new(&context, "delta");
-    let has_work = |head: Snapshot| {
-        let row_count =
-            head.get_pending_writes().get_queued_row_count() + head.get_uncovered_row_count();
-        head.get_generation().is_some()
-            && (row_count > 0 || head.count_visible_files(head.get_covered_end()) > 0)
-            && !has_bulk_backlog(&context.node.options, &head)
-    };
+    let is_due = |head: Snapshot| is_delta_due(&context.node.options, &head);
+    let has_work = || context.get_head().is_ok_and(is_due) && context.is_leader();
     loop {
-        context.wait_until(|| context.get_head().is_ok_and(has_work) && context.is_leader()).await;
+        if !has_work() {
+            backoff.record_outcome(Ok(())).await;
+            context.wait_until(has_work).await;
+        }
         let started_at = Instant::now();
         backoff.record_outcome(cover_files(&context).await).await;
         sleep_until(started_at + context.node.options.delta_interval).await;

@@ -36,6 +36,10 @@ pub async fn run_merges(context: Arc<Context>) {
             merges.push(context.node.environment.spawn_scoped(merge));
             continue;
         }
+        if merges.is_empty() {
+            // A rebuild or a fold may have replaced the inputs of a merge that failed.
+            backoff.record_outcome(Ok(())).await;
+        }
         tokio::select! {
             biased;
             Some((file_ids, outcome)) = merges.next() => {

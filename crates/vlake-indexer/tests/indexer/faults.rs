@@ -11,10 +11,11 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
+use vlake_cluster::Service;
 use vlake_indexer::{IndexerOptions, RunCursor, verify_runs};
 use vlake_storage::{Fault, LatencyProfile, RequestKind};
 
-use crate::harness::{Harness, IndexNode, create_manual_options};
+use crate::harness::{Harness, IndexNode, create_manual_options, get_generation_number};
 
 /// Options with which a rebuild of 1,000 rows takes one node 50 s.
 fn create_throttled_options() -> IndexerOptions {
@@ -227,6 +228,35 @@ async fn lasting_failure_is_recorded_until_a_generation_is_published() {
         harness.wait_for_generation(1).await;
         assert_eq!(harness.get_head().get_build_failure(), None);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_merge_does_not_count_as_a_stall_after_a_rebuild_has_replaced_its_inputs() {
+    let mut harness = Harness::new(5).await;
+    harness.append(1000).await;
+    let options = IndexerOptions { min_fold_row_count: 1000, ..create_manual_options() };
+    let node = harness.start_node(options).await;
+    harness.wait_for_generation(1).await;
+    // A waiting write asks this.
+    let is_stalled = async || {
+        let service = Service::<Arc<str>, ()>::new("indexer.check_progress.v1");
+        let (address, name) = (node.cluster.get_address(), "table".into());
+        node.cluster.call(address, &service, &name, Duration::from_secs(1)).await.is_err()
+    };
+    node.store.set_fault_hook(|request| {
+        (request.kind == RequestKind::Get && request.path.ends_with(".delta"))
+            .then_some(Fault::Fail)
+    });
+    for _ in 0..6 {
+        harness.append(1).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    sleep(Duration::from_secs(400)).await;
+    assert!(is_stalled().await);
+    harness.request_rebuild().await;
+    harness.wait_until(|head| get_generation_number(head) == 2).await;
+    sleep(Duration::from_secs(400)).await;
+    assert!(!is_stalled().await);
 }
 
 async fn damage_object(harness: &Harness, path: &str) {

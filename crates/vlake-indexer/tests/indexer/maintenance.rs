@@ -180,6 +180,21 @@ async fn single_tombstone_is_folded_only_when_old() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn tombstones_retire_after_the_removal_of_an_uncovered_empty_file() {
+    let mut harness = Harness::new(4).await;
+    harness.append(1000).await;
+    let node = harness.start_node(create_manual_options()).await;
+    harness.wait_for_generation(1).await;
+    node.kill();
+    harness.append(0).await;
+    harness.remove_file(1).await;
+    harness.delete(0..500).await;
+    let _node = harness.start_node(create_manual_options()).await;
+    harness.wait_until(|head| head.get_tombstone_count() == 0).await;
+    harness.check_index().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn backlog_and_file_larger_than_memory_become_deltas() {
     let mut harness = Harness::new(5).await;
     harness.append(1000).await;
