@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
+use vlake_cluster::Role;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, Store, StoreClass};
@@ -33,6 +34,13 @@ pub(crate) struct Ages {
     head: SnapshotId,
     markers: Vec<(SnapshotId, ObjectMetadata)>,
     pub leases: Leases,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ExpiryReading {
+    read_at: Instant,
+    retention: Duration,
+    oldest_snapshot: SnapshotId,
 }
 
 fn create_marker_content() -> Bytes {
@@ -64,6 +72,30 @@ impl StoreClock {
 }
 
 impl Table {
+    /// The oldest snapshot within the retention, for a cluster in which no index node expires snapshots.
+    pub(crate) async fn find_oldest_unexpired_snapshot(
+        &self,
+        head: &Snapshot,
+    ) -> Result<SnapshotId> {
+        let floor = head.get_oldest_snapshot();
+        let view = self.inner.peers.as_ref().map(|peers| peers.cluster.get_view());
+        if view.is_none_or(|view| view.select_leader(Role::Index, 0).is_some()) {
+            return Ok(floor);
+        }
+        let retention = Duration::from_secs(head.get_settings().retention_seconds);
+        let max_age = (retention / RETENTION_PER_MARKER_DELAY).max(MIN_MARKER_DELAY);
+        let mut last_reading = self.inner.expiry_reading.lock().await;
+        let is_valid =
+            |it: &ExpiryReading| it.retention == retention && it.read_at.elapsed() < max_age;
+        if let Some(reading) = last_reading.filter(is_valid) {
+            return Ok(reading.oldest_snapshot);
+        }
+        let ages = self.read_ages(head.get_id()).await?;
+        let oldest_snapshot = self.find_snapshot_older_than(&ages, retention, floor).await?;
+        *last_reading = Some(ExpiryReading { read_at: Instant::now(), retention, oldest_snapshot });
+        Ok(oldest_snapshot)
+    }
+
     /// Writes a marker for the cached head unless another entry follows it soon.
     pub(crate) fn schedule_age_marker(&self) {
         let head = self.inner.head.get();

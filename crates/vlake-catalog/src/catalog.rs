@@ -203,7 +203,10 @@ impl Catalog {
         if paths::validate_table_name(name).is_err() {
             return Ok(false);
         }
-        Ok(self.inner.objects.store.head(&paths::format_entry_path(name, 1)).await?.is_some())
+        let store = &self.inner.objects.store;
+        // The first entry may be lost.
+        Ok(store.head(&paths::format_entry_path(name, 1)).await?.is_some()
+            || store.head(&paths::format_entry_path(name, 2)).await?.is_some())
     }
 
     pub(crate) fn insert_table(&self, name: &str) -> Table {

@@ -22,7 +22,7 @@ use crate::{IdempotencyKey, Receipt};
 /// Each run has more than this many times the records of the next.
 const RUN_SIZE_RATIO: usize = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Key([u8; 16]);
 
 impl Key {

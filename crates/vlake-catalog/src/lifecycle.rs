@@ -5,6 +5,8 @@
 //! the chain first writes the missing pointers, oldest first. A lookup thus takes a few requests,
 //! however long the chain is.
 
+pub(crate) mod dropped_keys;
+
 use std::time::Duration;
 
 use vlake_core::envelope::Format;

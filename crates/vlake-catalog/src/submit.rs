@@ -245,6 +245,12 @@ impl Table {
             let search =
                 search_key_index(&self.inner.log.objects, head.get_state(), key, files, after);
             let error = match search.await {
+                // Only a client's key can be older than the table.
+                Ok(None) if after == 0 => {
+                    return Box::pin(self.check_dropped_keys(&head, key))
+                        .await
+                        .map(|()| (head, None));
+                }
                 Ok(receipt) => return Ok((head, receipt)),
                 Err(error) => self.explain_read_error(&head, error).await,
             };

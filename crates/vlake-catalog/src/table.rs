@@ -15,10 +15,12 @@ use tokio::time::Instant;
 use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, Result, SnapshotId};
 
+use crate::age::ExpiryReading;
 use crate::committer::Committer;
 use crate::entry_locks::EntryLocks;
 use crate::gc::Collector;
 use crate::head::HeadCache;
+use crate::lifecycle::dropped_keys::DroppedKeys;
 use crate::log::{Body, Log};
 use crate::objects::{Objects, REQUEST_CONCURRENCY};
 use crate::peers::Peers;
@@ -47,6 +49,8 @@ pub(crate) struct TableInner {
     pub entry_locks: EntryLocks,
     pub committer: Committer,
     pub collector: tokio::sync::Mutex<Collector>,
+    pub dropped_keys: tokio::sync::Mutex<DroppedKeys>,
+    pub expiry_reading: tokio::sync::Mutex<Option<ExpiryReading>>,
     old_snapshots: Cache<SnapshotId, Snapshot, UnitWeighter, FxBuildHasher>,
     old_snapshot_read_at: Mutex<Instant>,
     pub is_polling: AtomicBool,
@@ -79,6 +83,8 @@ impl Table {
             entry_locks: EntryLocks::default(),
             committer: Committer::new(),
             collector: Collector::default().into(),
+            dropped_keys: DroppedKeys::default().into(),
+            expiry_reading: None.into(),
             old_snapshots: Cache::with(count, count as u64, UnitWeighter, FxBuildHasher, lifecycle),
             old_snapshot_read_at: Instant::now().into(),
             is_polling: false.into(),
@@ -132,6 +138,16 @@ impl Table {
     /// The memory that the tombstones of the head and of the snapshots just before it take.
     pub fn measure_tombstone_bytes(&self) -> usize {
         self.inner.head.measure_tombstone_bytes()
+    }
+
+    /// For a snapshot that a client names. Fails with `SnapshotExpired` if it is past the retention,
+    /// also where no GC round has expired it.
+    pub async fn check_snapshot_age(&self, id: SnapshotId) -> Result<()> {
+        let head = self.get_cached_head()?;
+        if id >= head.get_id() {
+            return Ok(());
+        }
+        check_unexpired(id, Box::pin(self.find_oldest_unexpired_snapshot(&head)).await?)
     }
 
     /// Fails with `SnapshotNotFound` or `SnapshotExpired`. Probes only if `id` is above the cached
@@ -219,6 +235,10 @@ fn check_retained(head: &Snapshot, id: SnapshotId) -> Result<()> {
         let message = format!("snapshot {id} is newer than the newest snapshot, {newest}");
         return Err(Error::new(ErrorKind::SnapshotNotFound, message));
     }
+    check_unexpired(id, oldest)
+}
+
+fn check_unexpired(id: SnapshotId, oldest: SnapshotId) -> Result<()> {
     if id < oldest {
         let message = format!("snapshot {id} has expired: oldest_snapshot is {oldest}");
         return Err(Error::new(ErrorKind::SnapshotExpired, message));

@@ -312,13 +312,16 @@ impl Simulation {
     }
 
     /// Retries with one idempotency key on random machines until one acknowledges the write.
-    /// Returns its snapshot, and whether the first attempt succeeded.
+    /// Returns its snapshot, or 0 if its table has been dropped, and whether the first attempt succeeded.
     pub async fn write(&self, write: Write) -> (SnapshotId, bool) {
         let index = self.begin_write(write).await;
         let snapshot = self
             .retry(
                 || self.choose_machine(),
-                async |machine, key| machine.attempt_write(index, key).await,
+                async |machine, key| match machine.attempt_write(index, key).await {
+                    Err(error) if error.kind() == ErrorKind::IdempotencyKeyReused => Ok(0),
+                    result => result,
+                },
             )
             .await;
         (snapshot, !self.world.history.lock().writes[index].has_failed_attempt)
@@ -379,11 +382,16 @@ impl Simulation {
         choose_machine: impl Fn() -> Machine,
         attempt: impl AsyncFn(Machine, Option<String>) -> Result<T>,
     ) -> T {
-        let key = format!("{:x}", self.world.environment.generate_id());
+        let generate_key = || format!("{:x}", self.world.environment.generate_id());
+        let mut key = generate_key();
         loop {
             match attempt(choose_machine(), Some(key.clone())).await {
                 Ok(value) => return value,
                 Err(error) if error.kind() == ErrorKind::Unavailable => sleep(RETRY_DELAY).await,
+                // The table that took the key has been dropped.
+                Err(error) if error.kind() == ErrorKind::IdempotencyKeyReused => {
+                    key = generate_key()
+                }
                 Err(_) => sleep(10 * RETRY_DELAY).await,
             }
         }

@@ -134,6 +134,9 @@ impl History {
             ErrorKind::TableNotFound => {
                 is_pinned_table_dropped || self.drops.iter().any(|(_, time)| overlaps(time))
             }
+            ErrorKind::IdempotencyKeyReused => {
+                self.drops.iter().any(|(_, time)| time.start <= interval.end)
+            }
             ErrorKind::SnapshotExpired => {
                 let superseded_at =
                     pinned_snapshot.and_then(|pinned| commit_times.get(&(pinned + 1)));

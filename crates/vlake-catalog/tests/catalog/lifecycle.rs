@@ -83,6 +83,44 @@ async fn keys_of_drops_and_creations_outlive_any_number_of_later_tables() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn key_of_a_dropped_table_commits_nothing_until_it_expires() {
+    for is_collected in [false, true] {
+        let fixture = Fixture::new().await;
+        let node = fixture.start_node().await;
+        let commit_key = async |node: &Node, index: usize| {
+            let (head, key) = (node.get_head().await, create_key(&format!("key-{index}"), 1));
+            get_error_kind(
+                node.table.commit_with_key(&head, Operation::RequestRebuild, Some(&key)).await,
+            )
+        };
+        // The first keys of each table move into its key index.
+        for index in 0..60 {
+            assert_eq!(commit_key(&node, index).await, None);
+            if index % 30 == 29 {
+                node.catalog.drop_table(TABLE, None).await.unwrap();
+                node.catalog.create_table(TABLE, create_settings(RETENTION), None).await.unwrap();
+            }
+        }
+        if is_collected {
+            node.expire_history().await;
+            assert_eq!(fixture.list_paths(".keys").await, [""; 0]);
+        }
+        let nodes = [node, fixture.start_node().await];
+        for (node, index) in nodes.iter().flat_map(|node| (0..60).map(move |index| (node, index))) {
+            assert_eq!(
+                commit_key(node, index).await,
+                Some(ErrorKind::IdempotencyKeyReused),
+                "{index}"
+            );
+        }
+        assert_eq!(commit_key(&nodes[1], 60).await, None);
+        sleep(fixture.options.key_retention + Duration::from_secs(5)).await;
+        assert_eq!(commit_key(&nodes[0], 0).await, None);
+        assert_eq!(commit_key(&nodes[1], 59).await, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn table_is_not_created_over_foreign_objects() {
     let fixture = Fixture::new().await;
     let catalog = fixture.start_node().await.catalog;

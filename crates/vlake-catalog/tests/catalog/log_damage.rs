@@ -74,7 +74,7 @@ async fn commit_delete(node: &Node) -> Option<ErrorKind> {
 #[tokio::test(start_paused = true)]
 async fn starting_node_takes_no_gap_for_the_end_of_the_log() {
     let (fixture, _) = create_log(100).await;
-    for lost_ids in (2..100).map(|id| id..id + 1).chain([9..99, 2..100, 60..90]) {
+    for lost_ids in (1..100).map(|id| id..id + 1).chain([9..99, 2..100, 60..90]) {
         let mut entries = Vec::new();
         for path in lost_ids.clone().map(format_entry_path) {
             entries.push((fixture.store.get(&path).await.unwrap(), path.clone()));

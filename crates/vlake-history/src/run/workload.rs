@@ -183,7 +183,7 @@ impl Workload {
             let rng = &mut session.rng;
             let (table, kind) = (self.choose_table(rng), kinds[rng.random_range(0..kinds.len())]);
             let row_count = if rng.random_bool(0.1) { 300 } else { rng.random_range(1..40) };
-            // The keys of these writes end with their table.
+            // A repeat of these writes after a drop would get 409, which does not tell their snapshot.
             let has_key = !self.recorder.tables[table].is_recreated && rng.random_bool(0.6);
             let write = self.prepare_write(table, kind, row_count, has_key, rng).await?;
             if has_key {

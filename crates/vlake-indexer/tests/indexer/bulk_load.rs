@@ -4,13 +4,16 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use vlake_catalog::Snapshot;
-use vlake_indexer::{IndexerOptions, Phase, read_progress};
+use vlake_catalog::{
+    BacklogLimits, Catalog, CatalogOptions, DataFile, ObjectKind, Operation, Snapshot,
+};
+use vlake_cluster::{LocalNetwork, Role};
+use vlake_indexer::{IndexGate, IndexerOptions, Phase, read_progress};
 use vlake_storage::{LatencyProfile, RequestKind};
 
 use crate::harness::{
     Harness, count_requests, create_manual_options, create_options, get_generation_number,
-    is_covered,
+    is_covered, join_cluster,
 };
 
 /// A build of 1,000 rows takes 10 s, and a backlog is bulk from about 500 rows. Nothing is folded.
@@ -145,4 +148,30 @@ async fn all_nodes_share_the_catch_up_deltas() {
     let counts: Vec<_> = delta_counts.iter().map(|count| count.load(Ordering::Relaxed)).collect();
     assert!(!counts.contains(&0), "{counts:?}");
     harness.check_index().await;
+}
+
+/// A committer's reply need not bring its entry, which is all that tells whether the write is pending.
+#[tokio::test(start_paused = true)]
+async fn write_that_the_cached_head_lacks_is_acknowledged_only_when_it_is_visible() {
+    let mut harness = Harness::new(3).await;
+    harness.append(10).await;
+    let (environment, store) = (harness.environment.clone(), harness.store.clone());
+    let catalog = Catalog::new(environment, store, None, CatalogOptions::default());
+    let stale_table = catalog.open_table("table").await.unwrap();
+
+    let head = harness.get_head();
+    let path = head.create_staged_path(ObjectKind::DataFile);
+    let file = DataFile { path, index: None, ..head.get_file(0).await.unwrap() };
+    let limits = BacklogLimits { is_acknowledged: false, ..BacklogLimits::ZERO };
+    let operation = Operation::Append { files: vec![file] }.with_limits(limits);
+    let receipt = harness.table.commit(&head, operation).await.unwrap();
+
+    let network = LocalNetwork::new();
+    let cluster =
+        join_cluster(&harness.environment, harness.store.clone(), &network, "gate", Role::Ingest)
+            .await;
+    let gate = IndexGate::new(cluster, create_options());
+    let answer = gate.wait_for_acknowledgement(&stale_table, receipt, false, Instant::now()).await;
+    let snapshot = harness.table.get_snapshot(answer.unwrap().snapshot).await.unwrap();
+    assert_eq!(snapshot.get_row_count(), 20);
 }

@@ -281,7 +281,7 @@ pub fn is_covered(head: &Snapshot) -> bool {
     head.get_covered_end() == head.get_next_file_id()
 }
 
-async fn join_cluster(
+pub async fn join_cluster(
     environment: &Environment,
     store: Arc<dyn Store>,
     network: &LocalNetwork,

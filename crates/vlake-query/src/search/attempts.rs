@@ -36,6 +36,7 @@ impl<'a> Attempts<'a> {
             let table = searcher.cache.open_table(table_name).await?;
             let mut snapshot = table.handle.get_fresh_head().await?;
             if let Some(id) = pinned_snapshot {
+                table.handle.check_snapshot_age(id).await?;
                 snapshot = table.handle.get_snapshot(id).await?;
             }
             context.wait_for_turn().await?;

@@ -279,3 +279,16 @@ fn metrics_and_openapi_describe_the_calls() {
         assert!(document["components"]["schemas"][name].is_object(), "schema {name} is missing");
     }
 }
+
+#[test]
+fn snapshot_past_its_retention_is_refused_without_an_index_node() {
+    let server = Server::start(&["--roles", "query,ingest"]);
+    let table = json!({"name": "t", "dimension": 2, "retention_seconds": 1});
+    server.post("/v1/tables", table).expect_status(201);
+    let snapshots = [1, 2].map(|id| append_row(&server, "append", id, [1.0, 0.0]));
+    let search = |snapshot| json!({"vector": [1, 0], "snapshot": snapshot});
+    wait_until("the first snapshot is refused", || {
+        server.post("/v1/tables/t/search", search(&snapshots[0])).status == 410
+    });
+    assert_eq!(server.search_ids(search(&snapshots[1])).len(), 2);
+}

@@ -260,3 +260,17 @@ fn purge_keeps_the_row_that_a_search_by_id_uses() {
         assert_eq!(server.search_ids(json!({"id": 1, "k": 1, "exact": true})), [20]);
     }
 }
+
+#[test]
+fn released_write_stays_before_the_later_rows_of_its_ids() {
+    let server = Server::start(&["--roles", "query,ingest"]);
+    server.create_table(2);
+    for (call, label) in
+        [("append?defer=true", "first"), ("append?defer=true", "second"), ("append", "third")]
+    {
+        let rows = json!({"rows": [{"id": 1, "vector": [1, 0], "label": label}]});
+        server.post(&format!("/v1/tables/t/{call}"), rows).expect_status(200);
+    }
+    server.post("/v1/tables/t/flush", json!({})).expect_status(200);
+    assert_eq!(get_labels(&server, &[1]), "first second third");
+}

@@ -1,0 +1,16 @@
+# An index node committed to a table that was still being copied into its store
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**Symptom.** The copy overwrote the node's entry, and the node answered `data_loss`.
+
+**Cause.** A table counted as complete once entry 1 existed.
+
+**Fix.** A log with a gap does not open. One that only lacks its end is recognized by the backup's record, or by a data file that was staged
+under a later snapshot, and takes no commit. A copy of a table that was being written can stay in that state, so the refusal ends when the
+log has not grown for 60 s.
+
+**Cost.** Such a copy takes its first write after 60 s. A copy that pauses for longer, or that writes the log in order before any data file,
+is not recognized, so the manual asks for one rename.
+
+**Tests.** `log_that_is_still_being_copied_takes_no_commit`.
