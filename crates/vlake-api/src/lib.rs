@@ -31,8 +31,8 @@ pub use sync::{SourceStatus, SyncRequest, SyncResponse};
 pub use table::{
     ClassRecallStatus, CreateTableRequest, FileInfo, FileList, GcResponse, ListFilesRequest,
     ListSnapshotsRequest, ListStoreFilesRequest, RebuildError, RebuildProgress, RebuildResponse,
-    RecallStatus, Sample, SampleRequest, SampledRow, SnapshotInfo, SnapshotList, StoreFile,
-    StoreFileList, TableStatus, UpdateTableRequest, VerifyRequest, VerifyResponse,
+    RecallStatus, Registration, Sample, SampleRequest, SampledRow, SnapshotInfo, SnapshotList,
+    StoreFile, StoreFileList, TableStatus, UpdateTableRequest, VerifyRequest, VerifyResponse,
 };
 pub use vector::{Vector, VectorEncoding};
 pub use vlake_core::{IdType, Metric, RowFormat, RowId, SnapshotId};

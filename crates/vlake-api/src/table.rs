@@ -90,6 +90,9 @@ pub struct UpdateTableRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TableStatus {
     pub name: String,
+    /// Distinguishes the table from others of its name.
+    #[serde(default)]
+    pub uuid: String,
     pub dimension: usize,
     #[schema(value_type = String)]
     pub metric: Metric,
@@ -109,6 +112,9 @@ pub struct TableStatus {
     pub pending_attributes: Vec<String>,
     pub snapshot: u64,
     pub oldest_snapshot: u64,
+    /// No later snapshot has deleted, replaced or removed a row.
+    #[serde(default)]
+    pub last_delete_snapshot: u64,
     pub file_count: u64,
     /// Rows in the data files, deleted rows included.
     pub row_count: u64,
@@ -299,6 +305,8 @@ pub struct ListStoreFilesRequest {
     pub prefix: String,
     /// The `next_after` of the previous page.
     pub after: Option<String>,
+    /// The table for which each file reports its `registration`.
+    pub table: Option<String>,
 }
 
 /// Up to 100,000 Parquet files of the store, sorted by path.
@@ -313,4 +321,22 @@ pub struct StoreFileList {
 pub struct StoreFile {
     pub path: String,
     pub size_bytes: u64,
+    /// Only if the request has `table`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registration: Option<Registration>,
+}
+
+/// The relation of a file in the store to a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Registration {
+    /// The table lacks the path, and has not removed this content from it.
+    New,
+    /// The table has a visible or pending file of this path and size.
+    Registered,
+    /// The table has a file of this path and another size.
+    Changed,
+    /// The table has removed this file, whose content is unchanged. Only reported for a file that
+    /// was found in a directory: a `prefix` that names it gives `new`.
+    Removed,
 }

@@ -28,7 +28,7 @@ pub struct WriteParameters {
 #[serde(deny_unknown_fields)]
 pub struct AddFilesRequest {
     /// Parquet files that are already in the store, relative to it, or the whole URLs or absolute
-    /// paths of files in a source.
+    /// paths of files in a source. With `remove`, a directory stands for its files that the table lacks.
     #[serde(default, deserialize_with = "deserialize_truncated::<MAX_PATH_COUNT, _, _>")]
     pub paths: Vec<String>,
     /// Files that leave the table in the same commit. Their deleted rows stay deleted in `paths`.

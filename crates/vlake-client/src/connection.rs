@@ -5,14 +5,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::header::RETRY_AFTER;
+use reqwest::redirect::Policy;
 use reqwest::{Certificate, Method, RequestBuilder, Url};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{ErrorBody, ErrorCode, ErrorResponse, IDEMPOTENCY_KEY_HEADER};
 
 use crate::{ClientError, Result, UploadWindow};
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
@@ -21,6 +23,10 @@ pub struct ClientOptions {
     pub token: Option<String>,
     /// Bounds one attempt. Unbounded by default.
     pub request_timeout: Option<Duration>,
+    /// Detects a node that has stopped. An attempt without a response for this long is abandoned. If a
+    /// node then answers a probe, the request is sent again with twice the timeout, so a call may take
+    /// any time. Otherwise the attempt fails. Off by default.
+    pub stall_timeout: Option<Duration>,
     /// How long after its first attempt a request that failed with a retryable error is sent
     /// again. Zero by default: one attempt. With retries, concurrent appends and upserts share an
     /// [`UploadWindow`], and the wait for it does not count.
@@ -35,6 +41,7 @@ pub(crate) struct Connection {
     pub url: Url,
     token: Option<String>,
     retry_timeout: Duration,
+    stall_timeout: Option<Duration>,
     upload_window: Arc<UploadWindow>,
 }
 
@@ -44,7 +51,12 @@ impl Connection {
             .ok()
             .filter(|url| matches!(url.scheme(), "http" | "https"))
             .ok_or_else(|| ClientError::InvalidUrl { url: url.to_owned() })?;
-        let mut builder = reqwest::Client::builder().no_proxy();
+        // Other redirects turn a write into a GET, whose success would pass for that of the write.
+        let redirects = Policy::custom(|attempt| match attempt.status().as_u16() {
+            307 | 308 => Policy::default().redirect(attempt),
+            _ => attempt.stop(),
+        });
+        let mut builder = reqwest::Client::builder().no_proxy().redirect(redirects);
         if let Some(timeout) = options.request_timeout {
             builder = builder.timeout(timeout);
         }
@@ -54,12 +66,13 @@ impl Connection {
             // Loading the system's certificates is slow, and fails on a machine that has none.
             builder = builder.tls_certs_only([]);
         }
-        let ClientOptions { token, retry_timeout, .. } = options;
+        let ClientOptions { token, retry_timeout, stall_timeout, .. } = options;
         Ok(Self {
             http: builder.build()?,
             url,
             token,
             retry_timeout,
+            stall_timeout,
             upload_window: Arc::default(),
         })
     }
@@ -102,7 +115,7 @@ impl Connection {
     fn attach_key(&self, request: RequestBuilder, idempotency_key: Option<&str>) -> RequestBuilder {
         match idempotency_key {
             Some(key) => request.header(IDEMPOTENCY_KEY_HEADER, key),
-            None if self.retry_timeout.is_zero() => request,
+            None if self.retry_timeout.is_zero() && self.stall_timeout.is_none() => request,
             None => {
                 request.header(IDEMPOTENCY_KEY_HEADER, format!("{:032x}", rand::random::<u128>()))
             }
@@ -126,7 +139,7 @@ impl Connection {
             let queued_at = Instant::now();
             let attempt = async {
                 deadline += queued_at.elapsed();
-                fetch_once(attempt).await
+                self.run_attempt(attempt).await
             };
             let delay = match window.run_attempt(attempt).await {
                 Err(ClientError::Api { retry_after: Some(delay), .. }) => delay.max(backoff),
@@ -135,6 +148,21 @@ impl Connection {
             };
             sleep(delay).await;
             backoff = MAX_BACKOFF.min(backoff * 2);
+        }
+        self.run_attempt(request).await
+    }
+
+    /// Behind a load balancer the probe may reach another node, so its success does not show that the
+    /// request is in progress.
+    async fn run_attempt(&self, request: RequestBuilder) -> Result<Bytes> {
+        let Some(mut stall_timeout) = self.stall_timeout else { return fetch_once(request).await };
+        let probe_timeout = stall_timeout.min(MAX_PROBE_TIMEOUT);
+        while let Some(attempt) = request.try_clone() {
+            if let Ok(result) = timeout(stall_timeout, fetch_once(attempt)).await {
+                return result;
+            }
+            self.create_request(Method::GET, &["readyz"]).timeout(probe_timeout).send().await?;
+            stall_timeout = stall_timeout.saturating_mul(2);
         }
         fetch_once(request).await
     }

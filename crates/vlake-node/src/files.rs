@@ -1,16 +1,11 @@
-//! Lists a snapshot's data files and the store's Parquet files.
+//! Lists a snapshot's data files.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
-use vlake_api::{
-    FileInfo, FileList, ListFilesRequest, ListStoreFilesRequest, MAX_PAGE_SIZE, MAX_PATH_COUNT,
-    StoreFile, StoreFileList,
-};
-use vlake_catalog::{DataFile, Snapshot, Table, is_managed_path};
+use vlake_api::{FileInfo, FileList, ListFilesRequest, MAX_PAGE_SIZE};
+use vlake_catalog::{DataFile, Snapshot, Table};
 use vlake_core::{Error, FileId, Result, RowIdRef};
-use vlake_table::{
-    RowPositions, is_dataset_file, is_directory, reject_metadata_file, reject_table_files,
-};
+use vlake_table::RowPositions;
 
 use crate::{Node, explain_expiry, resolve_limit};
 
@@ -28,42 +23,6 @@ impl Node {
             }
             list => list,
         }
-    }
-
-    /// Lists `prefix` if it is a file, and otherwise the `*.parquet` files below it that no table
-    /// has written. An empty `prefix` or `.` is the whole store.
-    pub async fn list_store_files(&self, request: ListStoreFilesRequest) -> Result<StoreFileList> {
-        let (store, mut prefix) = (&*self.shared.store, String::new());
-        if !matches!(&*request.prefix, "" | "." | "./") {
-            let paths = [request.prefix];
-            prefix = self.shared.catalog.resolve_registered_paths(&paths).await?.remove(0);
-            if let Some(object) = store.head(&prefix).await?
-                && !is_directory(store, &prefix, Some(&object)).await?
-            {
-                reject_table_files(store, &[prefix]).await?;
-                let file = StoreFile { path: object.path, size_bytes: object.size_bytes };
-                return Ok(StoreFileList { files: vec![file], next_after: None });
-            }
-        }
-        let directory = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
-        reject_table_files(store, &[directory]).await?;
-        let mut files: Vec<StoreFile> = Vec::new();
-        let mut objects = store.list_after(&prefix, request.after.as_deref());
-        while let Some(object) = objects.try_next().await? {
-            let path = &object.path;
-            reject_metadata_file(path)?;
-            if is_dataset_file(&path[prefix.len()..])
-                && !is_managed_path(path)
-                && !is_directory(store, path, Some(&object)).await?
-            {
-                if files.len() == MAX_PATH_COUNT {
-                    let next_after = files.last().map(|file| file.path.clone());
-                    return Ok(StoreFileList { files, next_after });
-                }
-                files.push(StoreFile { path: object.path, size_bytes: object.size_bytes });
-            }
-        }
-        Ok(StoreFileList { files, next_after: None })
     }
 
     async fn list_snapshot_files(

@@ -11,6 +11,7 @@ mod index_role;
 mod maintenance;
 mod options;
 mod purge;
+mod registration;
 mod sample;
 mod search;
 mod tables;

@@ -118,6 +118,8 @@ impl Node {
         let (generation, attributes) = (head.get_generation(), head.get_attributes().iter());
         TableStatus {
             name: head.get_table_name().to_owned(),
+            uuid: format!("{:032x}", head.get_uuid()),
+            last_delete_snapshot: head.get_last_delete_snapshot(),
             dimension: settings.dimension,
             metric: settings.metric,
             id_type: settings.id_type,

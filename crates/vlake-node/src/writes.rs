@@ -1,7 +1,7 @@
 //! Appends, upserts, registrations and deletes.
 
 use bytes::Bytes;
-use vlake_api::{DeleteResponse, FlushResponse, RowFormat, WriteResponse};
+use vlake_api::{DeleteResponse, FlushResponse, MAX_PATH_COUNT, RowFormat, WriteResponse};
 use vlake_core::{ErrorKind, Result, RowId};
 use vlake_indexer::DeferringGate;
 use vlake_table::{FileChange, Write, WriteGate, WriteOptions};
@@ -44,13 +44,23 @@ impl Node {
     pub async fn change_files(
         &self,
         table: &str,
-        change: FileChange,
+        mut change: FileChange,
         options: impl Into<WriteOptions>,
     ) -> Result<WriteResponse> {
-        let options = options.into();
+        let mut options = options.into();
+        if change.source.is_none()
+            && !change.remove.is_empty()
+            && change.add.len() <= MAX_PATH_COUNT
+        {
+            // The commit changes which files of a directory the table lacks.
+            options.request_hash = Some(Write::ChangeFiles(change.clone()).compute_hash());
+            change = Box::pin(self.expand_directories(table, change)).await?;
+        }
         match self.write(table, Write::ChangeFiles(change.clone()), options.clone()).await {
             // Another write has changed one of the files. Once it is visible, the outcome is final.
-            Err(error) if error.kind() == ErrorKind::Conflict => self.flush_writes(table).await?,
+            Err(error) if error.kind() == ErrorKind::Conflict && !options.is_dry_run => {
+                self.flush_writes(table).await?
+            }
             result => return result,
         };
         self.write(table, Write::ChangeFiles(change), options).await

@@ -22,7 +22,7 @@ async fn start_node(objects: impl Iterator<Item = (String, Bytes)>) -> (Node, In
 
 async fn list_paths(node: &Node, prefix: &str) -> Vec<String> {
     let (mut request, mut paths) =
-        (ListStoreFilesRequest { prefix: prefix.into(), after: None }, Vec::new());
+        (ListStoreFilesRequest { prefix: prefix.into(), ..Default::default() }, Vec::new());
     loop {
         let page = node.list_store_files(request.clone()).await.unwrap();
         paths.extend(page.files.into_iter().map(|file| file.path));

@@ -22,6 +22,7 @@ use crate::schema::{FileSchema, Leaf, LeafType, Node, RangeIndex, Shape};
 pub(crate) const FOOTER_EXPANSION_FACTOR: usize = 8;
 /// The footer's length and the magic bytes.
 const TAIL_SIZE_BYTES: usize = 8;
+const MAGIC_SIZE_BYTES: u64 = 4;
 const MAX_FOOTER_SIZE_BYTES: u64 = 32 << 20;
 const MAX_SCHEMA_DEPTH: usize = 64;
 
@@ -128,6 +129,39 @@ pub(crate) fn list_column_chunks(
     Ok((chunks, row_count))
 }
 
+/// In a concatenation of files, the offsets of the last footer point into the first file. If both have
+/// the same layout, its pages decode, and the rows of the other files would be lost. The bytes
+/// between those pages and the footer then hold a footer and a second copy of that layout.
+pub(crate) fn reject_concatenation(metadata: &ParquetMetaData, footer: &Range<u64>) -> Result<()> {
+    let mut content_end = MAGIC_SIZE_BYTES;
+    for column in metadata.row_groups().iter().flat_map(|row_group| row_group.columns()) {
+        content_end = content_end.max(get_chunk_range(column).end);
+        for (offset, length) in [
+            (column.column_index_offset(), column.column_index_length()),
+            (column.offset_index_offset(), column.offset_index_length()),
+            (column.bloom_filter_offset(), column.bloom_filter_length()),
+        ] {
+            match (offset.filter(|offset| *offset > 0), length) {
+                (None, _) => {}
+                (Some(offset), Some(length)) => {
+                    content_end = content_end.max((offset as u64).saturating_add(length as u64))
+                }
+                // Old writers do not record the length of a Bloom filter.
+                (Some(_), None) => return Ok(()),
+            }
+        }
+    }
+    let unused_size_bytes = footer.start.saturating_sub(content_end);
+    // The footer of the first file may be shorter than the last one.
+    if unused_size_bytes >= content_end.saturating_add((footer.end - footer.start) / 2) {
+        return Err(Error::invalid_argument(format!(
+            "the footer does not describe the {unused_size_bytes} bytes before it, as in a \
+             concatenation of Parquet files: pass each file separately"
+        )));
+    }
+    Ok(())
+}
+
 pub(crate) fn get_chunk_range(column: &ColumnChunkMetaData) -> Range<u64> {
     // Some writers record offset 0 for a chunk without a dictionary.
     let dictionary_offset = column.dictionary_page_offset().filter(|&offset| offset > 0);
@@ -188,11 +222,16 @@ pub(super) fn create_column_inspectors(
         }
     };
     let is_declared = rules.lake_file.as_ref().is_some_and(|file| file.has_declared_vectors);
-    if is_declared && schema.find_column(&settings.vector_column).is_none() {
+    // Arrow gives a column without any value the type null.
+    let has_null_type =
+        |node| get_leaf(schema, node).is_some_and(|it| matches!(it.leaf_type, LeafType::Null));
+    if schema.find_column(&settings.vector_column).map_or(is_declared, has_null_type) {
         let is_excluded = |row| rules.get_excluded_positions().is_some_and(|it| it.contains(row));
         return match (0..position_count).find(|row| !rules.skips_null_vectors && !is_excluded(*row))
         {
-            Some(row) => Err(add_row_context(create_null_vector_error(), row.into())),
+            Some(row) => {
+                Err(add_row_context(create_null_vector_error(), first_row + u64::from(row)))
+            }
             None => Ok([ids, create_vectors(None, ValueType::Float32, MaxLevels::default())]),
         };
     }

@@ -29,6 +29,7 @@ use column::ColumnInspector;
 use footer::ColumnChunk;
 pub(crate) use footer::{
     FOOTER_EXPANSION_FACTOR, decode_footer, get_chunk_range, list_column_chunks, locate_footer,
+    reject_concatenation,
 };
 pub use rows::validate_vector;
 pub(crate) use rows::{
@@ -105,6 +106,7 @@ impl Inspector {
     pub fn new(rules: &InputRules, footer: Range<u64>, footer_content: &[u8]) -> Result<Self> {
         let metadata = decode_footer(footer_content)?;
         let (chunks, position_count) = list_column_chunks(&metadata, footer.start)?;
+        reject_concatenation(&metadata, &footer)?;
         let field_names = rules.lake_file.as_ref().map_or(&[][..], |file| &file.field_names);
         let schema = FileSchema::parse(metadata.file_metadata())?.rename_fields(field_names);
         let options = &rules.options;

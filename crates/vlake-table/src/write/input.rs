@@ -2,7 +2,7 @@
 //! before they run.
 
 use bytes::Bytes;
-use vlake_catalog::DataFile;
+use vlake_catalog::{Column, DataFile};
 use vlake_core::{Result, RowFormat};
 
 use super::json::JsonRows;
@@ -17,8 +17,13 @@ pub struct RowCounts {
     pub skipped: u64,
 }
 
-/// Applies the checks of an append, without a store. CPU work.
-pub fn validate_rows(rules: &InputRules, format: RowFormat, content: Bytes) -> Result<RowCounts> {
+/// Applies the checks of an append, without a store. Also returns the columns, whose types only a
+/// table's attributes restrict. CPU work.
+pub fn validate_rows(
+    rules: &InputRules,
+    format: RowFormat,
+    content: Bytes,
+) -> Result<(RowCounts, Vec<Column>)> {
     let content = convert_rows(rules, format, content)?;
     let validate = || {
         let size_bytes = content.len() as u64;
@@ -27,7 +32,9 @@ pub fn validate_rows(rules: &InputRules, format: RowFormat, content: Bytes) -> R
         let mut inspector = Inspector::new(rules, footer, &footer_content)?;
         inspector.inspect(content, usize::MAX)?;
         let file = inspector.finish(DataFile { size_bytes, ..DataFile::default() });
-        Ok(RowCounts { accepted: file.row_count.into(), skipped: file.skipped_row_count.into() })
+        let counts =
+            RowCounts { accepted: file.row_count.into(), skipped: file.skipped_row_count.into() };
+        Ok((counts, file.new_columns.unwrap_or_default()))
     };
     catch_decoder_panic(validate).map_err(convert_input_error)
 }

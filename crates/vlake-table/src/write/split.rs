@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::iter::repeat_n;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow_schema::{DataType as ArrowType, Field, Schema};
@@ -25,7 +26,7 @@ use vlake_filter::{AttributeType, decode_float};
 use super::leaf_buffer::{LeafBuffer, RowGroupWriter, create_buffer, write_chunk};
 use super::parquet::create_properties;
 use crate::errors::{catch_decoder_panic, create_decoder_error};
-use crate::inspect::{decode_footer, list_column_chunks, locate_footer};
+use crate::inspect::{decode_footer, list_column_chunks, locate_footer, reject_concatenation};
 use crate::schema::{FileSchema, PANDAS_KEY, RangeIndex, visit_arrow_schema};
 use crate::{ConstantColumn, InputRules};
 
@@ -43,6 +44,7 @@ pub struct ParquetSplitter<R: ChunkReader> {
     rules: InputRules,
     size_bytes: usize,
     reader: SerializedFileReader<R>,
+    footer: Range<u64>,
     unchanged_content: Option<Bytes>,
     output_schema: SchemaDescriptor,
     properties: WriterPropertiesPtr,
@@ -66,6 +68,11 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
         size_bytes: usize,
     ) -> Result<Self> {
         catch_decoder_panic(|| Self::open(rules, file, constants, size_bytes))
+    }
+
+    /// Fails if the file is a concatenation of files, which the validation of its pieces cannot detect.
+    pub fn reject_concatenation(&self) -> Result<()> {
+        reject_concatenation(self.reader.metadata(), &self.footer)
     }
 
     /// Leaves out the rows at `positions`, which ascend. Call it before the first piece.
@@ -120,6 +127,7 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
                 .collect(),
             next_row_group: if is_unchanged { metadata.num_row_groups() } else { 0 },
             reader: SerializedFileReader::new(file).map_err(convert_error)?,
+            footer,
             unchanged_content,
             output_schema,
             properties: properties.build().into(),

@@ -172,7 +172,7 @@ fn validate_rows_numbers_rows_from_first_row() {
         assert_error(error, ErrorKind::InvalidArgument, "row 1005: ");
     }
     let content = encode_arrow(&batch.slice(6, 50), None);
-    assert_eq!(validate_rows(&rules, RowFormat::ArrowStream, content).unwrap().accepted, 50);
+    assert_eq!(validate_rows(&rules, RowFormat::ArrowStream, content).unwrap().0.accepted, 50);
 }
 
 #[tokio::test]

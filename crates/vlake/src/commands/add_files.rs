@@ -2,16 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::{StreamExt, stream};
 use serde_json::json;
-use vlake_client::{Client, ListFilesRequest, ListStoreFilesRequest, MAX_PAGE_SIZE};
+use vlake_catalog::canonicalize_registered_path;
+use vlake_client::{Client, ListStoreFilesRequest, Registration, StoreFile};
 
 use super::Command;
 use super::bulk::{BulkArguments, BulkSummary, flush_writes, retry_refusals};
 use super::output::{Output, create_progress_bar};
-use super::tables::list_all_files;
 
 const MAX_BATCH_FILE_COUNT: usize = 1_000;
 
@@ -21,7 +21,8 @@ pub struct AddFiles {
     table: String,
     /// Files, or directories to search for *.parquet, relative to the store (. is all of it), or whole URLs
     /// or absolute paths below a --source of the nodes. Files
-    /// that the table has already are skipped, so running the command again resumes it
+    /// that the table has already are skipped, so running the command again resumes it. So are the files of a
+    /// directory that it has removed
     #[arg(required_unless_present = "remove", value_name = "PREFIX")]
     prefixes: Vec<String>,
     /// A file that leaves the table, as `vlake files` lists it. Repeatable. All files are then removed
@@ -32,30 +33,47 @@ pub struct AddFiles {
     bulk: BulkArguments,
 }
 
+/// The files under the prefixes, by path.
+type Listing = BTreeMap<String, StoreFile>;
+
 impl Command for AddFiles {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
         let client = &self.bulk.configure_client(client);
-        // The pending files of an interrupted run are not listed until they are visible.
+        // The command returns when the pending files of an interrupted run are visible too.
         flush_writes(client, &self.table).await?;
         let table = client.get_table_status(&self.table).await?;
+        let listing = self.list_prefixes(client).await?;
+        let removed_paths: BTreeSet<String> =
+            self.remove.iter().flat_map(|path| canonicalize_registered_path(path)).collect();
         let mut file_sizes = BTreeMap::new();
-        for prefix in &self.prefixes {
-            file_sizes.extend(list_prefix(client, prefix).await?);
+        for StoreFile { path, size_bytes, registration } in listing.values() {
+            match registration {
+                Some(Registration::Registered | Registration::Removed) => {}
+                Some(Registration::Changed) if !removed_paths.contains(path) => bail!(
+                    "file {path:?} has changed since its registration: add --remove {path:?} to \
+                     replace its rows"
+                ),
+                _ => drop(file_sizes.insert(path.clone(), *size_bytes)),
+            }
         }
-        let found_count = file_sizes.len();
-        let registered = list_registered_paths(client, &self.table).await?;
-        let is_replaced =
-            |path: &String| self.remove.contains(path) && self.prefixes.contains(path);
-        file_sizes.retain(|path, _| !registered.contains(path) || is_replaced(path));
-        let (file_count, skipped_count) = (file_sizes.len(), found_count - file_sizes.len());
+        let mut file_count = file_sizes.len();
 
         let row_count =
             file_sizes.values().sum::<u64>() / (table.dimension * size_of::<f32>()) as u64;
         let writer = client.start_load(&table, row_count).await?;
         let bar = create_progress_bar("files", file_count as u64);
+        let is_kept =
+            |path: &String| is_registered(&listing, path) && !removed_paths.contains(path);
         let batches = match self.remove.is_empty() {
             true => group_files(file_sizes, self.bulk.get_batch_size_bytes() as u64),
-            false => vec![file_sizes.into_keys().collect()],
+            // The node selects the files of a directory, by their content if their path is removed.
+            false => {
+                let is_added = |prefix: &&String| {
+                    !canonicalize_registered_path(prefix).is_ok_and(|path| is_kept(&path))
+                };
+                let prefixes: BTreeSet<&String> = self.prefixes.iter().filter(is_added).collect();
+                vec![prefixes.into_iter().cloned().collect()]
+            }
         };
         let commits = stream::iter(batches).map(async |paths: Vec<String>| {
             let path_count = paths.len() as u64;
@@ -66,10 +84,24 @@ impl Command for AddFiles {
             Ok(response)
         });
         let summary = self.bulk.run_commits(&table, commits).await.with_context(|| {
-            format!("stopped after {} of {file_count} files; run again to resume", bar.position())
+            match self.remove.is_empty() {
+                true => format!(
+                    "stopped after {} of {file_count} files; run again to resume",
+                    bar.position()
+                ),
+                false => {
+                    "the files are replaced wholly or not at all, as `vlake files` shows".to_owned()
+                }
+            }
         })?;
         drop(bar);
         let BulkSummary { snapshot, row_count, .. } = summary.finish(&writer, &self.table).await?;
+        if !self.remove.is_empty() {
+            let later = self.list_prefixes(client).await.context("the files are replaced")?;
+            file_count =
+                listing.keys().filter(|path| is_registered(&later, path) && !is_kept(path)).count();
+        }
+        let skipped_count = listing.len() - file_count;
         let value = json!({
             "snapshot": snapshot,
             "row_count": row_count,
@@ -82,33 +114,54 @@ impl Command for AddFiles {
                 0 => String::new(),
                 count => format!("removed {count} files and "),
             };
+            let is_removed = |file: &&StoreFile| file.registration == Some(Registration::Removed);
+            let note = match listing.values().filter(is_removed).count() {
+                0 => String::new(),
+                count => format!(", of which {count} were removed since: name one to register it again"),
+            };
             format!(
                 "{removal}registered {file_count} files with {row_count} rows in snapshot {snapshot}; \
-                 {skipped_count} were registered before"
+                 {skipped_count} were registered before{note}"
             )
         })
     }
 }
 
-async fn list_prefix(client: &Client, prefix: &str) -> Result<Vec<(String, u64)>> {
-    let mut request = ListStoreFilesRequest { prefix: prefix.to_owned(), after: None };
+impl AddFiles {
+    async fn list_prefixes(&self, client: &Client) -> Result<Listing> {
+        let mut listing = Listing::new();
+        for prefix in &self.prefixes {
+            for file in list_prefix(client, &self.table, prefix).await? {
+                // A removed file is new if another prefix names it.
+                if file.registration != Some(Registration::Removed)
+                    || !listing.contains_key(&file.path)
+                {
+                    listing.insert(file.path.clone(), file);
+                }
+            }
+        }
+        Ok(listing)
+    }
+}
+
+fn is_registered(listing: &Listing, path: &str) -> bool {
+    listing.get(path).is_some_and(|file| file.registration == Some(Registration::Registered))
+}
+
+async fn list_prefix(client: &Client, table: &str, prefix: &str) -> Result<Vec<StoreFile>> {
+    let (prefix, table) = (prefix.to_owned(), Some(table.to_owned()));
+    let mut request = ListStoreFilesRequest { prefix, after: None, table };
     let mut files = Vec::new();
     loop {
         let page = client.list_store_files(&request).await?;
-        files.extend(page.files.into_iter().map(|file| (file.path, file.size_bytes)));
+        files.extend(page.files);
         request.after = page.next_after;
         if request.after.is_none() {
+            let prefix = request.prefix;
             ensure!(!files.is_empty(), "the store has no Parquet file under prefix {prefix:?}");
             return Ok(files);
         }
     }
-}
-
-async fn list_registered_paths(client: &Client, table: &str) -> Result<BTreeSet<String>> {
-    let limit = Some(MAX_PAGE_SIZE);
-    let request = ListFilesRequest { limit, omit_deleted_rows: true, ..Default::default() };
-    let list = list_all_files(client, table, request).await?;
-    Ok(list.files.into_iter().map(|file| file.path).collect())
 }
 
 fn group_files(file_sizes: BTreeMap<String, u64>, batch_size_bytes: u64) -> Vec<Vec<String>> {

@@ -3,21 +3,26 @@
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use clap::Args;
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt, TryStreamExt};
 use tokio::task::spawn_blocking;
 use vlake_catalog::TableSettings;
-use vlake_client::{Client, TableStatus};
-use vlake_table::{InputRules, RowCounts};
+use vlake_client::{Client, ClientError, ErrorCode, RowFormat, TableStatus};
+use vlake_table::{InputRules, RowCounts, Write};
 
 use super::Command;
 use super::bulk::{BulkArguments, retry_refusals};
+use super::load_record::{Load, LoadRecord};
 use super::output::{Output, create_progress_bar};
-use crate::input::{Batch, FileFormat, IdSource, InputFile, open_dataset};
+use crate::input::{
+    AttributeTypes, Batch, FileFormat, IdSource, InputFile, check_distinct_ids, open_dataset,
+};
 
 const VALIDATION_CONCURRENCY: usize = 8;
 
@@ -53,6 +58,18 @@ struct Input {
     batch_size_bytes: usize,
 }
 
+/// The result of the validation of all batches.
+#[derive(Default)]
+struct InputSummary {
+    row_counts: RowCounts,
+    /// In the order of the commits.
+    batch_hashes: Vec<u8>,
+    batch_count: usize,
+    size_bytes: usize,
+    /// Whether the type of an attribute depends on which batch commits first.
+    is_order_dependent: bool,
+}
+
 impl Command for Ingest {
     async fn run(mut self, client: &Client, output: Output) -> Result<()> {
         let client = &self.bulk.configure_client(client);
@@ -67,58 +84,77 @@ impl Command for Ingest {
             },
             batch_size_bytes: self.bulk.get_batch_size_bytes(),
         };
+        let input_summary =
+            input.validate(&table, self.upsert).await.context("nothing was committed")?;
         let RowCounts { accepted: row_count, skipped: skipped_row_count } =
-            input.validate().await.context("nothing was committed")?;
-
-        if self.upsert {
-            // Of two batches with one id, the later one must commit later.
+            input_summary.row_counts;
+        // Of two batches with one id, the later one must commit later.
+        if self.upsert || input_summary.is_order_dependent {
             self.bulk.concurrency = NonZero::<usize>::MIN;
         }
-        let key = self
-            .idempotency_key
-            .take()
-            .unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-        let writer = client.start_load(&table, if self.upsert { 0 } else { row_count }).await?;
+        // The validation may have taken long.
+        let table = client.get_table_status(&self.table).await?;
+        let (key, record) = self.select_key(&table, &input, &input_summary)?;
+        // The default of --first-id applies only while the table is empty.
+        let id_flag =
+            if self.find_file_without_ids(&input.files).is_some() { " --first-id 0" } else { "" };
+        let resume_flags = format!("--idempotency-key {key}{id_flag}");
+        if input_summary.size_bytes > input.batch_size_bytes
+            || input_summary.batch_count > self.bulk.concurrency.get()
+        {
+            eprintln!("if this load stops, it resumes on any machine with {resume_flags}");
+        }
+
+        let writer = client.start_load(&table, if self.upsert { 0 } else { row_count }).await;
         let bar = create_progress_bar("commit", row_count);
-        let commit_batch = async |(index, batch): (usize, Result<(usize, Batch)>)| {
-            let (file_index, batch) = batch?;
-            let Batch { format, content, .. } =
-                input.files[file_index].add_constants(batch, &input.rules)?;
-            let key = format!("{key}/{index}");
-            let (table, key) = (&self.table, Some(key.as_str()));
-            let response = match self.upsert {
-                true => {
-                    retry_refusals(|| client.upsert(table, format, content.clone(), key)).await?
-                }
-                false => {
-                    retry_refusals(|| writer.append(table, format, content.clone(), key)).await?
-                }
+        let load = async {
+            let writer = writer?;
+            let commit_batch = async |(index, batch): (usize, Result<(usize, Batch)>)| {
+                let (file_index, batch) = batch?;
+                let Batch { format, content, .. } =
+                    input.files[file_index].add_constants(batch, &input.rules)?;
+                let key = format!("{key}/{index}");
+                let (table, key) = (&self.table, Some(key.as_str()));
+                let response = match self.upsert {
+                    true => {
+                        retry_refusals(|| client.upsert(table, format, content.clone(), key))
+                            .await?
+                    }
+                    false => {
+                        retry_refusals(|| writer.append(table, format, content.clone(), key))
+                            .await?
+                    }
+                };
+                bar.inc(response.row_count);
+                Ok(response)
             };
-            bar.inc(response.row_count);
-            Ok(response)
+            let commits = input.stream_batches().enumerate().map(&commit_batch);
+            let summary = self.bulk.run_commits(&table, commits).await?;
+            bar.finish_and_clear();
+            summary.finish(&writer, &self.table).await
         };
-        let commits = input.stream_batches().enumerate().map(&commit_batch);
-        let summary = self.bulk.run_commits(&table, commits).await.with_context(|| {
-            // The default of --first-id applies only while the table is empty.
-            let has_npy = input.files.iter().any(|file| file.format == FileFormat::Npy);
-            let id_flag = if has_npy && !self.has_id_flag() { " --first-id 0" } else { "" };
-            format!(
-                "stopped after {} of {row_count} rows; to resume, add --idempotency-key {key}{id_flag}",
-                bar.position()
-            )
+        let summary = load.await.map_err(|error| {
+            let code = error.downcast_ref().and_then(ClientError::get_code);
+            let advice = match code {
+                Some(ErrorCode::IdempotencyKeyReused) => {
+                    "the key belongs to other rows or another --batch-size".to_owned()
+                }
+                _ => format!("to resume, add {resume_flags}"),
+            };
+            error.context(format!("stopped after {} of {row_count} rows; {advice}", bar.position()))
         })?;
-        drop(bar);
-        let summary = summary.finish(&writer, &self.table).await?;
         let mut value = serde_json::to_value(&summary)?;
         value["skipped_row_count"] = skipped_row_count.into();
-        output.print(&value, |_| {
+        let result = output.print(&value, |_| {
             let text =
                 format!("committed {} rows in snapshot {}", summary.row_count, summary.snapshot);
             match skipped_row_count {
                 0 => text,
                 _ => format!("{text}, and skipped {skipped_row_count} with a null vector"),
             }
-        })
+        });
+        record.map(LoadRecord::remove).transpose()?;
+        result
     }
 }
 
@@ -127,45 +163,105 @@ impl Ingest {
         self.first_id.is_some() || self.ids_file.is_some()
     }
 
+    /// A file whose rows are numbered from 0 by default.
+    fn find_file_without_ids<'a>(&self, files: &'a [InputFile]) -> Option<&'a InputFile> {
+        files.iter().find(|file| file.format == FileFormat::Npy && !self.has_id_flag())
+    }
+
     fn select_ids(&self, table: &TableStatus, files: &[InputFile]) -> Result<IdSource> {
-        let npy_file = files.iter().find(|file| file.format == FileFormat::Npy);
-        let has_id_flag = self.has_id_flag();
-        ensure!(npy_file.is_some() || !has_id_flag, "--first-id and --ids-file need a .npy file");
+        let has_npy = files.iter().any(|file| file.format == FileFormat::Npy);
+        ensure!(has_npy || !self.has_id_flag(), "--first-id and --ids-file need a .npy file");
         if let Some(path) = &self.ids_file {
             let ids = InputFile::open(path)?.read_ids(table.id_type)?.into();
             return Ok(IdSource::Listed { ids, next_index: 0 });
         }
-        if let Some(file) = npy_file.filter(|_| !has_id_flag && table.row_count > 0) {
-            bail!(
-                "{} holds no ids, and table {} has {} rows already: pass --first-id or --ids-file",
-                file.name,
-                table.name,
-                table.row_count
+        Ok(IdSource::Consecutive { next_id: self.first_id.unwrap_or(0) })
+    }
+
+    /// Fails if ids that count from 0 could be those of other rows.
+    fn check_default_ids(&self, table: &TableStatus, files: &[InputFile]) -> Result<()> {
+        let Some(InputFile { name, .. }) = self.find_file_without_ids(files) else { return Ok(()) };
+        let row_count = table.row_count + table.pending_row_count;
+        let cause = match files.iter().find(|file| file.format != FileFormat::Npy) {
+            _ if row_count > 0 => format!("table {} has {row_count} rows already", table.name),
+            Some(file) => format!("{} has its own", file.name),
+            None => return Ok(()),
+        };
+        bail!("{name} holds no ids, and {cause}: pass --first-id or --ids-file")
+    }
+
+    /// Returns the idempotency key, and the record that holds it until the load is complete.
+    fn select_key(
+        &self,
+        table: &TableStatus,
+        input: &Input,
+        summary: &InputSummary,
+    ) -> Result<(String, Option<LoadRecord>)> {
+        let input_hash = compute_content_hash(summary.batch_hashes.clone().into());
+        // The repeat of an upsert adds no row twice, whatever its key.
+        let mut record = (!self.upsert).then(|| LoadRecord::open(table, input_hash)).transpose();
+        let recorded_key = match &record {
+            Ok(Some(record)) if self.idempotency_key.is_none() => record.find_key(table)?,
+            _ => None,
+        };
+        if let Some(key) = recorded_key {
+            eprintln!("resuming an earlier run with these rows, which has stopped");
+            return Ok((key.to_owned(), record?));
+        }
+        self.check_default_ids(table, &input.files)?;
+        let generate_key = || format!("{:032x}", rand::random::<u128>());
+        let key = self.idempotency_key.clone().unwrap_or_else(generate_key);
+        let load = Load { key, snapshot: table.snapshot };
+        if let Ok(Some(open_record)) = &mut record
+            && open_record.unfinished_load.as_ref().is_none_or(|it| it.key != load.key)
+            && let Err(error) = open_record.save(&load)
+        {
+            record = Err(error);
+        }
+        if let Err(error) = &record
+            && self.idempotency_key.is_none()
+        {
+            eprintln!(
+                "warning: only --idempotency-key {} resumes this load if it stops: {error:#}",
+                load.key
             );
         }
-        Ok(IdSource::Consecutive { next_id: self.first_id.unwrap_or(0) })
+        Ok((load.key, record.ok().flatten()))
     }
 }
 
 impl Input {
-    /// Returns the row counts, or the first error in file order.
-    async fn validate(&self) -> Result<RowCounts> {
+    /// Makes the node's checks of each commit. Returns the first error in file order.
+    async fn validate(&self, table: &TableStatus, is_upsert: bool) -> Result<InputSummary> {
         let bar = create_progress_bar("validate", self.files.len() as u64);
-        let row_counts = self.stream_batches().map_ok(async |(file_index, batch)| {
+        let surveys = self.stream_batches().map_ok(async |(file_index, batch)| {
             bar.set_position(file_index as u64);
-            let rules = self.rules.clone();
-            let result = spawn_blocking(move || batch.validate(rules)).await?;
-            result.with_context(|| self.files[file_index].name.clone())
+            let (files, rules) = (self.files.clone(), self.rules.clone());
+            let survey = move || {
+                let (row_counts, columns) = files[file_index].validate_batch(&batch, &rules)?;
+                if is_upsert {
+                    check_distinct_ids(&batch, &rules)?;
+                }
+                let request = files[file_index].add_constants(batch.clone(), &rules)?;
+                let hash = compute_content_hash(request.content);
+                anyhow::Ok((file_index, batch, row_counts, columns, hash))
+            };
+            spawn_blocking(survey).await?.with_context(|| self.files[file_index].name.clone())
         });
-        let row_counts = row_counts.map(async |row_count| row_count?.await);
-        let row_counts = row_counts.buffered(VALIDATION_CONCURRENCY);
-        let add_counts = async |sum: RowCounts, counts: RowCounts| {
-            Ok(RowCounts {
-                accepted: sum.accepted + counts.accepted,
-                skipped: sum.skipped + counts.skipped,
-            })
-        };
-        row_counts.try_fold(RowCounts::default(), add_counts).await
+        let mut surveys =
+            pin!(surveys.map(async |survey| survey?.await).buffered(VALIDATION_CONCURRENCY));
+        let (mut summary, mut types) = (InputSummary::default(), AttributeTypes::new(table));
+        while let Some((file_index, batch, row_counts, columns, hash)) = surveys.try_next().await? {
+            let file = &self.files[file_index];
+            let is_order_dependent = types.add_batch(file, &batch, &columns, &self.rules);
+            summary.is_order_dependent |= is_order_dependent.with_context(|| file.name.clone())?;
+            summary.row_counts.accepted += row_counts.accepted;
+            summary.row_counts.skipped += row_counts.skipped;
+            summary.batch_hashes.extend(hash.to_le_bytes());
+            summary.batch_count += 1;
+            summary.size_bytes += batch.content.len();
+        }
+        Ok(summary)
     }
 
     /// Reads the batches on another thread, each with the index of its file. An error ends them.
@@ -196,6 +292,11 @@ impl Input {
         }
         self.ids.check_exhausted()
     }
+}
+
+/// The same in every release, and for every format.
+fn compute_content_hash(content: Bytes) -> u128 {
+    Write::Append { format: RowFormat::Parquet, content }.compute_hash()
 }
 
 fn get_settings(table: &TableStatus) -> TableSettings {

@@ -6,6 +6,7 @@ mod bulk;
 mod delete;
 mod get;
 mod ingest;
+mod load_record;
 mod maintenance;
 mod output;
 mod purge;
@@ -16,6 +17,7 @@ mod status;
 mod sync;
 mod tables;
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -123,6 +125,10 @@ pub struct Invocation<T: Command> {
     /// How long to retry a request while the node is unreachable or overloaded
     #[arg(long, env = "VLAKE_RETRY_SECONDS", default_value_t = 5, help_heading = "Connection")]
     retry_seconds: u32,
+    /// How long to wait for a response. If a node is reachable then, the request is sent again with
+    /// twice the timeout
+    #[arg(long, env = "VLAKE_TIMEOUT_SECONDS", default_value = "60", help_heading = "Connection")]
+    timeout_seconds: NonZero<u32>,
 }
 
 impl<T: Command> Invocation<T> {
@@ -133,6 +139,7 @@ impl<T: Command> Invocation<T> {
         let options = ClientOptions {
             token: self.token,
             request_timeout: None,
+            stall_timeout: Some(Duration::from_secs(self.timeout_seconds.get().into())),
             retry_timeout: Duration::from_secs(self.retry_seconds.into()),
             ca_certificates: self.ca_certificate.map(read_certificates).transpose()?,
         };

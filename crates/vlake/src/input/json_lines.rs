@@ -1,12 +1,13 @@
 //! JSON Lines input: one row on each line that is not blank.
 
-use std::io::{BufRead, Read};
+use std::io::{BufRead, Cursor, Read};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::de::IgnoredAny;
 use serde_json::Value;
 use vlake_api::{MAX_BODY_SIZE_BYTES, RowFormat};
+use vlake_catalog::Column;
 use vlake_table::RowCounts;
 
 use super::{Batch, Batches, Origin};
@@ -44,23 +45,40 @@ fn read_batch(lines: &mut Lines<impl BufRead>, size_bytes: usize) -> Result<Opti
     Ok(Some(Batch { format: RowFormat::Json, content: content.into(), origin }))
 }
 
+/// Splits the batch `content` into batches of about `size_bytes`.
+pub fn split_batch(content: &[u8], line_numbers: &[u64], size_bytes: usize) -> Result<Vec<Batch>> {
+    let text = split_lines(content).collect::<Vec<_>>().join(&b'\n');
+    let mut batches: Vec<Batch> =
+        read_batches(Cursor::new(text), size_bytes).collect::<Result<_>>()?;
+    for batch in &mut batches {
+        if let Origin::Lines(numbers) = &mut batch.origin {
+            numbers.iter_mut().for_each(|number| *number = line_numbers[*number as usize - 1]);
+        }
+    }
+    Ok(batches)
+}
+
+/// The lines of the batch `content`.
+fn split_lines(content: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let lines = content[PREFIX.len()..content.len() - SUFFIX.len()].split(|byte| *byte == b'\n');
+    // Each later line starts with the comma of its separator.
+    lines.enumerate().map(|(index, line)| &line[index.min(1)..])
+}
+
 /// Validates a batch. If it is invalid, validates each line alone to name the first invalid one.
 pub fn validate_lines(
     content: &Bytes,
     line_numbers: &[u64],
-    validate_rows: impl Fn(Bytes) -> vlake_core::Result<RowCounts>,
-) -> Result<RowCounts> {
+    validate_rows: impl Fn(Bytes) -> vlake_core::Result<(RowCounts, Vec<Column>)>,
+) -> Result<(RowCounts, Vec<Column>)> {
     let result = validate_rows(content.clone());
     if result
         .as_ref()
-        .is_ok_and(|counts| counts.accepted + counts.skipped == line_numbers.len() as u64)
+        .is_ok_and(|(counts, _)| counts.accepted + counts.skipped == line_numbers.len() as u64)
     {
         return Ok(result?);
     }
-    // With a comma first, each line starts as if a separator preceded it.
-    let lines = [b",", &content[PREFIX.len()..content.len() - SUFFIX.len()]].concat();
-    for (line, line_number) in lines.split(|byte| *byte == b'\n').zip(line_numbers) {
-        let line = &line[1..];
+    for (line, line_number) in split_lines(content).zip(line_numbers) {
         let result = parse_line::<IgnoredAny>(line, *line_number);
         if result.is_err() && *line_number == 1 && !matches!(line, [b'{' | b'[', ..]) {
             bail!(

@@ -1,5 +1,6 @@
 //! The files that commands read: rows, query vectors and ids.
 
+mod commit_checks;
 mod dataset;
 mod json_lines;
 mod npy;
@@ -16,15 +17,18 @@ use arrow_ipc::writer::StreamWriter;
 use bytes::Bytes;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use vlake_api::{IdType, RowFormat, RowId};
+use vlake_catalog::Column;
 use vlake_table::{
     ConstantColumn, InputRules, ParquetSplitter, RowCounts, convert_rows, validate_rows,
 };
 
+pub use self::commit_checks::{AttributeTypes, check_distinct_ids};
 pub use self::dataset::open_dataset;
 pub use self::npy::IdSource;
 
 /// The bytes from which the format of a file is told.
 const HEAD_SIZE_BYTES: usize = 64;
+const BYTE_ORDER_MARK: char = '\u{feff}';
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileFormat {
@@ -75,6 +79,7 @@ impl Source {
 }
 
 /// The body of one append.
+#[derive(Clone)]
 pub struct Batch {
     pub format: RowFormat,
     pub content: Bytes,
@@ -82,6 +87,7 @@ pub struct Batch {
 }
 
 /// Where a batch's rows are in their file.
+#[derive(Clone)]
 enum Origin {
     Rows {
         first_row: u64,
@@ -120,20 +126,31 @@ impl InputFile {
                     &self.constants,
                     size_bytes,
                 )?;
-                Ok(Box::new(pieces.map(|piece| {
-                    let (first_row, content) = piece?;
-                    Ok(Batch {
-                        format: RowFormat::Parquet,
-                        content,
-                        origin: Origin::Rows { first_row },
-                    })
-                })))
+                pieces.reject_concatenation()?;
+                Ok(Box::new(pieces.map(|piece| Ok(Batch::from_piece(0, piece?)))))
             }
             FileFormat::Npy => {
                 npy::read_batches(self.source.open_file()?, &rules.settings, ids, size_bytes)
             }
             FileFormat::Text => Ok(json_lines::read_batches(self.decode_text()?, size_bytes)),
         }
+    }
+
+    /// Makes the server's checks of a batch of this file. The columns include those of its partitions.
+    pub fn validate_batch(
+        &self,
+        batch: &Batch,
+        rules: &InputRules,
+    ) -> Result<(RowCounts, Vec<Column>)> {
+        let result = batch.validate(rules.clone())?;
+        if self.constants.is_empty() || batch.format == RowFormat::Parquet {
+            return Ok(result);
+        }
+        Ok(validate_rows(
+            rules,
+            RowFormat::Parquet,
+            self.add_constants(batch.clone(), rules)?.content,
+        )?)
     }
 
     /// Adds the partition columns to a valid batch of this file. One of Parquet has them already.
@@ -171,8 +188,10 @@ impl InputFile {
         for (line_number, line) in (1..).zip(self.decode_text()?.lines()) {
             let get_location = || format!("{}: line {line_number}", self.name);
             let line = line.with_context(get_location)?;
+            // A concatenation of files has the byte order mark of each.
+            let line = line.trim_start_matches(BYTE_ORDER_MARK);
             if !line.trim().is_empty() {
-                ids.push(parse_id_line(&line, id_type).with_context(get_location)?);
+                ids.push(parse_id_line(line, id_type).with_context(get_location)?);
             }
         }
         Ok(ids)
@@ -195,8 +214,35 @@ impl Batch {
         Ok(Self { format: RowFormat::ArrowStream, content, origin: Origin::Rows { first_row } })
     }
 
-    /// Makes the server's checks.
-    pub fn validate(&self, mut rules: InputRules) -> Result<RowCounts> {
+    /// `piece` is from a [`ParquetSplitter`] whose input starts at `first_row`.
+    fn from_piece(first_row: u64, (offset, content): (u64, Bytes)) -> Self {
+        let origin = Origin::Rows { first_row: first_row + offset };
+        Self { format: RowFormat::Parquet, content, origin }
+    }
+
+    /// Splits a valid batch into batches of about `size_bytes`.
+    fn split(&self, rules: &InputRules, size_bytes: usize) -> Result<Vec<Self>> {
+        match &self.origin {
+            Origin::Rows { first_row } => {
+                let content = convert_rows(rules, self.format, self.content.clone())?;
+                let pieces = ParquetSplitter::new(rules, content, &[], size_bytes)?;
+                pieces.map(|piece| Ok(Self::from_piece(*first_row, piece?))).collect()
+            }
+            Origin::Lines(line_numbers) => {
+                json_lines::split_batch(&self.content, line_numbers, size_bytes)
+            }
+        }
+    }
+
+    /// The position in its file of the row at `index`.
+    fn describe_row(&self, index: usize) -> String {
+        match &self.origin {
+            Origin::Rows { first_row } => format!("row {}", first_row + index as u64),
+            Origin::Lines(line_numbers) => format!("line {}", line_numbers[index]),
+        }
+    }
+
+    fn validate(&self, mut rules: InputRules) -> Result<(RowCounts, Vec<Column>)> {
         match &self.origin {
             Origin::Rows { first_row } => {
                 rules.first_row = *first_row;
@@ -214,14 +260,19 @@ impl Batch {
 /// `head` is the start of the file `name`.
 fn detect_format(name: &str, head: &[u8]) -> Result<FileFormat> {
     let has_byte_order_mark = matches!(head, [0xff, 0xfe, ..] | [0xfe, 0xff, ..]);
+    // An id may start with a magic number. The header that follows a real one has control characters.
+    let is_text = head.iter().all(|byte| !byte.is_ascii_control() || byte.is_ascii_whitespace())
+        && !name.to_lowercase().ends_with(".parquet");
     let actual_format = match head {
-        [b'P', b'A', b'R', b'1' | b'E', ..] => return Ok(FileFormat::Parquet),
+        [b'P', b'A', b'R', b'1' | b'E', ..] if !is_text => return Ok(FileFormat::Parquet),
         [0x93, b'N', b'U', b'M', ..] => return Ok(FileFormat::Npy),
         // gzip, Zstandard and ZIP, which includes .npz.
         [0x1f, 0x8b, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..] | [b'P', b'K', 3, 4, ..] => {
             bail!("{name} is compressed: extract it, or pipe its content to the file name -")
         }
-        [b'A', b'R', b'R', b'O', b'W', b'1', ..] | [0xff, 0xff, 0xff, 0xff, ..] => "Arrow IPC",
+        [b'A', b'R', b'R', b'O', b'W', b'1', ..] | [0xff, 0xff, 0xff, 0xff, ..] if !is_text => {
+            "Arrow IPC"
+        }
         [0x89, b'H', b'D', b'F', ..] => "HDF5",
         // A writer that failed leaves such a file. Empty text has no rows.
         [] if [".parquet", ".npy"]
@@ -249,10 +300,12 @@ pub fn parse_id(text: &str, id_type: IdType) -> Result<RowId> {
 /// match no row, and a delete does not report that.
 fn parse_id_line(line: &str, id_type: IdType) -> Result<RowId> {
     let is_quoted = line.starts_with('"') && line.ends_with('"');
-    let is_ambiguous = is_quoted || line != line.trim() || line.contains(['\r', '\t']);
+    let is_ambiguous =
+        is_quoted || line != line.trim() || line.contains(['\r', '\t', BYTE_ORDER_MARK]);
     ensure!(
         id_type != IdType::String || !is_ambiguous,
-        "id {line:?} is ambiguous: remove its outer quotes or whitespace, tabs and carriage returns"
+        "id {line:?} is ambiguous: remove its outer quotes or whitespace, tabs, carriage returns and \
+         byte order marks"
     );
     parse_id(line, id_type)
 }

@@ -1,6 +1,7 @@
 //! Loads that are indexed before they are visible, and rebuilds that fail.
 
 use std::fs;
+use std::process::Stdio;
 
 use serde_json::json;
 
@@ -28,6 +29,29 @@ fn large_load_is_never_uncovered_and_a_repeat_adds_nothing() {
     assert_eq!(response["results"].as_array().unwrap().len(), 10);
     assert_eq!(server.run_json_command("add-files t raw")["skipped_file_count"], FILE_COUNT);
     assert_eq!(server.get_status()["row_count"], FILE_COUNT * FILE_ROW_COUNT);
+}
+
+#[test]
+fn ingest_whose_node_dies_during_the_final_wait_resumes() {
+    // The rebuild cannot end before the node is killed.
+    let mut server = Server::start(&["--max-rebuild-row-rate", "100"]);
+    server.create_table(DIMENSION);
+    let row_count = FILE_COUNT * FILE_ROW_COUNT;
+    let rows = create_rows(0, &generate_vectors(1, row_count, DIMENSION));
+    server.write_file("rows.parquet", encode_parquet(&rows));
+    let mut command = server.create_client_command("ingest t rows.parquet --batch-size 1GiB");
+    let child = command.env("VLAKE_RETRY_SECONDS", "0").stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("the command waits for the rebuild", || {
+        let metrics = server.get("/metrics").body;
+        let is_append = |line: &str| line.contains("/append") && line.contains("\"200\"");
+        metrics.as_str().unwrap().lines().any(is_append)
+    });
+    server.child.kill().unwrap();
+    expect_failure(child.wait_with_output().unwrap(), 3, &["to resume, add --idempotency-key"]);
+    let server = server.start_peer(&[]);
+    server.run_json_command("ingest t rows.parquet --batch-size 1GiB");
+    let status = server.get_status();
+    assert_eq!([&status["row_count"], &status["pending_row_count"]], [row_count, 0]);
 }
 
 #[test]

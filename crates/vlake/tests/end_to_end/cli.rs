@@ -74,7 +74,7 @@ fn invalid_row_late_in_a_split_input_is_named_and_nothing_is_committed() {
     server.write_file("truncated.jsonl", &lines[..lines.len() - 5]);
     server.write_file("text.jsonl", r#"{"id": 1, "vector": [1, "n/a", 1, 1]}"#);
     server.write_file("rows.jsonl.gz", b"\x1f\x8b\x08\x00");
-    server.write_file("rows.feather", "ARROW1");
+    server.write_file("rows.feather", "ARROW1\0\0");
     server.write_file("valid.jsonl", lines);
     let cases = [
         ("rows.parquet", "row 450"),
@@ -170,6 +170,22 @@ fn ambiguous_string_id_in_a_file_is_refused() {
         );
     }
     assert_eq!(server.get_status()["tombstone_count"], 0);
+}
+
+#[test]
+fn ids_file_may_start_with_a_magic_number_and_be_a_concatenation() {
+    let server = Server::start(&[]);
+    server.run_json_command("create-table t --dimension 1 --id-type string");
+    let ids = ["PARENT-001", "PAR1", "ARROW1", "a", "b", "c", "kept"];
+    let rows = ids.map(|id| json!({"id": id, "vector": [1]}));
+    server.post("/v1/tables/t/append", json!({"rows": rows})).expect_status(200);
+    server.write_file("ids.txt", "\u{feff}a\u{feff}b\n");
+    expect_failure(server.run_command("delete t --ids-file ids.txt"), 1, &["line 1", "ambiguous"]);
+    for text in ["PARENT-001\n", "PAR1", "ARROW1\r\n", "\u{feff}a\r\n\u{feff}b\r\n\u{feff}\r\nc"] {
+        server.write_file("ids.txt", text);
+        server.run_json_command("delete t --ids-file ids.txt");
+    }
+    assert_eq!(server.search_ids(json!({"vector": [1]})), ["kept"]);
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod documentation;
 mod lifecycle;
 mod live_checks;
 #[cfg(target_os = "linux")]
+mod loads;
 mod memory;
 mod purge;
 mod recall;

@@ -120,8 +120,14 @@ impl Server {
 
     /// Runs a client command against this node. `line` holds its arguments, split at spaces.
     pub fn run_command(&self, line: &str) -> Output {
+        self.create_client_command(line).output().unwrap()
+    }
+
+    pub fn create_client_command(&self, line: &str) -> Command {
         let mut command = create_command(&line.split(' ').collect::<Vec<_>>());
-        command.env("VLAKE_URL", &self.url).current_dir(self.get_directory()).output().unwrap()
+        command.env("VLAKE_URL", &self.url).env("HOME", self.get_directory());
+        command.current_dir(self.get_directory());
+        command
     }
 
     #[track_caller]

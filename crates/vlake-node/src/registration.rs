@@ -1,0 +1,168 @@
+//! Lists the store's Parquet files, and selects those of a directory that a table lacks.
+//!
+//! A path does not identify a file: a writer may reuse a name, and the files that a replacement has
+//! removed stay in their directory for the table's retention.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use vlake_api::{ListStoreFilesRequest, MAX_PATH_COUNT, Registration, StoreFile, StoreFileList};
+use vlake_catalog::{DataFile, Snapshot, canonicalize_registered_path, is_managed_path};
+use vlake_core::{Error, ErrorKind, Result};
+use vlake_storage::ObjectMetadata;
+use vlake_table::{
+    AddedFile, FileChange, is_dataset_file, is_directory, reject_metadata_file, reject_table_files,
+};
+
+use crate::Node;
+use crate::files::READ_CONCURRENCY;
+
+const LOOKUP_CONCURRENCY: usize = 32;
+
+impl Node {
+    /// Lists `prefix` if it is a file, and otherwise the `*.parquet` files below it that no table
+    /// has written. An empty `prefix` or `.` is the whole store.
+    pub async fn list_store_files(&self, request: ListStoreFilesRequest) -> Result<StoreFileList> {
+        let (store, prefix) = (&*self.shared.store, self.resolve_prefix(&request.prefix).await?);
+        let object = if prefix.is_empty() { None } else { store.head(&prefix).await? };
+        let is_named = object.is_some() && !is_directory(store, &prefix, object.as_ref()).await?;
+        let mut list = match object.filter(|_| is_named) {
+            Some(object) => {
+                reject_table_files(store, &[prefix]).await?;
+                StoreFileList { files: vec![describe_object(object)], next_after: None }
+            }
+            None => self.list_directory(&prefix, request.after.as_deref()).await?,
+        };
+        if let Some(table) = &request.table {
+            let (_, head) = self.open_snapshot(table, None).await?;
+            self.set_registrations(&head, &mut list.files, is_named, &BTreeSet::new()).await?;
+        }
+        Ok(list)
+    }
+
+    /// Replaces each directory of `change.add` by its files that the table lacks. Those include a
+    /// file of `change.remove` whose content has changed.
+    pub(crate) async fn expand_directories(
+        &self,
+        table: &str,
+        change: FileChange,
+    ) -> Result<FileChange> {
+        let store = &*self.shared.store;
+        let lookups = stream::iter(change.add).map(|file| async move {
+            let prefix = self.resolve_prefix(&file.path).await?;
+            let is_directory = prefix.is_empty()
+                || is_directory(store, &prefix, store.head(&prefix).await?.as_ref()).await?;
+            Ok::<_, Error>((file, prefix, is_directory))
+        });
+        let lookups: Vec<_> = lookups.buffered(LOOKUP_CONCURRENCY).try_collect().await?;
+        let (directories, files): (Vec<_>, Vec<_>) = lookups.into_iter().partition(|it| it.2);
+        let (mut add, mut paths): (Vec<AddedFile>, BTreeSet<String>) =
+            files.into_iter().map(|(file, path, _)| (file, path)).unzip();
+        let removed_paths =
+            change.remove.iter().flat_map(|path| canonicalize_registered_path(path)).collect();
+        for (AddedFile { path, .. }, prefix, _) in directories {
+            let StoreFileList { mut files, next_after } =
+                self.list_directory(&prefix, None).await?;
+            if next_after.is_some() {
+                let message = format!("directory {path:?} has more than {MAX_PATH_COUNT} files");
+                return Err(Error::new(ErrorKind::TooLarge, message));
+            }
+            if files.is_empty() {
+                let message = format!("the store has no Parquet file under {path:?}");
+                return Err(Error::invalid_argument(message));
+            }
+            let (_, head) = self.open_snapshot(table, None).await?;
+            self.set_registrations(&head, &mut files, false, &removed_paths).await?;
+            for StoreFile { path, registration, .. } in files {
+                match registration {
+                    Some(Registration::Changed) => {
+                        return Err(Error::invalid_argument(format!(
+                            "file {path:?} has changed since its registration: add it to remove, \
+                             to replace its rows"
+                        )));
+                    }
+                    Some(Registration::New) if paths.insert(path.clone()) => {
+                        add.push(AddedFile { path, ..AddedFile::default() })
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(FileChange { add, ..change })
+    }
+
+    async fn resolve_prefix(&self, prefix: &str) -> Result<String> {
+        if matches!(prefix, "" | "." | "./") {
+            return Ok(String::new());
+        }
+        Ok(self.shared.catalog.resolve_registered_paths(&[prefix.to_owned()]).await?.remove(0))
+    }
+
+    async fn list_directory(&self, prefix: &str, after: Option<&str>) -> Result<StoreFileList> {
+        let store = &*self.shared.store;
+        let directory = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
+        reject_table_files(store, &[directory]).await?;
+        let mut files: Vec<StoreFile> = Vec::new();
+        let mut objects = store.list_after(prefix, after);
+        while let Some(object) = objects.try_next().await? {
+            let path = &object.path;
+            reject_metadata_file(path)?;
+            if is_dataset_file(&path[prefix.len()..])
+                && !is_managed_path(path)
+                && !is_directory(store, path, Some(&object)).await?
+            {
+                if files.len() == MAX_PATH_COUNT {
+                    let next_after = files.last().map(|file| file.path.clone());
+                    return Ok(StoreFileList { files, next_after });
+                }
+                files.push(describe_object(object));
+            }
+        }
+        Ok(StoreFileList { files, next_after: None })
+    }
+
+    /// `removed_paths` count as removed. With `is_named`, a removed file counts as new.
+    async fn set_registrations(
+        &self,
+        head: &Snapshot,
+        files: &mut [StoreFile],
+        is_named: bool,
+        removed_paths: &BTreeSet<String>,
+    ) -> Result<()> {
+        let paths: Vec<String> = files.iter().map(|file| file.path.clone()).collect();
+        let file_ids = head.find_latest_file_ids(&paths).await?;
+        let select_registration = async |index: usize| {
+            let Some(file_id) = file_ids[index] else { return Ok(Registration::New) };
+            let record = head.get_file(file_id).await?;
+            let has_same_size = record.size_bytes == files[index].size_bytes;
+            if !head.get_removed_files().contains(file_id) && !removed_paths.contains(&paths[index])
+            {
+                return Ok(if has_same_size {
+                    Registration::Registered
+                } else {
+                    Registration::Changed
+                });
+            }
+            let is_removed = !is_named && has_same_size && self.is_unchanged(head, record).await?;
+            Ok::<_, Error>(if is_removed { Registration::Removed } else { Registration::New })
+        };
+        let registrations = stream::iter(0..files.len()).map(select_registration);
+        let registrations: Vec<_> = registrations.buffered(READ_CONCURRENCY).try_collect().await?;
+        for (file, registration) in files.iter_mut().zip(registrations) {
+            file.registration = Some(registration);
+        }
+        Ok(())
+    }
+
+    /// Whether the object at the path of `record` matches its checksums.
+    async fn is_unchanged(&self, head: &Snapshot, record: DataFile) -> Result<bool> {
+        match self.create_reader(head).verify_file(&DataFile { index: None, ..record }).await {
+            Err(error) if error.kind() == ErrorKind::Corrupt => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+}
+
+fn describe_object(object: ObjectMetadata) -> StoreFile {
+    StoreFile { path: object.path, size_bytes: object.size_bytes, registration: None }
+}
