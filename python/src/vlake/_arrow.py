@@ -1,16 +1,16 @@
 """Conversion of the caller's rows to Arrow."""
 
 import sys
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import Any, Protocol
 
 import numpy as np
 import pyarrow as pa
 
 from vlake._errors import InvalidArgumentError
-from vlake._transport import check_body_size
+from vlake._values import convert_values
 
-ARROW_STREAM_TYPE = "application/vnd.apache.arrow.stream"
+_CONVERSION_ERRORS = (pa.ArrowException, ArithmeticError, TypeError, ValueError)
 
 
 class ArrowStream(Protocol):
@@ -23,77 +23,29 @@ Rows = ArrowStream | Mapping[str, Any] | Sequence[Mapping[str, Any]]
 
 
 def convert_rows(rows: Rows, vector_column: str) -> pa.Table:
-    """Return `rows` as an Arrow table."""
+    """Return `rows` as an Arrow table with the same values."""
     try:
         return _convert_rows(rows, vector_column)
-    except (pa.ArrowException, OverflowError) as error:
+    except InvalidArgumentError:
+        raise
+    except _CONVERSION_ERRORS as error:
         raise InvalidArgumentError(f"rows cannot be converted to Arrow: {error}") from error
 
 
-def split_table(table: pa.Table, size_bytes: int) -> Iterator[pa.Table]:
-    """Yield consecutive slices of at most `size_bytes`, or of one row."""
-    for index in (table.schema.pandas_metadata or {}).get("index_columns", []):
-        # A range index exists only as metadata, which does not hold for a slice.
-        if isinstance(index, dict) and index["name"] not in [None, *table.column_names]:
-            values = np.arange(index["start"], index["stop"], index["step"])
-            if len(values) == table.num_rows:
-                table = table.append_column(index["name"], pa.array(values))
-    remaining = [table.cast(pa.schema(map(_inline_values, table.schema)))]
-    while remaining:
-        part = remaining.pop()
-        if part.num_rows <= 1 or part.nbytes <= size_bytes:
-            yield part
-        else:
-            remaining += [part.slice(part.num_rows // 2), part.slice(0, part.num_rows // 2)]
-
-
-def _inline_values(field: "pa.Field[Any]") -> "pa.Field[Any]":
-    """A slice of views or of a dictionary would carry the values of all rows."""
-    data_type: Any = field.type
-    if pa.types.is_dictionary(data_type):
-        return _inline_values(field.with_type(data_type.value_type))
-    if pa.types.is_struct(data_type):
-        return field.with_type(pa.struct(map(_inline_values, data_type)))
-    if pa.types.is_list(data_type) or pa.types.is_large_list(data_type):
-        return field.with_type(pa.large_list(_inline_values(data_type.value_field)))
-    inline_types: dict[Any, Any] = {
-        pa.string_view(): pa.large_string(),
-        pa.binary_view(): pa.large_binary(),
-    }
-    return field.with_type(
-        next((new for old, new in inline_types.items() if old == data_type), data_type)
-    )
-
-
-def encode_table(table: pa.Table) -> memoryview:
-    """Return an Arrow IPC stream, or raise `TooLargeError` before it is allocated."""
-    # A buffer of the final size saves the copies of a growing one.
-    counter = pa.MockOutputStream()
-    _write_stream(counter, table)
-    check_body_size(counter.size())
-    buffer = pa.allocate_buffer(counter.size())
-    _write_stream(pa.FixedSizeBufferWriter(buffer), table)
-    return memoryview(buffer)
-
-
-def _write_stream(sink: pa.NativeFile, table: pa.Table) -> None:
-    with pa.ipc.new_stream(sink, table.schema) as writer:
-        writer.write_table(table)
-
-
-def _convert_rows(rows: Rows, vector_column: str) -> pa.Table:
-    pandas = sys.modules.get("pandas")
+def _convert_rows(rows: Any, vector_column: str) -> pa.Table:
+    pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
+    columns: Mapping[Any, Any]
     if pandas is not None and isinstance(rows, pandas.DataFrame):
-        # A named index is a column, and an unnamed one only numbers the rows.
-        frame: Any = rows
-        table = pa.Table.from_pandas(frame, preserve_index=any(frame.index.names))
-        return table.replace_schema_metadata(None)
-    if hasattr(rows, "__arrow_c_stream__"):
+        columns = _list_pandas_columns(rows)
+    elif polars is not None and isinstance(rows, polars.DataFrame | polars.LazyFrame):
+        columns = rows.lazy().collect().to_dict()
+    elif hasattr(rows, "__arrow_c_stream__"):
         return pa.RecordBatchReader.from_stream(rows).read_all()
-    if isinstance(rows, Mapping):
+    elif isinstance(rows, Mapping):
         columns = rows
     elif isinstance(rows, Sequence) and all(isinstance(row, Mapping) for row in rows):
-        names = dict.fromkeys(name for row in rows for name in row)
+        # As in JSON, a row without the vector has a null one.
+        names = dict.fromkeys([*(name for row in rows for name in row), vector_column])
         columns = {name: [row.get(name) for row in rows] for name in names}
     else:
         raise InvalidArgumentError(
@@ -102,22 +54,80 @@ def _convert_rows(rows: Rows, vector_column: str) -> pa.Table:
         )
     if not columns:
         return pa.table({vector_column: pa.nulls(0)})
-    return pa.table(
-        {name: _convert_column(values, name == vector_column) for name, values in columns.items()}
-    )
+    arrays = {}
+    for name, values in columns.items():
+        if not isinstance(name, str):
+            raise InvalidArgumentError(f"column name {name!r} is not a string")
+        try:
+            arrays[name] = _convert_column(values, name == vector_column)
+        except _CONVERSION_ERRORS as error:
+            message = f"column {name!r} cannot be converted to Arrow: {error}"
+            raise InvalidArgumentError(message) from error
+    return pa.table(arrays)
+
+
+def _list_pandas_columns(frame: Any) -> dict[str, Any]:
+    columns = {str(name): values for name, values in frame.items()}
+    if len(columns) < len(frame.columns):
+        raise InvalidArgumentError(f"a name occurs twice in the columns {list(frame.columns)}")
+    # A named index is a column, and an unnamed one only numbers the rows.
+    for level, name in enumerate(frame.index.names if any(frame.index.names) else []):
+        is_named = name is not None and str(name) not in columns
+        name = str(name) if is_named else f"__index_level_{level}__"
+        columns[name] = frame.index.get_level_values(level)
+    return columns
 
 
 def _convert_column(values: Any, is_vector: bool) -> Any:
-    if is_vector and isinstance(values, Sequence):
-        # Searches compute with float32, so Python floats are not stored at twice that size.
-        return pa.array(values, None if _holds_arrays(values) else pa.list_(pa.float32()))
-    if getattr(values, "ndim", 1) != 2:
+    pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
+    if isinstance(values, pa.Array | pa.ChunkedArray):
         return values
-    matrix = np.asarray(values)
+    if isinstance(values, str | bytes | bytearray | Mapping | Set) or not isinstance(
+        values, Iterable
+    ):
+        raise ValueError(f"it is a {type(values).__name__}, but must have one value for each row")
+    column: Any = values
+    if polars is not None and isinstance(values, polars.Series):
+        if values.dtype != polars.Object:
+            return pa.chunked_array(column)
+        # Polars exports the address of an object.
+        column = column.to_list()
+    elif pandas is not None and isinstance(values, pandas.Series | pandas.Index):
+        if is_vector and column.isna().all():
+            return pa.nulls(len(column), pa.list_(pa.float32()))
+        if column.dtype != object or is_vector:
+            return pa.array(column, from_pandas=True)
+        return convert_values(column.tolist(), is_nan_null=True)
+    elif getattr(values, "ndim", 1) == 2:
+        return _convert_matrix(np.asanyarray(values), is_vector)
+    elif (
+        isinstance(values, np.ndarray)
+        and values.dtype != object
+        or hasattr(values, "__arrow_array__")
+        or hasattr(values, "__arrow_c_array__")
+    ):
+        return pa.array(column)
+    column = column.tolist() if isinstance(column, np.ndarray) else list(column)
+    if is_vector:
+        # Searches compute with float32, so Python floats are not stored at twice that size.
+        return pa.array(column, None if _holds_arrays(column) else pa.list_(pa.float32()))
+    return convert_values(column)
+
+
+def _convert_matrix(matrix: Any, is_vector: bool) -> Any:
+    if is_vector and matrix.dtype.kind == "c":
+        raise ValueError(f"its type is {matrix.dtype}, but a vector has real numbers")
     if is_vector and matrix.dtype.kind != "f":
         matrix = matrix.astype(np.float32)
-    return pa.FixedSizeListArray.from_arrays(pa.array(matrix.reshape(-1)), matrix.shape[1])
+    values, is_null = np.asarray(matrix).reshape(-1), None
+    if np.ma.is_masked(matrix):
+        values = np.ma.array(values, mask=matrix.mask.reshape(-1))
+        is_null = pa.array(matrix.mask.all(axis=1))
+    elements = _convert_column(values, is_vector=False)
+    return pa.FixedSizeListArray.from_arrays(elements, matrix.shape[1], mask=is_null)
 
 
 def _holds_arrays(values: Sequence[Any]) -> bool:
-    return len(values) > 0 and isinstance(values[0], np.ndarray) and values[0].dtype.kind == "f"
+    """Whether the first value that is not null is an array of floats."""
+    first = next((value for value in values if value is not None), None)
+    return isinstance(first, np.ndarray) and first.dtype.kind == "f"

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 from collections.abc import Callable, Mapping, Sequence
 from decimal import Decimal
 from typing import Any
@@ -9,9 +10,12 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
+from vlake._values import is_same_value
+
 _UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 _SECONDS_PER_DAY = 86_400
 _MAX_DECIMAL128_PRECISION = 38
+_TIMESTAMP_PATTERN = re.compile(r"([+-]?\d+-\d\d-\d\d)T([\d:.]+)(?:Z|([+-])(\d\d:\d\d))?")
 
 
 def convert_results(
@@ -31,7 +35,9 @@ def convert_results(
         arrays[name] = pa.array([row[name] for row in rows], data_type)
     for name in dict.fromkeys(columns):
         array = _convert_column([row["columns"][name] for row in rows], column_types.get(name))
-        arrays[f"columns.{name}" if name in arrays else name] = array
+        while name in arrays:
+            name = f"columns.{name}"
+        arrays[name] = array
     metadata = {b"snapshot": b"%d" % snapshot}
     return pa.Table.from_arrays(list(arrays.values()), list(arrays), metadata=metadata)
 
@@ -54,13 +60,19 @@ def _convert_values(values: list[Any], description: Any) -> Any:
         case "binary":
             return convert_each(bytes.fromhex, pa.binary())
         case "date32":
-            return pa.array(values, pa.string()).cast(pa.date32())
+            with contextlib.suppress(pa.ArrowInvalid):
+                return pa.array(values, pa.string()).cast(pa.date32())
+            return convert_each(_parse_date, pa.date32())
         case str():
             return pa.array(values, pa.type_for_alias(description))
         case {"timestamp": unit, "zone": zone}:
             texts = pa.array(values, pa.string())
             with contextlib.suppress(pa.ArrowInvalid):
                 return texts.cast(pa.timestamp(unit, zone))
+            # Arrow parses only years of four digits.
+            with contextlib.suppress(ValueError):
+                timestamp_type = pa.timestamp(unit, zone)
+                return convert_each(lambda text: _parse_timestamp(text, unit), timestamp_type)
             # The unit is only the usual one for INT96, and where files disagree.
             return texts.cast(pa.timestamp("ns", zone))
         case {"time": unit}:
@@ -110,6 +122,23 @@ def _parse_key(text: str, description: Any) -> Any:
     return text if is_string else json.loads(text)
 
 
+def _parse_date(text: str) -> int:
+    return int(np.datetime64(text, "D").astype(np.int64))
+
+
+def _parse_timestamp(text: str, unit: str) -> int:
+    if not (match := _TIMESTAMP_PATTERN.fullmatch(text)):
+        raise ValueError(f"timestamp {text} is malformed")
+    date, time, sign, offset = match.groups()
+    nanoseconds = _parse_date(date) * _SECONDS_PER_DAY * 10**9 + _parse_time(time, "ns")
+    if offset:
+        nanoseconds -= int(f"{sign}1") * _parse_time(f"{offset}:00", "ns")
+    count, remainder = divmod(nanoseconds, 10**9 // _UNITS_PER_SECOND[unit])
+    if remainder:
+        raise ValueError(f"timestamp {text} has a finer unit than {unit}")
+    return count
+
+
 def _parse_time(text: str, unit: str) -> int:
     hour, minute, second = map(Decimal, text.split(":"))
     seconds = 3600 * hour + 60 * minute + second
@@ -125,7 +154,9 @@ def _parse_duration(text: str, unit: str) -> int:
 
 def _infer_array(values: list[Any]) -> Any:
     with contextlib.suppress(pa.ArrowException, OverflowError):
-        return pa.array(values)
+        array = pa.array(values)
+        if is_same_value(values, array.to_pylist(), may_add_keys=False):
+            return array
     present = [value for value in values if value is not None]
     if all(type(value) is int for value in present):
         if min(present) >= 0 and max(present) < 1 << 64:

@@ -1,5 +1,6 @@
 """HTTP calls with retries and failover between nodes."""
 
+import contextlib
 import functools
 import http.client
 import itertools
@@ -104,8 +105,8 @@ class Transport:
         """Send a write. All attempts carry one idempotency key, so it is applied at most once."""
         check_body_size(0 if body is None else len(body))
         key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
-        if not (key.isascii() and key.isprintable()):
-            raise InvalidArgumentError(f"idempotency_key {key!r} is not printable ASCII")
+        if not (isinstance(key, str) and key.isascii() and key.isprintable()):
+            raise InvalidArgumentError(f"idempotency_key {key!r} is not printable ASCII text")
         return self._call(
             method, path, body, {"Content-Type": content_type, "Idempotency-Key": key}
         )
@@ -148,10 +149,14 @@ class Transport:
                     failure: Exception = error
                 else:
                     if status < 300:
-                        return _parse_json(content) if content else None
-                    failure = _parse_error(status, content)
-                    if status not in _RETRYABLE_STATUSES:
-                        raise failure
+                        # `http.client` takes the end of a connection for that of the response.
+                        with contextlib.suppress(ValueError):
+                            return _parse_json(content)
+                        failure = VlakeError(f"the response is cut, or not JSON: {content[:200]!r}")
+                    else:
+                        failure = _parse_error(status, content)
+                        if status not in _RETRYABLE_STATUSES:
+                            raise failure
                 node.avoided_until = time.monotonic() + _AVOIDANCE_SECONDS
             if time.monotonic() + backoff_seconds > deadline:
                 raise UnavailableError(

@@ -1,14 +1,14 @@
 """Writes that may need several commits: rows above the size of one request, and directories."""
 
+import contextlib
 import uuid
 from collections.abc import Iterator
 from typing import Any
-from urllib.parse import urlencode
+from urllib.parse import unquote, urlencode
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from vlake._arrow import ARROW_STREAM_TYPE, encode_table, split_table
 from vlake._errors import (
     InvalidArgumentError,
     TooLargeError,
@@ -16,12 +16,13 @@ from vlake._errors import (
     VlakeError,
     create_error,
 )
+from vlake._ipc import ARROW_STREAM_TYPE, encode_table, inline_values, split_table
 from vlake._transport import Transport, encode_json
 
 _PART_SIZE_BYTES = 16 << 20
 _REGISTRATION_SIZE_BYTES = 256 << 20
 _REGISTRATION_FILE_COUNT = 1000
-_MAX_PAGE_SIZE = 10_000
+_KEY_REUSED = "idempotency_key_reused"
 
 Response = dict[str, Any]
 
@@ -37,47 +38,49 @@ class TableWriter:
     def write_rows(self, call: str, rows: pa.Table, id_column: str, key: str | None) -> Response:
         """Send `rows` in one commit if the node takes them, and otherwise in parts."""
         key = uuid.uuid4().hex if key is None else key
+        rows = inline_values(rows)
         try:
-            return self._send_rows(call, rows, key)
-        except TooLargeError:
+            with _explain_resumption("stopped without a response", key, UnavailableError):
+                return self._send_rows(call, rows, key)
+        except VlakeError as error:
+            # The key may be that of the first part, from an earlier call with these rows.
+            if error.code not in (TooLargeError.code, _KEY_REUSED):
+                raise
             parts = list(split_table(rows, _PART_SIZE_BYTES))
             if len(parts) == 1:
                 raise
-        self._validate_parts(call, parts, id_column)
+        with _explain_resumption("stopped before the first part", key, UnavailableError):
+            self._validate_parts(call, parts, id_column)
         responses = []
         for index, part in enumerate(parts):
-            try:
+            with _explain_resumption(f"stopped after {index} of {len(parts)} parts", key):
                 # The first part has the key itself, so the parts and the whole never both commit.
                 responses.append(self._send_rows(call, part, f"{key}/{index}" if index else key))
-            except VlakeError as error:
-                raise create_error(
-                    error.code,
-                    f"stopped after {index} of {len(parts)} parts; to resume, repeat the call with "
-                    f"idempotency_key={key!r}: {error}",
-                ) from error
         return _combine_responses(responses)
 
     def add_files(self, paths: list[str], remove: list[str], key: str | None) -> Response:
         """Register files in one commit or, if `paths` has a directory, the new ones in several.
 
-        With `remove`, there is always one commit.
+        With `remove`, there is always one commit, for which the node searches the directories.
         """
-        removal = {"remove": remove} if remove else {}
+        if remove:
+            return self._send_json("files", {"paths": paths, "remove": remove}, key)
         try:
-            return self._send_json("files", {"paths": paths} | removal, key)
+            return self._send_json("files", {"paths": paths}, key)
         except InvalidArgumentError as error:
             if "is a directory" not in str(error):
                 raise
-        sizes = {
-            file["path"]: file["size_bytes"] for path in paths for file in self._list_store(path)
-        }
-        # Pending files are not listed until they are visible.
+        # The call returns when the pending files of an interrupted one are visible too.
         responses = [self.flush()]
-        for path in self._list_registered_paths():
-            if path not in remove or path not in paths:
-                sizes.pop(path, None)
-        if remove:
-            return self._send_json("files", {"paths": sorted(sizes)} | removal, key)
+        sizes = {}
+        for file in (file for path in paths for file in self._list_store(path)):
+            if file["registration"] == "changed":
+                raise InvalidArgumentError(
+                    f"file {file['path']!r} has changed since its registration: add it to remove, "
+                    "to replace its rows"
+                )
+            if file["registration"] == "new":
+                sizes[file["path"]] = file["size_bytes"]
         for batch in _group_files(sizes):
             responses.append(self._send_json("files", {"paths": batch}, None))
         return _combine_responses(responses)
@@ -131,7 +134,7 @@ class TableWriter:
         return f"{self._path}/{call}?{query}".removesuffix("?")
 
     def _list_store(self, prefix: str) -> Iterator[Response]:
-        query = {"prefix": prefix}
+        query = {"prefix": prefix, "table": unquote(self._path.rpartition("/")[2])}
         while True:
             page = self._transport.read(f"/v1/store/files?{urlencode(query)}")
             if not page["files"]:
@@ -141,12 +144,21 @@ class TableWriter:
                 return
             query["after"] = page["next_after"]
 
-    def _list_registered_paths(self) -> Iterator[str]:
-        query = {"limit": _MAX_PAGE_SIZE, "omit_deleted_rows": "true", "offset": 0}
-        while query["offset"] is not None:
-            page = self._transport.read(f"{self._path}/files?{urlencode(query)}")
-            yield from (file["path"] for file in page["files"])
-            query |= {"snapshot": page["snapshot"], "offset": page["next_offset"]}
+
+@contextlib.contextmanager
+def _explain_resumption(
+    progress: str, key: str, error_type: type[VlakeError] = VlakeError
+) -> Iterator[None]:
+    """Add `key`, which the caller may not know, to an interruption and to an `error_type`."""
+    advice = f"{progress}; to resume, repeat the call with idempotency_key={key!r}"
+    try:
+        yield
+    except KeyboardInterrupt as interruption:
+        interruption.args = (advice,)
+        raise
+    except error_type as error:
+        prefix = progress if error.code == _KEY_REUSED else advice
+        raise create_error(error.code, f"{prefix}: {error}") from error
 
 
 def _group_files(sizes: dict[str, int]) -> Iterator[list[str]]:

@@ -1,0 +1,175 @@
+"""A write that has stopped can be repeated with its key."""
+
+import dataclasses
+import json
+import random
+import re
+import threading
+from datetime import date
+from decimal import Decimal
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import duckdb
+import numpy as np
+import polars as pl
+import pyarrow as pa
+import pytest
+
+import vlake
+from vlake import _writes
+from vlake._transport import Transport
+
+LEAF_VALUES = {
+    pa.bool_(): [True, False],
+    pa.int16(): [1, -7],
+    pa.float64(): [0.5, -3.0],
+    pa.decimal128(9, 2): [Decimal("1.25"), Decimal("-7.00")],
+    pa.date32(): [date(2024, 1, 1), date(1900, 2, 3)],
+    pa.string(): ["", "a", "more than twelve bytes"],
+    pa.binary(3): [b"abc", b"xyz"],
+}
+
+
+def generate_type(generator, depth):
+    """Return a random type, and a function that generates its values."""
+    kind = generator.choice(["list", "fixed", "struct", "map", "leaf"]) if depth else "leaf"
+    if kind == "leaf":
+        data_type = generator.choice(list(LEAF_VALUES))
+        return data_type, lambda: generator.choice([None, *LEAF_VALUES[data_type]])
+    child, generate = generate_type(generator, depth - 1)
+    data_type, generate_present = {
+        "list": (pa.list_(child), lambda: [generate() for _ in range(generator.randrange(3))]),
+        "fixed": (pa.list_(child, 2), lambda: [generate(), generate()]),
+        "struct": (pa.struct({"a": child}), lambda: {"a": generate()}),
+        "map": (pa.map_(pa.string(), child), lambda: [("key", generate())]),
+    }[kind]
+    return data_type, lambda: generate_present() if generator.random() < 0.8 else None
+
+
+def hide_values(array, is_null):
+    """Return `array` with further nulls, under which its values stay in memory."""
+    validity = pa.array(~is_null & np.asarray(array.is_valid())).buffers()[1]
+    buffers = [validity, *array.buffers()[1 : array.type.num_buffers]]
+    children = None
+    if pa.types.is_nested(array.type):
+        children = [array.field(0) if pa.types.is_struct(array.type) else array.values]
+    return pa.Array.from_buffers(array.type, len(array), buffers, children=children)
+
+
+def create_rows(row_count, **columns):
+    return pa.table({"id": range(row_count), "vector": [[1.0, 2.0]] * row_count} | columns)
+
+
+def test_equal_rows_repeat_a_write_however_they_lie_in_memory(create_table):
+    generator = random.Random(1)
+    for _ in range(150):
+        data_type, generate = generate_type(generator, 3)
+        is_null = np.array([generator.random() < 0.3 for _ in range(40)])
+        array = hide_values(pa.array([generate() for _ in range(40)], data_type), is_null)
+        split = generator.randrange(5, 30)
+        chunks = pa.chunked_array([array[5:split], array[:0], array[split:30]])
+        plain = pa.array(chunks.to_pylist(), data_type)
+        table = create_table(2)
+        results = {
+            table.append(create_rows(25, value=values), idempotency_key="job")
+            for values in [plain, chunks, array[5:30]]
+        }
+        assert len(results) == 1
+        returned = table.get(range(25), columns=["value"])["value"]
+        if plain.null_count < len(plain):
+            expected = json.dumps(plain.to_pylist(), default=str)
+            assert json.dumps(returned.to_pylist(), default=str) == expected
+
+
+def test_dictionaries_and_duckdb_nulls_do_not_change_a_write(create_table):
+    table = create_table(2)
+    for indexes, names in [([0, 1], ["en", "fr"]), ([2, 0], ["fr", "de", "en"])]:
+        languages = pa.DictionaryArray.from_arrays(indexes, names)
+        table.append(create_rows(2, language=languages), idempotency_key="dictionary")
+    for hidden in [1, 2]:
+        years = hide_values(pa.array([hidden, 2024]), np.array([True, False]))
+        table.append(duckdb.from_arrow(create_rows(2, year=years)), idempotency_key="duckdb")
+    assert table.get_status().row_count == 4
+
+
+@pytest.fixture
+def commit_faults(monkeypatch):
+    """Split rows above 64 KiB, and raise the next of the returned errors after each commit.
+
+    As a node does for the decoded size, the refusal follows the lookup of the key.
+    """
+    monkeypatch.setattr(_writes, "_PART_SIZE_BYTES", 32 << 10)
+    write, faults, used_keys = Transport.write, [], set()
+
+    def write_with_faults(self, path, body=None, *, idempotency_key=None, **options):
+        if len(body or "") > 64 << 10 and (path, idempotency_key) not in used_keys:
+            raise vlake.TooLargeError("the decoded data is too large")
+        response = write(self, path, body, idempotency_key=idempotency_key, **options)
+        if path.endswith("/append"):
+            used_keys.add((path, idempotency_key))
+            if faults and (fault := faults.pop(0)):
+                raise fault
+        return response
+
+    monkeypatch.setattr(Transport, "write", write_with_faults)
+    return faults
+
+
+@pytest.mark.parametrize("error_type", [vlake.UnavailableError, KeyboardInterrupt])
+@pytest.mark.parametrize(("row_count", "part_count"), [(10, 1), (3000, 4)])
+def test_append_resumes_with_the_key_of_its_error(
+    create_table, commit_faults, error_type, row_count, part_count
+):
+    rows = create_rows(row_count)
+    for part_index in range(part_count):
+        table = create_table(2)
+        commit_faults[:] = [None] * part_index + [error_type()]
+        with pytest.raises(error_type) as error:
+            table.append(rows)
+        key = re.search(r"idempotency_key='(\w+)'", str(error.value))[1]
+        assert table.append(rows, idempotency_key=key).row_count == row_count
+        assert table.get_status().row_count == row_count
+
+
+@pytest.mark.parametrize(
+    ("values", "data_type"),
+    [
+        (["en", "fr"], pl.Categorical),
+        (["en", None], pl.Enum(["fr", "en"])),
+        ([["en"], ["fr", "de"]], pl.List(pl.Categorical)),
+        ([["more than twelve bytes"], None], pl.Array(pl.String, 1)),
+    ],
+)
+def test_polars_views_and_categories_are_split(create_table, commit_faults, values, data_type):
+    frame = pl.DataFrame(create_rows(3000)).with_columns(
+        value=pl.Series(values * 1500, dtype=data_type)
+    )
+    table = create_table(2)
+    table.append(frame)
+    assert 1 < table.get_status().file_count <= 16
+    assert table.get([2998, 2999], columns=["value"])["value"].to_pylist() == values
+
+
+def test_response_that_is_cut_at_any_byte_is_no_success(create_table):
+    status = json.dumps(dataclasses.asdict(create_table(2).get_status())).encode()
+    response = b'HTTP/1.1 200 OK\r\nServer: mock\r\nContent-Length: 14\r\n\r\n{"snapshot":7}'
+    size_bytes = 0
+
+    class CutNode(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + status)
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.wfile.write(response[:size_bytes])
+
+    with HTTPServer(("127.0.0.1", 0), CutNode) as node:
+        threading.Thread(target=node.serve_forever, daemon=True).start()
+        lake = vlake.connect(f"http://127.0.0.1:{node.server_port}", retry_timeout=0)
+        table = lake.open_table("cut")
+        while size_bytes < len(response):
+            with pytest.raises(vlake.UnavailableError):
+                table.delete([1])
+            size_bytes += 1
+        assert table.delete([1]).snapshot == 7
+        node.shutdown()

@@ -1,0 +1,150 @@
+"""A value comes back as it was given, or its call is refused."""
+
+import json
+import uuid
+from datetime import date, datetime, time, timedelta, timezone
+from decimal import Decimal
+from urllib.request import Request, urlopen
+from zoneinfo import ZoneInfo
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+import vlake
+
+ROWS = {"id": [0, 1], "vector": [[1.0, 0.0], [0.0, 1.0]]}
+NOON = datetime(2024, 1, 1, 12, 30)
+CONTAINERS = {
+    "columns": lambda values: ROWS | {"value": values},
+    "dicts": lambda values: [
+        {"id": row, "vector": [1, 1], "value": value} for row, value in enumerate(values)
+    ],
+    "pandas": lambda values: pd.DataFrame(ROWS | {"value": pd.Series(values, dtype=object)}),
+    "polars": lambda values: pl.DataFrame(ROWS | {"value": pl.Series(values, dtype=pl.Object)}),
+}
+
+
+def read_values(table):
+    return table.get([0, 1], columns=["value"])["value"]
+
+
+@pytest.mark.parametrize("container", CONTAINERS)
+def test_python_values_are_returned_unchanged(create_table, container):
+    repeated_time = datetime(2024, 10, 27, 2, 30, fold=1, tzinfo=ZoneInfo("Europe/Paris"))
+    for values in [
+        [1, 2.5],
+        [True, None],
+        [NOON, pd.Timestamp(NOON) + pd.Timedelta(1, "ns")],
+        [timedelta(1), pd.Timedelta(1, "ns")],
+        [Decimal("1.25"), 3],
+        [[1, 2], []],
+        [{"a": [1.5], "b": date(2024, 1, 1)}, None],
+        [time(1, 2, 3), None],
+    ]:
+        table = create_table(2)
+        table.append(CONTAINERS[container](values))
+        assert read_values(table).to_pylist() == values
+    asset_id, utc_time = uuid.UUID(int=7), repeated_time.astimezone(timezone.utc)
+    for values, expected in [
+        ([asset_id, None], [str(asset_id), None]),
+        ([NOON, pd.NaT], [NOON, None]),
+        ([utc_time, repeated_time], [utc_time, utc_time]),
+    ]:
+        table = create_table(2)
+        table.append(CONTAINERS[container](values))
+        assert read_values(table).to_pylist() == expected
+
+
+@pytest.mark.parametrize("container", CONTAINERS)
+def test_values_that_no_type_holds_are_refused(create_table, container):
+    table = create_table(2)
+    for values in [
+        [NOON.date(), NOON],
+        [NOON, 5],
+        [NOON, NOON.replace(tzinfo=timezone.utc)],
+        [None, time(12, tzinfo=timezone(timedelta(hours=2)))],
+        [1.5, True],
+        [b"a", "b"],
+        [["a"], "bc"],
+        [[NOON.date()], [NOON]],
+        [{"a": 1.5}, {"a": True}],
+        [0.5, 2**53 + 1],
+        [object(), object()],
+    ]:
+        with pytest.raises(vlake.InvalidArgumentError, match="column 'value'"):
+            table.append(CONTAINERS[container](values))
+    with pytest.raises(vlake.InvalidArgumentError, match=r"row 1: datetime.* would become"):
+        table.append(CONTAINERS[container]([NOON.date(), NOON]))
+    assert table.get_status().file_count == 0
+
+
+def test_malformed_columns_are_refused(create_table):
+    table = create_table(2)
+    for rows in [
+        *(ROWS | {"value": scalar} for scalar in ["en", b"en", 7, {"a": 1, "b": 2}, {1, 2}]),
+        ROWS | {5: [1, 2]},
+        ROWS | {"vector": np.ones((2, 2), complex)},
+        ROWS | {"vector": np.ma.array(np.ones((2, 2)), mask=[[0, 1], [0, 0]])},
+        pd.concat([pd.DataFrame(ROWS), pd.DataFrame({"id": [2, 3]})], axis=1),
+    ]:
+        with pytest.raises(vlake.InvalidArgumentError):
+            table.append(rows)
+    with pytest.raises(vlake.InvalidArgumentError, match="idempotency_key"):
+        table.append(ROWS, idempotency_key=uuid.UUID(int=1))
+    assert table.get_status().file_count == 0
+
+
+def test_rows_without_vectors_are_skipped(create_table):
+    table = create_table(2)
+    for rows in [
+        pd.DataFrame({"id": [1], "vector": [None]}),
+        pd.DataFrame({"id": [1], "vector": [np.nan]}),
+        pl.DataFrame({"id": [1], "vector": [None]}),
+        [{"id": 1}],
+        {"id": [1], "vector": np.ma.masked_all((1, 2), np.float32)},
+    ]:
+        assert table.append(rows, skip_null_vectors=True).row_count == 0
+        with pytest.raises(vlake.InvalidArgumentError, match="null"):
+            table.append(rows)
+
+
+def test_table_with_an_empty_chunk_is_appended(create_table):
+    rows = pa.table(ROWS)
+    rows = pa.concat_tables([rows.take([0]), rows.schema.empty_table(), rows.take([1])])
+    table = create_table(2)
+    table.append(rows.append_column("value", pa.array(["a", "b"])))
+    assert read_values(table).to_pylist() == ["a", "b"]
+
+
+@pytest.mark.parametrize("values", [[1.5, True], [{"a": 1}, {"b": 2}], [[1.5], [False]]])
+def test_mixed_json_values_are_returned_as_json_text(create_table, url, values):
+    table = create_table(2)
+    body = json.dumps({"rows": CONTAINERS["dicts"](values)}).encode()
+    headers = {"Content-Type": "application/json"}
+    urlopen(Request(f"{url}/v1/tables/{table.name}/append", body, headers)).close()
+    assert [json.loads(text) for text in read_values(table).to_pylist()] == values
+
+
+@pytest.mark.parametrize(
+    "array",
+    [
+        pa.array([0, 253402300799_000001], pa.timestamp("us", "Europe/Paris")),
+        pa.array([-(10**17), 10**18 + 1], pa.timestamp("us", "America/New_York")),
+        pa.array([None, 10**15], pa.timestamp("ms")),
+        pa.array([-(10**6), 2**31 - 1], pa.date32()),
+    ],
+)
+def test_years_beyond_four_digits_keep_their_type(create_table, array):
+    table = create_table(2)
+    table.append(ROWS | {"value": array})
+    assert read_values(table).combine_chunks().equals(array)
+
+
+def test_columns_whose_result_names_collide_are_all_returned(create_table):
+    table = create_table(2)
+    table.append(ROWS | {"file": ["a", "a"], "columns.file": ["b", "b"]})
+    row = table.get([0], columns=["columns.file", "file"]).to_pylist()[0]
+    assert (row["columns.file"], row["columns.columns.file"]) == ("b", "a")
