@@ -3,6 +3,7 @@
 //! A put that does not report success has an unknown outcome. The committer then reads the log and
 //! plans the batch again: if its entry was stored, every command finds its own key in the state.
 
+pub(crate) mod turns;
 pub(crate) mod waiters;
 
 use std::collections::BTreeSet;
@@ -100,6 +101,8 @@ pub(crate) struct Committer {
     is_checkpoint_running: AtomicBool,
     pub window: Mutex<WriteWindow>,
     pub waiters: Waiters,
+    /// The last entry whose key pointer this node has written, and when that put ended.
+    pub last_pointer: tokio::sync::Mutex<(SnapshotId, Instant)>,
 }
 
 impl Committer {
@@ -113,6 +116,7 @@ impl Committer {
             is_checkpoint_running: false.into(),
             window: Mutex::new(WriteWindow::new()),
             waiters: Waiters::default(),
+            last_pointer: (0, now).into(),
         }
     }
 }
@@ -137,24 +141,27 @@ impl CatalogOptions {
 impl Streak {
     /// Leaves a gap for each competitor that has just won an entry, so that all take turns. Without
     /// any, it leaves one gap after `max_busy_duration`, for a node that has not won yet.
-    ///
-    /// `competitor_count` is `None` on a connected node. Its peers can forward, so it shortens its gap
-    /// on a slow store.
     async fn pause_if_due(&mut self, options: &CatalogOptions, competitor_count: Option<usize>) {
-        let gap = match competitor_count {
-            Some(_) => self.mean_put_duration * PAUSE_PUT_COUNT,
-            None => options.compute_gap(self.mean_put_duration),
-        };
-        let (competitor_count, max_busy_duration) =
-            (competitor_count.unwrap_or(0), options.max_busy_duration);
-        let pause = (gap * competitor_count.max(1) as u32).min(max_busy_duration * 3 / 2);
+        let pause = self.compute_pause(options, competitor_count);
         if self.last_put_end.elapsed() < pause {
-            if competitor_count == 0 && self.started_at.elapsed() < max_busy_duration {
+            if competitor_count.unwrap_or(0) == 0
+                && self.started_at.elapsed() < options.max_busy_duration
+            {
                 return;
             }
             sleep(pause.saturating_sub(self.last_put_end.elapsed())).await;
         }
         self.started_at = Instant::now();
+    }
+
+    /// `competitor_count` is `None` on a connected node. Its peers can forward, so it shortens its gap
+    /// on a slow store.
+    fn compute_pause(&self, options: &CatalogOptions, competitor_count: Option<usize>) -> Duration {
+        let Some(count) = competitor_count else {
+            return options.compute_gap(self.mean_put_duration);
+        };
+        let gap = self.mean_put_duration * PAUSE_PUT_COUNT;
+        (gap * count.max(1) as u32).min(options.max_busy_duration * 3 / 2)
     }
 
     fn record_put(&mut self, started_at: Instant, is_won: bool) {

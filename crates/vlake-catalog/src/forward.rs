@@ -15,7 +15,7 @@ use vlake_cluster::{Address, Cluster, Delivery, Role, Service};
 use vlake_core::{Deadline, Error, Result, SnapshotId};
 
 use crate::command::StoredCommand;
-use crate::committer::{Outcome, Submission};
+use crate::committer::{Outcome, Submission, turns};
 use crate::peers::{Peers, Update};
 use crate::{Catalog, Table};
 
@@ -75,6 +75,7 @@ impl Schedule {
 }
 
 pub(crate) fn register_service(cluster: &Cluster, catalog: &Catalog) {
+    turns::register_service(cluster, catalog);
     let get_catalog = catalog.create_weak_accessor();
     cluster.register(&COMMIT, move |(name, submission, deadline)| {
         let catalog = get_catalog();

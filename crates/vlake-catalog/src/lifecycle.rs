@@ -9,6 +9,7 @@ pub(crate) mod dropped_keys;
 
 use std::time::Duration;
 
+use tokio::time::Instant;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
@@ -82,7 +83,8 @@ impl Table {
         create_body: impl Fn(&Head, CommitKey) -> Result<Body>,
     ) -> Result<SnapshotId> {
         let key = CommitKey::new(self.get_environment(), client_key);
-        let mut streak = self.inner.committer.streak.lock().await;
+        // Only a call that will put an entry keeps this node's commits waiting.
+        let mut streak = None;
         let mut backoff = Backoff::default();
         self.refresh_head().await?;
         let mut searched_snapshot = 0;
@@ -90,16 +92,25 @@ impl Table {
             let head = self.inner.head.get();
             let last = head.get_lifecycle_snapshot();
             if last > searched_snapshot {
+                streak = None;
                 if let Some(id) = self.find_lifecycle_key(&key, last).await? {
                     return Ok(id);
                 }
                 searched_snapshot = last;
             }
-            let entry = head.create_entry(&self.inner.log.objects, create_body(&head, key)?);
+            let body = create_body(&head, key)?;
+            let Some(streak) = &mut streak else {
+                streak = Some(self.inner.committer.streak.lock().await);
+                continue;
+            };
+            let entry = head.create_entry(&self.inner.log.objects, body);
             let loaded = LoadedEntry { entry, commands: Vec::new() };
             let state = self.inner.log.apply_entry(None, &loaded).await?;
-            if self.put_entry(loaded.entry, state, &mut streak, &mut backoff).await? {
+            if self.put_entry(loaded.entry, state, streak, &mut backoff).await? {
                 return Ok(head.id + 1);
+            }
+            if self.inner.head.get().get_lifecycle_snapshot() == last {
+                self.request_turn().await;
             }
         }
     }
@@ -127,7 +138,7 @@ impl Table {
 
     async fn write_missing_pointers(&self, last: SnapshotId) -> Result<()> {
         let store = &self.inner.log.objects.store;
-        let (mut id, mut missing) = (last, Vec::new());
+        let (mut id, mut missing, started_at) = (last, Vec::new(), Instant::now());
         while id > 0 {
             let (key, previous_id, _) = self.read_lifecycle_entry(id).await?;
             let path = paths::format_key_pointer_path(self.get_name(), key.key);
@@ -139,7 +150,12 @@ impl Table {
             id = previous_id;
         }
         for (path, id) in missing.into_iter().rev() {
-            store.put(&path, POINTER_FORMAT.encode(&id)).await?;
+            // Concurrent calls miss the same pointer, and a cancelled overwrite can destroy it.
+            let mut last_pointer = self.inner.committer.last_pointer.lock().await;
+            if last_pointer.0 != id || last_pointer.1 <= started_at {
+                store.put(&path, POINTER_FORMAT.encode(&id)).await?;
+                *last_pointer = (id, Instant::now());
+            }
         }
         Ok(())
     }

@@ -389,6 +389,13 @@ async fn busy_nodes_whose_links_are_all_cut_take_turns() {
     }
 }
 
+/// An open bug: see journal/bug-writes-fail-when-links-of-many-nodes-are-cut.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "24 nodes wait for")]
+async fn many_busy_nodes_whose_links_are_all_cut_take_turns() {
+    check_turns(24).await;
+}
+
 async fn check_turns(node_count: usize) {
     let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
     let nodes = join_all((0..node_count).map(|_| fixture.start_member(&Role::ALL))).await;
@@ -406,7 +413,7 @@ async fn check_turns(node_count: usize) {
         longest
     };
     let longest = join_all(nodes.iter().chain(&nodes).map(run_client)).await.into_iter().max();
-    assert!(longest < Some(MAX_BLOCKED_DURATION), "{node_count} nodes: {longest:?}");
+    assert!(longest < Some(MAX_BLOCKED_DURATION), "{node_count} nodes wait for {longest:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -673,6 +680,15 @@ async fn many_senders_commit_in_time_when_the_committer_loses_a_distant_store() 
         };
         let early_commit = assert_commit_in_time(&senders[0], 4 * round_trip);
         join(early_commit, join_all(senders.iter().map(commit_later))).await;
+
+        // Now all hedge at once, so their direct puts lose, and they forward to the winner.
+        let count_puts =
+            |node: &Node| node.store.get_totals(RequestKind::PutIfAbsent).request_count;
+        let (snapshot, put_count) =
+            (senders[0].get_head().await.get_id(), senders.iter().map(count_puts).sum::<u64>());
+        join_all(senders.iter().map(commit_later)).await;
+        assert!(senders.iter().map(count_puts).sum::<u64>() >= put_count + 24);
+        assert!(senders[0].get_head().await.get_id() <= snapshot + 4);
     }
 }
 
@@ -701,4 +717,45 @@ async fn node_that_is_cut_off_from_a_busy_committer_commits_in_time_on_a_distant
         }
     };
     join(join_all((0..2400).map(commit_busily)), commit_seldom).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn drop_on_another_node_commits_in_time_beside_a_busy_committer_on_a_distant_store() {
+    for delay in (0..20).map(|index| Duration::from_millis(3000 + 70 * index)) {
+        let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+        let committer = fixture.start_member(&[Role::Ingest]).await;
+        let other = fixture.start_member(&[Role::Query]).await;
+        for node in [&committer, &other] {
+            set_round_trip(node, Duration::from_millis(120));
+        }
+        let commit_busily = async |index: u32| {
+            sleep(Duration::from_millis(100) * index).await;
+            committer.commit(Operation::Delete { ids: create_ids([1]) }).await.ok();
+        };
+        let drop_table = async {
+            sleep(delay).await;
+            let call = other.catalog.drop_table(TABLE, None);
+            Deadline::start_call().run_operation("drop", call).await.unwrap();
+        };
+        join(join_all((0..100).map(commit_busily)), drop_table).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn creations_of_an_existing_table_delay_neither_each_other_nor_a_commit() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    set_round_trip(&node, Duration::from_millis(30));
+    let create_table = async |index| {
+        let key = create_key(&format!("key-{index}"), 1);
+        let call = node.catalog.create_table(TABLE, create_settings(RETENTION), Some(&key));
+        assert_eq!(get_error_kind(call.await), Some(ErrorKind::TableExists));
+    };
+    let commit = async {
+        sleep(Duration::from_millis(100)).await;
+        node.delete(&[1]).await;
+    };
+    let started_at = Instant::now();
+    join(join_all((0..40).map(create_table)), commit).await;
+    assert!(started_at.elapsed() < Duration::from_millis(500), "{:?}", started_at.elapsed());
 }

@@ -1,0 +1,22 @@
+# Writes fail when the links of many nodes are cut (open)
+
+**Found by** an independent tester of stress (a model). With all peer links of 24 writing nodes cut and the latency of S3, 1 to 3% of the
+appends to one table get 503 at their deadline. Nothing is lost, and a repeat succeeds.
+
+**Cause.** A node that cannot forward needs a log entry of its own. An entry takes 65 to 100 ms, so one round of 24 nodes takes over half of
+the deadline, and the race for each entry gives some nodes more than a round.
+
+**Failed attempts.** The slowest commit of 300 simulated seconds, with two clients a node:
+
+| Rule | 16 nodes | 24 nodes | Verdict |
+| --- | --- | --- | --- |
+| The race, with a pause after each won entry | 3.3 to 4.0 s | 4.6 s | Kept |
+| A loser waits the longer, the younger its commit is | 3.9 to 4.8 s | 4.6 to 5.4 s | The waits lower the rate of entries, and the latency's spread hides the priority. |
+| Each node follows the log, and puts once those before its last entry have written again | 2.4 s | 3.9 s | It leaves no gap, so a writer that is new to the round waited for 3 to 4 s beside only 8 nodes. |
+
+The last rule gave 2.8 s with 24 nodes before a put also read its neighbors in the log.
+
+**Not built:** forwarding through the store, so that one entry holds the commands of many nodes. A command that waits there cannot be
+[confirmed by its call](bug-write-refused-with-400-commits-later.md), so one that got 503 could follow a later write within one entry.
+
+**Test.** `many_busy_nodes_whose_links_are_all_cut_take_turns`, which is expected to fail.
