@@ -11,6 +11,7 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
     HttpResponseBody, HttpService, ReqwestConnector,
 };
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::key_locks::{KeyLockDetection, add_condition};
@@ -68,8 +69,24 @@ impl HttpService for Service {
             head.extensions.insert(page);
             content = "<ListBucketResult/>".into();
         }
+        if head.status.is_client_error()
+            && let Ok(error) = quick_xml::de::from_reader::<_, ErrorSummary>(&content[..])
+            && let Ok(text) = quick_xml::se::to_string_with_root("Error", &error)
+        {
+            content = text.into();
+        }
         Ok(HttpResponse::from_parts(head, content.into()))
     }
+}
+
+/// What is kept of an error's body, which reaches the node's clients. S3's other fields echo the
+/// access key id and the session token.
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "PascalCase")]
+struct ErrorSummary {
+    code: String,
+    #[serde(default)]
+    message: String,
 }
 
 /// Records each chunk as progress.

@@ -52,6 +52,8 @@ impl S3Options {
             .with_disable_bulk_delete(true);
         for (name, value) in &self.settings {
             if let Ok(key) = name.to_ascii_lowercase().parse() {
+                let is_endpoint = matches!(key, Key::Endpoint | Key::S3Endpoint | Key::StsEndpoint);
+                let value = if is_endpoint { remove_user_info(value) } else { value.clone() };
                 builder = builder.with_config(key, value);
             }
         }
@@ -72,6 +74,13 @@ impl S3Options {
              instance credentials",
         ))
     }
+}
+
+/// The client's errors quote the URL, and the signature replaces `USER:PASSWORD@` in any case.
+fn remove_user_info(url: &str) -> String {
+    let Some((prefix, host_and_path)) = url.rsplit_once('@') else { return url.to_owned() };
+    let scheme_length = prefix.find("://").map_or(0, |index| index + "://".len());
+    [&prefix[..scheme_length], host_and_path].concat()
 }
 
 /// Omits the values, which include secrets.

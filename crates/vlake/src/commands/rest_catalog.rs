@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use reqwest::{RequestBuilder, StatusCode};
+use reqwest::{RequestBuilder, StatusCode, Url};
 use serde_json::Value;
 use vlake_client::ClientError;
 
@@ -36,6 +36,8 @@ pub struct CatalogArguments {
 pub struct CatalogTable {
     http: reqwest::Client,
     url: String,
+    /// Without a user and a password.
+    display_url: String,
     arguments: CatalogArguments,
 }
 
@@ -45,14 +47,17 @@ impl CatalogTable {
         if !location.starts_with("http://") && !location.starts_with("https://") {
             return Ok(None);
         }
+        let mut url = Url::parse(location).context("--iceberg is not a valid URL")?;
+        url.set_password(None).and(url.set_username("")).expect("an HTTP URL has a host");
+        let display_url = String::from(url);
         if !["/v1/", "/namespaces/", "/tables/"].iter().all(|part| location.contains(part)) {
             bail!(
-                "--iceberg {location:?} is not a table of a REST catalog, which has the form \
+                "--iceberg {display_url:?} is not a table of a REST catalog, which has the form \
                  https://HOST/v1/[PREFIX/]namespaces/NAMESPACE/tables/TABLE"
             );
         }
         let http = reqwest::Client::builder().timeout(REQUEST_TIMEOUT).build()?;
-        Ok(Some(Self { http, url: location.to_owned(), arguments }))
+        Ok(Some(Self { http, url: location.to_owned(), display_url, arguments }))
     }
 
     pub async fn fetch_metadata_location(&mut self) -> Result<String> {
@@ -68,9 +73,10 @@ impl CatalogTable {
             self.arguments.catalog_token = Some(token.context("cannot use --catalog-credential")?);
             response = self.fetch_table().await;
         }
-        let table = response.with_context(|| format!("cannot load {}", self.url))?;
+        let table = response.with_context(|| format!("cannot load {}", self.display_url))?;
         let location = table["metadata-location"].as_str();
-        Ok(location.with_context(|| format!("{} has no metadata-location", self.url))?.to_owned())
+        let describe_absence = || format!("{} has no metadata-location", self.display_url);
+        Ok(location.with_context(describe_absence)?.to_owned())
     }
 
     async fn fetch_table(&self) -> Result<Value, ClientError> {
