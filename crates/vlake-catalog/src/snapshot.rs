@@ -237,6 +237,11 @@ impl Snapshot {
         self.get_state().tombstones.iterate_ids_after(snapshot, file_id).cloned().collect()
     }
 
+    /// The ids of all tombstones, possibly with repeats.
+    pub fn iterate_tombstone_ids(&self) -> impl Iterator<Item = &RowId> {
+        self.get_state().tombstones.iterate_batches().flat_map(|batch| &*batch.ids)
+    }
+
     pub fn get_tombstone_count(&self) -> usize {
         self.get_state().tombstones.count_ids()
     }

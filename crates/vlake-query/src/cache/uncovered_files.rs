@@ -105,11 +105,12 @@ impl FileSlot {
             (Residency::Codes, &loader.budgets.file_codes),
         ];
         let load = || async {
+            let id_size_bytes = Reader::estimate_id_text_bytes(file);
             let (residency, reservation) = budgets
                 .into_iter()
                 .find_map(|(residency, budget)| {
                     let size = reader.estimate_loaded_size_bytes(file.row_count.into(), residency);
-                    Some((residency, budget.try_reserve(size)?))
+                    Some((residency, budget.try_reserve(size + id_size_bytes)?))
                 })
                 .ok_or(None)?;
             // Searches wait for this load, whoever has started it.

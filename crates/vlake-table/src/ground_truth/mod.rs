@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use vlake_catalog::FileSet;
 use vlake_catalog::{Snapshot, TableSettings};
 use vlake_core::envelope::Format;
-use vlake_core::{Error, FileId, Metric, Neighbor, Result};
+use vlake_core::{Error, FileId, Metric, Neighbor, Result, RowId, RowIdRef};
+use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::scan::NeighborScan;
 use crate::validate_vector;
@@ -23,6 +24,19 @@ const FORMAT: Format = Format { name: "ground truth", magic: *b"VLGT", version: 
 const NEIGHBOR_COUNT: usize = 24;
 /// Deletion vectors are read for this many files at a time.
 const FILE_PAGE_SIZE: FileId = 1 << 14;
+
+/// A neighbor keeps only the digest of a longer id, which it needs only to recognize a tombstone.
+const MAX_ID_SIZE_BYTES: usize = 256;
+const DIGEST_PREFIX: &str = "\0digest ";
+
+fn compute_id_digest(id: RowIdRef<'_>) -> Option<RowId> {
+    match id {
+        RowIdRef::String(text) if text.len() > MAX_ID_SIZE_BYTES => {
+            Some(RowId::String(format!("{DIGEST_PREFIX}{:x}", xxh3_128(text.as_bytes())).into()))
+        }
+        _ => None,
+    }
+}
 
 /// The stored ground truth of a generation. All its queries have the same `file_id_end`.
 #[derive(Default, Serialize, Deserialize)]
@@ -123,7 +137,10 @@ impl TestQuery {
 
     /// Records rows with their exact distances.
     pub fn add_neighbors(&mut self, neighbors: impl IntoIterator<Item = Neighbor>) {
-        self.neighbors.extend(neighbors);
+        self.neighbors.extend(neighbors.into_iter().map(|row| Neighbor {
+            id: compute_id_digest((&row.id).into()).unwrap_or(row.id),
+            ..row
+        }));
         self.neighbors.sort_by(Neighbor::compare_distance);
         self.neighbors.dedup_by_key(|neighbor| (neighbor.file_id, neighbor.row));
     }
@@ -177,12 +194,19 @@ impl TestQuery {
         snapshot: &Snapshot,
         file_id_end: FileId,
     ) -> Result<()> {
+        let is_digest =
+            |row: &Neighbor| matches!(&row.id, RowId::String(id) if id.starts_with(DIGEST_PREFIX));
+        let mut ids_by_digest = BTreeMap::new();
+        if queries.iter().flat_map(|query| &query.neighbors).any(is_digest) {
+            let ids = snapshot.iterate_tombstone_ids();
+            ids_by_digest.extend(ids.filter_map(|id| Some((compute_id_digest(id.into())?, id))));
+        }
         let mut pages = BTreeSet::new();
         for query in queries.iter_mut() {
             query.file_id_end = query.file_id_end.min(file_id_end);
             query.neighbors.retain(|row| {
-                row.file_id < file_id_end
-                    && !snapshot.is_hidden((&row.id).into(), row.file_id, row.row)
+                let id = ids_by_digest.get(&row.id).copied().unwrap_or(&row.id);
+                row.file_id < file_id_end && !snapshot.is_hidden(id.into(), row.file_id, row.row)
             });
             pages.extend(query.neighbors.iter().map(|row| row.file_id / FILE_PAGE_SIZE));
         }

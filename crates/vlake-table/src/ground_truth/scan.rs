@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use vlake_core::{FileId, Metric, Neighbor, RowIdRef};
 use vlake_vector::{CodeMatrix, Panels, ProductBound, compute_dot, compute_dot_f64};
 
-use super::{NEIGHBOR_COUNT, TestQuery};
+use super::{NEIGHBOR_COUNT, TestQuery, compute_id_digest};
 use crate::DistanceFunction;
 use crate::scan::{get_point_factor, subtract_center};
 
@@ -190,8 +190,8 @@ impl NeighborScan {
                 let function = DistanceFunction::new(self.space.metric, &query.vector);
                 let distance = function.compute_distance(vector);
                 if distance <= query.get_max_distance() {
-                    let neighbor =
-                        Neighbor { id: id.into(), file_id, row, distance, attributes: None };
+                    let id = compute_id_digest(id).unwrap_or_else(|| id.into());
+                    let neighbor = Neighbor { id, file_id, row, distance, attributes: None };
                     if query.insert_neighbor(&neighbor) {
                         found.push((query_index, neighbor));
                     }

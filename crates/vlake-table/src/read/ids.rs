@@ -40,6 +40,12 @@ impl Reader {
             + rows.len() * (size_of::<IdEntry>() + size_of::<i64>())
     }
 
+    /// An upper bound on the text of the ids of `file`, which [`Self::estimate_loaded_size_bytes`] omits.
+    pub fn estimate_id_text_bytes(file: &DataFile) -> usize {
+        // The read itself reports a damaged layout.
+        FileLayout::decode(file).map_or(0, |it| it.estimate_id_size_bytes(&(0..file.row_count)))
+    }
+
     /// The entries of `rows`, ascending.
     pub async fn read_id_entries(
         &self,

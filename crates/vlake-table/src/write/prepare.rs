@@ -126,10 +126,15 @@ impl Writer {
         let reader = Reader::new(environment.clone(), self.store.clone(), &rules.settings);
         let measure_rows =
             |residency| reader.estimate_loaded_size_bytes(file.row_count.into(), residency);
-        let index_size_bytes = measure_rows(Residency::Codes);
+        let id_size_bytes = Reader::estimate_id_text_bytes(&file);
+        let index_size_bytes = measure_rows(Residency::Codes) + id_size_bytes;
         let needed_bytes = base_bytes
             + measure_rows(Residency::CodesAndVectors).min(BATCH_MEMORY_BYTES)
-            + if is_upsert { file.row_count as usize * 3 * size_of::<RowId>() } else { 0 };
+            + if is_upsert {
+                file.row_count as usize * 3 * size_of::<RowId>() + id_size_bytes
+            } else {
+                0
+            };
         // The index is held both as blocks and encoded. A write is not refused for its sake.
         let spare_bytes = self.memory_budget.get_capacity_bytes().saturating_sub(needed_bytes);
         let max_index_size_bytes = self.options.max_file_index_size_bytes.min(spare_bytes / 2);

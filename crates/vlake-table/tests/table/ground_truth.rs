@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
-use vlake_core::{FileId, Metric, Neighbor, RowId, RowIdRef};
-use vlake_table::{DistanceFunction, NeighborScan, TestQuery};
+use serde_json::json;
+use vlake_catalog::TableSettings;
+use vlake_core::{FileId, IdType, Metric, Neighbor, RowFormat, RowId, RowIdRef};
+use vlake_table::{DistanceFunction, GroundTruth, NeighborScan, TestQuery, Write};
 
-use crate::fixture::generate_values;
+use crate::fixture::{Fixture, generate_values};
 use crate::search::{DISTRIBUTIONS, METRICS};
 
 const K: usize = 10;
@@ -92,4 +94,26 @@ fn only_a_result_that_may_tie_or_is_in_a_later_file_needs_its_distance() {
     assert!(query.needs_distance(Metric::L2, K, &rows[50]));
     query.add_neighbors(rows[50..60].to_vec());
     assert_eq!(query.compute_recall(Metric::L2, K, &rows[50..60]), 1.0);
+}
+
+#[tokio::test]
+async fn long_ids_are_not_copied_and_their_deletes_are_recognized() {
+    let settings = TableSettings { id_type: IdType::String, ..TableSettings::new(1) };
+    let fixture = Fixture::new(settings).await;
+    let rows = [1.0, 2.0, 3.0].map(|value: f32| (format!("{value:>16000}"), [value]));
+    let body = json!({"rows": rows.each_ref().map(|(id, it)| json!({"id": id, "vector": it}))});
+    fixture.append(RowFormat::Json, body.to_string()).await.unwrap();
+    let mut queries = vec![TestQuery::new([0.0].into(), false)];
+    let scanned_rows =
+        (0..).zip(&rows).map(|(row, it)| (0, row, RowIdRef::String(&it.0), &it.1[..]));
+    let found = NeighborScan::new(Metric::L2, &queries).scan_rows(scanned_rows);
+    TestQuery::complete_scan(&mut queries, found, 1);
+    assert!(GroundTruth { queries: queries.clone() }.encode().len() < 1000);
+
+    let second_distance = queries[0].get_kth_distance(2);
+    let ids = vec![RowId::String(rows[0].0.as_str().into())];
+    fixture.write(Write::Delete { ids }).await.unwrap();
+    let head = fixture.table.get_fresh_head().await.unwrap();
+    TestQuery::retain_live_rows(&mut queries, &head, 1).await.unwrap();
+    assert_eq!(queries[0].get_kth_distance(1), second_distance);
 }
