@@ -38,10 +38,9 @@ impl GetRequest {
         Self { ids, snapshot: None, columns: Vec::new(), include_vectors: true }
     }
 
-    /// The memory of one returned row and of its JSON, without its columns.
+    /// The memory of one returned row, without its columns.
     pub fn estimate_row_size_bytes(&self, dimension: usize) -> usize {
-        // A value takes 4 bytes, and up to 16 as text.
-        (1 << 10) + if self.include_vectors { 20 * dimension } else { 0 }
+        (1 << 10) + if self.include_vectors { size_of::<f32>() * dimension } else { 0 }
     }
 }
 

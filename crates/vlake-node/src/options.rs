@@ -144,6 +144,11 @@ impl MemoryPlan {
         plan
     }
 
+    /// In addition to `request_body_bytes`.
+    pub fn get_small_body_share_bytes(&self) -> usize {
+        get_small_share_bytes(self.request_body_bytes)
+    }
+
     /// Tombstones have no memory of their own. The query engine and the indexer leave them theirs.
     fn get_tombstone_limit_bytes(&self) -> usize {
         (self.indexer_bytes + self.query_bytes) / 4

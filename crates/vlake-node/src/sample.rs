@@ -3,19 +3,25 @@
 //! A tombstone names an id, so only reading a row tells whether it is deleted. Rows are drawn by
 //! rejection sampling. If that rejects most draws, the files' deleted rows are listed first.
 
+use std::time::Duration;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use roaring::RoaringBitmap;
 use vlake_api::{MAX_BATCH_VECTOR_COUNT, Sample, SampleRequest, SampledRow};
 use vlake_catalog::{DataFile, Snapshot};
-use vlake_core::{Error, FileId, Priority, Result};
+use vlake_core::{Deadline, Error, FileId, Priority, Reservation, Result};
 use vlake_table::RowPositions;
 
 use crate::files::READ_CONCURRENCY;
 use crate::{Node, explain_expiry, resolve_limit};
 
 const READ_BATCH_SIZE_BYTES: usize = 1 << 20;
+/// One row without its vector, and the record of its file.
+const ROW_SIZE_BYTES: usize = 1 << 10;
+/// Longer than the wait of a search, because a sample has no deadline.
+const MAX_MEMORY_WAIT: Duration = Duration::from_secs(2);
 /// Each sampled file's record may be in another chunk of the checkpoint.
 const RECORD_READ_CONCURRENCY: usize = 32;
 /// Rows are drawn from about this many evenly spaced files.
@@ -32,10 +38,24 @@ struct SampledFile {
 
 impl Node {
     pub async fn sample_rows(&self, table: &str, request: SampleRequest) -> Result<Sample> {
+        Ok(self.sample_reserved_rows(table, request).await?.0)
+    }
+
+    /// Also returns the memory of the rows, for a caller that holds them while it waits.
+    pub async fn sample_reserved_rows(
+        &self,
+        table: &str,
+        request: SampleRequest,
+    ) -> Result<(Sample, Vec<Reservation>)> {
         let limit = resolve_limit(request.limit, 100, MAX_BATCH_VECTOR_COUNT)?;
         let (table, snapshot) = self.open_snapshot(table, request.snapshot).await?;
+        let vector_size_bytes = snapshot.get_settings().dimension * size_of::<f32>();
+        let size_bytes = limit * (ROW_SIZE_BYTES + vector_size_bytes)
+            + limit.min(READ_CONCURRENCY) * READ_BATCH_SIZE_BYTES;
+        let deadline = Deadline::expire_after(MAX_MEMORY_WAIT);
+        let reservations = self.reserve_rows(size_bytes, deadline).await?;
         match self.sample_snapshot_rows(&snapshot, limit).await {
-            Ok(rows) => Ok(Sample { snapshot: snapshot.get_id(), rows }),
+            Ok(rows) => Ok((Sample { snapshot: snapshot.get_id(), rows }, reservations)),
             Err(error) => {
                 let error = table.explain_read_error(&snapshot, error).await;
                 Err(explain_expiry(error, request.snapshot))

@@ -8,7 +8,7 @@ use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, GetRequest, GetResponse, MAX_GET_ROW_COUNT, MAX_K,
     SearchRequest, SearchResponse, SearchStats,
 };
-use vlake_core::{Deadline, Error, Reservation, Result};
+use vlake_core::{Deadline, Error, ErrorKind, Reservation, Result};
 use vlake_filter::MAX_FILTER_SIZE_BYTES;
 
 use crate::{Node, Shared, run_call};
@@ -71,13 +71,55 @@ impl Node {
     }
 
     pub async fn get_rows(&self, table: &str, request: GetRequest) -> Result<GetResponse> {
+        Ok(self.get_reserved_rows(table, request).await?.0)
+    }
+
+    /// Also returns the memory of the rows, for a caller that holds them while it waits.
+    pub async fn get_reserved_rows(
+        &self,
+        table: &str,
+        request: GetRequest,
+    ) -> Result<(GetResponse, Vec<Reservation>)> {
         let handle = run_call("opening the table", self.shared.catalog.open_table(table)).await?;
         // The query engine reports a table that is dropped.
         let dimension = handle.get_cached_head().map_or(0, |head| head.get_settings().dimension);
         let size_bytes =
             request.ids.len().min(MAX_GET_ROW_COUNT) * request.estimate_row_size_bytes(dimension);
-        let (_reservation, deadline) = self.reserve_results(size_bytes, false).await?;
-        self.shared.query_engine.get_rows(table, request, deadline).await
+        let deadline = self.shared.query_engine.start_call();
+        let reservations =
+            self.reserve_rows(size_bytes, deadline.limit_to(MAX_MEMORY_WAIT)).await?;
+        Ok((self.shared.query_engine.get_rows(table, request, deadline).await?, reservations))
+    }
+
+    /// What exceeds the budget of results comes from that of decoding, which keeps a quarter.
+    pub(crate) async fn reserve_rows(
+        &self,
+        size_bytes: usize,
+        deadline: Deadline,
+    ) -> Result<Vec<Reservation>> {
+        if size_bytes < MIN_RESERVATION_BYTES {
+            return Ok(Vec::new());
+        }
+        let Shared { result_budget, write_budget, .. } = &*self.shared;
+        let result_bytes = size_bytes.min(result_budget.get_capacity_bytes());
+        let max_bytes =
+            result_budget.get_capacity_bytes() + write_budget.get_capacity_bytes() / 4 * 3;
+        if size_bytes > max_bytes {
+            let message = format!(
+                "the rows need {size_bytes} bytes of memory, and this node's --memory-limit leaves \
+                 {max_bytes} for them: request fewer rows"
+            );
+            return Err(Error::new(ErrorKind::TooLarge, message));
+        }
+        let mut reservations = Vec::new();
+        for (budget, part_bytes) in
+            [(result_budget, result_bytes), (write_budget, size_bytes - result_bytes)]
+        {
+            if part_bytes > 0 {
+                reservations.push(budget.reserve_until(deadline, part_bytes, "the result").await?);
+            }
+        }
+        Ok(reservations)
     }
 
     /// The first wait of a search, so it also returns the search's deadline.

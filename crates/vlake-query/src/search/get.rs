@@ -52,6 +52,14 @@ async fn read_response(
     let size_bytes =
         duplicate_count * request.estimate_row_size_bytes(view.snapshot.get_settings().dimension);
     let budget = &context.resources.options.column_budgets.overflow;
+    if size_bytes > budget.get_capacity_bytes() {
+        let message = format!(
+            "the {duplicate_count} rows with repeated ids need {size_bytes} bytes of memory, and \
+             this node's --memory-limit leaves {} for them: request fewer ids",
+            budget.get_capacity_bytes()
+        );
+        return Err(Error::new(ErrorKind::TooLarge, message));
+    }
     let _duplicates = budget.reserve_until(context.get_deadline(), size_bytes, "the rows").await?;
 
     let positions: Vec<_> = found.iter().map(|(_, it)| (it.file_id, it.row)).collect();

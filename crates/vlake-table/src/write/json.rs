@@ -29,6 +29,8 @@ use crate::inspect::{
 };
 
 const MAX_COLUMN_COUNT: usize = 1000;
+/// Of a string in an error message.
+const MAX_QUOTED_SIZE_BYTES: usize = 256;
 /// The memory of a sparse column's cell and of its parsed value.
 const CELL_SIZE_BYTES: u16 = 48;
 /// Integers up to this magnitude are exact in a float64.
@@ -231,8 +233,60 @@ macro_rules! implement_seed {
 }
 implement_seed!(Body, RowList, Row, Vector);
 
+/// The default error quotes the whole string, with up to six bytes for each of its bytes.
+macro_rules! reject_strings {
+    () => {
+        fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
+            Err(E::invalid_type(de::Unexpected::Str(truncate_text(text)), &self))
+        }
+    };
+}
+
+fn truncate_text(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_QUOTED_SIZE_BYTES)]
+}
+
+/// The parser of one value of a vector, which may be null.
+struct VectorValue;
+
+impl<'de> DeserializeSeed<'de> for VectorValue {
+    type Value = Option<f64>;
+
+    fn deserialize<D: de::Deserializer<'de>>(self, input: D) -> Result<Self::Value, D::Error> {
+        input.deserialize_any(self)
+    }
+}
+
+impl Visitor<'_> for VectorValue {
+    type Value = Option<f64>;
+
+    reject_strings!();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("f64")
+    }
+
+    fn visit_unit<E: de::Error>(self) -> Result<Self::Value, E> {
+        Ok(None)
+    }
+
+    fn visit_f64<E: de::Error>(self, value: f64) -> Result<Self::Value, E> {
+        Ok(Some(value))
+    }
+
+    fn visit_i64<E: de::Error>(self, value: i64) -> Result<Self::Value, E> {
+        Ok(Some(value as f64))
+    }
+
+    fn visit_u64<E: de::Error>(self, value: u64) -> Result<Self::Value, E> {
+        Ok(Some(value as f64))
+    }
+}
+
 impl<'de> Visitor<'de> for Body<'_, '_> {
     type Value = ();
+
+    reject_strings!();
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("an object with the field `rows`")
@@ -242,7 +296,7 @@ impl<'de> Visitor<'de> for Body<'_, '_> {
         let mut has_rows = false;
         while let Some(name) = map.next_key::<String>()? {
             if name != "rows" {
-                return Err(de::Error::unknown_field(&name, &["rows"]));
+                return Err(de::Error::unknown_field(truncate_text(&name), &["rows"]));
             }
             if std::mem::replace(&mut has_rows, true) {
                 return Err(de::Error::duplicate_field("rows"));
@@ -255,6 +309,8 @@ impl<'de> Visitor<'de> for Body<'_, '_> {
 
 impl<'de> Visitor<'de> for RowList<'_, '_> {
     type Value = ();
+
+    reject_strings!();
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("`rows` to be a list")
@@ -273,6 +329,8 @@ impl<'de> Visitor<'de> for RowList<'_, '_> {
 impl<'de> Visitor<'de> for Row<'_, '_> {
     type Value = ();
 
+    reject_strings!();
+
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("a row, which is an object")
     }
@@ -283,8 +341,9 @@ impl<'de> Visitor<'de> for Row<'_, '_> {
         let row = rows.parsed.row_count;
         let has_row =
             |cells: &[(usize, Range<usize>)]| cells.last().is_some_and(|(last, _)| *last == row);
-        let create_duplicate_error =
-            |name| de::Error::custom(format!("column {name:?} occurs twice"));
+        let create_duplicate_error = |name: String| {
+            de::Error::custom(format!("column {:?} occurs twice", truncate_text(&name)))
+        };
         while let Some(name) = map.next_key::<String>()? {
             if name == *vector_column {
                 if rows.parsed.has_vector.len() > row {
@@ -324,6 +383,8 @@ impl<'de> Visitor<'de> for Row<'_, '_> {
 impl<'de> Visitor<'de> for Vector<'_, '_> {
     type Value = ();
 
+    reject_strings!();
+
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
@@ -348,7 +409,7 @@ impl<'de> Visitor<'de> for Vector<'_, '_> {
         let add_position =
             |index, error| de::Error::custom(format!("vector value {index}: {error}"));
         while let Some(value) =
-            list.next_element::<Option<f64>>().map_err(|error| add_position(length, error))?
+            list.next_element_seed(VectorValue).map_err(|error| add_position(length, error))?
         {
             let value = value.ok_or_else(|| de::Error::custom(create_null_value_error(length)))?;
             if length < dimension as u64 {

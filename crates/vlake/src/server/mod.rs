@@ -78,6 +78,7 @@ async fn serve(arguments: ServeArguments, limits: Limits) -> Result<()> {
     let tokens = Tokens {
         read_write: arguments.node.tokens.clone(),
         read_only: arguments.node.read_tokens.clone(),
+        own_addresses: arguments.advertise.iter().chain([&arguments.listen]).cloned().collect(),
     };
     if !sockets.http.local_addr()?.ip().is_loopback() {
         let listen = &arguments.listen;

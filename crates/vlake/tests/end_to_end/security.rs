@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{Cursor, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 
 use reqwest::Method;
@@ -80,6 +80,62 @@ fn node_without_tokens_refuses_web_pages() {
         "permission_denied",
         "Origin",
     );
+}
+
+#[test]
+fn node_without_tokens_refuses_a_foreign_host() {
+    let server = Server::start(&[]);
+    let send = |server: &Server, path, host| {
+        let request = server.create_request(Method::GET, path).header("host", host);
+        send_request(request.bearer_auth("secret"))
+    };
+    for host in ["localhost", "LOCALHOST.:1", "a.localhost", "127.0.0.1:1", "[::1]:1"] {
+        send(&server, "/v1/tables", host).expect_status(200);
+    }
+    for host in ["rebound.test:7700", "localhost.rebound.test", "127.0.0.1.rebound.test", "a b"] {
+        for path in ["/v1/tables", "/metrics"] {
+            send(&server, path, host).expect_error(403, "permission_denied", "Host");
+        }
+        send(&server, "/healthz", host).expect_status(200);
+    }
+    send(&Server::start(&["--token", "secret"]), "/v1/tables", "rebound.test").expect_status(200);
+}
+
+/// Answers a HEAD request with 404, and any other with 403 and `body`. Returns its address.
+fn start_refusing_server(body: &'static str) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let mut method = [0; 4];
+            stream.read_exact(&mut method).ok();
+            let (status, body) = if &method == b"HEAD" { (404, "") } else { (403, body) };
+            let headers = format!("connection: close\r\ncontent-length: {}", body.len());
+            write!(stream, "HTTP/1.1 {status} Error\r\n{headers}\r\n\r\n{body}").ok();
+            std::io::copy(&mut stream, &mut std::io::sink()).ok();
+        }
+    });
+    address
+}
+
+#[test]
+fn errors_hold_no_credential_of_the_store_or_of_a_catalog() {
+    let address = start_refusing_server(
+        "<?xml version=\"1.0\"?><Error><Code>ExpiredToken</Code><Message>expired</Message>\
+         <AWSAccessKeyId>key-secret</AWSAccessKeyId><Token-0>token-secret</Token-0></Error>",
+    );
+    let url = format!("http://user:url-secret@{address}");
+    let server = Server::start(&[]);
+    server.create_table(1);
+    let sync = server.run_command(&format!("sync t --iceberg {url}/v1/namespaces/a/tables/b"));
+    let serve = create_command(&["serve", "--store", "s3://bucket", "--listen", "127.0.0.1:0"])
+        .env("AWS_ENDPOINT_URL", &url)
+        .envs([("AWS_ACCESS_KEY_ID", "key-secret"), ("AWS_SECRET_ACCESS_KEY", "secret")])
+        .output();
+    for (output, expected) in [(sync, "403"), (serve.unwrap(), "ExpiredToken")] {
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains(expected) && !message.contains("secret"), "{message}");
+    }
 }
 
 #[test]

@@ -1,7 +1,10 @@
 //! Bearer tokens.
 
-use axum::http::header::{AUTHORIZATION, ORIGIN};
+use std::net::IpAddr;
+
+use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::request::Parts;
+use axum::http::uri::Authority;
 use axum::http::{HeaderMap, Method};
 use subtle::ConstantTimeEq;
 use vlake_core::{Error, ErrorKind, Result};
@@ -12,6 +15,8 @@ use super::body::CallKind;
 pub struct Tokens {
     pub read_write: Vec<String>,
     pub read_only: Vec<String>,
+    /// `--listen` and `--advertise`, whose names a node without tokens accepts in header `Host`.
+    pub own_addresses: Vec<String>,
 }
 
 impl Tokens {
@@ -21,10 +26,13 @@ impl Tokens {
 
     pub(super) fn authorize_request(&self, request: &Parts) -> Result<()> {
         if self.is_empty() {
-            return reject_browser_request(&request.headers);
+            reject_browser_request(&request.headers)?;
         }
         if matches!(request.uri.path(), "/healthz" | "/readyz") {
             return Ok(());
+        }
+        if self.is_empty() {
+            return self.reject_foreign_host(&request.headers);
         }
         let Some(token) = get_bearer_token(&request.headers) else {
             let message = "header Authorization with a Bearer token is required";
@@ -45,6 +53,27 @@ impl Tokens {
         let message = format!("a read-only token cannot {} {}", request.method, request.uri.path());
         Err(Error::new(ErrorKind::PermissionDenied, message))
     }
+
+    /// A web page whose DNS name is rebound to a loopback address sends its GET requests without
+    /// `Origin`. The port is not checked, because a tunnel changes it.
+    fn reject_foreign_host(&self, headers: &HeaderMap) -> Result<()> {
+        let Some(host) = headers.get(HOST) else { return Ok(()) };
+        let is_own_name = |name: &str| {
+            let mut own_names = self.own_addresses.iter().filter_map(|it| it.rsplit_once(':'));
+            let top_level_domain = name.trim_end_matches('.').rsplit('.').next();
+            name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+                || top_level_domain.is_some_and(|it| it.eq_ignore_ascii_case("localhost"))
+                || own_names.any(|(own_name, _)| own_name.eq_ignore_ascii_case(name))
+        };
+        if Authority::try_from(host.as_bytes()).is_ok_and(|it| is_own_name(it.host())) {
+            return Ok(());
+        }
+        let message = format!(
+            "a node without tokens accepts no request with header Host {host:?}: use an IP address, \
+             localhost or the name in --listen or --advertise, or start the node with --token"
+        );
+        Err(Error::new(ErrorKind::PermissionDenied, message))
+    }
 }
 
 /// Any web page can make a browser on this machine send a POST to a loopback address.
@@ -61,4 +90,19 @@ fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
 
 fn contains_token(tokens: &[String], token: &str) -> bool {
     tokens.iter().any(|expected| expected.as_bytes().ct_eq(token.as_bytes()).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn own_name_is_no_foreign_host() {
+        let own_addresses = vec!["node.test:7700".to_owned()];
+        let tokens = Tokens { read_write: Vec::new(), read_only: Vec::new(), own_addresses };
+        for (host, is_accepted) in [("NODE.test:1", true), ("a.node.test:7700", false)] {
+            let headers = HeaderMap::from_iter([(HOST, host.parse().unwrap())]);
+            assert_eq!(tokens.reject_foreign_host(&headers).is_ok(), is_accepted, "{host}");
+        }
+    }
 }

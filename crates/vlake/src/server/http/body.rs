@@ -1,9 +1,9 @@
 //! Keeps the bodies of requests and responses within the size limit and the memory budgets.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use axum::http::header::{CONTENT_ENCODING, EXPECT};
+use axum::http::header::CONTENT_ENCODING;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method};
 use axum::response::Response;
@@ -14,15 +14,25 @@ use hyper::body::{Body, Incoming};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use vlake_api::{MAX_BODY_SIZE_BYTES, MAX_DELETE_ID_COUNT};
-use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Reservation, Result};
+use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Resource, Result};
 use vlake_node::{MemoryPlan, create_request_budget};
+
+use super::body_budget::{BodyBudget, BodyReservation, WaitPriority};
 
 /// The body of every single search fits in this.
 pub const SMALL_BODY_SIZE_BYTES: usize = 128 << 10;
 /// A body up to this size counts as a part of its connection, whose number is limited.
 const MAX_UNRESERVED_SIZE_BYTES: usize = 8 << 10;
+/// A declared size is reserved only once this much of the body has arrived.
+const MIN_RECEIVED_BYTES: usize = 4 << 10;
+/// A body keeps the memory of its missing bytes while they would arrive within this time, at the
+/// rate of the last [`RATE_INTERVAL`].
+const MAX_REMAINING_TIME: Duration = Duration::from_secs(10);
+const RATE_INTERVAL: Duration = Duration::from_millis(250);
+/// A chunked body moves once from a buffer of this size to one of the largest size.
+const MEDIUM_BODY_SIZE_BYTES: usize = 4 << 20;
 /// The kernel takes a response up to this size at once.
 const MAX_UNRESERVED_RESPONSE_BYTES: u64 = 64 << 10;
 /// A deleted id is held as it was parsed, in its operation, and encoded.
@@ -31,8 +41,12 @@ const BYTES_PER_ID: usize = 64;
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A large body waits longer, because a few others of its size fill the budget of an idle node.
 const BYTES_PER_TIMEOUT: f64 = 10e6;
-/// How long a client may send nothing in the middle of a body.
+/// The further wait of a write whose idempotency key is committed.
+const REPEAT_RESERVATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a client may send nothing in the middle of a body, or lag behind the minimum rate.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// For a body that holds a reservation.
+const MIN_BYTES_PER_SECOND: f64 = 4096.0;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 /// The connection's buffer grows up to this size while it reads a body.
 const MAX_READ_BUFFER_BYTES: usize = 128 << 10;
@@ -45,14 +59,25 @@ const MAX_WAITING_RESPONSE_COUNT: usize = 2;
 
 pub struct RequestBody {
     pub content: Bytes,
-    pub _reservation: Option<Reservation>,
+    pub _reservation: Option<SharedReservation>,
+}
+
+/// Ends when the first of its clones is dropped.
+#[derive(Clone)]
+pub struct SharedReservation(Arc<Mutex<Option<BodyReservation>>>);
+
+impl Drop for SharedReservation {
+    fn drop(&mut self) {
+        self.0.lock().expect("no holder of the lock panics").take();
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum CallKind {
     Search,
     Delete,
-    /// Rows, whose decoding has its own budget, or a small request.
+    /// An append or an upsert, whose decoding has its own budget.
+    Rows,
     Other,
 }
 
@@ -63,28 +88,30 @@ impl CallKind {
         match call.filter(|_| parts.method == Method::POST) {
             Some("search" | "search-batch" | "get") => Self::Search,
             Some("delete") => Self::Delete,
+            Some("append" | "upsert") => Self::Rows,
             _ => Self::Other,
         }
     }
 
-    /// The most memory that a body of `size_bytes` takes, with what is parsed from it. A number in
-    /// JSON has at least two bytes.
+    /// The most memory that a body of `size_bytes` takes, with what is parsed from it and the
+    /// connection's buffer. A number in JSON has at least two bytes.
     fn estimate_memory_bytes(self, size_bytes: usize) -> usize {
         let number_count = size_bytes / 2;
-        match self {
+        let parsed_bytes = match self {
             Self::Search if size_bytes > SMALL_BODY_SIZE_BYTES => {
                 size_bytes + number_count * size_of::<f32>()
             }
             Self::Delete => size_bytes + number_count.min(MAX_DELETE_ID_COUNT) * BYTES_PER_ID,
-            Self::Search | Self::Other => size_bytes,
-        }
+            Self::Search | Self::Rows | Self::Other => size_bytes,
+        };
+        parsed_bytes + size_bytes.min(MAX_READ_BUFFER_BYTES)
     }
 }
 
 pub struct BodyBudgets {
     /// For small searches alone, which therefore never wait behind uploads.
-    searches: MemoryBudget,
-    others: MemoryBudget,
+    searches: BodyBudget,
+    others: BodyBudget,
     /// For responses that their clients have not read yet.
     responses: MemoryBudget,
     waiting_responses: Semaphore,
@@ -94,36 +121,89 @@ pub struct BodyBudgets {
     upload_turns: Semaphore,
 }
 
-pub async fn read_body(
+/// Makes the checks that need no byte of the body.
+pub fn check_body_headers(
     headers: &HeaderMap,
-    body: &mut Incoming,
+    body: &Incoming,
     budgets: &BodyBudgets,
-    kind: CallKind,
-) -> Result<RequestBody> {
+) -> Result<()> {
     if let Some(encoding) = headers.get(CONTENT_ENCODING).filter(|value| *value != "identity") {
         let message = format!("Content-Encoding {encoding:?} is not supported");
         return Err(Error::invalid_argument(message));
     }
-    // Zero for a chunked body.
-    let declared_size = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-    check_body_size(declared_size, &budgets.others)?;
-    let (mut content, mut reservation) = (Vec::new(), None);
-    let mut required_size = declared_size;
-    let mut chunk = Bytes::new();
+    check_body_size(get_declared_size(body), &budgets.others)
+}
+
+/// Zero for a chunked body.
+fn get_declared_size(body: &Incoming) -> usize {
+    usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX)
+}
+
+/// A body that arrives fast reserves its declared size at once, so that it never waits halfway. A slow
+/// or a chunked one reserves as it arrives. `is_committed` tells whether the request repeats a
+/// committed write, which waits for memory where another is refused.
+pub async fn read_body<F: Future<Output = bool>>(
+    body: &mut Incoming,
+    budgets: &BodyBudgets,
+    kind: CallKind,
+    is_committed: impl Fn() -> F,
+) -> Result<RequestBody> {
+    let declared_size = get_declared_size(body);
+    let (mut content, mut reservation) = (Vec::new(), None::<BodyReservation>);
+    // The size to which the body may grow with the memory that it has.
+    let mut reserved_size = match declared_size > MAX_UNRESERVED_SIZE_BYTES {
+        true => MIN_RECEIVED_BYTES,
+        false => MAX_UNRESERVED_SIZE_BYTES,
+    };
+    let mut read_deadline = Instant::now() + READ_TIMEOUT;
+    // When the rate is measured next, and the size at the start of that interval.
+    let mut rate_check = None::<(Instant, usize)>;
     loop {
-        let mut capacity = content.capacity();
-        if required_size > capacity {
-            let is_declared = required_size == declared_size;
-            let (size_bytes, budget) = budgets.select_size(required_size, is_declared, kind);
-            if size_bytes > MAX_UNRESERVED_SIZE_BYTES {
-                let size_bytes =
-                    kind.estimate_memory_bytes(size_bytes) + size_bytes.min(MAX_READ_BUFFER_BYTES);
-                // A task that waits while it holds a reservation can deadlock.
-                drop(reservation);
-                reservation = Some(reserve_memory(size_bytes, budget).await?);
+        let wake_time = rate_check.map_or(read_deadline, |(time, _)| time.min(read_deadline));
+        let chunk = match timeout_at(wake_time, read_chunk(body)).await {
+            Ok(chunk) => match chunk? {
+                Some(chunk) => chunk,
+                None => break,
+            },
+            Err(_) if wake_time < read_deadline => Bytes::new(),
+            Err(_) => {
+                return Err(Error::invalid_argument(format!(
+                    "the body stalled for {READ_TIMEOUT:?}, or lagged that long behind \
+                     {MIN_BYTES_PER_SECOND} bytes a second"
+                )));
             }
-            capacity = size_bytes;
+        };
+        let (size, received_at) = (content.len() + chunk.len(), Instant::now());
+        check_body_size(size, &budgets.others)?;
+        if let (Some((time, start_size)), Some(reservation)) = (rate_check, &mut reservation)
+            && received_at >= time
+        {
+            let interval = RATE_INTERVAL + (received_at - time);
+            let expected_bytes =
+                (size - start_size) as f64 * MAX_REMAINING_TIME.div_duration_f64(interval);
+            rate_check = Some((received_at + RATE_INTERVAL, size));
+            if expected_bytes < (declared_size - size) as f64 {
+                (reserved_size, rate_check) = (size, None);
+                reservation.shrink_to(kind.estimate_memory_bytes(size));
+            }
         }
+        if size > reserved_size {
+            let is_first = reservation.is_none();
+            reserved_size = match declared_size {
+                0 if size <= SMALL_BODY_SIZE_BYTES => (2 * size).min(SMALL_BODY_SIZE_BYTES),
+                0 => size + size / 8,
+                _ if is_first => declared_size,
+                _ => declared_size.min(size + size / 8),
+            };
+            let budget = budgets.select_budget(declared_size.max(size), kind);
+            let held = reservation.take().filter(|reservation| reservation.is_from(budget));
+            let held = reservation.insert(held.unwrap_or_else(|| budget.create_reservation()));
+            reserve_memory(held, kind.estimate_memory_bytes(reserved_size), &is_committed).await?;
+            if is_first && declared_size > size {
+                rate_check = Some((Instant::now() + RATE_INTERVAL, size));
+            }
+        }
+        let capacity = budgets.select_capacity(size, reserved_size, declared_size);
         let turn = (capacity > SMALL_BODY_SIZE_BYTES).then(|| budgets.upload_turns.acquire());
         let turn = OptionFuture::from(turn).await;
         // Only the pages that get written become resident.
@@ -132,18 +212,34 @@ pub async fn read_body(
         if let Some(_turn) = turn {
             yield_now().await;
         }
-        let Some(next_chunk) = read_chunk(body).await? else { break };
-        (required_size, chunk) = (content.len() + next_chunk.len(), next_chunk);
-        check_body_size(required_size, &budgets.others)?;
+        // The waits of the node do not count against the client.
+        let now = Instant::now();
+        let allowance = match reservation {
+            Some(_) => Duration::from_secs_f64(chunk.len() as f64 / MIN_BYTES_PER_SECOND),
+            None => READ_TIMEOUT,
+        };
+        read_deadline = (read_deadline + (now - received_at) + allowance).min(now + READ_TIMEOUT);
     }
-    Ok(RequestBody { content: content.into(), _reservation: reservation })
+    let reservation = reservation.map(|mut reservation| {
+        reservation.shrink_to(kind.estimate_memory_bytes(content.len()));
+        SharedReservation(Arc::new(Mutex::new(Some(reservation))))
+    });
+    let content = match &reservation {
+        // A write frees its body once the rows are saved, and may then wait for a rebuild.
+        Some(reservation) if kind == CallKind::Rows => {
+            let _reservation = reservation.clone();
+            Bytes::from_owner(ReservedContent { content: content.into(), _reservation })
+        }
+        _ => content.into(),
+    };
+    Ok(RequestBody { content, _reservation: reservation })
 }
 
 impl BodyBudgets {
     pub fn new(plan: &MemoryPlan) -> Self {
         Self {
-            searches: MemoryBudget::new(plan.search_body_bytes),
-            others: create_request_budget(plan.request_body_bytes),
+            searches: BodyBudget::new(plan.search_body_bytes, 0),
+            others: BodyBudget::new(plan.request_body_bytes, plan.get_small_body_share_bytes()),
             responses: create_request_budget(plan.response_bytes),
             waiting_responses: Semaphore::new(MAX_WAITING_RESPONSE_COUNT),
             discards: Arc::new(Semaphore::new(MAX_DISCARD_COUNT)),
@@ -151,30 +247,30 @@ impl BodyBudgets {
         }
     }
 
-    /// Returns the size to allocate for a body of at least `size_bytes`, and its budget. A chunked
-    /// body grows in three steps, because a task that waits for memory again and again can starve.
-    fn select_size(
-        &self,
-        size_bytes: usize,
-        is_declared: bool,
-        kind: CallKind,
-    ) -> (usize, &MemoryBudget) {
-        let max_size_bytes = MAX_BODY_SIZE_BYTES.min(self.others.get_capacity_bytes());
-        let steps = [MAX_UNRESERVED_SIZE_BYTES, SMALL_BODY_SIZE_BYTES, max_size_bytes];
-        let step = steps.into_iter().find(|step| !is_declared && size_bytes <= *step);
-        let size_bytes = step.unwrap_or(size_bytes);
+    fn select_budget(&self, size_bytes: usize, kind: CallKind) -> &BodyBudget {
         let is_small_search = kind == CallKind::Search && size_bytes <= SMALL_BODY_SIZE_BYTES;
-        (size_bytes, if is_small_search { &self.searches } else { &self.others })
+        if is_small_search { &self.searches } else { &self.others }
+    }
+
+    /// Returns the size to allocate for a body that has `size` bytes so far.
+    fn select_capacity(&self, size: usize, reserved_size: usize, declared_size: usize) -> usize {
+        match declared_size {
+            0 if reserved_size <= SMALL_BODY_SIZE_BYTES => reserved_size,
+            0 if size <= MEDIUM_BODY_SIZE_BYTES => MEDIUM_BODY_SIZE_BYTES,
+            0 => MAX_BODY_SIZE_BYTES.min(self.others.get_capacity_bytes()),
+            _ if reserved_size <= MIN_RECEIVED_BYTES => reserved_size,
+            _ => declared_size,
+        }
     }
 }
 
-/// The content of a response with its memory, which the connection drops when it has sent it.
-struct ReservedContent {
+/// The content of a body with its memory. The connection drops that of a response when it has sent it.
+struct ReservedContent<R> {
     content: Bytes,
-    _reservation: Reservation,
+    _reservation: R,
 }
 
-impl AsRef<[u8]> for ReservedContent {
+impl<R> AsRef<[u8]> for ReservedContent<R> {
     fn as_ref(&self) -> &[u8] {
         &self.content
     }
@@ -207,9 +303,8 @@ pub async fn reserve_response(response: Response, budgets: &BodyBudgets) -> Resu
 ///
 /// Returns whether that may wait for other bodies. The client must then not send its next request on
 /// this connection, where it would wait too.
-pub fn discard_body(headers: &HeaderMap, mut body: Incoming, budgets: &BodyBudgets) -> bool {
-    // A client that waits for `100 Continue` is not sending.
-    if body.is_end_stream() || headers.contains_key(EXPECT) {
+pub fn discard_body(mut body: Incoming, budgets: &BodyBudgets) -> bool {
+    if body.is_end_stream() {
         return false;
     }
     let is_small = body.size_hint().exact().is_some_and(|size| size <= MAX_UNCOUNTED_DISCARD_BYTES);
@@ -221,7 +316,7 @@ pub fn discard_body(headers: &HeaderMap, mut body: Incoming, budgets: &BodyBudge
     !is_small
 }
 
-fn check_body_size(size_bytes: usize, budget: &MemoryBudget) -> Result<()> {
+fn check_body_size(size_bytes: usize, budget: &BodyBudget) -> Result<()> {
     let capacity_bytes = budget.get_capacity_bytes();
     let limit = if size_bytes > MAX_BODY_SIZE_BYTES {
         format!("the limit of {MAX_BODY_SIZE_BYTES} bytes")
@@ -233,20 +328,35 @@ fn check_body_size(size_bytes: usize, budget: &MemoryBudget) -> Result<()> {
     Err(Error::new(ErrorKind::TooLarge, format!("a body of {size_bytes} bytes exceeds {limit}")))
 }
 
-async fn reserve_memory(size_bytes: usize, budget: &MemoryBudget) -> Result<Reservation> {
+async fn reserve_memory<F: Future<Output = bool>>(
+    reservation: &mut BodyReservation,
+    size_bytes: usize,
+    is_committed: &impl Fn() -> F,
+) -> Result<()> {
     let duration = RESERVATION_TIMEOUT.mul_f64((size_bytes as f64 / BYTES_PER_TIMEOUT).max(1.0));
-    budget.reserve_until(Deadline::expire_after(duration), size_bytes, "the body").await
+    let growth = timeout(duration, reservation.grow_to(size_bytes, WaitPriority::Normal));
+    if growth.await == Ok(true) {
+        return Ok(());
+    }
+    if is_committed().await {
+        let growth = reservation.grow_to(size_bytes, WaitPriority::High);
+        if timeout(REPEAT_RESERVATION_TIMEOUT, growth).await == Ok(true) {
+            return Ok(());
+        }
+    }
+    let message =
+        format!("other requests hold the {size_bytes} bytes of memory that the body needs");
+    Err(Error::overloaded(Resource::Memory, message))
 }
 
 async fn read_chunk(body: &mut Incoming) -> Result<Option<Bytes>> {
     if body.is_end_stream() {
         return Ok(None);
     }
-    let frame = timeout(READ_TIMEOUT, body.frame())
-        .await
-        .map_err(|_| Error::invalid_argument(format!("the body stalled for {READ_TIMEOUT:?}")))?
-        .transpose()
-        .map_err(|error| Error::invalid_argument("the body is incomplete").with_source(error))?;
+    let frame =
+        body.frame().await.transpose().map_err(|error| {
+            Error::invalid_argument("the body is incomplete").with_source(error)
+        })?;
     // A frame without data holds trailers, which end the body.
     Ok(frame.and_then(|frame| frame.into_data().ok()))
 }

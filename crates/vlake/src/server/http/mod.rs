@@ -2,20 +2,24 @@
 
 mod authorization;
 mod body;
+mod body_budget;
 mod extract;
+mod json_strings;
 mod listener;
 mod numbers;
 mod response;
 mod routes;
+mod row_stream;
 mod search;
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
 use axum::extract::MatchedPath;
-use axum::http::header::CONNECTION;
+use axum::http::header::{CONNECTION, EXPECT};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -23,19 +27,26 @@ use futures::FutureExt;
 use hyper::body::Incoming;
 use metrics::{Counter, Histogram};
 use metrics_exporter_prometheus::PrometheusHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tower::ServiceExt;
-use vlake_core::{Compute, Error, Resource, Result};
+use vlake_api::IDEMPOTENCY_KEY_HEADER;
+use vlake_catalog::IdempotencyKey;
+use vlake_core::{Compute, Error, ErrorKind, Priority, Resource, Result};
 use vlake_node::Node;
 
 pub use self::authorization::Tokens;
 pub use self::body::BodyBudgets;
 use self::body::{
-    CallKind, RequestBody, SMALL_BODY_SIZE_BYTES, discard_body, read_body, reserve_response,
+    CallKind, RequestBody, SMALL_BODY_SIZE_BYTES, check_body_headers, discard_body, read_body,
+    reserve_response,
 };
+use self::json_strings::{MAX_STRING_SIZE_BYTES, check_string_sizes};
 pub use self::listener::{Listener, load_tls_acceptor};
 use self::response::ApiError;
 use super::injection::Injector;
+
+/// Bounds the delay of a 429 for a write with an idempotency key.
+const KEY_LOOKUP_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// What the handlers work on.
 pub struct Services {
@@ -112,34 +123,65 @@ impl Api {
     }
 
     async fn route_request(&self, parts: &Parts, mut body: Incoming) -> Result<Response> {
-        let RequestBody { content, _reservation } = match self.admit_request(parts, &mut body).await
-        {
-            Ok(body) => body,
-            Err(error) => {
-                let mut response = ApiError::from(error).into_response();
-                if discard_body(&parts.headers, body, &self.body_budgets) {
-                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-                }
-                return Ok(response);
+        let kind = CallKind::classify_request(parts);
+        if let Err(error) = self.admit_request(parts, &body, kind).await {
+            // A client that waits for `100 Continue` is not sending.
+            if parts.headers.contains_key(EXPECT) {
+                return Err(error);
             }
-        };
+            return Ok(self.refuse_request(error, body));
+        }
+        let is_committed = || Box::pin(self.is_key_committed(parts));
+        let RequestBody { content, _reservation } =
+            match read_body(&mut body, &self.body_budgets, kind, is_committed).await {
+                Ok(body) => body,
+                Err(error) => return Ok(self.refuse_request(error, body)),
+            };
         if let Some(table) = search::find_table(parts)
             && content.len() <= SMALL_BODY_SIZE_BYTES
         {
             return search::search(&self.services.node, table, &content).await;
+        }
+        if kind != CallKind::Rows && content.len() > MAX_STRING_SIZE_BYTES {
+            let content = content.clone();
+            let check = move || check_string_sizes(&content);
+            self.services.compute.run(Priority::Foreground, check).await?;
         }
         let request = Request::from_parts(parts.clone(), Body::from(content));
         let Ok(response) = self.router.clone().oneshot(request).await;
         Ok(response)
     }
 
-    async fn admit_request(&self, parts: &Parts, body: &mut Incoming) -> Result<RequestBody> {
+    async fn admit_request(&self, parts: &Parts, body: &Incoming, kind: CallKind) -> Result<()> {
         self.tokens.authorize_request(parts)?;
-        let kind = CallKind::classify_request(parts);
         if kind == CallKind::Search {
             self.services.node.check_search_admission().await?;
         }
-        read_body(&parts.headers, body, &self.body_budgets, kind).await
+        check_body_headers(&parts.headers, body, &self.body_budgets)
+    }
+
+    fn refuse_request(&self, error: Error, body: Incoming) -> Response {
+        let mut response = ApiError::from(error).into_response();
+        if discard_body(body, &self.body_budgets) {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+
+    /// Whether the table has a commit with the request's idempotency key, whatever its content.
+    async fn is_key_committed(&self, parts: &Parts) -> bool {
+        let look_up_key = async {
+            let key = parts.headers.get(IDEMPOTENCY_KEY_HEADER)?.as_bytes();
+            let key = IdempotencyKey { key: str::from_utf8(key).ok()?.to_owned(), content_hash: 0 };
+            let (name, _) = parts.uri.path().strip_prefix("/v1/tables/")?.split_once('/')?;
+            let table = self.services.node.get_catalog().open_table(name).await.ok()?;
+            let head = table.get_fresh_head().await.ok()?;
+            Some(match table.find_receipt(&head, &key).await {
+                Ok(receipt) => receipt.is_some(),
+                Err(error) => error.kind() == ErrorKind::IdempotencyKeyReused,
+            })
+        };
+        timeout(KEY_LOOKUP_TIMEOUT, look_up_key).await == Ok(Some(true))
     }
 }
 

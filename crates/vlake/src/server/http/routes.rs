@@ -20,6 +20,7 @@ use vlake_core::Error;
 use super::Services;
 use super::extract::{EmptyBody, IdempotencyKey, JsonBody, Parameters, RowWrite, Rows, TableName};
 use super::response::{ApiError, ApiResult};
+use super::row_stream::stream_rows;
 use super::search::encode_response;
 use crate::server::telemetry;
 
@@ -294,7 +295,12 @@ async fn get_rows(
     TableName(table): TableName,
     JsonBody(request): JsonBody<GetRequest>,
 ) -> ApiResult<Response> {
-    Ok(encode_response(services.node.get_rows(&table, request).await?, |_| &[]))
+    let (mut answer, reservations) = services.node.get_reserved_rows(&table, request).await?;
+    if reservations.is_empty() {
+        return Ok(encode_response(answer, |_| &[]));
+    }
+    let rows = std::mem::take(&mut answer.rows);
+    Ok(stream_rows(&answer, rows, reservations))
 }
 
 /// Finds the nearest rows to a vector, or to the row with an id.
@@ -461,8 +467,10 @@ async fn sample_rows(
     services: Context,
     TableName(table): TableName,
     Parameters(request): Parameters<SampleRequest>,
-) -> ApiResult<Json<Sample>> {
-    Ok(Json(services.node.sample_rows(&table, request).await?))
+) -> ApiResult<Response> {
+    let (mut sample, reservations) = services.node.sample_reserved_rows(&table, request).await?;
+    let rows = std::mem::take(&mut sample.rows);
+    Ok(stream_rows(&sample, rows, reservations))
 }
 
 /// Lists the Parquet files under a prefix of the store.
