@@ -56,10 +56,7 @@ def write_duckdb_version_2(path: Path) -> dict[str, Any]:
     return {
         "hash": [2147483647, -2147483647],
         "pairs": [[[1, 2], None], None],
-        "payload": [
-            {"a": 1, "b": ["1.5", None], "c": None},
-            {"a": 2, "b": None, "c": {"d": "2020-01-02"}},
-        ],
+        "payload": ['{"b":["1.5",null],"a":1}', '{"c":{"d":"2020-01-02"},"a":2}'],
     }
 
 

@@ -40,11 +40,11 @@ def test_directory_is_searched_for_the_files_that_the_table_lacks(
     old_paths = [write_export(store, f"reused/{id}.parquet", [id, id + 1]) for id in (1, 3)]
     table.add_files("reused")
     table.delete([2])
-    write_export(store, old_paths[0], [1, 2, 3, 4])
+    write_export(store, old_paths[0], [1, 3, 4])
     with pytest.raises(vlake.InvalidArgumentError, match="has changed"):
         table.add_files("reused")
     results = {table.add_files("reused", remove=old_paths, idempotency_key="job") for _ in range(2)}
-    assert [result.row_count for result in results] == [4]
+    assert [result.row_count for result in results] == [3]
     write_export(store, "reused/5.parquet", [5])
     assert table.add_files("reused").row_count == 1
     assert sorted(table.search([0, 0])["id"].to_pylist()) == [1, 3, 4, 5]

@@ -81,6 +81,19 @@ def test_values_that_no_type_holds_are_refused(create_table, container):
     assert table.get_status().file_count == 0
 
 
+def test_numpy_pandas_and_arrow_values_are_returned_unchanged(create_table):
+    for values, expected in [
+        (np.array([b"a\0b", b"c"]), [b"a\0b", b"c"]),
+        (np.array(["a\0b", "c"]), ["a\0b", "c"]),
+        ([np.ma.array([1, 2], mask=[0, 1]), None], [[1, None], None]),
+        (pd.Categorical(["a", None]), ["a", None]),
+        (list(pa.array([1, None])), [1, None]),
+    ]:
+        table = create_table(2)
+        table.append(ROWS | {"value": values})
+        assert read_values(table).to_pylist() == expected
+
+
 def test_malformed_columns_are_refused(create_table):
     table = create_table(2)
     for rows in [

@@ -92,7 +92,9 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
             return pa.chunked_array(column)
         # Polars exports the address of an object.
         column = column.to_list()
-    elif pandas is not None and isinstance(values, pandas.Series | pandas.Index):
+    elif pandas is not None and isinstance(
+        values, pandas.Series | pandas.Index | pandas.Categorical
+    ):
         if is_vector and column.isna().all():
             return pa.nulls(len(column), pa.list_(pa.float32()))
         if column.dtype != object or is_vector:
@@ -101,13 +103,14 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
     elif getattr(values, "ndim", 1) == 2:
         return _convert_matrix(np.asanyarray(values), is_vector)
     elif (
-        isinstance(values, np.ndarray)
-        and values.dtype != object
+        (isinstance(values, np.ndarray) and values.dtype.kind not in "OSU")
         or hasattr(values, "__arrow_array__")
         or hasattr(values, "__arrow_c_array__")
     ):
         return pa.array(column)
-    column = column.tolist() if isinstance(column, np.ndarray) else list(column)
+    # PyArrow cuts a NumPy string at its first NUL, and ignores the mask of an array in a list.
+    column = column.tolist() if isinstance(column, np.ndarray) else column
+    column = [it.tolist() if isinstance(it, np.ma.MaskedArray) else it for it in column]
     if is_vector:
         # Searches compute with float32, so Python floats are not stored at twice that size.
         return pa.array(column, None if _holds_arrays(column) else pa.list_(pa.float32()))

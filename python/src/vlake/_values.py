@@ -32,7 +32,7 @@ def convert_values(values: Sequence[Any], *, is_nan_null: bool = False) -> Any:
         array = pa.array(values, pa.duration("ns"))
     if types == {np.ndarray}:
         dtypes = {value.dtype for value in values if value is not None}
-        if len(dtypes) == 1 and dtypes.pop().kind != "O":
+        if len(dtypes) == 1 and dtypes.pop().kind not in "OSU":
             return array
     for row, (value, converted) in enumerate(zip(values, array.to_pylist(), strict=True)):
         if not is_same_value(value, converted):
@@ -45,6 +45,8 @@ def convert_values(values: Sequence[Any], *, is_nan_null: bool = False) -> Any:
 
 def is_same_value(value: Any, converted: Any, *, may_add_keys: bool = True) -> bool:
     """Whether `converted`, which an Arrow array has returned, stands for `value`."""
+    if isinstance(value, pa.Scalar):
+        value = value.as_py()
     if _is_missing(value, is_nan_null=True) or converted is None:
         return _is_missing(value, is_nan_null=True) and _is_missing(converted, is_nan_null=True)
     if isinstance(converted, dict):
