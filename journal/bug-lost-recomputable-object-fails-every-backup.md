@@ -6,8 +6,10 @@
 
 **Cause.** The newest snapshot references the object, nothing writes it again, and the backup gave up on any absent object.
 
-**Fix.** Readers do without these objects, so the backup [leaves them out and names them](bug-backup-fails-after-documented-repair.md).
+**Fix.** Readers do without these objects, so the backup [leaves them out and names them](bug-backup-fails-after-documented-repair.md). `verify` also has a damaged id run written again.
 
-**Cost.** `verify` names the object, in the table and in the copy, until a checkpoint, a merge or a generation replaces it. On an idle table that may be never.
+**Still open.** Nothing writes a lost checkpoint root or file index again, so `verify` names it until a checkpoint or a generation replaces it. On an idle table
+that may be never. No call fails.
 
-**Tests.** `damaged_object_of_the_table_is_never_copied` in `vlake-node`.
+**Tests.** `damaged_object_of_the_table_is_never_copied` and `lost_id_run_is_written_again_after_verify` in `vlake-node`.
+`lost_file_index_is_written_again_after_verify` is expected to fail.

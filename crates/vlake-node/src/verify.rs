@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use vlake_api::{MAX_PROBLEM_COUNT, VerifyRequest, VerifyResponse};
-use vlake_catalog::{DataFile, Snapshot, Table, VerifyScope};
+use vlake_catalog::{DataFile, Operation, Snapshot, Table, VerifyScope};
 use vlake_core::{Error, ErrorKind, FileId, Result};
 use vlake_indexer::{RunCursor, verify_id_run, verify_runs};
 use vlake_table::Reader;
@@ -154,7 +154,15 @@ impl Verification<'_> {
             size_bytes += run.object.size_bytes;
             let Err(error) = verify_id_run(&*self.node.shared.store, run).await else { continue };
             match self.table.explain_read_error(head, error).await {
-                error if error.is_damage() => self.report_damage(run.object.path.clone(), &error),
+                error if error.is_damage() => {
+                    let path = run.object.path.clone();
+                    self.report_damage(path.clone(), &error);
+                    // An index node writes it again. This conflicts if the run has left the table.
+                    match self.table.commit(head, Operation::TruncateIdRuns { path }).await {
+                        Err(error) if error.kind() != ErrorKind::Conflict => return Err(error),
+                        _ => {}
+                    }
+                }
                 // A merge has replaced the run.
                 error if error.kind() == ErrorKind::SnapshotExpired => {}
                 error => return Err(error),

@@ -2,4 +2,5 @@
 
 mod backup;
 mod purge;
+mod repair;
 mod support;

@@ -106,3 +106,21 @@ async fn purge_deletes_the_file_index_of_a_released_write() {
     node.purge_table(TABLE, WAIT).await.unwrap();
     assert!(!has_file_index().await);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "has not read of the purge")]
+async fn purge_waits_for_a_standalone_node() {
+    let node = TestNode::start(&Role::ALL).await;
+    node.append_rows(0..200).await;
+    node.rebuild_index().await;
+    let reader = node.store.start_node_with(&[Role::Query], 3, true).await.node;
+    reader.search(TABLE, SearchRequest::new(create_vector(7), 1)).await.unwrap();
+    let table = reader.get_catalog().open_table(TABLE).await.unwrap();
+    for id in 0..3 {
+        node.delete_rows(id..id + 1).await;
+        let snapshot = node.node.purge_table(TABLE, WAIT).await.unwrap().snapshot;
+        // A node evicts the rows only after it has read that.
+        let purge = table.get_cached_head().unwrap().get_collected_purge();
+        assert_eq!(purge.map(|it| it.snapshot), Some(snapshot), "it has not read of the purge");
+    }
+}

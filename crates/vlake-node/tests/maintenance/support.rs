@@ -75,10 +75,20 @@ impl TestStore {
     }
 
     pub async fn start_node(&self, roles: &[Role], seed: u64) -> TestNode {
+        self.start_node_with(roles, seed, false).await
+    }
+
+    pub async fn start_node_with(
+        &self,
+        roles: &[Role],
+        seed: u64,
+        is_standalone: bool,
+    ) -> TestNode {
         let environment = Environment::for_test(seed);
         let address = format!("node-{seed}:1");
         let transport = LocalNetwork::new().create_transport(&environment, &address);
         let options = NodeOptions::new(&address, roles, 1 << 30).with_small_thresholds();
+        let options = NodeOptions { is_standalone, ..options };
         let node = Node::start(environment, self.0.clone(), transport, options).await.unwrap();
         TestNode { node, store: self.clone() }
     }
