@@ -11,6 +11,7 @@ use std::sync::Arc;
 use arrow_schema::{DataType as ArrowType, Field, Schema};
 use bytes::Bytes;
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, ArrowSchemaConverter, encode_arrow_schema};
+use parquet::basic::LogicalType;
 use parquet::data_type::{
     BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int32Type, Int64Type,
 };
@@ -19,7 +20,7 @@ use parquet::file::metadata::{FileMetaData, KeyValue};
 use parquet::file::properties::WriterPropertiesPtr;
 use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
-use parquet::schema::types::{SchemaDescriptor, Type};
+use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 use vlake_core::{Error, Result};
 use vlake_filter::{AttributeType, decode_float};
 
@@ -236,10 +237,40 @@ impl AddedColumn {
 
 fn extend_schema(metadata: &FileMetaData, added: &Schema) -> ParquetResult<SchemaDescriptor> {
     let (root, added) = (metadata.schema(), ArrowSchemaConverter::new().convert(added)?);
-    let fields = [root.get_fields(), added.root_schema().get_fields()].concat();
+    let fields = root.get_fields().iter().chain(added.root_schema().get_fields());
+    let fields = fields.map(remove_unknown_types).collect::<ParquetResult<_>>()?;
     Ok(SchemaDescriptor::new(Arc::new(
         Type::group_type_builder(root.name()).with_fields(fields).build()?,
     )))
+}
+
+/// The crate cannot write a logical type that it does not know. Readers take such a column for its
+/// physical type in any case.
+fn remove_unknown_types(field: &TypePtr) -> ParquetResult<TypePtr> {
+    let info = field.get_basic_info();
+    let is_unknown = matches!(info.logical_type_ref(), Some(LogicalType::_Unknown { .. }));
+    let id = info.has_id().then(|| info.id());
+    let known_field = match &**field {
+        Type::PrimitiveType { .. } if !is_unknown => return Ok(field.clone()),
+        Type::PrimitiveType { physical_type, type_length, scale, precision, .. } => {
+            Type::primitive_type_builder(info.name(), *physical_type)
+                .with_repetition(info.repetition())
+                .with_converted_type(info.converted_type())
+                .with_length(*type_length)
+                .with_precision(*precision)
+                .with_scale(*scale)
+                .with_id(id)
+                .build()
+        }
+        Type::GroupType { fields, .. } => Type::group_type_builder(info.name())
+            .with_repetition(info.repetition())
+            .with_converted_type(info.converted_type())
+            .with_logical_type(info.logical_type_ref().filter(|_| !is_unknown).cloned())
+            .with_fields(fields.iter().map(remove_unknown_types).collect::<ParquetResult<_>>()?)
+            .with_id(id)
+            .build(),
+    };
+    known_field.map(Arc::new)
 }
 
 /// The pandas metadata describes the whole file, so a piece does not get it.

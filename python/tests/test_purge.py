@@ -1,0 +1,75 @@
+"""Every file that a write has accepted can be purged."""
+
+import io
+import urllib.request
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import run_node
+
+import vlake
+
+
+def encode_rows(row_count, dimension, **options):
+    values = np.random.default_rng(0).random(row_count * dimension, np.float32)
+    rows = {
+        "id": np.arange(row_count),
+        "vector": pa.FixedSizeListArray.from_arrays(values, dimension),
+        "tags": [[f"tag {row}"] * (row % 3) for row in range(row_count)],
+        "note": [f"note {row}" for row in range(row_count)],
+    }
+    file = io.BytesIO()
+    pq.write_table(pa.table(rows), file, **options)
+    return file.getvalue()
+
+
+def encode_unknown_logical_type():
+    content = encode_rows(100, 4, store_schema=False)
+    # After its name, the column has a converted type, and field 1 of the union of logical types.
+    string_type, unknown_type = b"note\x25\x00\x4c\x1c\x00", b"note\x6c\x9c\x00"
+    assert content.count(string_type) == 1
+    footer_size = int.from_bytes(content[-8:-4], "little") - len(string_type) + len(unknown_type)
+    content = content[:-8].replace(string_type, unknown_type)
+    return content + footer_size.to_bytes(4, "little") + b"PAR1"
+
+
+def append_file(url, name, content):
+    headers = {"Content-Type": "application/vnd.apache.parquet"}
+    request = urllib.request.Request(f"{url}/v1/tables/{name}/append", content, headers)
+    urllib.request.urlopen(request).close()
+
+
+def check_purge(table, ids):
+    def read_rows():
+        return table.get(ids, columns=["tags", "note"]).drop_columns(["file", "row"]).to_pylist()
+
+    table.delete([7])
+    expected = read_rows()
+    assert len(expected) == len(ids) - 1
+    assert table.purge().erased_row_count == 1
+    assert read_rows() == expected
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+def test_file_with_empty_pages_is_purged(create_table, url, version):
+    table = create_table(16)
+    options = {"data_page_size": 1, "write_page_index": True, "data_page_version": version}
+    append_file(url, table.name, encode_rows(1025, 16, **options))
+    check_purge(table, [*range(500), 1023, 1024])
+
+
+def test_file_with_an_unknown_logical_type_is_purged(create_table, url):
+    table = create_table(4)
+    append_file(url, table.name, encode_unknown_logical_type())
+    check_purge(table, list(range(100)))
+
+
+def test_file_that_exceeds_the_memory_for_writes_is_purged(tmp_path):
+    with run_node(tmp_path) as (_, url), vlake.connect(url) as connection:
+        connection.create_table("large", 256)
+        append_file(url, "large", encode_rows(40_000, 256))
+    arguments = ["--memory-limit", "192MiB", "--roles", "query,ingest"]
+    with run_node(tmp_path, *arguments) as (_, url), vlake.connect(url) as connection:
+        check_purge(connection.open_table("large"), [7, *range(0, 40_000, 1000), 39_999])
