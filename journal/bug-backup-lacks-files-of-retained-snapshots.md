@@ -9,6 +9,7 @@
 **Fix.** A backup copies every file of a retained snapshot. If the owner has deleted one, the copy [expires those snapshots](bug-backup-fails-after-documented-repair.md).
 In a copy, `verify` has a further part that reads the removed files and the index objects of the earlier snapshots. In a live table it does not, because the
 documented repair of a lost file is its removal, after which `verify` must pass. A copy that an earlier release wrote counts as live until its next backup.
+Nodes request no repair in a copy that has no index node and no commit of its own, because that commit would refuse the backup that repairs it.
 
 **Cost.** The copy holds the removed files, and `verify` of a copy reads more.
 

@@ -28,7 +28,7 @@ pub enum RunCursor {
 
 /// Checks the checksums and entry counts of the model of `snapshot` and of its runs from `start`, until
 /// they reach `max_size_bytes`. Returns each damaged object's path and error, and the next run. Damage
-/// to the current generation also requests a rebuild.
+/// to the current generation also requests a rebuild, except in a backup.
 pub async fn verify_runs(
     environment: &Environment,
     store: &Arc<dyn Store>,
@@ -91,7 +91,7 @@ pub async fn verify_runs(
         }
         problems.push((path.clone(), error));
     }
-    if !problems.is_empty() {
+    if !problems.is_empty() && !table.is_standby_copy(snapshot).await? {
         request_repair(table, &generation.model.path).await?;
     }
     Ok((problems, next_cursor))

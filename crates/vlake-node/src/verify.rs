@@ -157,6 +157,9 @@ impl Verification<'_> {
                 error if error.is_damage() => {
                     let path = run.object.path.clone();
                     self.report_damage(path.clone(), &error);
+                    if self.table.is_standby_copy(head).await? {
+                        continue;
+                    }
                     // An index node writes it again. This conflicts if the run has left the table.
                     match self.table.commit(head, Operation::TruncateIdRuns { path }).await {
                         Err(error) if error.kind() != ErrorKind::Conflict => return Err(error),

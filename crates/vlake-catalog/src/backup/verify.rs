@@ -7,11 +7,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future};
+use vlake_cluster::Role;
 use vlake_core::{Error, ErrorKind, Result};
 
 use super::content::{CreateFileCheck, RetainedObject, stream_retained_objects};
-use crate::Table;
 use crate::reachability::{Extent, Reachability};
+use crate::{Snapshot, Table};
 
 const CHECK_CONCURRENCY: usize = 4;
 const PART_OBJECT_COUNT: u32 = 4096;
@@ -20,6 +21,17 @@ impl Table {
     /// Whether a backup has written the table.
     pub async fn is_copy(&self) -> Result<bool> {
         Ok(self.inner.log.read_backup_record().await?.is_some())
+    }
+
+    /// Whether a backup has written `head`, and no index node runs on the copy. A node then requests
+    /// no repair: nothing would do it, and the commit would refuse the backup that can.
+    pub async fn is_standby_copy(&self, head: &Snapshot) -> Result<bool> {
+        let view = self.inner.peers.as_ref().map(|peers| peers.cluster.get_view());
+        if view.is_some_and(|view| view.filter_members(Role::Index).next().is_some()) {
+            return Ok(false);
+        }
+        let record = self.inner.log.read_backup_record().await?;
+        Ok(record.is_some_and(|it| it.snapshot >= head.get_id()))
     }
 
     /// Checks those objects from the one with index `start` on, until they reach `max_size_bytes`.

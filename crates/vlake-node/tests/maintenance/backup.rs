@@ -174,8 +174,12 @@ async fn verify_finds_and_the_next_backup_repairs_each_damaged_or_missing_object
                 true => copy.0.delete(path).await.unwrap(),
                 false => _ = copy.flip_bit(path).await,
             }
-            if [".parquet", ".base", ".delta", ".model"].iter().any(|it| path.ends_with(it)) {
-                let (problems, _) = copy.restore_table().await.unwrap();
+            if [".parquet", ".base", ".delta", ".model", ".ids"].iter().any(|it| path.ends_with(it))
+            {
+                // On the copy itself, to which it must not commit.
+                let node = copy.start_node(&[Role::Query], 5).await.node;
+                let problems = node.verify_table(TABLE).await.unwrap().problems;
+                node.stop().await;
                 assert!(problems.iter().any(|it| it.contains(path)), "{path}: {problems:?}");
             }
             let report = source.back_up(&copy).await.expect(path);

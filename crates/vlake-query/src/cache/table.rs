@@ -300,7 +300,11 @@ impl TableState {
         let is_current =
             head.get_generation().is_some_and(|current| current.model == index.generation.model);
         let is_rebuilding = head.is_rebuild_requested() || head.get_build().is_some();
-        if error.is_damage() && is_current && !is_rebuilding {
+        if error.is_damage()
+            && is_current
+            && !is_rebuilding
+            && !self.handle.is_standby_copy(&head).await?
+        {
             tracing::error!(table = head.get_table_name(), %error, "rebuilding a damaged index");
             metrics::counter!("vlake_query_index_repairs_total").increment(1);
             self.handle.commit(&head, Operation::RequestRebuild).await?;
