@@ -7,8 +7,8 @@
 **Cause.** Validation checked every row, and the deleted positions were applied afterwards.
 
 **Fix.** If a file with deleted rows fails, a second validation skips them. They get no row number, so no index sees their values, and the layout
-records how they shift the ids and the vectors. A restore that brings one back registers the file again. Invalid UTF-8 in another column, and a list
-above the size limit of an attribute, are still refused in a deleted row.
+records how they shift the ids and the vectors. A restore that brings one back registers the file again. The
+checks of the other columns skip those rows too.
 
 **Cost.** Such a file is read twice, and its layout grows with its deleted rows.
 

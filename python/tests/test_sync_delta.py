@@ -269,6 +269,24 @@ def test_deleted_row_may_be_invalid_until_a_restore_brings_it_back(lake):
     assert lake.run_command("verify", table.name).returncode == 0
 
 
+def test_deleted_row_may_have_invalid_text_and_a_list_above_the_size_limit(lake):
+    directory = lake.warehouse / "invalid text"
+    table = lake.connection.create_table("text", DIMENSION, metric="l2", attributes=["tags"])
+    rows = create_rows(range(6), tags=lambda id: ["x" * 100] * (1000 if id == 4 else 2))
+    write_deltalake(directory, rows, configuration=DELETION_VECTORS)
+    titles = [b"\xff" if id == 3 else f"title {id}".encode() for id in range(6)]
+    damaged_rows = rows.set_column(2, "title", pa.array(titles).view(pa.string()))
+    pq.write_table(damaged_rows, next(directory.glob("*.parquet")), row_group_size=2)
+    for deleted_ids, cause in [([4], "not valid UTF-8"), ([3], "tags")]:
+        set_delta_deletion_vectors(directory, deleted_ids)
+        with pytest.raises(vlake.InvalidArgumentError, match=cause):
+            table.sync(delta=directory)
+    set_delta_deletion_vectors(directory, [3, 4])
+    table.sync(delta=directory)
+    table.request_rebuild(wait=True)
+    assert_equal_rows(table, rows.take([0, 1, 2, 5]))
+
+
 def test_files_from_before_the_vector_column_have_null_vectors(lake):
     directory, table = lake.warehouse / "backfill", lake.create_table("backfill")
     write_deltalake(directory, create_rows([0, 1]).drop_columns("vector"))

@@ -357,6 +357,15 @@ def test_directory_is_followed_only_if_no_catalog_manages_it(lake, catalog):
         assert_equal_rows(table, source.scan().to_arrow())
 
 
+@pytest.mark.xfail(strict=True, reason="nothing beside these files marks them as a table's")
+def test_add_files_refuses_the_files_that_a_table_keeps_outside_its_directory(lake, catalog):
+    directory = lake.warehouse / "outside"
+    properties = {"write.data.path": directory.as_uri()}
+    create_source(catalog, "outside", create_rows([0, 1]), properties=properties).delete("id = 1")
+    with pytest.raises(vlake.InvalidArgumentError, match="Iceberg"):
+        lake.create_table("outside").add_files(directory)
+
+
 def import_file(source, location, size_bytes, *partition):
     fields = {"file_path": location, "file_size_in_bytes": size_bytes}
     fields |= {"content": DataFileContent.DATA, "file_format": FileFormat.PARQUET}

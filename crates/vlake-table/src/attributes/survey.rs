@@ -217,9 +217,8 @@ impl LeafSurvey {
         dictionary: Option<&Dictionary>,
         excluded_positions: &RoaringBitmap,
     ) -> Result<()> {
-        let (Leaf { leaf_type, format, levels }, mut buffer) = (self.leaf, Vec::new());
-        let mut positions = (page.decode_levels()?.zip(self.row_count as u32..))
-            .filter_map(|((_, level), position)| (level == levels.definition).then_some(position));
+        let (Leaf { leaf_type, format, .. }, mut buffer) = (self.leaf, Vec::new());
+        let mut positions = page.decode_value_positions(self.row_count as u32)?;
         page.visit_values(format, page.count_values()?, dictionary, |value, count| {
             let positions = positions.by_ref().take(count);
             if positions.filter(|position| !excluded_positions.contains(*position)).count() > 0 {
@@ -241,7 +240,13 @@ impl LeafSurvey {
         // An empty list is a value too.
         self.has_values |= value_count > 0 || is_list;
         let mut size_bytes = page.entry_count * VALUE_OVERHEAD_BYTES;
-        let mut entries = if is_list { Some(page.decode_levels()?) } else { None };
+        let mut next_position = self.row_count as u32;
+        let mark_entry = |(repetition, definition): (u8, u8)| {
+            next_position = next_position.wrapping_add((repetition == 0).into());
+            let position = next_position.wrapping_sub(1);
+            (repetition, definition, excluded_positions.is_some_and(|it| it.contains(position)))
+        };
+        let mut entries = if is_list { Some(page.decode_levels()?.map(mark_entry)) } else { None };
         match excluded_positions {
             _ if is_list => {}
             Some(positions) => self.check_included_values(page, dictionary, positions)?,
@@ -259,18 +264,19 @@ impl LeafSurvey {
         Ok(size_bytes)
     }
 
-    /// Passes the entries up to the next that has a value, which has `value_size_bytes`.
+    /// Passes the entries up to the next that has a value, which has `value_size_bytes`. Each has its
+    /// levels, and whether its row is excluded.
     fn measure_list(
         &mut self,
-        entries: &mut impl Iterator<Item = (u8, u8)>,
+        entries: &mut impl Iterator<Item = (u8, u8, bool)>,
         max_definition: u8,
         value_size_bytes: usize,
     ) {
-        for (repetition, definition) in entries {
+        for (repetition, definition, is_excluded) in entries {
             let has_value = definition == max_definition;
             let earlier_bytes = if repetition == 0 { 0 } else { self.list_size_bytes };
             self.list_size_bytes = earlier_bytes + 1 + if has_value { value_size_bytes } else { 0 };
-            if self.list_size_bytes > MAX_ATTRIBUTE_VALUE_SIZE_BYTES {
+            if self.list_size_bytes > MAX_ATTRIBUTE_VALUE_SIZE_BYTES && !is_excluded {
                 self.types.clear();
             }
             if has_value {

@@ -1,6 +1,7 @@
 //! The checks on the pages of any column chunk, which show that a point read can decode each of its
 //! rows. They also record which rows each page holds.
 
+use roaring::RoaringBitmap;
 use vlake_core::{Error, Result};
 
 use super::footer::ColumnChunk;
@@ -58,14 +59,33 @@ impl ChunkInspector {
 
     /// Decodes and checks every value. Returns the size of the page's values, without repeats of
     /// the dictionary's.
-    pub fn check_values(&self, leaf: &Leaf, header: &PageHeader, page: &Page) -> Result<u64> {
+    pub fn check_values(
+        &self,
+        chunk: &ColumnChunk,
+        leaf: &Leaf,
+        (header, page): (&PageHeader, &Page),
+        excluded_positions: Option<&RoaringBitmap>,
+    ) -> Result<u64> {
         let value_count = match header.kind {
             PageKind::Dictionary => page.entry_count,
             PageKind::DataV1 | PageKind::DataV2 => page.count_values()?,
             PageKind::Index => 0,
         };
         let (mut size_bytes, is_checked) = (0, page.has_dictionary_indexes());
-        page.visit_values(leaf.format, value_count, self.dictionary.as_ref(), |value, _| {
+        // With excluded rows, only the data pages tell which values of the dictionary count.
+        let mut included_flags = None;
+        if let Some(excluded) = excluded_positions.filter(|_| header.has_rows()) {
+            let page_start = self.row_count - page.count_rows()?.0 as u64;
+            let positions =
+                page.decode_value_positions(chunk.rows.start.wrapping_add(page_start as u32))?;
+            included_flags = Some(positions.map(|position| !excluded.contains(position)));
+        }
+        page.visit_values(leaf.format, value_count, self.dictionary.as_ref(), |value, count| {
+            if let Some(flags) = &mut included_flags
+                && flags.take(count).filter(|is_included| *is_included).count() > 0
+            {
+                leaf.leaf_type.check_value(value)?;
+            }
             if is_checked {
                 return Ok(());
             }
@@ -73,7 +93,7 @@ impl ChunkInspector {
             if size_bytes > u32::MAX.into() {
                 return Err(Error::corrupt("page decodes to more than 4 GiB"));
             }
-            leaf.leaf_type.check_value(value)
+            if excluded_positions.is_some() { Ok(()) } else { leaf.leaf_type.check_value(value) }
         })?;
         Ok(size_bytes)
     }

@@ -250,10 +250,11 @@ impl Inspector {
             let max_size_bytes = self.rules.options.max_page_size_bytes;
             column.inspect_page(header, &page, offset, chunk.codec, dictionary, max_size_bytes)?;
         } else {
-            let size_bytes = self.chunk_inspector.check_values(leaf, header, &page)?;
+            let excluded = self.rules.get_excluded_positions();
+            let size_bytes =
+                self.chunk_inspector.check_values(chunk, leaf, (header, &page), excluded)?;
             let memory_bytes = header.stored_size_bytes + header.estimate_memory_bytes(chunk.codec);
             let dictionary = self.chunk_inspector.dictionary.as_ref();
-            let excluded = self.rules.get_excluded_positions();
             self.survey.add_page(
                 chunk.leaf_index,
                 (header, &page),

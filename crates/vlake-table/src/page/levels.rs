@@ -66,6 +66,19 @@ impl Page {
             .zip(decode(&self.definition_levels, self.levels.definition)?))
     }
 
+    /// Yields the position of each value's row. `next_position` is that of the first row that starts in
+    /// the page.
+    pub fn decode_value_positions(
+        &self,
+        mut next_position: u32,
+    ) -> Result<impl Iterator<Item = u32> + use<>> {
+        let max_definition = self.levels.definition;
+        Ok(self.decode_levels()?.filter_map(move |(repetition, definition)| {
+            next_position = next_position.wrapping_add((repetition == 0).into());
+            (definition == max_definition).then_some(next_position.wrapping_sub(1))
+        }))
+    }
+
     /// Calls `visit` with each level and its repeat count, which is not 0.
     fn visit_levels(
         &self,
