@@ -189,6 +189,34 @@ def test_hive_partitions_and_convertible_columns_are_attributes(
     assert table.get_status().row_count == 4
 
 
+@pytest.mark.parametrize("command", ["add-files", "ingest"])
+def test_partition_loses_leading_zeros_only_in_a_declared_integer(
+    store: Path, url: str, create_table, command
+):
+    def load_partitions(table, tenants):
+        directory = store / f"{table.name}-{tenants[0]}"
+        rows = {"id": [int(f"1{it}") for it in tenants], "vector": [[1]] * len(tenants)}
+        pq.write_to_dataset(pa.table(rows | {"tenant": tenants}), directory, ["tenant"])
+        path = directory if command == "ingest" else directory.name
+        arguments = [BINARY, command, table.name, path, "--url", url]
+        return subprocess.run(arguments, capture_output=True, text=True).stderr
+
+    def list_tenants(table):
+        return table.search([1], columns=["tenant"]).sort_by("id")["tenant"].to_pylist()
+
+    table = create_table(1, attributes=["tenant"])
+    load_partitions(table, ["12", "012", "99"])
+    assert list_tenants(table) == ["12", "99", "012"]
+
+    table = create_table(1, attributes=["tenant"])
+    load_partitions(table, ["12"])
+    assert 'attribute "tenant" has type integer' in load_partitions(table, ["012"])
+    assert list_tenants(table) == [12]
+    table.set_attributes(["tenant"], {"tenant": "integer"})
+    load_partitions(table, ["07"])
+    assert list_tenants(table) == [12, 7]
+
+
 def test_float32_attribute_returns_wider_values_as_they_were_written(create_table):
     table = create_table(1, attributes=["views"])
     table.append({"id": [0], "vector": [[1]], "views": pa.array([0.1], pa.float32())})

@@ -107,6 +107,9 @@ pub struct TableStatus {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, String>)]
     pub attribute_types: BTreeMap<String, AttributeType>,
+    /// The attributes whose types were not declared.
+    #[serde(default)]
+    pub inferred_attributes: Vec<String>,
     /// The attributes that cannot be filtered until a rebuild has stored their values.
     #[serde(default)]
     pub pending_attributes: Vec<String>,

@@ -199,6 +199,14 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             }
             attributes.as_deref().map_or(Ok(()), |it| define_attributes(state, it))?;
         }
+        Operation::ResolveTombstones { snapshot, file_id_end, rows } => {
+            let rows = rows.iter().map(|(file_id, rows)| (*file_id, rows));
+            let removed_files = state.removals.files.clone();
+            state.removals.add_rows(state.id, rows.filter(|(id, _)| !removed_files.contains(*id)));
+            state.tombstones.retire(*snapshot, *file_id_end);
+            state.last_retired_snapshot = state.id;
+            retire_new_rows(state);
+        }
         Operation::AddIdRun { run } => state.id_runs.add_run(run, state.next_file_id)?,
         Operation::TruncateIdRuns { path } => state.id_runs.truncate(path)?,
         Operation::BeginBuild { replaced_generation, parameters } => {
@@ -336,13 +344,19 @@ fn release_write(state: &mut State, first_file_id: FileId, files: &[DataFile]) -
         record_path(state, &file.path, file_id);
     }
     write.replacement.inspect(|it| it.delete_added_rows(state, new_file_ids.start));
+    state.removals.copy_rows(state.id, write.file_ids.clone(), new_file_ids.start);
     state.new_rows.move_files(write.file_ids.clone(), new_file_ids.clone());
     state.tombstones.extend_to_files(write.file_ids.start, new_file_ids);
     state.build.as_ref().map(|build| build.id).map_or(Ok(()), |id| abandon_build(state, id))
 }
 
 fn define_attributes(state: &mut State, definitions: &[AttributeDefinition]) -> Result<()> {
-    state.attributes.define(definitions, &state.identity.settings, &mut state.columns)?;
+    state.attributes.redefine(
+        definitions,
+        &state.identity.settings,
+        &mut state.columns,
+        state.is_entry_before_v3,
+    )?;
     let build_id = state.build.as_ref().map(|build| build.id);
     let is_build_complete = build_id.is_some() && !state.attributes.is_build_incomplete();
     if state.generation.is_some() {
@@ -369,7 +383,7 @@ fn append_files(state: &mut State, files: &[DataFile]) -> Result<Range<FileId>> 
             Arc::make_mut(&mut state.files_with_skipped_rows).insert(file_id);
         }
     }
-    state.attributes.update_types(&state.columns)?;
+    state.attributes.update_types(&state.columns, state.is_entry_before_v3)?;
     Ok(first_file_id..state.next_file_id)
 }
 

@@ -34,6 +34,9 @@ pub(crate) struct Attributes {
     missing_in_generation: Arc<[AttributeId]>,
     /// The same for the registered build.
     missing_in_build: Arc<[AttributeId]>,
+    /// The attributes whose types no request has declared. Version 2 did not record them.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    undeclared_ids: Arc<[AttributeId]>,
 }
 
 impl Attributes {
@@ -53,21 +56,36 @@ impl Attributes {
         self.missing_in_generation = self.missing_in_build.clone();
     }
 
-    /// Replaces the attributes. One with an unchanged name and type keeps its id.
+    /// For a new table, which has no values from which to infer a type in any format version.
     pub fn define(
         &mut self,
         definitions: &[AttributeDefinition],
         settings: &TableSettings,
         columns: &mut ColumnSet,
     ) -> Result<()> {
+        self.redefine(definitions, settings, columns, true)
+    }
+
+    /// Replaces the attributes. One with an unchanged name and type keeps its id.
+    pub fn redefine(
+        &mut self,
+        definitions: &[AttributeDefinition],
+        settings: &TableSettings,
+        columns: &mut ColumnSet,
+        is_entry_before_v3: bool,
+    ) -> Result<()> {
         validate_definitions(definitions, settings)?;
-        let (mut list, mut added_ids) = (Vec::new(), Vec::new());
+        let (mut list, mut added_ids, mut undeclared_ids) = (Vec::new(), Vec::new(), Vec::new());
         for AttributeDefinition { name, value_type } in definitions {
             let is_kept = |attribute: &&Attribute| {
                 attribute.name == *name
                     && value_type.is_none_or(|_| attribute.value_type == *value_type)
             };
+            let is_declared = value_type.is_some() || is_entry_before_v3;
             if let Some(attribute) = self.list.iter().find(is_kept) {
+                if !is_declared && self.undeclared_ids.contains(&attribute.id) {
+                    undeclared_ids.push(attribute.id);
+                }
                 list.push(attribute.clone());
                 continue;
             }
@@ -83,7 +101,8 @@ impl Attributes {
                 .ok_or_else(|| Error::invalid_argument("the table has used all attribute ids"))?;
             // From now on the set records the types of the column, even when it is full.
             columns.insert(&Column::new(name.clone()));
-            let value_type = select_type(name, *value_type, columns)?;
+            let value_type = select_type(name, *value_type, is_declared, columns)?;
+            undeclared_ids.extend((!is_declared).then_some(self.last_id));
             list.push(Attribute { id: self.last_id, name: name.clone(), value_type });
             if columns.get_column(name).is_some_and(|column| column.has_values()) {
                 added_ids.push(self.last_id);
@@ -93,15 +112,19 @@ impl Attributes {
             let ids = list.iter().map(|attribute| attribute.id);
             *missing = ids.filter(|id| missing.contains(id) || added_ids.contains(id)).collect();
         }
-        self.list = list.into();
+        (self.list, self.undeclared_ids) = (list.into(), undeclared_ids.into());
         Ok(())
     }
 
     /// Checks the types after `columns` has taken those of new files, and infers the missing ones.
-    pub fn update_types(&mut self, columns: &ColumnSet) -> Result<()> {
+    pub fn update_types(&mut self, columns: &ColumnSet, is_entry_before_v3: bool) -> Result<()> {
         for index in 0..self.list.len() {
-            let Attribute { name, value_type, .. } = &self.list[index];
-            let new_type = select_type(name, *value_type, columns)?;
+            let Attribute { id, name, value_type } = &self.list[index];
+            if value_type.is_none() && !is_entry_before_v3 && !self.undeclared_ids.contains(id) {
+                self.undeclared_ids = self.undeclared_ids.iter().chain([id]).copied().collect();
+            }
+            let is_declared = !self.undeclared_ids.contains(id);
+            let new_type = select_type(name, *value_type, is_declared, columns)?;
             if new_type != *value_type {
                 Arc::make_mut(&mut self.list)[index].value_type = new_type;
             }
@@ -133,7 +156,13 @@ impl Snapshot {
 
     /// Fails as a commit would whose files make `columns` the table's.
     pub fn check_attribute_types(&self, columns: &ColumnSet) -> Result<()> {
-        self.get_state().attributes.clone().update_types(columns)
+        self.get_state().attributes.clone().update_types(columns, false)
+    }
+
+    /// Whether the attribute has its type from its values, and not from a request.
+    pub fn is_attribute_type_inferred(&self, attribute: &Attribute) -> bool {
+        attribute.value_type.is_some()
+            && self.get_state().attributes.undeclared_ids.contains(&attribute.id)
     }
 }
 
@@ -145,7 +174,7 @@ impl ColumnSet {
         name: &str,
         value_type: Option<AttributeType>,
     ) -> Result<Option<AttributeType>> {
-        select_type(name, value_type, self)
+        select_type(name, value_type, value_type.is_some(), self)
     }
 }
 
@@ -190,12 +219,19 @@ pub(crate) fn validate_definitions(
 fn select_type(
     name: &str,
     required_type: Option<AttributeType>,
+    is_declared: bool,
     columns: &ColumnSet,
 ) -> Result<Option<AttributeType>> {
     let Some(column) = columns.get_column(name).filter(|column| column.has_values()) else {
         return Ok(required_type);
     };
-    let is_possible = |value_type: &AttributeType| column.convertible_types.contains(*value_type);
+    // The partitions `01234` and `1234` are one integer only if a request says so.
+    let is_lossy = |value_type| {
+        value_type == AttributeType::Integer && column.is_text_partition && !is_declared
+    };
+    let is_possible = |value_type: &AttributeType| {
+        column.convertible_types.contains(*value_type) && !is_lossy(*value_type)
+    };
     let inferred_type = column.natural_types.iterate_widest_first().find(is_possible);
     if let Some(value_type) = required_type.or(inferred_type).filter(is_possible) {
         return Ok(Some(value_type));

@@ -93,6 +93,7 @@ impl Command {
                 | Operation::GatedWrite { .. }
                 | Operation::ReplaceFiles { .. }
                 | Operation::RequestPurge
+                | Operation::ResolveTombstones { .. }
                 | Operation::ReleaseWrite { .. }
                 | Operation::RecordBuildFailure { .. }
                 | Operation::RecordColumns { .. }

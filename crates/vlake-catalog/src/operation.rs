@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId, SnapshotId};
 
 use crate::{
-    AttributeDefinition, BacklogLimits, BuildOutput, Column, DataFile, DeltaRun, IdRun,
-    MeasuredRecall, ObjectRef, Replacement, RunObject,
+    AttributeDefinition, BacklogLimits, BuildOutput, Column, DataFile, DeletionVectors, DeltaRun,
+    IdRun, MeasuredRecall, ObjectRef, Replacement, RunObject,
 };
 
 /// A change to a table.
@@ -127,6 +127,10 @@ pub enum Operation {
 
     /// Removes the damaged id run at `path`, and all later ones.
     TruncateIdRuns { path: Arc<str> },
+
+    /// Retires the tombstones up to `snapshot` whose files are below `file_id_end`, and deletes by
+    /// position the `rows` that they hide there. Unlike a fold, it also works during a build.
+    ResolveTombstones { snapshot: SnapshotId, file_id_end: FileId, rows: DeletionVectors },
 }
 
 impl Operation {
@@ -156,6 +160,7 @@ impl Operation {
             Self::PublishGeneration { .. } => "publish_generation",
             Self::ReplaceFiles { .. } => "replace_files",
             Self::RequestPurge => "request_purge",
+            Self::ResolveTombstones { .. } => "resolve_tombstones",
         }
     }
 

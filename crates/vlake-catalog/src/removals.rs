@@ -3,6 +3,7 @@
 //! Like a tombstone, a removal hides index entries until every base run has dropped them, and then
 //! retires. Only the ids of removed files stay forever.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
@@ -55,7 +56,7 @@ impl Removals {
     }
 
     /// Adds the rows of `file_ids` that are not retired to `vectors`.
-    pub fn add_rows_to(&self, vectors: &mut DeletionVectors, file_ids: std::ops::Range<FileId>) {
+    pub fn add_rows_to(&self, vectors: &mut DeletionVectors, file_ids: Range<FileId>) {
         for (file_id, (_, rows)) in self.rows.range(file_ids) {
             *vectors.entry(*file_id).or_default() |= &**rows;
         }
@@ -83,6 +84,18 @@ impl Removals {
             has_files: false,
         }));
         has_rows
+    }
+
+    /// Also deletes the rows of `file_ids` in the same files under their ids from `new_start` on.
+    pub fn copy_rows(&mut self, snapshot: SnapshotId, file_ids: Range<FileId>, new_start: FileId) {
+        let rows = self.rows.clone();
+        let copies = rows.range(file_ids.clone());
+        let copies = copies.map(|(id, (_, rows))| (id - file_ids.start + new_start, &**rows));
+        // A replacement has deleted its own rows again.
+        let is_missing = |(id, copy): &(FileId, &RoaringBitmap)| {
+            rows.get(id).is_none_or(|(_, deleted)| !copy.is_subset(deleted))
+        };
+        self.add_rows(snapshot, copies.filter(is_missing));
     }
 
     /// `files` are in ascending order of id. Returns whether there was any.

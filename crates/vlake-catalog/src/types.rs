@@ -222,7 +222,8 @@ impl Generation {
 /// A registered rebuild.
 ///
 /// It trains on the files below `file_id_end`. Its tasks take deletes from any snapshot in which the
-/// build is registered. No tombstone retires meanwhile, so the tasks may use different snapshots.
+/// build is registered. Every row that is hidden in one of them stays hidden until its end, so the tasks
+/// may use different snapshots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Build {
     /// The snapshot that registered the build, which is its base snapshot.

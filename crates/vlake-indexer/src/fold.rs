@@ -16,6 +16,7 @@ use crate::backlog::estimate_table_size_bytes;
 use crate::context::{Backoff, Context, NodeContext};
 use crate::merge::plan_merge;
 use crate::run::{Merger, write_base_run};
+use crate::tombstones::run_tombstone_resolution;
 
 /// Tombstones begin a round when they take one part in this many of the indexer's memory.
 const TOMBSTONE_MEMORY_DIVISOR: usize = 8;
@@ -30,7 +31,12 @@ const SHARDS_PER_LOADING_SHARD: usize = 16;
 /// The observer ends a load that makes no progress. This rate only bounds one that hangs.
 const MIN_WARM_BYTES_PER_SECOND: u64 = 1 << 20;
 
+/// Also retires the tombstones that no fold can, which must not wait for a round to end.
 pub async fn run_folds(context: Arc<Context>) {
+    futures::join!(repeat_folds(context.clone()), run_tombstone_resolution(context));
+}
+
+async fn repeat_folds(context: Arc<Context>) {
     let mut backoff = Backoff::new(&context, "fold");
     let mut changes = context.watch_changes();
     let mut tombstone_clock = TombstoneClock::default();
@@ -103,7 +109,7 @@ fn is_fold_due(
     let threshold =
         compute_fold_row_count(options, base_row_count).min(max_delta_row_count.saturating_add(1));
     if head.get_build().is_some() {
-        // No tombstone retires during a build, and deltas that outgrow the bases take about as
+        // A fold retires no tombstone during a build, and deltas that outgrow the bases take about as
         // long to fold as the build takes to replace them.
         return (threshold..=base_row_count).contains(&delta_row_count);
     }

@@ -28,6 +28,7 @@ mod resources;
 mod rows;
 mod run;
 mod scheduler;
+mod tombstones;
 mod verify;
 
 pub use gate::{DeferringGate, IndexGate};

@@ -124,7 +124,7 @@ pub enum Deletes {
 
 pub struct File {
     pub id: FileId,
-    record: DataFile,
+    pub record: DataFile,
     is_removed: bool,
     /// The file's deletion vector. Tombstones may hide further rows.
     pub deleted_rows: RoaringBitmap,
@@ -136,7 +136,7 @@ impl File {
     }
 }
 
-fn stream_files(
+pub fn stream_files(
     context: Arc<Context>,
     file_ids: &Range<FileId>,
     skipped_files: &FileSet,

@@ -130,6 +130,11 @@ impl Node {
             attribute_types: (attributes.clone())
                 .filter_map(|it| Some((it.name.to_string(), it.value_type?)))
                 .collect(),
+            inferred_attributes: (attributes
+                .clone()
+                .filter(|it| head.is_attribute_type_inferred(it)))
+            .map(|it| it.name.to_string())
+            .collect(),
             pending_attributes: (attributes.filter(|it| !head.is_attribute_indexed(it.id)))
                 .map(|it| it.name.to_string())
                 .collect(),

@@ -31,7 +31,7 @@ pub async fn run_id_index(context: Arc<Context>) {
 }
 
 /// `work` returns whether it found something to do.
-async fn repeat_work<'a>(
+pub async fn repeat_work<'a>(
     context: &Context,
     name: &'static str,
     work: impl Fn(Snapshot) -> BoxFuture<'a, Result<bool>>,

@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use tokio::time::sleep;
-use vlake_api::{CreateTableRequest, RowFormat};
+use vlake_api::{CreateTableRequest, GetRequest, RowFormat};
 use vlake_core::RowId;
-use vlake_sim::{Config, Simulation, Write, simulate};
+use vlake_sim::{Config, Simulation, TABLE, Write, simulate};
+use vlake_table::WriteOptions;
 
 use crate::support::*;
 
@@ -61,13 +62,13 @@ fn slow_first_build_refuses_no_append() {
 
 #[test]
 fn slow_rebuild_of_an_outgrown_model_refuses_no_append() {
-    let configure = |config: &mut Config| {
-        limit_scan_budget(config);
-        config.options.indexer.rebuild_growth_factor = 2.0;
-        config.options.indexer.max_rebuild_row_rate = Some(20.0);
-    };
-    run_scenario(configure, async |simulation| {
-        let (_trap, _hold) = hold_request(simulation, match_put("/builds/", ".model"));
+    let mut config = Config::new(0);
+    limit_scan_budget(&mut config);
+    config.options.indexer.min_rebuild_growth_factor = f64::INFINITY;
+    config.options.indexer.max_rebuild_row_rate = Some(2.5);
+    config.client_timeout = 200 * SECOND;
+    run_on_empty_table(config, async |simulation| {
+        append_rows(simulation, LOADED_IDS).await;
         append_without_refusal(simulation, 1000..1800).await?;
         let head = simulation.read_head().await?;
         ensure!(get_generation_number(&head) == 1 && head.get_build().is_some(), "no long rebuild");
@@ -91,9 +92,65 @@ fn tombstones_of_tables_without_an_index_retire_before_their_limit() {
                 node.delete(&name, (0..200).map(RowId::Int64).collect(), None).await?;
                 sleep(2 * SECOND).await;
             }
-            let status = node.get_table_status("small-0").await?;
-            ensure!(status.tombstone_count == 0, "the limit was not approached");
+            let usage = node.get_catalog().measure_tombstones();
+            ensure!(usage.table_count <= 12, "the limit was not approached: {usage:?}");
             Ok(())
         });
     }
+}
+
+/// Sends deletes and upserts of four times the limit on tombstones, each only once.
+async fn exceed_tombstone_limit(simulation: &Simulation) -> Result<()> {
+    for step in 0..40 {
+        let ids = (10_000 + 100 * step..).take(100).chain([step, 1000 + step]);
+        let rows = simulation.generate_rows([100 + step % 7]);
+        for write in [Write::Delete(ids.collect()), Write::Upsert(rows)] {
+            simulation.get_machine(0).write_once(write).await?;
+        }
+        sleep(SECOND / 2).await;
+    }
+    simulation.search_every_machine().await
+}
+
+fn limit_tombstones(config: &mut Config) {
+    config.options.cluster.tombstone_limit_bytes = 32 << 10;
+    config.options.indexer.bulk_stall_timeout = SECOND;
+    config.table.retention_seconds = 60;
+}
+
+#[test]
+fn long_rebuild_refuses_no_delete_and_publishes_no_deleted_row() {
+    // The build has read the rows before the deletes, or reads them afterwards.
+    for extension in [".model", ".base"] {
+        run_scenario(limit_tombstones, async |simulation| {
+            let (trap, hold) = hold_request(simulation, match_put("/builds/", extension));
+            simulation.request_rebuild().await;
+            trap.wait_for_hit().await?;
+            append_rows(simulation, 1000..1050).await;
+            exceed_tombstone_limit(simulation).await?;
+            ensure!(simulation.read_head().await?.get_build().is_some(), "no long rebuild");
+            drop(hold);
+            wait_for_generation(simulation, 2).await?;
+            simulation.search_every_machine().await
+        });
+    }
+}
+
+#[test]
+fn deferred_rows_stay_deleted_when_they_are_released_after_their_tombstones_have_retired() {
+    run_scenario(limit_tombstones, async |simulation| {
+        let node = simulation.get_machine(0).get_node().expect("machine 0 runs");
+        let vector = vec![1.0; simulation.get_config().table.dimension];
+        let content = format!(r#"{{"rows": [{{"id": 1000, "vector": {vector:?}}}]}}"#);
+        let (_trap, _hold) = hold_request(simulation, match_put("/builds/", ".base"));
+        let options = WriteOptions { is_deferred: true, ..Default::default() };
+        node.append(TABLE, RowFormat::Json, content.into(), options).await?;
+        exceed_tombstone_limit(simulation).await?;
+        ensure!(simulation.read_head().await?.get_pending_writes().get_row_count() == 1, "no load");
+        [2, 3].into_iter().for_each(|index| simulation.get_machine(index).crash());
+        simulation.get_machine(0).flush_writes().await?;
+        let rows = node.get_rows(TABLE, GetRequest::new(vec![RowId::Int64(1000)])).await?.rows;
+        ensure!(rows.is_empty(), "the deleted row is back");
+        Ok(())
+    });
 }

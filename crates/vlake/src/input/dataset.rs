@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use vlake_client::TableStatus;
+use vlake_client::{AttributeType, TableStatus};
 use vlake_table::{create_constant_columns, is_dataset_file, reject_local_table_files};
 use walkdir::WalkDir;
 
@@ -20,9 +20,14 @@ pub fn open_dataset(paths: &[PathBuf], table: &TableStatus) -> Result<Vec<InputF
     let texts: Vec<String> = file_paths.iter().map(|path| path.to_string_lossy().into()).collect();
     let open_file =
         |(path, constants): (&PathBuf, _)| Ok(InputFile { constants, ..InputFile::open(path)? });
+    // Only a declared type turns the partition `01` into an integer.
+    let mut attribute_types = table.attribute_types.clone();
+    attribute_types.retain(|name, value_type| {
+        *value_type != AttributeType::Integer || !table.inferred_attributes.contains(name)
+    });
     file_paths
         .iter()
-        .zip(create_constant_columns(&texts, &table.attribute_types))
+        .zip(create_constant_columns(&texts, &attribute_types))
         .map(open_file)
         .collect()
 }
