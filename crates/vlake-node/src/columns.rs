@@ -57,7 +57,7 @@ async fn record_columns(
             .with_priority(Priority::Background);
         let files = file_ids.clone().zip(head.get_files(file_ids.clone()).await?);
         let lists = stream::iter(files).map(|(file_id, file)| async move {
-            match reader.list_columns(&file).await {
+            match reader.survey_columns(&file, head.get_settings()).await {
                 // Any other file may be restored, and its columns would then be missing for good.
                 Err(error) if error.is_damage() && head.get_removed_files().contains(file_id) => {
                     Ok(Vec::new())

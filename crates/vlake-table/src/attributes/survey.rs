@@ -181,6 +181,11 @@ impl FileSurvey {
         (self.columns, sizes)
     }
 
+    /// Whether further pages of the leaf can change the result.
+    pub fn needs_values(&self, leaf_index: usize) -> bool {
+        self.leaves.get(&leaf_index).is_some_and(|survey| !survey.types.is_empty())
+    }
+
     /// Leaves out a column whose pages validation checks in another way.
     pub fn skip_leaf(&mut self, leaf_index: usize) {
         self.leaves.remove(&leaf_index);

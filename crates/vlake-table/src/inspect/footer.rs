@@ -203,7 +203,9 @@ pub(super) fn create_column_inspectors(
         return Ok([create_ids(None, ValueType::Int64), vectors]);
     }
     let mut names = BTreeSet::new();
-    if let Some((name, _)) = schema.columns.iter().find(|(name, _)| !names.insert(name)) {
+    if let Some((name, _)) = schema.columns.iter().find(|(name, _)| !names.insert(name))
+        && !rules.is_copy
+    {
         return Err(Error::invalid_argument(format!("column {name:?} occurs twice")));
     }
     let ids = match schema.find_range_index(&settings.id_column) {

@@ -22,7 +22,7 @@ use crate::blocks::BlockHasher;
 use crate::errors::create_limit_error;
 use crate::layout::{FileLayout, PageMap};
 use crate::page::{Dictionary, PageHeader};
-use crate::schema::FileSchema;
+use crate::schema::{FileSchema, Leaf, LeafType};
 use crate::{LakeFile, RowPositions, TableOptions};
 use chunk::ChunkInspector;
 use column::ColumnInspector;
@@ -50,6 +50,9 @@ pub struct InputRules {
     pub first_row: u64,
     /// For a file that a sync registers.
     pub lake_file: Option<Arc<LakeFile>>,
+    /// For the copy of a committed file. Release 0.1.0 has accepted any names and values in the columns
+    /// other than the id and the vector.
+    pub is_copy: bool,
 }
 
 impl InputRules {
@@ -61,6 +64,7 @@ impl InputRules {
             skips_null_vectors: false,
             first_row: 0,
             lake_file: None,
+            is_copy: false,
         }
     }
 
@@ -251,6 +255,8 @@ impl Inspector {
             column.inspect_page(header, &page, offset, chunk.codec, dictionary, max_size_bytes)?;
         } else {
             let excluded = self.rules.get_excluded_positions();
+            let leaf_type = if self.rules.is_copy { LeafType::Binary } else { leaf.leaf_type };
+            let leaf = &Leaf { leaf_type, ..*leaf };
             let size_bytes =
                 self.chunk_inspector.check_values(chunk, leaf, (header, &page), excluded)?;
             let memory_bytes = header.stored_size_bytes + header.estimate_memory_bytes(chunk.codec);

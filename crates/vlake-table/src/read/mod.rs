@@ -6,6 +6,7 @@ mod file;
 mod ids;
 mod points;
 mod stream;
+mod survey;
 mod window;
 
 use std::iter::repeat_n;

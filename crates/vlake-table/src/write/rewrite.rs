@@ -103,7 +103,7 @@ impl Writer {
         let _memory = self.memory_budget.reserve(memory_bytes).await;
 
         let (settings, options) = (head.get_settings().clone(), self.options.clone());
-        let rules = Arc::new(InputRules { options, ..InputRules::new(settings) });
+        let rules = Arc::new(InputRules { options, is_copy: true, ..InputRules::new(settings) });
         let positions = RowPositions::from_file(record)?.list_hidden_positions(deleted_rows);
         let start = if is_streamed { open_file.layout.footer.start } else { 0 };
         let stored_file = StoredFile::open(open_file, start..record.size_bytes).await?;

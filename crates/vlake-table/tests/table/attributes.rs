@@ -6,11 +6,11 @@ use arrow_array::builder::{ListBuilder, StringBuilder};
 use arrow_array::types::Float32Type;
 use arrow_array::*;
 use parquet::basic::Compression;
-use parquet::file::properties::WriterVersion;
+use parquet::file::properties::{WriterProperties, WriterVersion};
 use vlake_catalog::TableSettings;
 use vlake_core::RowIdRef;
 use vlake_filter::{Attribute, AttributeBatch, AttributeType, Value};
-use vlake_table::{Reader, RowFormat, Write, WriteOptions};
+use vlake_table::{InputRules, Reader, RowFormat, Write, WriteOptions, validate_rows};
 
 use crate::fixture::*;
 
@@ -133,4 +133,56 @@ async fn memory_estimate_leaves_out_a_long_column_that_is_no_attribute() {
     };
     assert!(estimate_bytes(("rank", AttributeType::Integer)) < 1 << 20);
     assert!(estimate_bytes(("text", AttributeType::String)) > 1000 * 10_000);
+}
+
+#[tokio::test]
+async fn survey_of_a_committed_file_finds_the_types_that_its_validation_has_found() {
+    let count = 40_000;
+    let days = (0..count).map(|it| format!("2024-05-{:02}", it % 28 + 1));
+    // Only the last value, several reads into the column, is too long for an attribute.
+    let notes =
+        (0..count).map(|it| format!("{it:060}").repeat(if it + 1 < count { 1 } else { 1200 }));
+    let prices = Float64Array::from_iter_values((0..count).map(f64::from));
+    let rows = create_float32_batch(&generate_values(3 * count as usize, 1), 3);
+    let rows = RecordBatch::try_from_iter([
+        ("id", rows.column(0).clone()),
+        ("vector", rows.column(1).clone()),
+        ("day", Arc::new(StringArray::from_iter_values(days))),
+        ("note", Arc::new(StringArray::from_iter_values(notes))),
+        ("price", Arc::new(prices)),
+    ]);
+    let fixture = Fixture::new(TableSettings::new(3)).await;
+    let content = encode_parquet(&rows.unwrap(), create_small_page_properties());
+    let file = fixture.append(RowFormat::Parquet, content).await.unwrap();
+    let columns = fixture.reader.survey_columns(&file, &TableSettings::new(3)).await.unwrap();
+    assert_eq!(Some(&columns), file.new_columns.as_ref());
+    assert!(columns[2].convertible_types.contains(AttributeType::Date));
+    assert!(!columns[3].convertible_types.contains(AttributeType::String));
+    assert!(columns[4].convertible_types.contains(AttributeType::Integer));
+}
+
+#[test]
+fn copy_keeps_values_and_names_that_new_input_must_not_have() {
+    let rows = create_float32_batch(&[1.0; 3], 3);
+    let encode_rows = |second_name: &'static str| {
+        let text: ArrayRef = Arc::new(StringArray::from(vec!["cafe"]));
+        let columns = [
+            ("id", rows.column(0)),
+            ("vector", rows.column(1)),
+            ("text", &text),
+            (second_name, &text),
+        ];
+        let rows = RecordBatch::try_from_iter(columns.map(|(name, it)| (name, it.clone())));
+        encode_parquet(&rows.unwrap(), WriterProperties::builder()).to_vec()
+    };
+    let mut latin1_content = encode_rows("other");
+    let start = latin1_content.windows(4).position(|bytes| bytes == b"cafe").unwrap();
+    latin1_content[start + 3] = 0xe9;
+    for content in [latin1_content, encode_rows("text")] {
+        for is_copy in [false, true] {
+            let rules = InputRules { is_copy, ..InputRules::new(TableSettings::new(3)) };
+            let result = validate_rows(&rules, RowFormat::Parquet, content.clone().into());
+            assert_eq!(result.is_ok(), is_copy, "{:?}", result.err());
+        }
+    }
 }
