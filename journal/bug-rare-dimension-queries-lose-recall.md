@@ -14,8 +14,8 @@ the dimensions were meant to recognize these queries. But they come from 8,192 r
 
 | Level | Before | Now |
 | --- | --- | --- |
-| Cells | Scanned by rank alone | Each segment has *extreme rows*: 16 for each 1,024, the farthest from the centroid and the nearest to the table's center. Opening a cluster scores their scan codes, and a cell is scanned if one of them may reach the k-th score |
-| Clusters | Opened by rank alone | An *uncertain* query opens all, up to 4,096. It is one that is novel or rare, or whose k-th row is no nearer than the table's center |
+| Cells | Scanned by rank alone | Each segment has *extreme rows*: 16 for each 1,024, the farthest from the centroid and those that score highest for a query at the table's center. Opening a cluster scores their scan codes, and a cell is scanned if one of them may reach the k-th score |
+| Clusters | Opened by rank alone | An *uncertain* query opens all, up to 4,096. It is one that is novel or rare, or whose k-th row is no nearer than the table's center. A result from the later half of those quadruples the limit, up to 65,536 |
 | Rare dimensions | Six times the cells | All cells of those clusters. A dimension also counts as rare if the query has 500 times the training rows' share on it |
 
 The extreme rows are derived from the factors in a scan section whenever it is opened. So no format changes, and existing indexes need no rebuild.
@@ -31,8 +31,8 @@ The extreme rows are derived from the factors in a scan section whenever it is o
 **Failed attempt.** Extreme rows and uncertain clusters alone fixed the reported table, but gave 0.90 under `dot` on 1.2 million rows of rank 24 with a rare value of 2. Such rows are
 only two deviations farther from their centroid than others, so half of them are not extreme. The third line of the table fixes that.
 
-**What remains.** That line sees only the table's own axes. After a random rotation, the same kind of table with 600,000 rows had 0.91 under `dot` and 0.96 under `cosine`. And above
-4,096 clusters, an uncertain query does not open all.
+**What remains.** That line sees only the table's own axes. After a random rotation, the same kind of table with 1.2 million rows has 0.97 to 0.997 under the three metrics. And above 4,096 clusters, an
+uncertain query does not open all. With 25,000 small clusters, 40 short rows gave 0.91 under a fixed limit and 0.999 under the growing one. Three such rows gave 0.98, because a search often meets none of them.
 
 **Cost.** Up to 2% more memory for scan sections. The time is in [the next entry](bug-mean-query-on-topic-vectors-loses-recall.md#cost), for all fixes of recall together.
 

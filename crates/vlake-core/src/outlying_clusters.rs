@@ -1,4 +1,4 @@
-//! The clusters of a generation that hold rows far outside their trained radius.
+//! The clusters of a generation that hold rows far outside their trained radius, or longer than their other rows.
 
 use serde::{Deserialize, Serialize};
 
@@ -18,9 +18,9 @@ impl OutlyingClusters {
         self.distances.iter().copied()
     }
 
-    /// If so, any cluster that is not listed may have such rows too.
-    pub fn is_full(&self) -> bool {
-        self.distances.len() >= MAX_CLUSTER_COUNT
+    /// If the list is full, any other cluster may have such a row too, up to this distance beyond its radius.
+    pub fn get_max_unlisted_distance(&self) -> Option<f32> {
+        self.distances.get(MAX_CLUSTER_COUNT - 1).map(|&(_, distance)| distance)
     }
 }
 

@@ -2,7 +2,9 @@
 
 use bytemuck::cast_slice;
 use vlake_core::{FileId, Metric, OutlyingClusters, RowIdRef};
-use vlake_vector::{CodeMatrix, Match, Panels, ScaledCode, compute_dot, quantize_two_levels};
+use vlake_vector::{
+    CodeMatrix, Match, Panels, ScaledCode, compute_decoded_dot, compute_dot, quantize_two_levels,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Model;
@@ -23,6 +25,10 @@ const MIN_PROJECTED_ROW_COUNT: usize = 256;
 /// Up to this size of a branch's centroids, a batch is compared with all of them, which takes less time
 /// than preparing each row's lookup tables. See journal/routing.md.
 const MAX_COMPARED_BRANCH_SIZE_BYTES: usize = 320 << 10;
+
+/// Under dot, a row that is longer than its cluster's by this many typical radii can be the best result of queries
+/// for other clusters, because all rows share an offset with them.
+const OUTLYING_NORM_GAIN: f32 = 0.25;
 
 /// A row of a data file.
 #[derive(Clone, Copy)]
@@ -97,18 +103,34 @@ impl Model {
         squared_error_sum
     }
 
-    /// Lists the clusters of `entries` that lie more than a typical radius beyond their cluster's. Under the
-    /// other metrics there are none: a query near such a row is routed like it, and one that is far from all rows
-    /// opens distant clusters anyway.
+    /// Lists the clusters of `entries` that lie more than a typical radius beyond their cluster's, or that are
+    /// much longer than its training rows. Under the other metrics there are none: a query near such a row is
+    /// routed like it, and one that is far from all rows opens distant clusters anyway.
     pub fn find_outlying_clusters(&self, entries: &Entries) -> OutlyingClusters {
         if self.transform.metric != Metric::Dot {
             return OutlyingClusters::default();
         }
-        let typical_radius = self.get_training_error().sqrt() as f32;
+        let (typical_radius, center) = (self.get_typical_radius(), self.transform.rotate_center());
+        let mut centroid = Vec::new();
         let measure_excess = |Entry { cluster, residual, .. }| {
-            (cluster, residual.compute_squared_norm().sqrt() - self.get_radius(cluster))
+            centroid.clone_from(&center);
+            self.get_centroid(cluster).add_to(&mut centroid);
+            let (squared_distance, radius) =
+                (residual.compute_squared_norm(), self.get_radius(cluster));
+            let product =
+                compute_decoded_dot(&centroid, ScaledCode { scale: 0.0, ..residual }, residual);
+            // To first order, the row's norm minus that of the training rows. No large terms cancel.
+            let norm_gain = (product + (squared_distance - radius * radius) / 2.0)
+                / compute_dot(&centroid, &centroid).sqrt().hypot(radius);
+            let excess = squared_distance.sqrt() - radius;
+            (excess > typical_radius || norm_gain > OUTLYING_NORM_GAIN * typical_radius)
+                .then_some((cluster, excess))
         };
-        entries.iter().map(measure_excess).filter(|&(_, excess)| excess > typical_radius).collect()
+        entries.iter().filter_map(measure_excess).collect()
+    }
+
+    pub(crate) fn get_typical_radius(&self) -> f32 {
+        self.get_training_error().sqrt() as f32
     }
 
     /// Returns the branch of the nearest cluster of each of the row-major `points`.

@@ -15,8 +15,8 @@ pub(crate) const MAX_STRETCH: f32 = 4.0;
 const MEDIAN_SAMPLE_ROW_COUNT: usize = 255;
 /// Larger coordinates are clamped, so that squares stay finite in `f32`.
 const MAX_COORDINATE: f64 = 1e12;
-/// A point with a clamped coordinate has a far larger norm.
-pub(crate) const MAX_RELIABLE_NORM: f64 = MAX_COORDINATE / 1e3;
+/// A point with a clamped coordinate has ten times this norm, at least.
+pub(crate) const MAX_RELIABLE_NORM: f64 = MAX_COORDINATE / 10.0;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Transform {
@@ -191,14 +191,24 @@ impl Transform {
         (self.metric == Metric::Cosine).then(|| squared_norm / product.max(f32::MIN_POSITIVE))
     }
 
+    /// The point of the table's center as a query.
+    pub(crate) fn apply_to_center(&self) -> Vec<f32> {
+        self.apply_to_query(&self.center).0
+    }
+
+    /// What the centering has subtracted from each point.
+    pub(crate) fn rotate_center(&self) -> Vec<f32> {
+        let mut center: Vec<f32> =
+            self.center.iter().map(|&value| (f64::from(value) * self.scale) as f32).collect();
+        center.resize(self.get_point_dimension(), 0.0);
+        self.rotation.apply(&mut center);
+        center
+    }
+
     /// Under cosine, turns the `point` of a query into that of a query of length `stretch`. All rows
     /// have length 1, so their order stays the same.
     pub(crate) fn stretch_query(&self, point: &mut [f32], stretch: f32) -> DistanceScale {
-        let mut center: Vec<f32> =
-            self.center.iter().map(|&value| (f64::from(value) * self.scale) as f32).collect();
-        center.resize(point.len(), 0.0);
-        self.rotation.apply(&mut center);
-        for (value, center) in point.iter_mut().zip(center) {
+        for (value, center) in point.iter_mut().zip(self.rotate_center()) {
             *value = stretch * (*value + center) - center;
         }
         let max_score = -(f64::from(stretch - 1.0) * self.scale).powi(2) / 2.0;

@@ -52,11 +52,20 @@ pub(super) struct CellEncoder<'a> {
 impl<'a> CellEncoder<'a> {
     pub fn new(model: &'a Model, cluster: ClusterId) -> Self {
         let is_dot = model.transform.metric == Metric::Dot;
-        Self::from_centroid(&model.transform.scan_space, model.get_centroid(cluster), is_dot)
+        let mut centroid = model.get_centroid(cluster).decode();
+        if is_dot {
+            // A score then has the product of the residual with a unit query, and no term of the centroid. For
+            // `compute_outside_gain`, that is as for a centroid opposite to a query like the cluster's rows.
+            let center = model.transform.rotate_center();
+            centroid.iter_mut().zip(center).for_each(|(value, center)| *value += center);
+            let norm = compute_dot(&centroid, &centroid).sqrt().max(f32::MIN_POSITIVE);
+            centroid.iter_mut().for_each(|value| *value /= -norm);
+        }
+        Self::from_centroid(&model.transform.scan_space, centroid, is_dot)
     }
 
-    fn from_centroid(space: &'a ScanSpace, centroid: ScaledCode<'_>, is_dot: bool) -> Self {
-        let mut cluster_centroid = space.project(&centroid.decode());
+    fn from_centroid(space: &'a ScanSpace, centroid: Vec<f32>, is_dot: bool) -> Self {
+        let mut cluster_centroid = space.project(&centroid);
         space.convert_to_query(&mut cluster_centroid);
         let mut cell_centroid = cluster_centroid.clone();
         space.rotate_to_row_axes(&mut cell_centroid);
@@ -65,7 +74,7 @@ impl<'a> CellEncoder<'a> {
             space,
             codec: space.get_codec(),
             cluster_centroid,
-            centroid_point: (space.get_outside_share() > 0.0 && !is_dot).then(|| centroid.decode()),
+            centroid_point: (space.get_outside_share() > 0.0).then_some(centroid),
             norm_weight: f32::from(!is_dot),
             cell_offset: zeros.clone(),
             cell_centroid,
@@ -170,7 +179,7 @@ pub(crate) fn encode_residuals<'a>(
     points: impl Iterator<Item = ScaledCode<'a>>,
     blocks: &mut Vec<u8>,
 ) {
-    let mut encoder = CellEncoder::from_centroid(space, centroid, false);
+    let mut encoder = CellEncoder::from_centroid(space, centroid.decode(), false);
     for (row, point) in points.enumerate() {
         let mut residual = point.decode();
         centroid.negate().add_to(&mut residual);

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use vlake_core::Metric;
-use vlake_vector::{BLOCK_ROW_COUNT, Bf16, select_largest, visit_bits};
+use vlake_vector::{BLOCK_ROW_COUNT, ScanJob, select_largest, visit_bits};
 
 use super::{ScanSection, get_centroid_share};
 use crate::{Model, SegmentInfo};
@@ -24,7 +24,7 @@ fn count_blocks(row_count: u32) -> usize {
 }
 
 /// The index of a row's cell, and that of the row in its segment, as little-endian `u16`.
-type Position = [u8; 4];
+pub(crate) type Position = [u8; 4];
 /// For one block.
 const POSITIONS_SIZE_BYTES: usize = BLOCK_ROW_COUNT * size_of::<Position>();
 
@@ -40,9 +40,9 @@ impl ExtremeRows {
         count_blocks(info.row_count) as u64 * (block_size_bytes + POSITIONS_SIZE_BYTES as u64)
     }
 
-    /// Selects the rows that are farthest from the cluster's centroid, which can exceed its score in any
-    /// direction. Except under dot, half are instead those nearest to the table's center, whose scores are
-    /// high for every query that is unrelated to the cluster.
+    /// Half are the rows with the highest scores for a query at the table's center. Those are high for every query
+    /// that is unrelated to the cluster. The others are the rows that are farthest from the cluster's centroid, which
+    /// can exceed its score in any direction.
     pub fn select(model: &Model, section: &ScanSection) -> Self {
         let codec = model.transform.get_scan_codec();
         let (share, capacity) =
@@ -51,16 +51,16 @@ impl ExtremeRows {
             return Self::default();
         }
         let (mut distances, mut center_scores, mut sources) = (Vec::new(), Vec::new(), Vec::new());
-        for cell in 0..section.get_radii().len() {
-            let [cell_factor, cell_offset] =
-                codec.get_factors(section.get_centroid_blocks(), cell).map(|it| share * it.widen());
+        let [cell_scores, row_scores] = score_center(model, section);
+        for (cell, cell_score) in cell_scores[..section.get_radii().len()].iter().enumerate() {
+            let cell_factor =
+                share * codec.get_factors(section.get_centroid_blocks(), cell)[0].widen();
             let ((start, block), (end, _)) = (section.get_start(cell), section.get_start(cell + 1));
             for (row, slot) in (start..end).zip(block * BLOCK_ROW_COUNT..) {
-                let [factor, offset] =
-                    codec.get_factors(section.get_row_blocks(), slot).map(Bf16::widen);
+                let factor = codec.get_factors(section.get_row_blocks(), slot)[0].widen();
                 // `max` replaces a NaN.
                 let distance = (cell_factor * cell_factor + factor * factor).max(0.0);
-                let center_score = (cell_offset + offset).max(f32::MIN);
+                let center_score = (share * cell_score + row_scores[slot]).max(f32::MIN);
                 // Copies are adjacent, and one stands for all.
                 if (distances.last(), center_scores.last())
                     != (Some(&distance), Some(&center_score))
@@ -76,9 +76,7 @@ impl ExtremeRows {
             return Self::default();
         }
         let mut selected = Vec::with_capacity(capacity);
-        if model.transform.metric != Metric::Dot {
-            visit_bits(select_largest(&center_scores, capacity / 2), |index| selected.push(index));
-        }
+        visit_bits(select_largest(&center_scores, capacity / 2), |index| selected.push(index));
         selected.iter().for_each(|&index| distances[index] = f32::NEG_INFINITY);
         let far_count = capacity.min(sources.len()) - selected.len();
         visit_bits(select_largest(&distances, far_count), |index| selected.push(index));
@@ -98,19 +96,37 @@ impl ExtremeRows {
         &self.0
     }
 
-    /// Each block, with the cell and the row of each of its codes. The bound of a padding code is minus
-    /// infinity.
+    /// Each block, with the position of each of its codes. The bound of a padding code is minus infinity.
     #[inline]
     pub fn list_blocks(
         &self,
         block_size_bytes: usize,
-    ) -> impl Iterator<Item = (&[u8], [(usize, usize); BLOCK_ROW_COUNT])> {
+    ) -> impl Iterator<Item = (&[u8], &[Position])> {
         let block_count = self.0.len() / (block_size_bytes + POSITIONS_SIZE_BYTES);
         let (blocks, positions) = self.0.split_at(block_count * block_size_bytes);
-        let decode = |[a, b, c, d]: Position| {
-            (u16::from_le_bytes([a, b]).into(), u16::from_le_bytes([c, d]).into())
-        };
-        let positions = positions.as_chunks().0.as_chunks::<BLOCK_ROW_COUNT>().0.iter();
-        blocks.chunks_exact(block_size_bytes).zip(positions.map(move |it| it.map(decode)))
+        blocks
+            .chunks_exact(block_size_bytes)
+            .zip(positions.as_chunks().0.chunks_exact(BLOCK_ROW_COUNT))
     }
+}
+
+/// What the code of each cell, and that of each row with its padding, adds to the score of a query at the table's
+/// center. Under dot that query is the center's direction, and otherwise the origin of the point space.
+fn score_center(model: &Model, section: &ScanSection) -> [Vec<f32>; 2] {
+    let (space, codec) = (&model.transform.scan_space, model.transform.get_scan_codec());
+    let mut coordinates = match model.transform.metric {
+        Metric::Dot => space.project(&model.transform.apply_to_center()),
+        Metric::Cosine | Metric::L2 => vec![0.0; codec.get_dimension()],
+    };
+    let score_blocks = |coordinates: &[f32], blocks: &[u8]| {
+        let mut scores = vec![[0.0; BLOCK_ROW_COUNT]; blocks.len() / codec.get_block_size_bytes()];
+        codec
+            .create_tables(coordinates)
+            .score_rows(&ScanJob { blocks, ..ScanJob::default() }, &mut scores);
+        scores.into_flattened()
+    };
+    space.convert_to_query(&mut coordinates);
+    let cell_scores = score_blocks(&coordinates, section.get_centroid_blocks());
+    space.rotate_to_row_axes(&mut coordinates);
+    [cell_scores, score_blocks(&coordinates, section.get_row_blocks())]
 }

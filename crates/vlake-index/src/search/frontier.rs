@@ -97,6 +97,12 @@ impl Frontier {
         1.0 + count_mean_greater(&higher_priorities, &row_priorities)
     }
 
+    /// The number of visited nodes that rank before the last of `nodes`.
+    pub fn find_last_rank(&self, nodes: impl Iterator<Item = u32>) -> usize {
+        let lowest = nodes.map(|node| self.get_priority(node)).fold(f32::INFINITY, f32::min);
+        self.visited_nodes.iter().filter(|&&node| self.get_priority(node) > lowest).count()
+    }
+
     /// The unvisited nodes among the best `target_count`, in increasing order.
     pub fn find_pending(&self, target_count: usize) -> Vec<u32> {
         let masks = select_largest(&self.priorities, target_count);

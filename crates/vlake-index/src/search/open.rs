@@ -164,7 +164,7 @@ impl Query<'_> {
     }
 
     /// Gives [`REQUIRED_PRIORITY`] to each cell with an extreme row whose bound reaches the k-th key of the
-    /// earlier rounds. `scores` are those of the segment's cells.
+    /// earlier rounds, and to all cells of the nearest and the dense clusters. `scores` are those of the segment's cells.
     #[inline]
     fn require_cells(
         &self,
@@ -173,6 +173,12 @@ impl Query<'_> {
         scores: &[f32],
         priorities: &mut [f32],
     ) {
+        // Only a cluster that has outgrown its training, as by copies of one row, has further segments.
+        let is_nearest = round.nearest_cluster == Some(probe.cluster) && scan.ordinal == 0;
+        if is_nearest || round.dense_clusters.contains(&probe.cluster) {
+            let cells = priorities.iter_mut().filter(|priority| **priority > f32::NEG_INFINITY);
+            return cells.for_each(|priority| *priority = REQUIRED_PRIORITY);
+        }
         let Some(threshold) = round.get_threshold() else { return };
         let (codec, cluster_score) = (self.model.transform.get_scan_codec(), probe.centroid.score);
         let squared_distance = self.get_squared_error_scale(cluster_score);
@@ -187,7 +193,9 @@ impl Query<'_> {
         for (blocks, positions) in scan.extreme_rows.list_blocks(codec.get_block_size_bytes()) {
             let job = ScanJob { blocks, margin, outlier_margin, ..ScanJob::default() };
             self.row_tables.score_rows(&job, &mut bounds);
-            for (bound, (cell, row)) in bounds[0].into_iter().zip(positions) {
+            for (bound, &position) in bounds[0].iter().zip(positions) {
+                let position = u32::from_le_bytes(position) as usize;
+                let (cell, row) = (position & 0xffff, position >> 16);
                 let base_score = cluster_score + centroid_share * (scores[cell] - cluster_score);
                 if base_score + bound >= threshold && is_match(row) {
                     priorities[cell] = REQUIRED_PRIORITY;

@@ -31,6 +31,7 @@ use super::router::Router;
 use super::routes::Routes;
 use super::stop_rule::StopRule;
 use super::stretch::{MIN_STRETCHED_DISTANCE, choose_stretch};
+use crate::ClusterId;
 use crate::model::{DistanceScale, MAX_RELIABLE_NORM};
 
 /// The stop rule needs this many samples, even for a smaller `k`.
@@ -46,6 +47,8 @@ const REQUIRED_CELL_FACTOR: f32 = 1.5;
 /// However wrong the forecast is, a shard scans no more cells than the whole search still lacks, or
 /// than this share of the target.
 const MIN_SHARD_SHARE: f32 = 0.3;
+/// See [`Search::add_dense_clusters`].
+const DENSE_RADIUS_RATIO: f32 = 0.25;
 /// The targets grow by this factor for each round that ends with fewer than `k` live rows.
 const SHORTAGE_GROWTH: f32 = 3.0;
 /// A bound that was this many deviations narrower than the deleted rows require is not worth a new search.
@@ -62,6 +65,10 @@ pub struct Search<'a> {
     distance_scale: DistanceScale,
     router: Routes,
     outlying_clusters: OutlyingClusters,
+    /// See [`Round::nearest_cluster`]. The ranking may put it far behind wider clusters, or those of a stretched query.
+    nearest_cluster: Option<ClusterId>,
+    /// See [`Self::add_dense_clusters`].
+    dense_clusters: Vec<ClusterId>,
     /// The rounds that were planned since the start or the last restart.
     round_count: usize,
     /// Best first.
@@ -108,6 +115,8 @@ impl<'a> Search<'a> {
             distance_scale: query.distance_scale,
             router: Routes::Tree(Router::new(query)),
             outlying_clusters: OutlyingClusters::default(),
+            nearest_cluster: None,
+            dense_clusters: Vec::new(),
             round_count: 0,
             candidates: Vec::new(),
             samples: Vec::new(),
@@ -142,6 +151,11 @@ impl<'a> Search<'a> {
         }
         if self.round_count == 0 {
             let mut clusters = self.router.find_seed_clusters(query, &self.rule);
+            let scores = &self.router.get_clusters().scores;
+            let nearest = (0..scores.len()).max_by_key(|&node| get_sort_key(scores[node]));
+            self.nearest_cluster = nearest
+                .filter(|_| !query.is_dot())
+                .map(|node| self.router.get_cluster_id(query.model, node as u32));
             if let Some(stretch) =
                 choose_stretch(query.model, self.router.get_clusters(), &clusters)
             {
@@ -290,6 +304,7 @@ impl<'a> Search<'a> {
         *self = Self {
             discarded_work: self.get_work(),
             min_deviation_count,
+            nearest_cluster: self.nearest_cluster,
             filter_state: std::mem::take(&mut self.filter_state),
             ..search
         };
@@ -362,9 +377,29 @@ impl<'a> Search<'a> {
         self.create_round(query, &nodes, ranking, f32::NEG_INFINITY, cell_count)
     }
 
+    /// A cluster is *dense* if a result lies in a cell that is far narrower than it. The codes of such cells cannot
+    /// tell them apart, and a group of near-duplicates can fill any number. Returns whether it has found a new one.
+    fn add_dense_clusters(&mut self, query: &Query<'_>) -> bool {
+        let (samples, old_count) = (&self.samples, self.dense_clusters.len());
+        // Rows that tie with the last sample are copies, of which the search has enough.
+        let last_key = samples.get(self.get_sample_count() - 1).map_or(f32::MIN, |last| last.key);
+        for row in samples.iter().take(PROMISED_K).filter(|row| row.key > last_key) {
+            let max_radius =
+                DENSE_RADIUS_RATIO * self.router.get_clusters().get_node(row.cluster_node).radius;
+            let cluster = self.router.get_cluster_id(query.model, row.cluster_node);
+            if row.cell.is_some_and(|cell| cell.radius < max_radius)
+                && !self.dense_clusters.contains(&cluster)
+            {
+                self.dense_clusters.push(cluster);
+            }
+        }
+        self.dense_clusters.len() > old_count
+    }
+
     /// Applies the stop rule. Returns `None` if no target exceeds the work so far by `min_growth`.
     fn plan_wide_round(&mut self, query: &Query<'_>, min_growth: f32) -> Option<Round> {
-        let is_seeded = self.round_count == 1;
+        let (is_seeded, has_dense_cluster) =
+            (self.round_count == 1, self.add_dense_clusters(query));
         let sample_count = match is_seeded {
             true => self.rule.k.max(self.rule.parameters.seed_sample_count as usize),
             false => self.get_sample_count(),
@@ -376,9 +411,17 @@ impl<'a> Search<'a> {
             self.work.opened_cell_count as f32 / self.get_probed_cluster_count() as f32;
         self.rule.measure_growth(query, cells_per_cluster);
         let threshold = self.candidates.get(self.rule.k - 1).map_or(f32::MIN, |last| last.key);
-        self.rule.measure_uncertainty(query, threshold, self.outlying_clusters.is_full());
+        self.rule.measure_uncertainty(
+            query,
+            threshold,
+            self.outlying_clusters.get_max_unlisted_distance(),
+        );
+        let result_nodes = samples.iter().take(PROMISED_K).map(|row| row.cluster_node);
+        self.rule.allow_for_rank(self.router.get_clusters().find_last_rank(result_nodes));
+        let mut outlying_clusters = self.outlying_clusters.clone();
+        outlying_clusters.extend(self.nearest_cluster.map(|cluster| (cluster, f32::INFINITY)));
         let outlying_nodes =
-            self.router.find_outlying_nodes(query, &self.rule, &self.outlying_clusters, threshold);
+            self.router.find_outlying_nodes(query, &self.rule, &outlying_clusters, threshold);
         let mut new_nodes = self.router.find_pending_clusters(query, &self.rule, samples);
         new_nodes.retain(|node| !outlying_nodes.contains(node));
         new_nodes.extend(&outlying_nodes);
@@ -402,7 +445,10 @@ impl<'a> Search<'a> {
         let target_count = target_count.max(REQUIRED_CELL_FACTOR * required_count);
 
         let scanned_count = self.work.scanned_cell_count as f32;
-        let needs_cells = required_count.max(target_count / (1.0 + min_growth)) > scanned_count
+        let ranked_count = scanned_count - self.work.required_cell_count as f32;
+        let needs_cells = (has_dense_cluster
+            || required_count > scanned_count
+            || target_count > (1.0 + min_growth) * ranked_count)
             && self.count_unscanned_cells() > 0;
         let min_new_count = (1.0 - self.rule.uncertainty) * min_growth * opened_nodes.len() as f32;
         let needs_clusters = !outlying_nodes.is_empty() || new_nodes.len() as f32 > min_new_count;
@@ -410,13 +456,13 @@ impl<'a> Search<'a> {
             return None;
         }
         // If the last round found fewer cells than predicted, this one asks for as many more.
-        let correction = (self.requested_cell_count / scanned_count.max(1.0)).max(1.0);
+        let correction = (self.requested_cell_count / ranked_count.max(1.0)).max(1.0);
         let requested_count = self.requested_cell_count.max(correction * target_count);
         let forecast = create_forecast(&[opened_nodes, &new_nodes].concat());
         let min_priority =
             forecast.map_or(f32::NEG_INFINITY, |forecast| forecast.find_priority(requested_count));
         self.requested_cell_count = requested_count;
-        let max_cell_count = (target_count - scanned_count).max(MIN_SHARD_SHARE * target_count);
+        let max_cell_count = (target_count - ranked_count).max(MIN_SHARD_SHARE * target_count);
         Some(self.create_round(query, &new_nodes, ranking, min_priority, max_cell_count))
     }
 
@@ -460,6 +506,8 @@ impl<'a> Search<'a> {
             ranking,
             min_priority,
             max_shard_cell_count: max_shard_cell_count.ceil() as usize,
+            nearest_cluster: self.nearest_cluster,
+            dense_clusters: self.dense_clusters.clone(),
             cell_sample_stride: 1 << stride.ilog2(),
             measures_cells: self.moments.is_empty(),
             candidate_count: self.rule.k,

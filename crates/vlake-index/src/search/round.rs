@@ -37,6 +37,10 @@ pub struct Round {
     /// each shard.
     pub(super) min_priority: f32,
     pub(super) max_shard_cell_count: usize,
+    /// A row that equals the query is in this cluster, so the round scans it whole. `None` under dot.
+    pub(super) nearest_cluster: Option<ClusterId>,
+    /// The round scans all segments of these, whatever the priorities of their cells.
+    pub(super) dense_clusters: Vec<ClusterId>,
     /// The result lists one in this many of the scanned cells. A power of two.
     pub(super) cell_sample_stride: u32,
     /// Whether the result has the moments of the cells.
@@ -92,6 +96,7 @@ impl Round {
         Self {
             probes: probes.copied().collect(),
             scanned_masks: masks.copied().collect(),
+            dense_clusters: self.dense_clusters.clone(),
             best_keys: self.best_keys.clone(),
             projection: self.projection.clone(),
             filter: self.filter.as_ref().map(|filter| filter.select(&is_selected)),
@@ -130,6 +135,8 @@ pub struct WorkCounts {
     /// The cells of the opened clusters.
     pub opened_cell_count: u64,
     pub scanned_cell_count: u64,
+    /// Those of the scanned cells that were not selected by their priority.
+    pub required_cell_count: u64,
     pub scanned_row_count: u64,
     /// The only count that depends on how the rounds were split.
     pub refined_row_count: u64,
@@ -139,6 +146,7 @@ impl std::ops::AddAssign for WorkCounts {
     fn add_assign(&mut self, other: Self) {
         self.opened_cell_count += other.opened_cell_count;
         self.scanned_cell_count += other.scanned_cell_count;
+        self.required_cell_count += other.required_cell_count;
         self.scanned_row_count += other.scanned_row_count;
         self.refined_row_count += other.refined_row_count;
     }

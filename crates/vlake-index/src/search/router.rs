@@ -118,7 +118,7 @@ impl Router {
     }
 
     /// Returns the nodes of the unvisited `outlying_clusters` whose farthest row could score above
-    /// `threshold`, and opens their ancestors. The query is one under dot, and has a norm of 1.
+    /// `threshold`, and opens their ancestors. Unless their excess is infinite, the query is one under dot.
     pub fn find_outlying_nodes(
         &mut self,
         query: &Query<'_>,

@@ -21,7 +21,7 @@ pub(super) struct SelectedCell {
     /// Of the cell's code.
     pub factor: Bf16,
     pub extent: CellExtent,
-    /// Whether an extreme row of the cell may be a result. Such a cell does not count against a round's limit.
+    /// Whether the round scans the cell whatever its priority. It does not count against the round's limit.
     pub is_required: bool,
 }
 
@@ -93,6 +93,8 @@ impl Selection {
             let (probe, cells) = (&round.probes[word.probe_index as usize], word.get_positions());
             self.probe_starts[word.probe_index as usize + 1] += 1;
             result.work.scanned_cell_count += cells.len() as u64;
+            let required_cells = self.cells[cells.clone()].iter().filter(|cell| cell.is_required);
+            result.work.required_cell_count += required_cells.count() as u64;
             // A cell is sampled if its index equals its cluster modulo the stride.
             let CellMask { cluster, word_index, bits, .. } = word.mask;
             let shift = (cluster ^ (word_index * u64::BITS)) & (stride - 1);

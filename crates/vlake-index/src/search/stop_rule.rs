@@ -74,9 +74,11 @@ const CENTER_RATIO_END: f32 = 1.1;
 const SINGLED_OUT_START: f32 = 0.5;
 const SINGLED_OUT_END: f32 = 0.9;
 /// These bound the clusters that a search opens without a sign of a result in them, and those that it opens for
-/// rows that are known to exist. They are all clusters of 8 and of 130 million rows.
+/// rows that are known to lie far outside them. They are all clusters of 8 and of 130 million rows.
 const MAX_UNCERTAIN_CLUSTER_COUNT: f32 = 4096.0;
 const MAX_OUTLYING_CLUSTER_COUNT: f32 = 65_536.0;
+/// Two such steps lead from the first to the second.
+const UNCERTAIN_GROWTH: f32 = 4.0;
 
 pub(super) struct StopRule<'a> {
     pub parameters: &'a StopParameters,
@@ -220,24 +222,35 @@ impl<'a> StopRule<'a> {
         (missing_count * compute_ramp(share, SINGLED_OUT_START, SINGLED_OUT_END)) as usize
     }
 
-    /// Call it after [`Self::measure_samples`]. `threshold` is the k-th key. With `has_unlisted_outliers`, any
-    /// cluster may hold a row far beyond its radius.
+    /// Call it after [`Self::measure_samples`]. `threshold` is the k-th key. With `unlisted_distance`, any cluster
+    /// may hold an outlying row, up to that far beyond its radius.
     pub fn measure_uncertainty(
         &mut self,
         query: &Query<'_>,
         threshold: f32,
-        has_unlisted_outliers: bool,
+        unlisted_distance: Option<f32>,
     ) {
         let center_ratio =
             query.half_squared_norm.map_or(0.0, |center_gap| -threshold / center_gap);
-        (self.uncertainty, self.uncertain_cluster_count) = match has_unlisted_outliers {
-            true => (1.0, MAX_OUTLYING_CLUSTER_COUNT),
-            false => {
-                let centrality = compute_ramp(center_ratio, CENTER_RATIO_START, CENTER_RATIO_END);
-                let uncertainty = centrality.max(self.novelty).max(query.rarity);
-                (uncertainty * self.effort.min(1.0), MAX_UNCERTAIN_CLUSTER_COUNT)
-            }
-        };
+        let uncertainty = compute_ramp(center_ratio, CENTER_RATIO_START, CENTER_RATIO_END)
+            .max(self.novelty)
+            .max(query.rarity)
+            .max(f32::from(unlisted_distance.is_some()));
+        self.uncertainty = uncertainty * self.effort.min(1.0);
+        let has_far_rows =
+            unlisted_distance.is_some_and(|it| it > query.model.get_typical_radius());
+        self.uncertain_cluster_count =
+            if has_far_rows { MAX_OUTLYING_CLUSTER_COUNT } else { MAX_UNCERTAIN_CLUSTER_COUNT };
+    }
+
+    /// Call it after [`Self::measure_uncertainty`]. A result from the later half of the clusters that an uncertain
+    /// query opens shows that the unopened ones hold results too.
+    pub fn allow_for_rank(&mut self, result_rank: usize) {
+        while 2.0 * result_rank as f32 > self.uncertain_cluster_count
+            && self.uncertain_cluster_count < MAX_OUTLYING_CLUSTER_COUNT
+        {
+            self.uncertain_cluster_count *= UNCERTAIN_GROWTH;
+        }
     }
 
     /// As [`Self::compute_target`], for a level of the centroid tree that has `node_count` nodes. At an uncertainty of

@@ -215,7 +215,7 @@ fn search_finds_the_neighbors_and_estimates_their_distances() {
             }
         }
         assert!(match_count >= 950, "{metric:?}: {match_count} of 1000");
-        assert!(scanned_row_count < 100 * 6000, "{metric:?}: {scanned_row_count}");
+        assert!(scanned_row_count < 100 * 6500, "{metric:?}: {scanned_row_count}");
     }
 }
 

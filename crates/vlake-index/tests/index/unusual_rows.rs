@@ -13,6 +13,7 @@ use rayon::prelude::*;
 use vlake_core::{FileId, Metric};
 use vlake_index::{MIN_EFFORT, ShardMap};
 use vlake_vector::{Rotation, compute_dot, get_sort_key};
+use vlake_workload::{Generator, Stream};
 
 use crate::filters::{bind_filter, is_match, list_numbers};
 use crate::fixture::{FILE_ROW_COUNT, Index, Training, encode_rows, train_model_with};
@@ -148,22 +149,41 @@ fn query_on_a_rare_dimension_finds_rows_that_are_otherwise_usual() {
     check_rare_dimensions(Metric::Dot, 24, 2.0, false);
 }
 
-#[test]
-fn cross_modal_query_finds_a_few_short_rows() {
-    let (mut rng, row_count) = (create_rng(), get_row_count());
-    let mut rows = generate_embeddings(&mut rng, row_count + QUERY_COUNT, 128);
-    let offset = normalize_vector(&generate_normal(&mut rng, 128));
+/// Returns rows, of which the last `short_count` have a norm of 0.6, and cross-modal queries.
+fn generate_short_rows(row_count: usize, short_count: usize, dimension: usize) -> [Vectors; 2] {
+    let mut rng = create_rng();
+    let mut rows = generate_embeddings(&mut rng, row_count + QUERY_COUNT, dimension);
+    let offset = normalize_vector(&generate_normal(&mut rng, dimension));
     let add_offset =
         |row: Vec<f32>| normalize_vector(&add_vectors(&scale_vector(&row, 0.4), &offset));
     let queries = rows.drain(row_count..).map(add_offset).collect();
-    rows[row_count - 12..].iter_mut().for_each(|row| *row = scale_vector(row, 0.6));
-    check_recall(
-        "short rows",
-        &build_index(Metric::L2, &rows, row_count, true),
+    rows[row_count - short_count..].iter_mut().for_each(|row| *row = scale_vector(row, 0.6));
+    [rows, queries]
+}
+
+#[test]
+fn cross_modal_query_finds_a_few_short_rows() {
+    let [rows, queries] = generate_short_rows(get_row_count(), 12, 128);
+    let index = build_index(Metric::L2, &rows, rows.len(), true);
+    check_recall("short rows", &index, Metric::L2, &rows, &queries);
+}
+
+/// 25,000 small clusters stand for a table of 50 million rows. The short rows are in overlays.
+#[test]
+fn short_rows_in_late_clusters_make_a_search_open_more_of_a_large_table() {
+    const ROW_COUNT: usize = 200_000;
+    let [rows, queries] = generate_short_rows(ROW_COUNT + 40, 40, 128);
+    let training = Training { cluster_row_count: 8, branch_count: 160, ..Training::default() };
+    let model = train_model_with(
         Metric::L2,
-        &rows,
-        &queries,
+        &rows[..ROW_COUNT].concat(),
+        128,
+        ShardMap::Neighboring,
+        training,
     );
+    let entries = encode_rows(&model, &rows.concat(), 128);
+    let index = Index::build(model, &entries, (ROW_COUNT / FILE_ROW_COUNT) as FileId);
+    check_recall("many clusters", &index, Metric::L2, &rows, &queries);
 }
 
 #[test]
@@ -188,17 +208,44 @@ fn mean_of_topic_distributions_finds_the_rows_with_many_topics() {
     }
 }
 
-#[test]
-fn dot_search_finds_long_rows_in_more_clusters_than_the_generation_lists() {
-    const LONG_ROW_COUNT: usize = 60;
-    let (mut rng, row_count) = (create_rng(), get_row_count());
-    let mut rows = generate_embeddings(&mut rng, row_count + LONG_ROW_COUNT + QUERY_COUNT, 128);
-    let queries = rows.split_off(row_count + LONG_ROW_COUNT);
-    rows[row_count..].iter_mut().for_each(|row| *row = scale_vector(row, 2.5));
+/// All rows and queries get `offset` on each value. Then `count` rows are appended that are `factor` times as long.
+fn check_long_rows(dimension: usize, offset: f32, count: usize, factor: f32) {
+    let (mut rng, row_count) = (create_rng(), get_row_count() * 128 / dimension);
+    let mut rows = generate_embeddings(&mut rng, row_count + count + QUERY_COUNT, dimension);
+    let offset = vec![offset; dimension];
+    rows.iter_mut().for_each(|row| *row = normalize_vector(&add_vectors(row, &offset)));
+    let queries = rows.split_off(row_count + count);
+    rows[row_count..].iter_mut().for_each(|row| *row = scale_vector(row, factor));
     for is_folded in [false, true] {
         let index = build_index(Metric::Dot, &rows, row_count, is_folded);
         check_recall(&format!("is_folded {is_folded}"), &index, Metric::Dot, &rows, &queries);
     }
+}
+
+#[test]
+fn dot_search_finds_long_rows_in_more_clusters_than_the_generation_lists() {
+    check_long_rows(128, 0.0, 60, 2.5);
+}
+
+#[test]
+fn dot_search_finds_slightly_longer_rows_among_rows_with_a_large_offset() {
+    check_long_rows(128, 0.2, 12, 1.15);
+    // The rows hardly vary along the offset, so it lies outside the scan space.
+    check_long_rows(512, 0.1, 12, 1.15);
+}
+
+/// The ranking alone misses about 20 of these rows at this effort. A few remain whose two nearest clusters tie.
+#[test]
+fn search_for_the_vector_of_a_row_scans_the_cluster_of_that_row() {
+    let values = Generator::new(5, 64).generate_rows(Stream::Base, 0..get_row_count());
+    let rows: Vectors = values.outer_iter().map(|row| row.to_vec()).collect();
+    let index = build_index(Metric::Cosine, &rows, rows.len(), true);
+    let is_missed = |number: &usize| {
+        let neighbors = run_search(&index, &rows[*number], Request { effort: 0.1, ..REQUEST }).0;
+        !list_numbers(&neighbors).contains(number)
+    };
+    let missed: Vec<usize> = (0..100_000).into_par_iter().filter(is_missed).collect();
+    assert!(missed.len() <= 3, "{missed:?}");
 }
 
 /// A row that one page misses stays among the nearest matches of all later pages.

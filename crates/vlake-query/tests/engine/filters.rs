@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use metrics_exporter_prometheus::PrometheusBuilder;
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 use vlake_api::{RowFormat, SearchRequest, SearchResponse};
@@ -14,7 +14,7 @@ use vlake_storage::DiskCache;
 
 use crate::attributes::set_attributes;
 use crate::harness::{BASE_ROW_COUNT, K, TABLE, TestCluster, TestNode, list_ids};
-use crate::recall::{enable_monitor, publish_index_that_lacks_rows};
+use crate::recall::{BAD_EFFORT, commit_bad_effort, enable_monitor, publish_index_that_lacks_rows};
 
 const ROW_COUNT: usize = BASE_ROW_COUNT + 1000;
 
@@ -198,6 +198,66 @@ async fn attributes_survive_folds_and_rebuilds_and_a_warm_node_reads_none_from_t
     }
 }
 
+/// Searches for each query with one of `filters`. Returns the monitor's recall of that class, and the true one.
+async fn run_filtered_monitor(
+    cluster: &mut TestCluster,
+    metrics: &PrometheusHandle,
+    filters: [&str; 2],
+    uses_brute_force: bool,
+) -> (f64, f64) {
+    // The monitor first decides after a quarter of its window.
+    let window_size = 4 * cluster.queries.len();
+    let configure = |options: &mut NodeOptions| {
+        enable_monitor(options);
+        options.query.max_brute_force_read_count = if uses_brute_force { 100 } else { 0 };
+        options.query.monitor_window_size = window_size;
+        options.query.table_discovery_interval = Duration::from_secs(3600);
+    };
+    let node = cluster.start_node("query", Role::Query, configure).await;
+    let mut found_count = 0;
+    for (vector, filter) in cluster.queries.iter().zip(filters.iter().cycle()) {
+        let request = create_request(vector, filter);
+        let search =
+            async |request| list_ids(&node.node.search(TABLE, request).await.unwrap().results);
+        let expected = search(SearchRequest { exact: true, ..request.clone() }).await;
+        found_count += search(request).await.iter().filter(|id| expected.contains(id)).count();
+        sleep(Duration::from_millis(250)).await;
+    }
+    let text = metrics.render();
+    let line = text.lines().find(|line| line.starts_with("vlake_query_min_class_recall"));
+    let actual: f64 = line.unwrap().rsplit(' ').next().unwrap().parse().unwrap();
+    let expected = found_count as f64 / (K * cluster.queries.len()) as f64;
+    (actual, expected)
+}
+
+#[tokio::test(start_paused = true)]
+async fn monitor_raises_the_effort_for_filtered_searches_with_low_recall() {
+    for uses_brute_force in [true, false] {
+        let recorder = PrometheusBuilder::new().build_recorder();
+        let _guard = metrics::set_default_local_recorder(&recorder);
+        let (mut cluster, indexer) = create_table().await;
+        indexer.node.stop().await;
+        commit_bad_effort(&cluster).await;
+        let filters = ["remainder < 60", "remainder < 80"];
+        let (actual, expected) =
+            run_filtered_monitor(&mut cluster, &recorder.handle(), filters, uses_brute_force).await;
+        assert!(
+            expected < 0.9 && (actual - expected).abs() < 0.01,
+            "{actual}, expected {expected}"
+        );
+
+        cluster
+            .wait_for_head(|head| head.get_generation().unwrap().search_effort > BAD_EFFORT)
+            .await;
+        let status = cluster.writer.node.get_table_status(TABLE).await.unwrap().recall.unwrap();
+        let class = status.classes.iter().find(|class| class.name == "filtered").unwrap();
+        assert!(
+            class.recall >= 0.95 && class.query_count == cluster.queries.len() as u64,
+            "{status:?}"
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn monitor_measures_filtered_searches_against_their_matches_as_a_class() {
     // A reference search cannot see lost rows, so it gets the sound index.
@@ -209,30 +269,10 @@ async fn monitor_measures_filtered_searches_against_their_matches_as_a_class() {
         if uses_brute_force {
             publish_index_that_lacks_rows(&mut cluster).await;
         }
-        // The monitor first decides after a quarter of its window.
-        let window_size = 4 * cluster.queries.len();
-        let configure = |options: &mut NodeOptions| {
-            enable_monitor(options);
-            options.query.max_brute_force_read_count = if uses_brute_force { 100 } else { 0 };
-            options.query.monitor_window_size = window_size;
-            options.query.table_discovery_interval = Duration::from_secs(3600);
-        };
-        let node = cluster.start_node("query", Role::Query, configure).await;
-        let mut found_count = 0;
         // The lost rows have no remainder.
         let filters = ["remainder < 30 OR remainder IS NULL", "remainder = 7"];
-        for (vector, filter) in cluster.queries.iter().zip(filters.iter().cycle()) {
-            let request = create_request(vector, filter);
-            let search =
-                async |request| list_ids(&node.node.search(TABLE, request).await.unwrap().results);
-            let expected = search(SearchRequest { exact: true, ..request.clone() }).await;
-            found_count += search(request).await.iter().filter(|id| expected.contains(id)).count();
-            sleep(Duration::from_millis(250)).await;
-        }
-        let text = recorder.handle().render();
-        let line = text.lines().find(|line| line.starts_with("vlake_query_min_class_recall"));
-        let actual: f64 = line.unwrap().rsplit(' ').next().unwrap().parse().unwrap();
-        let expected = found_count as f64 / (K * cluster.queries.len()) as f64;
+        let (actual, expected) =
+            run_filtered_monitor(&mut cluster, &recorder.handle(), filters, uses_brute_force).await;
         assert_eq!(expected < 0.75, uses_brute_force, "{expected}");
         assert!((actual - expected).abs() < 0.005, "{actual}, expected {expected}");
         if uses_brute_force {

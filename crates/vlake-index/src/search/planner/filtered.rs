@@ -188,6 +188,8 @@ impl Search<'_> {
             ranking: self.rule.measure_ranking(&[], f32::MIN),
             min_priority: f32::INFINITY,
             max_shard_cell_count: 0,
+            nearest_cluster: None,
+            dense_clusters: Vec::new(),
             cell_sample_stride: 1,
             measures_cells: false,
             candidate_count: self.rule.k,

@@ -1,0 +1,15 @@
+# Rows far larger than the median row lost their recall
+
+**Found by** an independent tester of request histories (a model).
+
+**Symptom.** Under `dot`, a table with 70% of its rows at about 1e-15 and the others at about 1 had a recall of 0.05. Rows of about 1 that were appended to an index of rows of about 1e-13 had 0.32 under `l2`, with wrong distances.
+
+**Cause.** The transform scales the median row to a norm of 1, and clamps coordinates at 1e12 so that their squares stay finite. Larger rows and queries became sign vectors, and no search noticed.
+
+**Fix.** A search whose query or results lie beyond a tenth of that limit scans the covered files exactly.
+
+**What remains.** Under `dot`, a search sees a clamped row only if its sign vector scores high. If a table has just a few such rows and none of them does, the search can miss one whose true score is high.
+
+**Cost.** Each such search costs as much as one with `exact`. Under `dot`, one such row is a result of about half of all searches, until it is deleted.
+
+**Test.** `appended_rows_beyond_the_range_of_the_coordinates` in `vlake-node`.
