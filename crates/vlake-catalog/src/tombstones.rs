@@ -55,7 +55,8 @@ struct Layer {
     batch_size_bytes: usize,
     /// For each id, the index of each batch that no later one supersedes, and its index in that batch.
     /// A decoded layer has none at first, because GC decodes checkpoints and looks up no id.
-    positions: OnceLock<HashTable<(u32, u32)>>,
+    /// Layers that differ only in the files of their batches share it.
+    positions: Arc<OnceLock<HashTable<(u32, u32)>>>,
 }
 
 impl Layer {
@@ -68,7 +69,7 @@ impl Layer {
     fn without_table(batches: Vec<TombstoneBatch>) -> Self {
         let id_count = batches.iter().map(|batch| batch.ids.len()).sum();
         let batch_size_bytes = batches.iter().map(measure_batch).sum();
-        Self { batches, id_count, batch_size_bytes, positions: OnceLock::new() }
+        Self { batches, id_count, batch_size_bytes, positions: Arc::default() }
     }
 
     fn get_positions(&self) -> &HashTable<(u32, u32)> {
@@ -169,10 +170,16 @@ impl Tombstones {
 
     /// The memory that `self` holds and `next`, the tombstones of a later snapshot, does not share.
     pub fn measure_replaced_bytes(&self, next: &Self) -> usize {
-        let is_replaced =
-            |layer: &&Arc<Layer>| !next.layers.iter().any(|it| Arc::ptr_eq(it, layer));
-        let tables =
-            self.layers.iter().filter(is_replaced).map(|layer| layer.get_table_size_bytes());
+        let measure_layer = |layer: &Arc<Layer>| match next
+            .layers
+            .iter()
+            .find(|it| Arc::ptr_eq(&it.positions, &layer.positions))
+        {
+            None => layer.get_table_size_bytes(),
+            Some(successor) if Arc::ptr_eq(successor, layer) => 0,
+            Some(_) => size_of_val(&*layer.batches),
+        };
+        let tables = self.layers.iter().map(measure_layer);
         let kept_snapshot = next.iterate_batches().next().map_or(SnapshotId::MAX, |it| it.snapshot);
         let retired = self.iterate_batches().take_while(|batch| batch.snapshot < kept_snapshot);
         tables.chain(retired.map(measure_batch)).sum()
@@ -227,7 +234,9 @@ impl Tombstones {
                     },
                 }
             };
-            *layer = Arc::new(Layer::new(layer.batches.iter().map(extend_batch).collect()));
+            // A batch that superseded another still does, so the hash table stays valid.
+            let batches = layer.batches.iter().map(extend_batch).collect();
+            *layer = Arc::new(Layer { batches, positions: layer.positions.clone(), ..**layer });
         }
     }
 

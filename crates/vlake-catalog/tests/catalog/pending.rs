@@ -1,6 +1,6 @@
 //! Writes that are invisible until an index operation or a release.
 
-use vlake_catalog::{BacklogLimits, Operation, Receipt, Snapshot};
+use vlake_catalog::{BacklogLimits, CatalogOptions, Operation, Receipt, Snapshot};
 use vlake_core::{ErrorKind, RowIdRef};
 
 use crate::harness::*;
@@ -143,4 +143,23 @@ async fn checkpoints_write_old_tombstones_once_and_drop_the_retired_ones() {
     node.expire_history().await;
     assert_eq!(fixture.list_paths(".tombstones").await, [""; 0]);
     assert_eq!(fixture.start_node().await.read_ids().await, Vec::from_iter(60..100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn release_shares_the_hash_tables_of_the_tombstones() {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let node = fixture.start_node().await;
+    for id in 0..20 {
+        node.commit(node.stage_append(&[id]).await.with_limits(BacklogLimits::ZERO)).await.unwrap();
+    }
+    node.delete(&Vec::from_iter(1..10_000)).await;
+    let (head, size_bytes) = (node.get_head().await, node.table.measure_tombstone_bytes());
+    for first_file_id in 0..20 {
+        let files = head.get_files(first_file_id..first_file_id + 1).await.unwrap();
+        node.commit(Operation::ReleaseWrite { first_file_id, files }).await.unwrap();
+    }
+    // The recent snapshots would each hold a table that a release had rebuilt.
+    assert!(node.table.measure_tombstone_bytes() < size_bytes + size_bytes / 10);
+    let head = node.get_head().await;
+    assert!((0..20).all(|id| is_hidden(&head, id, 20 + id as u32) == (id > 0)));
 }
