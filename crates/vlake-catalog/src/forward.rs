@@ -135,7 +135,9 @@ impl Table {
                 outcome = self.commit_locally(submission.clone()) => return outcome,
             };
             let call = self.send_submission(&peers.cluster, &winner, submission, schedule);
-            if let Ok(Ok(outcome)) = timeout(schedule.hedge_delay, call).await {
+            // Leaves time for a direct commit, also after a second `hedge_delay`.
+            let call_timeout = schedule.hedge_delay.min(schedule.deadline.get_remaining_time() / 2);
+            if let Ok(Ok(outcome)) = timeout(call_timeout, call).await {
                 return Ok(outcome);
             }
             excluded.push(winner);

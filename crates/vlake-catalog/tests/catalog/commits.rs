@@ -693,6 +693,40 @@ async fn many_senders_commit_in_time_when_the_committer_loses_a_distant_store() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn sender_commits_in_time_when_both_the_committer_and_the_last_writer_stall() {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let committer = fixture.start_member(&[Role::Ingest]).await;
+    let writer = fixture.start_member(&[Role::Query]).await;
+    let sender = fixture.start_member(&[Role::Query]).await;
+    sleep(Duration::from_secs(6)).await;
+    // The sender's first direct put, which begins while it looks for the last writer, fails.
+    let first_fault = Mutex::new(Some(Fault::Fail));
+    sender.store.set_fault_hook(move |request| {
+        let delay = Fault::PauseBefore(sleep(Duration::from_millis(30)).boxed());
+        is_log_put(&request).then(|| first_fault.lock().take().unwrap_or(delay))
+    });
+    // Each stores one entry. That of the committer doubles the wait of the sender, which has begun.
+    for node in [&committer, &writer] {
+        let first_delay = Mutex::new(Some(Duration::from_millis(20)));
+        node.store.set_fault_hook(move |request| {
+            is_log_put(&request).then(|| {
+                let delay = first_delay.lock().take().unwrap_or(Duration::from_secs(60));
+                Fault::PauseBefore(sleep(delay).boxed())
+            })
+        });
+    }
+    let send = async {
+        sleep(Duration::from_millis(10)).await;
+        assert_commit_in_time(&sender, Duration::ZERO).await;
+    };
+    let write = async {
+        sleep(Duration::from_millis(200)).await;
+        writer.delete(&[3]).await;
+    };
+    join3(committer.delete(&[2]), send, write).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_that_is_cut_off_from_a_busy_committer_commits_in_time_on_a_distant_store() {
     let (round_trip, fixture) = (
         Duration::from_millis(120),
