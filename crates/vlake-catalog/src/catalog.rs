@@ -7,7 +7,7 @@ use futures::future::RemoteHandle;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, Resource, Result};
 use vlake_storage::Store;
@@ -144,7 +144,9 @@ impl Catalog {
         paths::validate_table_name(name)?;
         settings.validate()?;
         validate_definitions(attributes, &settings)?;
-        self.check_foreign_objects(name).await?;
+        if self.find_open_table(name).is_none_or(|table| table.get_cached_head().is_err()) {
+            self.check_foreign_objects(name).await?;
+        }
         self.insert_table(name).commit_creation(settings, attributes, key).await
     }
 
@@ -156,9 +158,10 @@ impl Catalog {
             let (below, at) = future::try_join(listing.try_next(), store.head(&path)).await?;
             Ok::<_, Error>(below.or(at))
         };
-        let objects =
-            future::try_join_all(paths::list_managed_paths(name).map(find_object)).await?;
-        let Some(object) = objects.into_iter().flatten().next() else { return Ok(()) };
+        let managed = future::try_join_all(paths::list_managed_paths(name).map(find_object));
+        // MinIO leaves a directory out of a listing if an object has the same path.
+        let (objects, at_name) = future::try_join(managed, store.head(name)).await?;
+        let Some(object) = at_name.or(objects.into_iter().flatten().next()) else { return Ok(()) };
         // Read last: a table's first object is its first entry, so a concurrent creation passes.
         let first_entry = store.get_if_present(&paths::format_entry_path(name, 1)).await?;
         if first_entry.is_some_and(|content| decode_entry(1, &content).is_ok()) {
@@ -217,32 +220,38 @@ impl Catalog {
     /// The sorted names of the tables that exist.
     pub async fn list_tables(&self) -> Result<Vec<String>> {
         self.open_all_logs().await?;
-        self.list_open_tables(|table| async move { table.refresh_head().await }).await
+        self.list_open_tables(|table| async move {
+            match table.refresh_head().await {
+                Err(error) if error.kind() == ErrorKind::Unavailable => Err(error),
+                // A table whose log is damaged must not hide the others.
+                result => Ok(result.is_err() || table.get_cached_head().is_ok()),
+            }
+        })
+        .await
     }
 
     /// As [`Self::list_tables`], for background work. It seldom reads the store, so it can be late
-    /// about a change that was not announced.
+    /// about a change that was not announced. It includes the tables whose log is slow or unavailable.
     pub async fn list_known_tables(&self) -> Result<Vec<String>> {
         self.poll_logs().await?;
         let poll_if_absent = |table: Table| async move {
-            if table.get_cached_head().is_ok() { Ok(()) } else { table.poll_head().await }
+            if table.get_cached_head().is_ok() {
+                return Ok(true);
+            }
+            let result = timeout(table.get_options().request_timeout, table.poll_head()).await;
+            Ok(!matches!(result, Ok(Ok(()))) || table.get_cached_head().is_ok())
         };
         self.list_open_tables(poll_if_absent).await
     }
 
-    /// The sorted names of the open tables that exist after `update_head`.
-    async fn list_open_tables<Update: Future<Output = Result<()>> + Send>(
+    /// The sorted names of the open tables that satisfy `is_listed`.
+    async fn list_open_tables<Check: Future<Output = Result<bool>> + Send>(
         &self,
-        update_head: impl Fn(Table) -> Update + Sync,
+        is_listed: impl Fn(Table) -> Check + Sync,
     ) -> Result<Vec<String>> {
-        let update_head = &update_head;
+        let is_listed = &is_listed;
         let find_name = |table: Table| async move {
-            match update_head(table.clone()).await {
-                Err(error) if error.kind() == ErrorKind::Unavailable => Err(error),
-                // A table whose log is damaged must not hide the others.
-                result => Ok((result.is_err() || table.get_cached_head().is_ok())
-                    .then(|| table.get_name().to_owned())),
-            }
+            Ok::<_, Error>(is_listed(table.clone()).await?.then(|| table.get_name().to_owned()))
         };
         let names = stream::iter(self.list_open_logs()).map(find_name);
         let names: Vec<_> = names.buffered(REQUEST_CONCURRENCY).boxed().try_collect().await?;

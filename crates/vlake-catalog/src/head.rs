@@ -1,14 +1,16 @@
 //! The newest state that a node has read, and how it follows the log. Only durable entries enter it.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{TryStreamExt, future};
 use parking_lot::RwLock;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::Instant;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
+use crate::command::Payload;
 use crate::log::{Body, Entry, LoadedEntry, Log};
 use crate::objects::{FORMAT_VERSION, Objects};
 use crate::state::State;
@@ -80,29 +82,30 @@ impl History {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct HeadCache {
     log: Log,
-    history: RwLock<History>,
+    history: Arc<RwLock<History>>,
     pub watch: watch::Sender<Option<Snapshot>>,
     /// Apart from `watch`, whose subscribers make the table poll the log.
     id_watch: watch::Sender<SnapshotId>,
     /// These two only avoid duplicate work: every node derives the same state from an entry.
-    apply_lock: Mutex<()>,
-    catch_up_lock: Mutex<()>,
+    apply_lock: Arc<Mutex<()>>,
+    catch_up_lock: Arc<Mutex<()>>,
     /// The time from which a probe must check the log's end again.
-    next_check_at: RwLock<Instant>,
+    next_check_at: Arc<RwLock<Instant>>,
 }
 
 impl HeadCache {
     pub fn new(log: Log) -> Self {
         Self {
             log,
-            history: RwLock::default(),
+            history: Arc::default(),
             watch: watch::Sender::new(None),
             id_watch: watch::Sender::new(0),
-            apply_lock: Mutex::default(),
-            catch_up_lock: Mutex::default(),
-            next_check_at: Instant::now().into(),
+            apply_lock: Arc::default(),
+            catch_up_lock: Arc::default(),
+            next_check_at: Arc::new(Instant::now().into()),
         }
     }
 
@@ -212,7 +215,11 @@ impl HeadCache {
         if entry.snapshot != self.get_id() + 1 {
             return Ok(());
         }
-        self.advance_loaded(self.log.load_entry(entry).await?).await
+        let has_side_object = matches!(&entry.body, Body::Commands { commands, .. }
+            if commands.iter().any(|command| matches!(command.payload, Payload::SideObject(_))));
+        let cache = self.clone();
+        let load = async move { cache.advance_loaded(cache.log.load_entry(entry).await?).await };
+        if has_side_object { self.run_detached(load).await } else { load.await }
     }
 
     async fn advance_loaded(&self, loaded: LoadedEntry) -> Result<()> {
@@ -289,7 +296,7 @@ impl HeadCache {
     /// If entry `first_id` exists, searches for the head from there, and replays to it from the cached
     /// head or from its checkpoint. Fails if that needs a lost entry.
     pub async fn catch_up(&self, first_id: SnapshotId) -> Result<()> {
-        let _guard = self.catch_up_lock.lock().await;
+        let guard = self.catch_up_lock.clone().lock_owned().await;
         let head = self.get();
         let first_id = first_id.max(head.id + 1);
         let (is_present, ()) =
@@ -301,6 +308,26 @@ impl HeadCache {
             0 => self.log.find_last_entry(first_id).await?,
             _ => self.log.find_head_behind_lost_entry(first_id).await?,
         };
+        let cache = self.clone();
+        self.run_detached(async move {
+            let _guard = guard;
+            cache.load_head(head, id).await
+        })
+        .await
+    }
+
+    /// `load` outlives a caller that times out. Otherwise a long one would restart forever.
+    async fn run_detached(
+        &self,
+        load: impl Future<Output = Result<()>> + Send + 'static,
+    ) -> Result<()> {
+        let (sender, result) = oneshot::channel();
+        self.log.objects.environment.spawn(async move { drop(sender.send(load.await)) });
+        result.await.unwrap_or_else(|_| Err(Error::unavailable("node is shutting down")))
+    }
+
+    /// Moves from `head` to the existing entry `id`.
+    async fn load_head(&self, head: Head, id: SnapshotId) -> Result<()> {
         let cached = head.snapshot.map(|snapshot| snapshot.get_state().clone());
         let (start, ()) =
             future::try_join(self.log.load_start(id, cached), self.log.sync(id)).await?;

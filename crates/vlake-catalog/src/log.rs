@@ -384,9 +384,18 @@ impl Log {
 
     /// Replays the entries after `state`, up to the existing snapshot `id` of the same table.
     pub async fn replay_until(&self, mut state: State, id: SnapshotId) -> Result<State> {
-        let mut entries = self.stream_entries(state.id + 1..=id);
-        while let Some(loaded) = entries.try_next().await? {
-            state = self.replay(state, &loaded).await?;
+        while state.id < id {
+            let (start_id, mut entries) = (state.id, self.stream_entries(state.id + 1..=id));
+            while let Some(loaded) = entries.next().await {
+                match loaded {
+                    Ok(loaded) => state = self.replay(state, &loaded).await?,
+                    // Reads also time out while a slow entry is applied. The progress is kept.
+                    Err(error) if error.kind() == ErrorKind::Unavailable && state.id > start_id => {
+                        break;
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
         }
         let tombstones = state.tombstones.clone();
         let is_large = tombstones.count_ids() > MAX_INLINE_TOMBSTONE_COUNT;

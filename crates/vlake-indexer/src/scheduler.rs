@@ -91,7 +91,10 @@ async fn update_tables(
         if tasks.contains_key(&name) {
             continue;
         }
-        match catalog.open_table(&name).await {
+        // A table that is slow to load must not delay the others. Its load continues.
+        let opening = timeout(node.options.discovery_interval, catalog.open_table(&name));
+        let Ok(result) = opening.await else { continue };
+        match result {
             Ok(table) => {
                 tasks.insert(name, node.environment.spawn_scoped(run_table(node.clone(), table)));
             }

@@ -121,6 +121,15 @@ async fn key_of_a_dropped_table_commits_nothing_until_it_expires() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn table_is_not_created_with_the_name_of_an_object() {
+    let fixture = Fixture::new().await;
+    fixture.store.put("genome", "foreign".into()).await.unwrap();
+    let result = fixture.create_catalog().create_table("genome", TableSettings::new(4), None).await;
+    assert_eq!(get_error_kind(result), Some(ErrorKind::InvalidArgument));
+    assert!(fixture.store.list_all("genome").await.unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn table_is_not_created_over_foreign_objects() {
     let fixture = Fixture::new().await;
     let catalog = fixture.start_node().await.catalog;

@@ -11,6 +11,7 @@ mod model;
 mod pending;
 mod removal;
 mod rules;
+mod slow_loads;
 mod snapshots;
 mod toy_index;
 mod write_admission;

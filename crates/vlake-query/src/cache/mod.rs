@@ -147,15 +147,17 @@ impl Cache {
     }
 
     async fn open_all_tables(self: &Arc<Self>) -> Result<()> {
-        let mut is_complete = true;
+        let mut result = Ok(());
         for name in self.catalog.list_known_tables().await? {
             // One table that is damaged or was dropped meanwhile must not keep the others cold.
             if let Err(error) = self.follow_table(&name).await {
                 tracing::warn!(table = name, %error, "could not open a table");
-                is_complete &= error.kind() != ErrorKind::Unavailable;
+                if error.kind() == ErrorKind::Unavailable {
+                    result = Err(error);
+                }
             }
         }
-        self.planner.record_table_listing(is_complete);
-        Ok(())
+        self.planner.record_table_listing(result.is_ok());
+        result
     }
 }

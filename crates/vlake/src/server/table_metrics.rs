@@ -29,7 +29,9 @@ async fn start_reporters(
 ) -> Result<()> {
     tasks.retain(|_, task| !task.is_finished());
     for name in catalog.list_known_tables().await? {
-        let table = catalog.open_table(&name).await?;
+        let Ok(Ok(table)) = timeout(DISCOVERY_INTERVAL, catalog.open_table(&name)).await else {
+            continue;
+        };
         tasks.entry(name).or_insert_with(|| tokio::spawn(report_table(table)));
     }
     Ok(())

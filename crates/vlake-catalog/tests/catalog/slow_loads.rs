@@ -1,0 +1,79 @@
+//! Logs that take longer to load than a probe may.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::{sleep, timeout};
+use vlake_catalog::{Catalog, CatalogOptions, TableSettings};
+use vlake_core::{Environment, ErrorKind, SnapshotId};
+use vlake_storage::{Fault, InstrumentedStore, RequestKind};
+
+use crate::harness::*;
+
+/// Exceeds `operation_timeout`.
+const READ_DURATION: Duration = Duration::from_secs(45);
+
+fn create_cold_catalog(fixture: &Fixture) -> (Catalog, Arc<InstrumentedStore>) {
+    let environment = Environment::for_test(u64::MAX);
+    let store = Arc::new(InstrumentedStore::new(fixture.store.clone(), environment.clone()));
+    (Catalog::new(environment, store.clone(), None, fixture.options.clone()), store)
+}
+
+fn delay_reads(store: &InstrumentedStore, extension: &'static str) {
+    store.set_fault_hook(move |request| {
+        request.path.ends_with(extension).then(|| Fault::Hold(sleep(READ_DURATION).boxed()))
+    });
+}
+
+/// Repeats a call with a deadline of 3 s, for up to 5 minutes.
+async fn wait_for_fresh_head(catalog: &Catalog) -> SnapshotId {
+    let read_head = async || catalog.open_table(TABLE).await?.get_fresh_head().await;
+    for _ in 0..100 {
+        match timeout(Duration::from_secs(3), read_head()).await {
+            Ok(Ok(head)) => return head.get_id(),
+            Ok(Err(error)) => assert_eq!(error.kind(), ErrorKind::Unavailable),
+            Err(_) => {}
+        }
+    }
+    panic!("the table does not load");
+}
+
+#[tokio::test(start_paused = true)]
+async fn load_that_outlasts_a_probe_completes_and_delays_no_other_table() {
+    let fixture = Fixture::new().await;
+    let writer = fixture.start_node().await;
+    writer.force_checkpoint(&fixture.options).await;
+    writer.catalog.create_table("other", TableSettings::new(4), None).await.unwrap();
+    let (catalog, store) = create_cold_catalog(&fixture);
+    delay_reads(&store, ".checkpoint");
+    let names = timeout(Duration::from_secs(3), catalog.list_known_tables()).await;
+    assert_eq!(names.unwrap().unwrap(), [TABLE, "other"]);
+    assert_eq!(wait_for_fresh_head(&catalog).await, writer.get_head().await.get_id());
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_that_outlasts_a_probe_is_applied() {
+    let fixture = Fixture::new().await;
+    let (writer, reader) = (fixture.start_node().await, fixture.start_node().await);
+    delay_reads(&reader.store, ".change");
+    let receipt = writer.delete(&Vec::from_iter(0..1000)).await;
+    assert_eq!(wait_for_fresh_head(&reader.catalog).await, receipt.snapshot);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replay_keeps_its_progress_after_a_failed_read() {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let writer = fixture.start_node().await;
+    for id in 0..200 {
+        writer.delete(&[id]).await;
+    }
+    let ((catalog, store), read_count) = (create_cold_catalog(&fixture), AtomicUsize::new(0));
+    store.set_fault_hook(move |request| {
+        (request.kind == RequestKind::Get
+            && read_count.fetch_add(1, Ordering::Relaxed) % 150 == 149)
+            .then_some(Fault::Fail)
+    });
+    assert_eq!(wait_for_fresh_head(&catalog).await, 201);
+}
