@@ -287,6 +287,11 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
         replacement.inspect(|replacement| replacement.take_effect(state));
         return Ok(());
     }
+    if is_acknowledged && !state.is_entry_before_v3 {
+        let receipt = Receipt { snapshot: state.id, row_count, first_file_id: file_ids.start };
+        let record = KeyRecord::Commit { content_hash: 0, receipt };
+        state.recent_keys.insert(Key::for_acknowledged_write(file_ids.start), record);
+    }
     state.pending.push(PendingWrite {
         file_ids,
         row_count,

@@ -34,6 +34,11 @@ impl Key {
     pub fn for_pending_write(first_file_id: FileId) -> Self {
         Self(xxh3_128_with_seed(&first_file_id.to_le_bytes(), 2).to_be_bytes())
     }
+
+    /// It has a record if the write was acknowledged with its commit, before it was visible.
+    pub fn for_acknowledged_write(first_file_id: FileId) -> Self {
+        Self(xxh3_128_with_seed(&first_file_id.to_le_bytes(), 3).to_be_bytes())
+    }
 }
 
 impl From<Key> for u128 {

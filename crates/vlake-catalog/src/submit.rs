@@ -203,6 +203,13 @@ impl Table {
         Ok(Some(found.unwrap_or(receipt)))
     }
 
+    /// Whether the write of `receipt` was acknowledged with its commit, while it was pending.
+    pub async fn is_acknowledged_early(&self, seen: &Snapshot, receipt: Receipt) -> Result<bool> {
+        let key =
+            CommitKey { key: Key::for_acknowledged_write(receipt.first_file_id), content_hash: 0 };
+        Ok(self.search_head(seen, &key, &[], receipt.snapshot - 1).await?.1.is_some())
+    }
+
     /// As [`Self::find_visible_receipt`] for a table that has been dropped since. Fails with
     /// `TableNotFound` if the rows never became visible.
     pub async fn find_receipt_before_drop(&self, receipt: Receipt) -> Result<Receipt> {

@@ -121,7 +121,7 @@ impl IndexGate {
         arrived_at: Instant,
     ) -> Result<Receipt> {
         let write = seen.get_pending_writes().find_write(receipt.first_file_id);
-        if is_deferred && write.is_none_or(|write| write.is_acknowledged) {
+        if is_deferred && table.is_acknowledged_early(&seen, receipt).await? {
             return Ok(receipt);
         }
         if let Some(write) = write {

@@ -264,7 +264,8 @@ fn deferred_repetition_of_a_pending_append_returns_only_when_it_is_visible() {
             let (first, repeated, ()) = futures::join!(append(false), repeat_and_delete, release);
             let response = simulation.get_machine(0).search(Query::default()).await?;
             assert_eq!(response.results.len(), LOADED_IDS.count());
-            assert_eq!(first?.snapshot, repeated?.snapshot);
+            let snapshot = first?.snapshot;
+            assert_eq!([repeated?.snapshot, append(true).await?.snapshot], [snapshot; 2]);
             Ok(())
         });
     }
