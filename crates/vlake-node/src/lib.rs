@@ -238,7 +238,10 @@ impl Node {
             let table = self.shared.catalog.open_table(table).await?;
             let head = table.get_fresh_head().await?;
             let snapshot = match id {
-                Some(id) => table.get_snapshot(id).await?,
+                Some(id) => {
+                    table.check_snapshot_age(id).await?;
+                    table.get_snapshot(id).await?
+                }
                 None => head,
             };
             Ok((table, snapshot))

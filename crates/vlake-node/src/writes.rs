@@ -1,14 +1,39 @@
 //! Appends, upserts, registrations and deletes.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use bytes::Bytes;
+use futures::{FutureExt, future};
+use tokio::time::timeout;
 use vlake_api::{DeleteResponse, FlushResponse, MAX_PATH_COUNT, RowFormat, WriteResponse};
-use vlake_core::{ErrorKind, Result, RowId};
+use vlake_core::{Error, ErrorKind, Result, RowId};
 use vlake_indexer::DeferringGate;
 use vlake_table::{FileChange, Write, WriteGate, WriteOptions};
 
 use crate::{Node, Shared, run_call};
 
+/// A body that takes longer to arrive costs its write two more reads of the head.
+const MAX_UNCHECKED_RECEIVE_DURATION: Duration = Duration::from_millis(2);
+
 impl Node {
+    /// Awaits `receive`, which reads the body of a write. Fails if `table` is no longer the table that
+    /// had that name when the write began.
+    pub async fn receive_write<T>(
+        &self,
+        table: &str,
+        receive: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut receive = pin!(receive);
+        if let Ok(body) = timeout(MAX_UNCHECKED_RECEIVE_DURATION, &mut receive).await {
+            return body;
+        }
+        let read_uuid =
+            async || Result::<_>::Ok(self.open_snapshot(table, None).await?.1.get_uuid());
+        let (body, uuid) = future::try_join(receive, read_uuid().map(Ok)).await?;
+        check_same_table(table, uuid?, read_uuid().await?).map(|()| body)
+    }
+
     pub async fn append(
         &self,
         table: &str,
@@ -47,6 +72,7 @@ impl Node {
         mut change: FileChange,
         options: impl Into<WriteOptions>,
     ) -> Result<WriteResponse> {
+        let (handle, first_head) = self.open_snapshot(table, None).await?;
         let mut options = options.into();
         if change.source.is_none()
             && !change.remove.is_empty()
@@ -63,6 +89,7 @@ impl Node {
             }
             result => return result,
         };
+        check_same_table(table, first_head.get_uuid(), handle.get_cached_head()?.get_uuid())?;
         self.write(table, Write::ChangeFiles(change), options).await
     }
 
@@ -96,7 +123,7 @@ impl Node {
         let is_deferred = options.is_deferred;
         if is_deferred && matches!(write, Write::Upsert { .. }) {
             let message = "defer is true, but an upsert cannot be deferred: later writes of its ids must come after it";
-            return Err(vlake_core::Error::invalid_argument(message));
+            return Err(Error::invalid_argument(message));
         }
         let Shared { catalog, writer, index_gate, .. } = &*self.shared;
         let table = run_call("opening the table", catalog.open_table(table)).await?;
@@ -112,4 +139,14 @@ impl Node {
         let (table, head) = self.open_snapshot(table, None).await?;
         Ok(FlushResponse { snapshot: self.shared.index_gate.flush_writes(&table, &head).await? })
     }
+}
+
+fn check_same_table(name: &str, first_uuid: u128, uuid: u128) -> Result<()> {
+    if uuid == first_uuid {
+        return Ok(());
+    }
+    Err(Error::new(
+        ErrorKind::TableNotFound,
+        format!("table {name:?} was dropped during the write"),
+    ))
 }

@@ -20,7 +20,7 @@ use super::uncovered_files::{compute_file_key, get_file_slot, is_broadcast};
 use crate::admission::Context;
 use crate::fan_out::{CALL_TIMEOUT, LongService};
 
-const WARM_FILE: Service<FileHint, ()> = Service::new("query.warm_file.v1");
+const WARM_FILE: Service<FileHint, ()> = Service::new("query.warm_file.v2");
 const WARM_INDEX: LongService<(Origin, Change), ()> = Service::new("query.warm_index.v2");
 const WAIT_UNTIL_WARM: Service<(), ()> = Service::new("query.wait_until_warm.v1");
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow_array::{Float32Array, Int64Array};
 use bytes::Bytes;
 use futures::FutureExt;
 use parquet::file::properties::WriterProperties;
@@ -11,7 +12,7 @@ use tokio::sync::watch;
 use vlake_catalog::{CatalogOptions, TableSettings};
 use vlake_core::{ErrorKind, RowId, RowIdRef};
 use vlake_storage::{Fault, RequestKind, Store};
-use vlake_table::{RowFormat, Write};
+use vlake_table::{FileChange, RowFormat, TableOptions, Write};
 
 use crate::fixture::*;
 
@@ -185,4 +186,43 @@ async fn file_that_is_replaced_during_validation_is_refused() {
     };
     let (result, ()) = tokio::join!(fixture.register(encode_file("old")), replace_file);
     assert!(result.unwrap_err().to_string().ends_with("the file changed while it was read"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_whose_ids_exceed_its_memory_matches_all_rows() {
+    const FILE_ROW_COUNT: i64 = 20_000;
+    // A quarter of it holds the hashes of 43,690 rows, so they take five passes.
+    let fixture =
+        Fixture::with_options(TableSettings::new(1), TableOptions::default(), 8 << 20).await;
+    let put_file = async |path: &str, ids: Vec<i64>| {
+        let vectors = Float32Array::from_iter_values(ids.iter().map(|id| *id as f32 + 1.0));
+        let batch =
+            create_batch(Arc::new(Int64Array::from(ids)), create_list(Arc::new(vectors), 1));
+        fixture
+            .store
+            .put(path, encode_parquet(&batch, create_small_page_properties()))
+            .await
+            .unwrap();
+        path.to_owned()
+    };
+    let (mut old_paths, mut new_paths) = (Vec::new(), Vec::new());
+    for index in 0..5 {
+        let ids = index * FILE_ROW_COUNT..(index + 1) * FILE_ROW_COUNT;
+        old_paths.push(put_file(&format!("old/{index}.parquet"), ids.collect()).await);
+        let ids = (index..5 * FILE_ROW_COUNT + 100).step_by(5).collect();
+        new_paths.push(put_file(&format!("new/{index}.parquet"), ids).await);
+    }
+    fixture.write(Write::add_files(old_paths.clone())).await.unwrap();
+    let ids = (0..6 * FILE_ROW_COUNT).step_by(7).map(RowId::Int64).collect();
+    fixture.write(Write::Delete { ids }).await.unwrap();
+    fixture.write(Write::ChangeFiles(FileChange::from_paths(new_paths, old_paths))).await.unwrap();
+
+    let head = fixture.table.get_fresh_head().await.unwrap();
+    let files = head.get_files(5..10).await.unwrap();
+    for id in 0..5 * FILE_ROW_COUNT + 100 {
+        let (index, row, is_new) = (id % 5, (id / 5) as u32, id >= 5 * FILE_ROW_COUNT);
+        let is_hidden = head.is_hidden(RowIdRef::Int64(id), 5 + index as u32, row);
+        assert_eq!(is_hidden, id % 7 == 0 && !is_new, "{id}");
+        assert_eq!(files[index as usize].origins.as_ref().unwrap().new_rows.contains(row), is_new);
+    }
 }

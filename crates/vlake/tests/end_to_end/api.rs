@@ -1,5 +1,7 @@
 //! The contract of `docs/api.md`.
 
+use std::io::{Read, Write};
+
 use arrow_ipc::writer::StreamWriter;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -291,4 +293,24 @@ fn snapshot_past_its_retention_is_refused_without_an_index_node() {
         server.post("/v1/tables/t/search", search(&snapshots[0])).status == 410
     });
     assert_eq!(server.search_ids(search(&snapshots[1])).len(), 2);
+}
+
+#[test]
+fn write_whose_body_arrives_after_a_drop_commits_nothing_to_the_new_table() {
+    let server = Server::start(&[]);
+    server.create_table(2);
+    let rows = r#"{"rows": [{"id": 1, "vector": [1, 0]}]}"#;
+    for (call, body) in [("append", rows), ("upsert", rows), ("delete", r#"{"ids": [2]}"#)] {
+        let (start, end) = body.as_bytes().split_at(5);
+        let mut stream = start_request(&server, call, body.len(), start);
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        send_request(server.create_request(Method::DELETE, "/v1/tables/t")).expect_status(200);
+        server.create_table(2);
+        server.append_parquet(&create_rows(2, &[vec![0.0, 1.0]])).expect_status(200);
+        stream.write_all(end).unwrap();
+        let mut status_line = [0; 12];
+        stream.read_exact(&mut status_line).unwrap();
+        assert_eq!(&status_line, b"HTTP/1.1 404", "{call}");
+        assert_eq!(server.search_ids(json!({"vector": [1, 0]})), [2]);
+    }
 }

@@ -19,17 +19,6 @@ fn start_small_node() -> Server {
     server
 }
 
-/// Sends a request that declares `size_bytes` and has only `content`, and reads nothing.
-fn start_request(server: &Server, call: &str, size_bytes: usize, content: &[u8]) -> TcpStream {
-    let mut stream = TcpStream::connect(server.url.trim_start_matches("http://")).unwrap();
-    let head = format!(
-        "POST /v1/tables/t/{call} HTTP/1.1\r\nhost: localhost\r\n\
-         content-type: application/json\r\ncontent-length: {size_bytes}\r\n\r\n"
-    );
-    stream.write_all(&[head.as_bytes(), content].concat()).unwrap();
-    stream
-}
-
 /// Waits until the node has refused a call for lack of memory, and checks its peak resident set.
 fn check_peak_memory(server: &Server, refusal_metric: &str) {
     wait_for_refusal(server, refusal_metric);

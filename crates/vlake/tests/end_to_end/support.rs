@@ -1,6 +1,7 @@
 //! Starts nodes, and calls them with plain JSON, so that the tests check the wire format.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::Arc;
@@ -216,4 +217,15 @@ pub fn encode_parquet(rows: &RecordBatch) -> Vec<u8> {
     let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), None).unwrap();
     writer.write(rows).unwrap();
     writer.into_inner().unwrap()
+}
+
+/// Sends a request that declares `size_bytes` and has only `content`, and reads nothing.
+pub fn start_request(server: &Server, call: &str, size_bytes: usize, content: &[u8]) -> TcpStream {
+    let mut stream = TcpStream::connect(server.url.trim_start_matches("http://")).unwrap();
+    let head = format!(
+        "POST /v1/tables/t/{call} HTTP/1.1\r\nhost: localhost\r\n\
+         content-type: application/json\r\ncontent-length: {size_bytes}\r\n\r\n"
+    );
+    stream.write_all(&[head.as_bytes(), content].concat()).unwrap();
+    stream
 }

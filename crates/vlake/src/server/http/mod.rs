@@ -12,6 +12,7 @@ mod routes;
 mod row_stream;
 mod search;
 
+use std::borrow::Cow;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,12 +22,13 @@ use axum::body::Body;
 use axum::extract::MatchedPath;
 use axum::http::header::{CONNECTION, EXPECT};
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, Request, StatusCode};
+use axum::http::{HeaderValue, Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use hyper::body::Incoming;
 use metrics::{Counter, Histogram};
 use metrics_exporter_prometheus::PrometheusHandle;
+use percent_encoding::percent_decode_str;
 use tokio::time::{Instant, timeout};
 use tower::ServiceExt;
 use vlake_api::IDEMPOTENCY_KEY_HEADER;
@@ -132,11 +134,15 @@ impl Api {
             return Ok(self.refuse_request(error, body));
         }
         let is_committed = || Box::pin(self.is_key_committed(parts));
-        let RequestBody { content, _reservation } =
-            match read_body(&mut body, &self.body_budgets, kind, is_committed).await {
-                Ok(body) => body,
-                Err(error) => return Ok(self.refuse_request(error, body)),
-            };
+        let read = read_body(&mut body, &self.body_budgets, kind, is_committed);
+        let read = match find_written_table(parts) {
+            Some(table) => Box::pin(self.services.node.receive_write(&table, read)).await,
+            None => read.await,
+        };
+        let RequestBody { content, _reservation } = match read {
+            Ok(body) => body,
+            Err(error) => return Ok(self.refuse_request(error, body)),
+        };
         if let Some(table) = search::find_table(parts)
             && content.len() <= SMALL_BODY_SIZE_BYTES
         {
@@ -183,6 +189,14 @@ impl Api {
         };
         timeout(KEY_LOOKUP_TIMEOUT, look_up_key).await == Ok(Some(true))
     }
+}
+
+/// The table whose rows the request changes.
+fn find_written_table(parts: &Parts) -> Option<Cow<'_, str>> {
+    let (table, call) = parts.uri.path().strip_prefix("/v1/tables/")?.split_once('/')?;
+    let is_write = matches!(call, "append" | "upsert" | "files" | "delete" | "sync");
+    (is_write && parts.method == Method::POST)
+        .then(|| percent_decode_str(table).decode_utf8_lossy())
 }
 
 fn register_refusals(name: &'static str) -> RefusalCounters {
