@@ -14,4 +14,7 @@ other history.
 takes no further round trip. There a restore that ends within 1 s of a probe can leave one unacknowledged entry behind the gap, which
 `verify` reports.
 
+**Failed attempts.** Each check of a probe read the entry, and a read on S3 takes longer than the probe's miss. It now reads an entry once,
+and then compares its size and timestamp.
+
 **Tests.** `node_refuses_a_table_that_was_restored_under_it`.

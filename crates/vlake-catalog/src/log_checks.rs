@@ -21,13 +21,15 @@ const NEIGHBOR_CHECK_DELAY: Duration = Duration::from_millis(10);
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_LISTED_FILE_COUNT: usize = 1000;
 
-/// What tells that the table's directory is still being copied into the store.
+/// What tells that the table's directory is still being copied into the store, or has been replaced by a copy.
 #[derive(Default)]
 pub(crate) struct CopyProgress {
     /// An object of the table names this entry.
     last_id: SnapshotId,
     /// The entry whose put was last refused, and the time of its first refusal.
     refused_put: Option<(SnapshotId, Instant)>,
+    /// Of the last entry whose nonce a reader has checked.
+    checked_entry: Option<ObjectMetadata>,
 }
 
 impl Log {
@@ -73,7 +75,20 @@ impl Log {
     }
 
     /// Fails unless entry `id`, which this node has read, is still in the store. A `nonce` of 0 is unknown.
+    /// An entry that has passed before takes only a lookup of its metadata, which is as fast as a probe.
     pub async fn check_known_entry(&self, id: SnapshotId, nonce: u64) -> Result<()> {
+        let path = self.get_path(id);
+        let read_metadata = || self.run_request(&path, self.objects.store.head(&path));
+        let checked = self.copy_progress.lock().checked_entry.clone().filter(|it| it.path == path);
+        if id == 0 || checked.is_some() && read_metadata().await? == checked {
+            return Ok(());
+        }
+        let (metadata, ()) = future::try_join(read_metadata(), self.check_nonce(id, nonce)).await?;
+        self.copy_progress.lock().checked_entry = metadata;
+        Ok(())
+    }
+
+    async fn check_nonce(&self, id: SnapshotId, nonce: u64) -> Result<()> {
         let is_known = |entry: Entry| nonce == 0 || entry.nonce == nonce;
         if id == 0 || self.read_if_present(id).await?.is_some_and(is_known) {
             return Ok(());
@@ -92,7 +107,7 @@ impl Log {
         put: impl Future<Output = Result<bool>>,
     ) -> Result<bool> {
         self.check_copy_progress(entry.snapshot)?;
-        let parent = self.check_known_entry(entry.snapshot - 1, entry.parent_nonce);
+        let parent = self.check_nonce(entry.snapshot - 1, entry.parent_nonce);
         let mut parent = Box::pin(future::maybe_done(parent));
         let neighbors = future::join(parent.as_mut(), self.contains(entry.snapshot + 1));
         let has_successor = timeout(NEIGHBOR_CHECK_DELAY, neighbors).await.map(|it| it.1);
