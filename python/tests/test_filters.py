@@ -214,7 +214,7 @@ def test_partition_loses_leading_zeros_only_in_a_declared_integer(
     assert list_tenants(table) == [12]
     table.set_attributes(["tenant"], {"tenant": "integer"})
     load_partitions(table, ["07"])
-    assert list_tenants(table) == [12, 7]
+    assert list_tenants(table) == [7, 12]
 
 
 def test_float32_attribute_returns_wider_values_as_they_were_written(create_table):
