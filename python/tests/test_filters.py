@@ -14,7 +14,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import BINARY
+from conftest import BINARY, run_node
 
 import vlake
 
@@ -284,3 +284,24 @@ def test_json_rows_give_lists_mixed_numbers_and_declared_times(url: str, create_
     ]:
         assert table.search([1], filter=text)["id"].to_pylist() == expected
     assert table.get([0, 1, 2], columns=["tags"])["tags"].to_pylist() == [["a", "b"], [], None]
+
+
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="removed files count")
+def test_removed_file_does_not_block_an_attribute(create_table):
+    table = create_table(1)
+    table.append([{"id": 1, "vector": [1], "year": "2020"}])
+    table.add_files(remove=table.get([1])["file"].to_pylist())
+    table.append([{"id": 1, "vector": [1], "year": 2020}])
+    assert table.set_attributes(["year"]).attribute_types == {"year": "integer"}
+
+
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="it needs a rebuild")
+def test_filter_on_a_new_attribute_works_before_the_rebuild(tmp_path: Path):
+    with run_node(tmp_path) as (_, url):
+        table = vlake.connect(url).create_table("media", 1)
+        table.append([{"id": 1, "vector": [1], "year": 2020}])
+        table.wait_until_indexed(timeout=120)
+    with run_node(tmp_path, "--roles", "query,ingest") as (_, url):
+        table = vlake.connect(url, retry_timeout=1).open_table("media")
+        table.set_attributes(["year"])
+        assert table.search([1], filter="year = 2020").num_rows == 1
