@@ -10,8 +10,11 @@
 **Fix.** The node expands the directories of a replacement. It adds a file whose path is being removed if its size or its
 checksums differ from the record. A registered file with another size that is not being removed is refused, where it was skipped.
 
-**Cost.** A replacement reads each removed file that lies in an added directory with its old size, and makes one more HEAD for
-each added path. A rewrite with the same size and without `--remove` is still skipped; reads then report the checksum.
+**Cost.** A replacement reads each removed file that lies in an added directory with its old size.
+A rewrite with the same size and without `--remove` is still skipped; reads then report the checksum.
+
+**Failed attempt.** The first version looked for directories before every replacement. That added a HEAD for each path, and two
+simulator scenarios no longer reached their race. The node now expands only after the writer has refused the request.
 
 **Tests.** `replacement_registers_a_rewritten_file_under_every_spelling` in `crates/vlake/tests/end_to_end/loads.rs`, and
 `test_directory_is_searched_for_the_files_that_the_table_lacks` in `python/tests/test_removal.py`.

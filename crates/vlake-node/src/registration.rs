@@ -41,12 +41,12 @@ impl Node {
     }
 
     /// Replaces each directory of `change.add` by its files that the table lacks. Those include a
-    /// file of `change.remove` whose content has changed.
+    /// file of `change.remove` whose content has changed. Returns `None` if it has no directory.
     pub(crate) async fn expand_directories(
         &self,
         table: &str,
         change: FileChange,
-    ) -> Result<FileChange> {
+    ) -> Result<Option<FileChange>> {
         let store = &*self.shared.store;
         let lookups = stream::iter(change.add).map(|file| async move {
             let prefix = self.resolve_prefix(&file.path).await?;
@@ -56,6 +56,9 @@ impl Node {
         });
         let lookups: Vec<_> = lookups.buffered(LOOKUP_CONCURRENCY).try_collect().await?;
         let (directories, files): (Vec<_>, Vec<_>) = lookups.into_iter().partition(|it| it.2);
+        if directories.is_empty() {
+            return Ok(None);
+        }
         let (mut add, mut paths): (Vec<AddedFile>, BTreeSet<String>) =
             files.into_iter().map(|(file, path, _)| (file, path)).unzip();
         let removed_paths =
@@ -88,7 +91,7 @@ impl Node {
                 }
             }
         }
-        Ok(FileChange { add, ..change })
+        Ok(Some(FileChange { add, ..change }))
     }
 
     async fn resolve_prefix(&self, prefix: &str) -> Result<String> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, future};
 use tokio::time::timeout;
-use vlake_api::{DeleteResponse, FlushResponse, MAX_PATH_COUNT, RowFormat, WriteResponse};
+use vlake_api::{DeleteResponse, FlushResponse, RowFormat, WriteResponse};
 use vlake_core::{Error, ErrorKind, Result, RowId};
 use vlake_indexer::DeferringGate;
 use vlake_table::{FileChange, Write, WriteGate, WriteOptions};
@@ -74,23 +74,30 @@ impl Node {
     ) -> Result<WriteResponse> {
         let (handle, first_head) = self.open_snapshot(table, None).await?;
         let mut options = options.into();
-        if change.source.is_none()
-            && !change.remove.is_empty()
-            && change.add.len() <= MAX_PATH_COUNT
-        {
-            // The commit changes which files of a directory the table lacks.
-            options.request_hash = Some(Write::ChangeFiles(change.clone()).compute_hash());
-            change = Box::pin(self.expand_directories(table, change)).await?;
-        }
-        match self.write(table, Write::ChangeFiles(change.clone()), options.clone()).await {
-            // Another write has changed one of the files. Once it is visible, the outcome is final.
-            Err(error) if error.kind() == ErrorKind::Conflict && !options.is_dry_run => {
-                self.flush_writes(table).await?
+        let mut may_flush = !options.is_dry_run;
+        let mut may_expand = change.source.is_none() && !change.remove.is_empty();
+        loop {
+            let write = Write::ChangeFiles(change.clone());
+            let error = match self.write(table, write, options.clone()).await {
+                Err(error) => error,
+                result => return result,
+            };
+            match error.kind() {
+                // Another write has changed one of the files. Once it is visible, the outcome is final.
+                ErrorKind::Conflict if std::mem::take(&mut may_flush) => {
+                    self.flush_writes(table).await?;
+                }
+                // The writer refuses a directory, after it has looked up the idempotency key.
+                ErrorKind::InvalidArgument if std::mem::take(&mut may_expand) => {
+                    // The commit changes which files of a directory the table lacks.
+                    options.request_hash = Some(Write::ChangeFiles(change.clone()).compute_hash());
+                    let expansion = Box::pin(self.expand_directories(table, change)).await?;
+                    change = expansion.ok_or(error)?;
+                }
+                _ => return Err(error),
             }
-            result => return result,
-        };
-        check_same_table(table, first_head.get_uuid(), handle.get_cached_head()?.get_uuid())?;
-        self.write(table, Write::ChangeFiles(change), options).await
+            check_same_table(table, first_head.get_uuid(), handle.get_cached_head()?.get_uuid())?;
+        }
     }
 
     pub async fn delete(
