@@ -18,3 +18,4 @@ entries after its head, and notices that of one up to 1 s late.
 check in the background polls, an idle table cost over 0.1 requests a second.
 
 **Tests.** `starting_node_takes_no_gap_for_the_end_of_the_log` and `node_that_is_behind_a_lost_entry_neither_answers_nor_fills_the_gap`.
+`node_that_is_behind_two_lost_entries_does_not_answer` shows what remains, and is expected to fail.

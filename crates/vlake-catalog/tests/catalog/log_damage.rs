@@ -205,3 +205,18 @@ async fn log_that_is_still_being_copied_takes_no_commit() {
         assert_eq!(node.delete(&[1]).await.snapshot, if is_completed { 11 } else { 7 });
     }
 }
+
+/// An open bug. A probe looks behind one absent entry, and only a listing would find the later ones.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node answers on snapshot 5")]
+async fn node_that_is_behind_two_lost_entries_does_not_answer() {
+    let (fixture, behind) = create_log(5).await;
+    let writer = fixture.start_node().await;
+    while writer.delete(&[1]).await.snapshot < 10 {}
+    for id in [6, 7] {
+        fixture.store.delete(&format_entry_path(id)).await.unwrap();
+    }
+    if let Ok(head) = behind.table.get_fresh_head().await {
+        panic!("the node answers on snapshot {}", head.get_id());
+    }
+}
