@@ -5,7 +5,11 @@
 **Cause.** The committer's pause for a competitor was at most 300 ms. On MinIO a competitor needs a read and three requests for its put, and
 it listed before it read. The estimate of a put's duration also began at zero, so the first pauses were shorter still.
 
-**Fix.** A node that does not reach all its peers pauses for four puts, up to 900 ms. The listing is gone, and the first put sets the estimate.
+**Fix.** A node that does not reach all its peers pauses for at least three puts, up to 900 ms. The listing is gone, and the first put sets the estimate.
+During a long pause it reads the log, and resumes once the competitor has written.
+
+**Failed attempt.** A plain pause of four puts moved the failures to the committer: up to 53 of its 400 appends got 503, because each
+also waited for a put that lost to the competitor's entry.
 
 **Cost.** During a partition, the committer's own writes wait up to 900 ms for that pause on a slow store.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A drop is never forwarded, and the pause of a connected committer is too short for a competitor on a distant store.
 
-**Fix.** After a lost put, the node asks the committer to stop until the next entry exists, for at most four puts or 900 ms.
+**Fix.** After a lost put, the node asks the committer to stop until the next entry exists, for a few puts and at most 900 ms.
 
 **Cost.** The table's writes wait for that time if the dropping node fails just then.
 

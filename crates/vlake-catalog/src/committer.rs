@@ -141,7 +141,8 @@ impl CatalogOptions {
 impl Streak {
     /// Leaves a gap for each competitor that has just won an entry, so that all take turns. Without
     /// any, it leaves one gap after `max_busy_duration`, for a node that has not won yet.
-    async fn pause_if_due(&mut self, options: &CatalogOptions, competitor_count: Option<usize>) {
+    async fn pause_if_due(&mut self, table: &Table) {
+        let (options, competitor_count) = (table.get_options(), table.count_competitors());
         let pause = self.compute_pause(options, competitor_count);
         if self.last_put_end.elapsed() < pause {
             if competitor_count.unwrap_or(0) == 0
@@ -149,7 +150,13 @@ impl Streak {
             {
                 return;
             }
-            sleep(pause.saturating_sub(self.last_put_end.elapsed())).await;
+            let duration = pause.saturating_sub(self.last_put_end.elapsed());
+            // On a distant store, the rest of a used gap and a lost put would take most of a deadline.
+            if competitor_count.is_some_and(|it| it <= 1) && pause > options.max_busy_duration {
+                timeout(duration, table.wait_for_competitor(self.mean_put_duration / 8)).await.ok();
+            } else {
+                sleep(duration).await;
+            }
         }
         self.started_at = Instant::now();
     }
@@ -160,7 +167,9 @@ impl Streak {
         let Some(count) = competitor_count else {
             return options.compute_gap(self.mean_put_duration);
         };
-        let gap = self.mean_put_duration * PAUSE_PUT_COUNT;
+        // On a slow store the gap has no slack, because this node's own writes wait for it.
+        let gap = (self.mean_put_duration * (PAUSE_PUT_COUNT - 1))
+            .max(options.compute_gap(self.mean_put_duration));
         (gap * count.max(1) as u32).min(options.max_busy_duration * 3 / 2)
     }
 
@@ -269,7 +278,7 @@ impl Table {
                     return;
                 }
             }
-            streak.pause_if_due(self.get_options(), self.count_competitors()).await;
+            streak.pause_if_due(&self).await;
             let mut batch = Vec::new();
             let outcomes: Vec<_> = match self.commit_batch(&mut streak, &mut batch).await {
                 Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),

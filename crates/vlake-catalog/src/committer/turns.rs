@@ -1,7 +1,9 @@
-//! Lets a drop, which is never forwarded, win an entry beside a busy committer. It affects only latency.
+//! Lets a commit that is not forwarded win an entry beside a busy committer. It affects only latency.
+
+use std::time::Duration;
 
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use vlake_cluster::{Cluster, Role, Service};
 use vlake_core::{Deadline, Error, SnapshotId};
 
@@ -34,6 +36,21 @@ impl Table {
         let call_timeout = compute_committer_timeout(Deadline::NONE);
         if let Ok(update) = peers.cluster.call(&committer, &YIELD, &request, call_timeout).await {
             self.apply_update(update).await.ok();
+        }
+    }
+
+    /// Reads the log at `interval` until another writer has created the next entry.
+    pub(super) async fn wait_for_competitor(&self, interval: Duration) {
+        let (log, head) = (&self.inner.log, &self.inner.head);
+        let id = head.get_id() + 1;
+        log.objects.store.expect_put_if_absent(&log.get_path(id + 1));
+        while head.get_id() < id {
+            match log.read_if_present(id).await {
+                Ok(Some(entry)) if log.sync(id).await.is_ok() => {
+                    return head.advance(entry).await.unwrap_or_default();
+                }
+                _ => sleep(interval).await,
+            }
         }
     }
 
