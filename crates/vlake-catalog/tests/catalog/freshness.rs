@@ -121,10 +121,21 @@ async fn few_nodes_of_a_large_cluster_probe_the_store_and_all_stay_fresh() {
     }
 }
 
-/// As on MinIO, a read holds a shared lock on its key, even an absent one, and a put that meets one
-/// tries again after 250 ms. A put needs the lock only after its upload.
 #[tokio::test(start_paused = true)]
 async fn probes_and_commits_do_not_starve_each_other_on_a_store_whose_reads_block_writes() {
+    check_probes_beside_commits(true).await;
+}
+
+/// An open bug: see journal/bug-searches-pause-during-commits-on-minio.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is delayed")]
+async fn probes_and_commits_do_not_delay_each_other_on_a_store_whose_reads_block_writes() {
+    check_probes_beside_commits(false).await;
+}
+
+/// As on MinIO, a read holds a shared lock on its key, even an absent one, and a put that meets one
+/// tries again after 250 ms. A put needs the lock only after its upload.
+async fn check_probes_beside_commits(allows_pauses: bool) {
     for read_time in [20, 300].map(Duration::from_millis) {
         let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
         let nodes = join_all((0..8).map(|_| fixture.start_member(&[Role::Query]))).await;
@@ -160,7 +171,11 @@ async fn probes_and_commits_do_not_starve_each_other_on_a_store_whose_reads_bloc
                 sleep(Duration::from_millis(10) * index).await;
                 let started_at = Instant::now();
                 Node::get_head(node).await;
-                assert!(started_at.elapsed() < max_duration, "{:?}", started_at.elapsed());
+                assert!(
+                    started_at.elapsed() < max_duration,
+                    "a call is delayed: {:?}",
+                    started_at.elapsed()
+                );
             };
             join_all((0..600).map(search)).await;
         };
@@ -169,7 +184,11 @@ async fn probes_and_commits_do_not_starve_each_other_on_a_store_whose_reads_bloc
                 sleep(Duration::from_millis(500)).await;
                 let (operation, started_at) = (writer.stage_append(&[id]).await, Instant::now());
                 let snapshot = writer.commit(operation).await.unwrap().snapshot;
-                assert!(started_at.elapsed() < max_duration, "{:?}", started_at.elapsed());
+                assert!(
+                    started_at.elapsed() < max_duration,
+                    "a call is delayed: {:?}",
+                    started_at.elapsed()
+                );
                 assert_eq!(nodes[id as usize].get_head().await.get_id(), snapshot);
             }
         };
@@ -184,8 +203,13 @@ async fn probes_and_commits_do_not_starve_each_other_on_a_store_whose_reads_bloc
         let partition = Partition { blocks_incoming: true, blocks_outgoing: true };
         writer.cluster.as_ref().unwrap().set_partition(partition);
         sleep(Duration::from_secs(2)).await;
-        load(Duration::from_millis(400) + 6 * read_time, Duration::from_secs(1) + 3 * read_time)
-            .await;
+        if allows_pauses {
+            let max_search_duration = Duration::from_millis(400) + 6 * read_time;
+            load(max_search_duration, Duration::from_secs(1) + 3 * read_time).await;
+        } else {
+            load(6 * read_time, 2 * read_time).await;
+            assert_eq!(conflict_count.load(Ordering::Relaxed), 0);
+        }
     }
 }
 
