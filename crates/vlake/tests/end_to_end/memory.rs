@@ -141,7 +141,7 @@ fn fill_body_budget(server: &Server, size_bytes: usize) -> Vec<TcpStream> {
 fn small_append_succeeds_beside_a_burst() {
     let server = start_small_node();
     let _burst = fill_body_budget(&server, 916_000);
-    send_append(&server, create_append_body(0, 200_000)).expect_status(200);
+    send_append(&server, create_append_body(0, 400_000)).expect_status(200);
 }
 
 #[test]
@@ -264,4 +264,25 @@ fn batch_of_searches_with_long_ids_stays_within_the_limit() {
     let body = json!({"vectors": vec![[1, 2, 3, 4]; 120], "k": 100});
     server.create_request(Method::POST, "/v1/tables/t/search-batch").json(&body).send().unwrap();
     assert!(read_peak_kib(&server) < 256 << 10, "the batch exceeds the limit");
+}
+
+/// See journal/bug-log-replay-exceeds-memory-limit.md.
+#[test]
+#[should_panic(expected = "the replay exceeds the limit")]
+fn replay_of_large_deletes_stays_within_the_limit() {
+    let writer = Server::start(&["--memory-limit", "256MiB"]);
+    writer.create_table(4);
+    writer.append_parquet(&create_rows(0, &generate_vectors(0, 1000, 4))).expect_status(200);
+    writer.build_index();
+    let body = json!({"ids": Vec::from_iter(1_000_000..2_000_000)}).to_string();
+    for _ in 0..16 {
+        wait_until("the delete is accepted", || {
+            let request = writer.create_request(Method::POST, "/v1/tables/t/delete");
+            send_request(request.body(body.clone())).status == 200
+        });
+    }
+    wait_until("the tombstones retire", || writer.get_status()["tombstone_count"] == 0);
+    let reader = writer.start_peer(&["--memory-limit", &format!("{LIMIT_MIB}MiB"), "--standalone"]);
+    wait_until("the log is replayed", || reader.get("/v1/tables/t").status == 200);
+    assert!(read_peak_kib(&reader) < LIMIT_MIB << 10, "the replay exceeds the limit");
 }
