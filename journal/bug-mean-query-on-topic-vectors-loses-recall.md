@@ -25,11 +25,11 @@ work. The monitor samples every position of a batch, and leaves out the row of a
 
 ## Cost
 
-This is the cost of all fixes of recall together, on 3 million generated embeddings of 64 dimensions. Both versions searched the same index, in batches over HTTP. The counts are exact. The CPU times are the
-ranges of two runs on a very busy machine, and the new build had neither LTO nor the usual inlining, so they overstate the difference.
+This is the cost of all fixes of recall together, on 3 million generated embeddings of 64 dimensions. Both versions searched the same index, in batches over HTTP. The counts are exact. The CPU times are from
+one run between two of the old version, on a very busy machine, and the new build had neither LTO nor the usual inlining, so they overstate the difference.
 
 | Queries | Before: clusters; rows; CPU ms | After |
 | --- | --- | --- |
-| Like the rows | 76; 19,000; about 0.3 | 248; 40,000; 0.6 to 0.9 |
-| Cross-modal | 385; 157,000; about 0.9 | 1,502; 171,000; 2.5 to 2.9 |
-| A filter that matches 1% | 224; 71,000; 0.9 | 794; 84,000; 2.6 to 3.3 |
+| Like the rows | 76; 20,000; 0.23 to 0.29 | 252; 46,000; 0.9 |
+| Cross-modal | 383; 150,000; 0.9 to 1.0 | 1,502; 171,000; 2.7 |
+| A filter that matches 1% | 214; 71,000; 0.9 | 793; 90,000; 3.5 |

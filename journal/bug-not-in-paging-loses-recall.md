@@ -7,17 +7,17 @@
 **Cause.** A row that one page misses stays among the nearest matches, and the same query misses it again. The search allowed for that only among deleted rows. The monitor measured a search whose filter
 exceeded 1 KiB without its filter.
 
-**Fix.** Rows that a filter singles out count as deleted rows do: they raise the targets and widen the scan bound. Their number is the larger of two estimates.
+**Fix.** Rows that a filter singles out count as deleted rows do: they widen the scan bound, and five of them raise the targets as one deleted row does. Their number is the larger of two estimates.
 
 - The single values that the filter excludes. This also holds beside a selective condition, where no sample could show them.
 - The matches that the cells next to the query lack, if the clusters around them mostly match. This covers an attribute that a client sets on the rows that it has seen.
-  With the first estimate turned off, the test below has 0.996.
+  With the first estimate turned off, the test below has 0.985 on 1.2 million rows.
 
 The monitor keeps filters of any length, and counts their size against its memory.
 
-**Failed attempt.** Without the condition on the surrounding clusters, a filter that excludes half of the topics scanned six times the rows.
+**Failed attempts.** At the full weight of a deleted row, page 100 scanned 790,000 of a million rows, for the same recall of 1. Without the condition on the surrounding clusters, a filter that excludes half of the topics scanned six times the rows.
 
-**Cost.** 1,000 excluded ids make a search scan about 14 times the cells, also if they are not near the query.
+**Cost.** 1,000 excluded ids make a search scan about five times the cells, also if they are not near the query.
 
 **Tests.** `recall_holds_on_the_last_of_many_pages_that_exclude_the_earlier_results` in `vlake-index` has 0.955 without the fix and 1 with it.
 `monitor_samples_whole_batches_searches_by_id_and_long_filters` is in `vlake-query`.

@@ -47,6 +47,9 @@ const REQUIRED_CELL_FACTOR: f32 = 1.5;
 /// However wrong the forecast is, a shard scans no more cells than the whole search still lacks, or
 /// than this share of the target.
 const MIN_SHARD_SHARE: f32 = 0.3;
+/// For the targets, this many rows that a filter singles out count as one deleted row. The scan bound counts them
+/// all. See journal/bug-not-in-paging-loses-recall.md.
+const EXCLUDED_ROWS_PER_DELETED_ROW: usize = 5;
 /// See [`Search::add_dense_clusters`].
 const DENSE_RADIUS_RATIO: f32 = 0.25;
 /// The targets grow by this factor for each round that ends with fewer than `k` live rows.
@@ -264,7 +267,8 @@ impl<'a> Search<'a> {
 
     /// The rows that are nearer than the k-th, and that are deleted or that the filter singles out.
     fn count_hidden_rows(&self) -> usize {
-        self.hidden_keys.len() + self.filter_state.excluded_row_count
+        self.hidden_keys.len()
+            + self.filter_state.excluded_row_count / EXCLUDED_ROWS_PER_DELETED_ROW
     }
 
     fn compute_hidden_deviation_count(&self) -> f32 {
