@@ -8,6 +8,6 @@
 
 **Fix.** A dry run returns the conflict.
 
-**Cost.** Such a dry run gets 409, although the real call would flush and succeed.
+**Cost.** Such a dry run gets 503 until the file is visible, although the real call would flush and succeed.
 
 **Test.** `python/tests/test_dry_run.py`.

@@ -24,7 +24,8 @@ def test_dry_run_that_removes_a_pending_file_releases_no_write(tmp_path):
         expected = fetch_json(table_url)["snapshot"]
         body = json.dumps({"paths": ["2.parquet"], "remove": ["1.parquet"]}).encode()
         headers = {"Content-Type": "application/json"}
-        with pytest.raises(HTTPError, match="409"):
+        with pytest.raises(HTTPError, match="503") as refusal:
             urlopen(Request(f"{table_url}/files?dry_run=true", body, headers))
+        assert b"are pending" in refusal.value.read()
         status = fetch_json(table_url)
         assert (status["snapshot"], status["row_count"]) == (expected, 0)
