@@ -103,3 +103,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [The main job, and how it is measured](main-job.md)
 - [The baseline](baseline.md)
 - [Comparing with other indexes](peer-comparison.md)
+
+## Bugs
+
+Each file `bug-NAME.md` says who found one bug, how it showed, its cause, its fix with the cost, and its test. The
+[README](../README.md#known-issues) lists the open ones.

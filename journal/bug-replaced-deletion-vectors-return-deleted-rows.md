@@ -12,3 +12,4 @@ lets `verify` restore a chunk with other bytes.
 **Cost.** 8 bytes for each object. The objects of versions 1 and 2 have no hash, so one of them at the path of another is still accepted.
 
 **Tests.** `catalog_object_with_the_content_of_another_one_is_damaged`.
+`test_old_catalog_object_with_the_content_of_another_one_is_damaged` is an expected failure for version 2.

@@ -120,3 +120,12 @@ def test_backup_restores_and_is_continued(directory):
         table.backup(directory / "backup")
     with open_table(directory / "backup", "loaded", "--roles", "query") as table:
         check_snapshots(table)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 2 has no hash of the path")
+def test_old_catalog_object_with_the_content_of_another_one_is_damaged(directory):
+    first, *others = sorted((directory / "store/loaded").rglob("*.keys"))
+    for path in others:
+        shutil.copyfile(first, path)
+    with run_node(directory / "store", "--roles", "query") as (_, url):
+        assert subprocess.run([BINARY, "verify", "loaded", "--url", url]).returncode != 0

@@ -1,5 +1,6 @@
 """The replacement of files, and the purge of deleted rows."""
 
+import contextlib
 from pathlib import Path
 
 import pandas as pd
@@ -68,3 +69,19 @@ def test_purge_keeps_the_other_rows_and_lists_registered_files(
     assert rows["id"].to_pylist() == [3, 4, 6]
     assert rows["tags"].to_pylist() == [["c"], [], None]
     assert pq.read_table(store / rows["file"][0].as_py())["tags"].to_pylist() == [["c"], []]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the size is compared")
+def test_directory_with_a_rewritten_file_of_the_same_size_is_refused(
+    create_table: CreateTable, store: Path
+) -> None:
+    table = create_table(2, metric="l2")
+    path = store / write_export(store, "rewritten/0.parquet", [1, 2])
+    size_bytes = path.stat().st_size
+    table.add_files("rewritten")
+    write_export(store, "rewritten/0.parquet", [3, 4])
+    if path.stat().st_size != size_bytes:
+        pytest.fail("the size has changed")
+    with contextlib.suppress(vlake.InvalidArgumentError):
+        table.add_files("rewritten")
+        raise AssertionError("the rewritten file was skipped")
