@@ -237,10 +237,11 @@ async fn load_absent_files(
     files: &[&UncoveredFile],
     needs_attributes: bool,
 ) -> Result<()> {
-    let absent_files = files.iter().filter(|file| !file.is_loaded(view, needs_attributes));
-    let loads: Vec<_> =
-        absent_files.map(|file| file.load(context, view, needs_attributes)).collect();
-    stream::iter(loads).buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await
+    // Each future takes several KB outside the budgets, so it is created only when it can run.
+    let indexes = (0..files.len()).filter(|&index| !files[index].is_loaded(view, needs_attributes));
+    let loads =
+        stream::iter(indexes).map(|index| files[index].load(context, view, needs_attributes));
+    loads.buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await
 }
 
 /// Loads the uncovered files of `view` that queries will ask this node to scan.
