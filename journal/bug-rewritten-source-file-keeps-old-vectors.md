@@ -10,7 +10,8 @@
 its size and its partition values. A file stays only while that is equal.
 
 **Cost.** Files that an earlier release has synced have no such hash, so the first sync after the upgrade registers them all again, in one commit.
-That also repairs the names, types and duplicates that the other bugs of the sync have left.
+That also repairs the names and duplicates that the other bugs of the sync have left, and
+[the types of partition columns, but not those of attributes](bug-upgraded-partition-columns-keep-wrong-types.md).
 
 The first version of the fix always did so. But a table can grow by incremental syncs far beyond what a full listing fits in memory, and would have got 413
 after the upgrade. Such a table now keeps its files, and `files_of_format_version_2_are_registered_again_unless_that_needs_too_much_memory` in `vlake-sync`

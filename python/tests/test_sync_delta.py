@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import subprocess
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -153,6 +154,28 @@ def test_sync_that_is_far_behind_starts_at_the_newest_checkpoint(tmp_path):
         DeltaTable(directory).create_checkpoint()
         table.sync(delta="in/source")
         assert_equal_rows(table, create_rows([0, 1]))
+
+
+@pytest.mark.skipif(not Path("/proc/self/status").exists(), reason="needs procfs")
+def test_node_that_starts_on_many_uncovered_files_stays_within_its_memory_limit(tmp_path):
+    directory, file_count = tmp_path / "in/source", 15_000
+    arguments = ["--memory-limit", "256MiB", "--roles", "query,ingest"]
+    write_deltalake(directory, create_rows([0]))
+    (path,) = directory.glob("*.parquet")
+    add = {"size": path.stat().st_size, "partitionValues": {}, "modificationTime": 1}
+    with run_node(tmp_path, *arguments) as (_, url), vlake.connect(url) as connection:
+        table = connection.create_table("items", DIMENSION, metric="l2")
+        for version in range(3):
+            names = [f"{version}-{index}.parquet" for index in range(file_count)]
+            for name in names:
+                os.link(path, directory / name)
+            actions = [{"add": add | {"path": name, "dataChange": True}} for name in names]
+            commit_delta_actions(directory, actions)
+            table.sync(delta="in/source")
+    with run_node(tmp_path, *arguments) as (node, url), vlake.connect(url) as connection:
+        assert len(connection.open_table("items").search([0] * DIMENSION, 1)) == 1
+        status = Path(f"/proc/{node.pid}/status").read_text()
+        assert int(status.split("VmHWM:")[1].split()[0]) <= 256 * 1024
 
 
 def test_backup_of_a_following_table_survives_restores_and_vacuums(lake, tmp_path):

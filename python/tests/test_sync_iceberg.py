@@ -6,6 +6,7 @@ import gzip
 import json
 import subprocess
 import threading
+import uuid
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -17,6 +18,7 @@ import pyarrow.parquet as pq
 import pytest
 from conftest import wait_until
 from lake_support import (
+    DIMENSION,
     S3_ENDPOINT,
     S3_VARIABLES,
     assert_equal_rows,
@@ -197,11 +199,35 @@ def test_late_answer_of_a_catalog_brings_no_deleted_row_back(lake, catalog, form
 
     late_source.refresh = delay_answer
     assert not table.sync(iceberg=late_source).is_changed
-    # A client that sends no seen_snapshot.
-    body = json.dumps({"iceberg": late_location, "ignore_older": True}).encode()
+    assert not sync_without_seen_snapshot(lake, table, late_location)["is_changed"]
+    assert_equal_rows(table, create_rows(range(1, 9)))
+
+
+def sync_without_seen_snapshot(lake, table, location):
+    body = json.dumps({"iceberg": location, "ignore_older": True}).encode()
     headers = {"Content-Type": "application/json"}
-    with urlopen(Request(f"{lake.url}/v1/tables/{name}/sync", body, headers)) as response:
-        assert not json.load(response)["is_changed"]
+    with urlopen(Request(f"{lake.url}/v1/tables/{table.name}/sync", body, headers)) as response:
+        return json.load(response)
+
+
+def test_ignore_older_does_not_compare_the_times_of_two_sources(lake, catalog):
+    table = lake.create_table("switch")
+    older_source = create_source(catalog, "switch_older", create_rows([7, 8]))
+    newer_source = create_source(catalog, "switch_newer", create_rows([1]))
+    for source in [newer_source, older_source]:
+        assert sync_without_seen_snapshot(lake, table, source.metadata_location)["is_changed"]
+        assert_equal_rows(table, source.scan().to_arrow())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore gives the same answer")
+def test_stale_replica_of_a_catalog_brings_no_deleted_row_back(lake, catalog):
+    table = lake.create_table("stale")
+    source = create_source(catalog, "stale", create_rows(range(9)))
+    stale_source = catalog.load_table("media.stale")
+    stale_source.refresh = lambda: None
+    source.delete("id = 0")
+    table.sync(iceberg=source)
+    assert not table.sync(iceberg=stale_source).is_changed
     assert_equal_rows(table, create_rows(range(1, 9)))
 
 
@@ -403,6 +429,55 @@ def test_imported_file_gets_the_columns_that_only_its_partition_has(lake, catalo
     source.update_schema().rename_column("year", "season").commit()
     table.sync(iceberg=source)
     assert_equal_rows(table, rows.rename_columns({"year": "season"}))
+
+
+def test_identity_partition_may_be_a_uuid(lake, catalog):
+    table, rows = lake.create_table("uuid"), create_rows([1, 2])
+    tenant = uuid.UUID("6f1c2d3e-4a5b-4c6d-8e7f-0123456789ab")
+    pq.write_table(rows, path := lake.warehouse / "uuid.parquet")
+    source = catalog.create_table("media.uuid", rows.schema.append(pa.field("tenant", pa.uuid())))
+    source.update_spec().add_identity("tenant").commit()
+    import_file(source, path.as_uri(), path.stat().st_size, tenant.bytes)
+    table.sync(iceberg=source)
+    assert_equal_rows(table, rows.append_column("tenant", pa.array([str(tenant)] * 2)))
+
+
+def test_names_outside_ascii_are_mapped_back(lake, catalog):
+    names = ["नाम", "ชื่อ", "٣x", "²a", "Ⅷ", "名前", "a😀"]
+    columns = dict.fromkeys(names, str) | {"nested": lambda id: dict.fromkeys(names, id)}
+    table, rows = lake.create_table("unicode"), create_rows(range(3), **columns)
+    table.sync(iceberg=create_source(catalog, "unicode", rows))
+    assert_equal_rows(table, rows)
+
+
+def test_table_may_use_the_stored_names_that_format_version_2_exposed(lake, catalog):
+    columns = {"content-type": lambda id: ["image", "text"][id % 2], "a b": lambda id: [id]}
+    rows = create_rows(range(6), **columns).rename_columns({"id": "item id", "vector": "3d"})
+    source = create_source(catalog, "stored", rows)
+    settings = {"id_column": "item_x20id", "vector_column": "_3d", "metric": "l2"}
+    attributes = ["content_x2Dtype", "content-type"]
+    table = lake.connection.create_table("stored", DIMENSION, attributes=attributes, **settings)
+    table.sync(iceberg=source)
+    expected = [{"id": id, "a_x20b": [id]} | dict.fromkeys(attributes, "text") for id in [1, 3, 5]]
+    for _ in range(2):
+        for name in attributes:
+            condition = f""" "{name}" = 'text' """
+            assert search_rows(table, ["a_x20b", *attributes], filter=condition) == expected
+        table.request_rebuild(wait=True)
+    with pytest.raises(vlake.InvalidArgumentError, match="request only one of them"):
+        search_rows(table, ["a b", "a_x20b"])
+
+
+@pytest.mark.parametrize("name", ["dataset", "v2-final", "2027-01-09", "20270109-export"])
+def test_add_files_ignores_a_metadata_file_that_is_not_icebergs(tmp_path, name):
+    for directory in ["metadata", "warehouse"]:
+        (tmp_path / directory).mkdir()
+    (tmp_path / f"metadata/{name}.metadata.json").write_text("{}")
+    pq.write_table(create_rows([1]), path := tmp_path / "warehouse/rows.parquet")
+    with run_lake(tmp_path / "store", tmp_path / "warehouse") as lake:
+        table = lake.create_table("items")
+        table.add_files(path)
+        assert_equal_rows(table, create_rows([1]))
 
 
 def test_names_that_the_writer_escapes_are_mapped_back(lake, catalog):

@@ -73,7 +73,8 @@ impl Column {
     }
 }
 
-/// Only grows, so a writer may leave out of its operation what any earlier snapshot has recorded.
+/// Only grows, so a writer may leave out of its operation what any earlier snapshot has recorded. The
+/// exception is [`crate::Replacement::replaced_columns`], for a table that accepts no other write.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ColumnSet {
     #[serde(deserialize_with = "crate::objects::deserialize_map")]
@@ -130,6 +131,13 @@ impl ColumnSet {
         self.names_size_bytes += measure(&merged).saturating_sub(known.map_or(0, measure));
         self.columns.insert(column.name.clone(), merged);
         true
+    }
+
+    /// Discards what the set has recorded for the name of `column`.
+    pub(crate) fn replace_column(&mut self, column: &Column) {
+        if let Some(known) = self.columns.get_mut(&column.name) {
+            *known = column.clone();
+        }
     }
 
     pub(crate) fn add_file(&mut self, file_id: FileId, file: &DataFile) {

@@ -12,7 +12,7 @@ use vlake_core::{Error, FileId, Result, RowId, SnapshotId};
 use crate::apply::require;
 use crate::state::State;
 use crate::tombstones::TombstoneBatch;
-use crate::{DeletionVectors, FileSet};
+use crate::{Column, DeletionVectors, FileSet};
 
 /// What [`crate::Operation::ReplaceFiles`] does besides adding files.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,6 +26,9 @@ pub struct Replacement {
     /// Without it, no delete of a row in `removed_files` reaches the added files.
     pub carried_deletes: Option<CarriedDeletes>,
     pub source: Option<SourceChange>,
+    /// Summaries over the added files that replace the table's. Only valid if no other file stays.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub replaced_columns: Vec<Column>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -152,6 +155,7 @@ impl Replacement {
             state.last_delete_snapshot = state.id;
         }
         state.row_count -= self.count_removed_rows();
+        self.replaced_columns.iter().for_each(|column| state.columns.replace_column(column));
         if let Some(source) = &self.source {
             state.source = source.new.clone().map(Arc::new);
             if source.new.is_none() && !state.is_entry_before_v3 {

@@ -24,6 +24,8 @@ pub(crate) struct SourceFile {
     pub field_names: Option<FieldNames>,
     pub partition_values: Vec<(String, PartitionValue)>,
     pub deleted_positions: RoaringBitmap,
+    /// Whether a sync of format version 2 has registered it with `skip_null_vectors`, and skipped rows.
+    pub skips_null_vectors: bool,
 }
 
 pub(crate) struct Listing {

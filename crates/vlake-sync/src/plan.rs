@@ -78,6 +78,7 @@ pub(crate) async fn plan_change(
         }),
         partition_values: Some(file.partition_values),
         deleted_positions: file.deleted_positions,
+        skips_null_vectors: file.skips_null_vectors,
     }));
     change.source = Some(SourceChange {
         expected: head.get_source().cloned(),
@@ -121,6 +122,12 @@ impl Planner<'_> {
                 // The commit holds the record of each file that it removes.
                 self.reader
                     .keep_memory(size_of::<DataFile>() + 2 * path.len() + file.layout.len())?;
+                if let Some(source_file) = self.files.get_mut(&path) {
+                    source_file.skips_null_vectors = self.head.get_source().is_some()
+                        && file.skipped_row_count > 0
+                        && file.size_bytes == source_file.size_bytes
+                        && LakeFile::from_file(&file)?.is_none();
+                }
                 self.change.remove.push(path);
                 continue;
             };

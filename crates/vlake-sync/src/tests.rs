@@ -146,6 +146,17 @@ async fn first_sync_above_the_path_limit_of_a_registration_is_one_commit() {
 }
 
 #[tokio::test]
+async fn later_sync_with_a_missing_file_leaves_the_previous_version() {
+    let fixture = Fixture::start(|options| options).await;
+    fixture.append_files(1, 0..5).await;
+    fixture.sync_table().await.unwrap();
+    fixture.store_files(5..9).await;
+    fixture.commit_files(2, 5..10).await;
+    assert!(fixture.sync_table().await.unwrap_err().to_string().contains("source/9.parquet"));
+    assert_eq!(fixture.get_version_and_file_count().await, (Some("1".into()), 5));
+}
+
+#[tokio::test]
 async fn detachment_ends_a_running_sync() {
     for is_first_sync in [true, false] {
         let fixture = Fixture::start(|options| options).await;

@@ -139,7 +139,7 @@ pub fn reject_metadata_file(path: &str) -> Result<()> {
     let segments: Vec<&str> = path.split('/').collect();
     let is_iceberg_file = |name: &str| {
         let manifest_number = name.strip_suffix(".avro").and_then(|stem| stem.rsplit_once("-m"));
-        name.contains(".metadata.json")
+        is_iceberg_metadata_name(name)
             || (name.starts_with("snap-") && name.ends_with(".avro"))
             || manifest_number.is_some_and(|(_, number)| number.parse::<u32>().is_ok())
     };
@@ -161,6 +161,18 @@ pub fn reject_metadata_file(path: &str) -> Result<()> {
         )));
     }
     Ok(())
+}
+
+/// Matches `vN.metadata.json` and `NNNNN-UUID.metadata.json`, also with the suffix of a codec.
+fn is_iceberg_metadata_name(name: &str) -> bool {
+    let is_number = |text: &str| text.parse::<u64>().is_ok();
+    let is_uuid = |text: &str| text.chars().all(|it| it.is_ascii_hexdigit() || it == '-');
+    let stem = name.split('.').next().unwrap_or_default();
+    name.contains(".metadata.json")
+        && match stem.split_once('-') {
+            Some((version, id)) => version.len() >= 5 && is_number(version) && is_uuid(id),
+            None => stem.strip_prefix('v').is_some_and(is_number),
+        }
 }
 
 /// Fails if a directory above one of `paths` is the root of a table. Each directory is probed once,

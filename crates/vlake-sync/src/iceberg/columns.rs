@@ -230,19 +230,31 @@ fn find_element(list: &StoredType) -> &StoredType {
 }
 
 pub(super) fn has_escaped_names(schema: &Schema) -> bool {
-    schema.field_id_to_fields().values().any(|field| escape_name(&field.name) != field.name)
-}
-
-fn is_stored_name(name: &str, stored_name: &str) -> bool {
-    name == stored_name || escape_name(name) == stored_name
-}
-
-/// Writers escape a name that is not an identifier, as `a_x20b` for `a b`.
-fn escape_name(name: &str) -> String {
-    let escape = |(index, character): (usize, char)| match character {
-        '0'..='9' if index == 0 => format!("_{character}"),
-        _ if character.is_alphanumeric() || character == '_' => character.to_string(),
-        _ => format!("_x{:X}", u32::from(character)),
+    let is_identifier = |name: &str| {
+        !name.starts_with(char::is_numeric)
+            && name.chars().all(|it| it.is_alphanumeric() || it == '_')
     };
-    name.chars().enumerate().map(escape).collect()
+    schema.field_id_to_fields().values().any(|field| !is_identifier(&field.name))
+}
+
+/// Writers escape a name that is not an identifier, as `a_x20b` for `a b` and `_3d` for `3d`. They
+/// disagree on which characters outside ASCII are letters, so each of those may have either form.
+fn is_stored_name(name: &str, stored_name: &str) -> bool {
+    let stored_name = match stored_name.strip_prefix('_') {
+        Some(rest) if name.starts_with(char::is_numeric) && !rest.starts_with('x') => rest,
+        _ => stored_name,
+    };
+    name.chars().try_fold(stored_name, strip_character) == Some("")
+}
+
+/// Removes `character` or its escape sequence from the start of `text`. Java escapes UTF-16 code units.
+fn strip_character(text: &str, character: char) -> Option<&str> {
+    fn strip_escape(text: &str, code: u32) -> Option<&str> {
+        text.strip_prefix(&format!("_x{code:X}"))
+    }
+    text.strip_prefix(character).or_else(|| strip_escape(text, character.into())).or_else(|| {
+        let mut buffer = [0; 2];
+        let code_units = character.encode_utf16(&mut buffer);
+        code_units.iter().try_fold(text, |text, unit| strip_escape(text, (*unit).into()))
+    })
 }

@@ -3,8 +3,11 @@
 //! The `iceberg` crate holds all entries of a manifest with their statistics, and fails on bounds and
 //! header fields that a sync does not need.
 
+use std::io::Read;
+
 use apache_avro::types::Value;
 use apache_avro::validator::{RecordFieldNameValidator, set_record_field_name_validator};
+use apache_avro::{AvroResult, Schema, from_avro_datum, to_avro_datum};
 use iceberg::spec::{PrimitiveType, Type};
 use itertools::Itertools;
 use vlake_core::{Error, Result};
@@ -14,6 +17,7 @@ use crate::reader::LakeReader;
 
 const DELETED_STATUS: i64 = 2;
 const EQUALITY_DELETES_CONTENT: i64 = 2;
+const MAGIC_SIZE_BYTES: usize = 4;
 const SYNC_MARKER_SIZE_BYTES: usize = 16;
 /// The most that a block of records is taken to grow by decompression.
 const MAX_EXPANSION_FACTOR: usize = 256;
@@ -56,7 +60,7 @@ pub(super) struct Entry {
 struct AnyFieldName;
 
 impl RecordFieldNameValidator for AnyFieldName {
-    fn validate(&self, _: &str) -> apache_avro::AvroResult<()> {
+    fn validate(&self, _: &str) -> AvroResult<()> {
         Ok(())
     }
 }
@@ -224,13 +228,40 @@ fn visit_records(
     // It fails once it is set.
     set_record_field_name_validator(Box::new(AnyFieldName)).ok();
     let convert_error = |error| Error::invalid_argument(format!("cannot read {subject}: {error}"));
-    for value in apache_avro::Reader::new(content).map_err(convert_error)? {
+    let (header, blocks) = rewrite_header(content).map_err(convert_error)?;
+    for value in apache_avro::Reader::new(header.as_slice().chain(blocks)).map_err(convert_error)? {
         let Value::Record(fields) = value.map_err(convert_error)? else {
             return Err(Error::invalid_argument(format!("{subject} holds no records")));
         };
         visit(Record(&fields))?;
     }
     Ok(())
+}
+
+/// Returns the header of an Avro file without the logical type of its `fixed` UUIDs, and the rest of
+/// `content`. `apache_avro` would decode such a value as if it had a length prefix.
+fn rewrite_header(content: &[u8]) -> AvroResult<(Vec<u8>, &[u8])> {
+    let (magic, mut rest) = content.split_at(MAGIC_SIZE_BYTES.min(content.len()));
+    let metadata_schema = Schema::map(Schema::Bytes);
+    let mut metadata = from_avro_datum(&metadata_schema, &mut rest, None)?;
+    if let Value::Map(entries) = &mut metadata
+        && let Some(Value::Bytes(text)) = entries.get_mut("avro.schema")
+        && let Ok(mut schema) = serde_json::from_slice(text)
+    {
+        remove_fixed_uuid_types(&mut schema);
+        *text = schema.to_string().into_bytes();
+    }
+    Ok(([magic, &to_avro_datum(&metadata_schema, metadata)?].concat(), rest))
+}
+
+fn remove_fixed_uuid_types(schema: &mut serde_json::Value) {
+    if schema["type"] == "fixed" && schema["logicalType"] == "uuid" {
+        schema.as_object_mut().and_then(|members| members.remove("logicalType"));
+    } else if let Some(members) = schema.as_object_mut() {
+        members.values_mut().for_each(remove_fixed_uuid_types);
+    } else if let Some(elements) = schema.as_array_mut() {
+        elements.iter_mut().for_each(remove_fixed_uuid_types);
+    }
 }
 
 fn require_field<T>(value: Option<T>, subject: &str, name: &str) -> Result<T> {

@@ -82,7 +82,9 @@ pub(crate) fn list_version(
         && let Ok(synced) = serde_json::from_str::<State>(text)
     {
         let mut log = metadata.metadata_log().iter();
-        let is_older = state.file_hash != synced.file_hash
+        let is_same_source = source_id == split_fingerprint(&version).0;
+        let is_older = is_same_source
+            && state.file_hash != synced.file_hash
             && state.latest_update_ms <= synced.latest_update_ms
             && !log.any(|it| {
                 hash_metadata_file(&it.metadata_file, it.timestamp_ms) == synced.file_hash
@@ -90,8 +92,7 @@ pub(crate) fn list_version(
         if *previous == version || (ignores_older && is_older) {
             return Ok(None);
         }
-        has_checked_table_files =
-            source_id == split_fingerprint(&version).0 && synced.schema_hash == state.schema_hash;
+        has_checked_table_files = is_same_source && synced.schema_hash == state.schema_hash;
         base_snapshot =
             (previous.version.parse().ok()).and_then(|id| metadata.snapshot_by_id(id)).filter(
                 |it| has_checked_table_files && table.hash_paths(Some(it)) == synced.paths_hash,

@@ -26,6 +26,8 @@ pub(crate) struct FileSurvey {
     columns: Vec<Column>,
     /// By leaf index, for the columns that are one leaf or a list of strings.
     leaves: BTreeMap<usize, LeafSurvey>,
+    /// As in [`FileSchema::aliases`].
+    aliases: Vec<(String, usize)>,
 }
 
 struct LeafSurvey {
@@ -79,7 +81,7 @@ impl FileSurvey {
             ..create_typed_column(name, AttributeType::Integer, None)
         };
         columns.extend(schema.range_indexes.iter().map(|index| create_index_column(&index.name)));
-        Self { columns, leaves }
+        Self { columns, leaves, aliases: schema.aliases.clone() }
     }
 
     /// For a file whose pages are not read: takes each column to convert to its declared type only.
@@ -144,11 +146,15 @@ impl FileSurvey {
             } else if !survey.types.is_empty() {
                 let page_memory_bytes = survey.page_memory_bytes + survey.dictionary_memory_bytes;
                 let mean_size_bytes = survey.size_bytes.div_ceil(survey.row_count.max(1));
-                sizes.add_column(
-                    &column.name,
-                    ColumnSizes::new(survey.row_size_bytes.max(mean_size_bytes), page_memory_bytes),
-                );
+                let column_sizes =
+                    ColumnSizes::new(survey.row_size_bytes.max(mean_size_bytes), page_memory_bytes);
+                sizes.add_column(&column.name, column_sizes);
+                let aliases = self.aliases.iter().filter(|it| it.1 == survey.column_index);
+                aliases.for_each(|(alias, _)| sizes.add_column(alias, column_sizes));
             }
+        }
+        for (alias, index) in self.aliases {
+            self.columns.push(Column { name: alias.into(), ..self.columns[index].clone() });
         }
         for (name, constant) in list_constants(&file.path, file.partition_values.as_deref()) {
             if self.columns.iter().any(|column| *column.name == name) {

@@ -8,7 +8,7 @@ mod leaf;
 mod temporal;
 mod variant;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
@@ -32,6 +32,9 @@ pub(crate) struct FileSchema {
     pub leaves: Vec<Leaf>,
     /// Named pandas indexes that exist only in the metadata.
     pub range_indexes: Vec<RangeIndex>,
+    /// The stored name of each renamed column, with its index in `columns`. Format version 2 had only
+    /// these names, so the settings and the clients of a table may use them.
+    pub aliases: Vec<(String, usize)>,
 }
 
 #[derive(Clone, Copy)]
@@ -85,20 +88,32 @@ impl FileSchema {
         let fields = descriptor.root_schema().get_fields().iter().map(|field| &**field);
         let columns: Vec<_> = fields.map(build_column).collect();
         hints.range_indexes.retain(|index| columns.iter().all(|(name, _)| *name != index.name));
-        Self { columns, leaves: builder.leaves, range_indexes: hints.range_indexes }
+        let (leaves, range_indexes) = (builder.leaves, hints.range_indexes);
+        Self { columns, leaves, range_indexes, aliases: Vec::new() }
     }
 
     /// Applies [`crate::FieldNames`].
     pub fn rename_fields(mut self, names: &[(Vec<String>, String)]) -> Self {
         if !names.is_empty() {
             let names = names.iter().map(|(path, name)| (&path[..], name)).collect();
+            let stored_names = Vec::from_iter(self.columns.iter().map(|(name, _)| name.clone()));
             rename_fields(&mut self.columns, &[], &names);
+            let names: BTreeSet<_> = self.columns.iter().map(|(name, _)| name).collect();
+            let aliases = stored_names.into_iter().zip(0..);
+            self.aliases = aliases.filter(|(name, _)| !names.contains(name)).collect();
         }
         self
     }
 
     pub fn find_column(&self, name: &str) -> Option<&Node> {
-        self.columns.iter().find(|(other, _)| other == name).map(|(_, node)| node)
+        let index = self.columns.iter().position(|(other, _)| other == name);
+        let index = index.or_else(|| self.resolve_alias(name))?;
+        Some(&self.columns[index].1)
+    }
+
+    /// Returns the index in `columns` if `name` is one of `aliases`.
+    pub fn resolve_alias(&self, name: &str) -> Option<usize> {
+        self.aliases.iter().find(|(alias, _)| alias == name).map(|&(_, index)| index)
     }
 
     pub fn find_range_index(&self, name: &str) -> Option<&RangeIndex> {

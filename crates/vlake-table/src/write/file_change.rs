@@ -1,6 +1,6 @@
 //! Registers and removes files, and deletes rows by position, in one commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -8,7 +8,8 @@ use roaring::RoaringBitmap;
 use serde::Serialize;
 use vlake_api::MAX_PATH_COUNT;
 use vlake_catalog::{
-    DataFile, Operation, PartitionValue, Replacement, Snapshot, SourceChange, is_managed_path,
+    Column, ColumnSet, DataFile, Operation, PartitionValue, Replacement, Snapshot, SourceChange,
+    is_managed_path,
 };
 use vlake_core::{Error, ErrorKind, FileId, Result};
 
@@ -44,6 +45,9 @@ pub struct AddedFile {
     /// Validation chooses its `excluded_positions`. A sync has no idempotency key, so no hash covers it.
     #[serde(skip)]
     pub lake_file: Option<LakeFile>,
+    /// Sets [`InputRules::skips_null_vectors`] for this file. Only a sync uses it.
+    #[serde(skip)]
+    pub skips_null_vectors: bool,
 }
 
 impl FileChange {
@@ -85,7 +89,7 @@ impl Writer {
             if change.add.is_empty() {
                 return Err(Error::invalid_argument("paths is empty"));
             }
-            let files = self.validate_files(rules, head, &change).await?;
+            let (files, _) = self.validate_files(rules, head, &change).await?;
             return Ok(PreparedWrite::Operation(Operation::RegisterFiles { files }));
         }
         let removed: BTreeMap<_, _> =
@@ -100,7 +104,16 @@ impl Writer {
         }
         replacement.deleted_rows.retain(|file_id, _| !removed.contains_key(file_id));
 
-        let files = self.validate_files(rules, head, &change).await?;
+        let (files, columns) = self.validate_files(rules, head, &change).await?;
+        // Format version 2 recorded other types for the partition columns of a source.
+        if change.source.is_some()
+            && head.get_source().is_some()
+            && removed.len() == head.count_visible_files(0) as usize
+            && let Some((_, file)) = removed.first_key_value()
+            && LakeFile::from_file(file)?.is_none()
+        {
+            replacement.replaced_columns = select_partition_columns(&change.add, &columns);
+        }
         for ((index, file), added) in (0..).zip(&files).zip(&change.add) {
             if !added.deleted_positions.is_empty() {
                 replacement
@@ -150,12 +163,13 @@ impl Writer {
         reads.buffered(MIN_CONCURRENT_FILE_COUNT).try_collect().await
     }
 
+    /// Also returns the summary of all columns of the added files.
     async fn validate_files(
         &self,
         rules: &InputRules,
         head: &Snapshot,
         change: &FileChange,
-    ) -> Result<Vec<DataFile>> {
+    ) -> Result<(Vec<DataFile>, ColumnSet)> {
         let paths: Vec<_> = change.add.iter().map(|file| file.path.clone()).collect();
         let paths = self.catalog.resolve_registered_paths(&paths).await?;
         if change.source.is_none() {
@@ -169,14 +183,17 @@ impl Writer {
             });
         let thread_count = self.environment.get_compute().get_thread_count();
         let files = validations.buffered(MIN_CONCURRENT_FILE_COUNT.max(2 * thread_count));
-        let mut columns = head.get_columns().clone();
+        let (mut columns, mut added_columns) = (head.get_columns().clone(), ColumnSet::default());
         let add_columns = |file: Result<DataFile>| {
-            let file = remove_known_columns(file?, &mut columns);
+            let file = file?;
+            file.new_columns.iter().flatten().for_each(|column| _ = added_columns.insert(column));
+            let file = remove_known_columns(file, &mut columns);
             head.check_attribute_types(&columns)
                 .map_err(|error| add_file_context(error, &file.path))?;
-            Ok(file)
+            Ok::<_, Error>(file)
         };
-        files.map(add_columns).try_collect().await
+        let files = files.map(add_columns).try_collect().await?;
+        Ok((files, added_columns))
     }
 
     /// A row that a source has deleted may be invalid. Reads of a file with excluded rows are slower, so
@@ -189,7 +206,8 @@ impl Writer {
         added: &AddedFile,
     ) -> Result<DataFile> {
         let validate = async |lake_file: Option<LakeFile>| {
-            let rules = InputRules { lake_file: lake_file.map(Arc::new), ..rules.clone() };
+            let mut rules = InputRules { lake_file: lake_file.map(Arc::new), ..rules.clone() };
+            rules.skips_null_vectors |= added.skips_null_vectors;
             let values = added.partition_values.as_deref().map(Arc::from);
             self.validate_file(&rules, path, values).await.map_err(convert_input_error)
         };
@@ -242,6 +260,12 @@ impl Writer {
         self.store.sync(path).await?;
         Ok(file)
     }
+}
+
+fn select_partition_columns(files: &[AddedFile], columns: &ColumnSet) -> Vec<Column> {
+    let values = files.iter().flat_map(|file| file.partition_values.iter().flatten());
+    let names: BTreeSet<_> = values.map(|(name, _)| name).collect();
+    names.into_iter().filter_map(|name| columns.get_column(name).cloned()).collect()
 }
 
 /// The numbers of the rows at `positions`.

@@ -1,7 +1,7 @@
 //! The read of some rows and columns of one file, as steps that do no I/O.
 
 use vlake_api::ColumnValues;
-use vlake_core::Result;
+use vlake_core::{Error, Result};
 use vlake_filter::{ColumnBuilder, ID_ATTRIBUTE};
 
 use super::ColumnRead;
@@ -48,6 +48,17 @@ impl FileDecoder {
         let mut leaves = LeafDecoder::new(read.account.clone(), positions);
         let mut origins = Vec::new();
         for column in read.columns.iter() {
+            // The entries of a leaf have one encoding and one cursor.
+            if let Some(index) = schema.resolve_alias(&column.name)
+                && let (name, _) = &schema.columns[index]
+                && let Some(other) = read.columns.iter().find(|other| other.name == *name)
+                && (column.writer.is_none() || other.writer.is_none())
+            {
+                return Err(Error::invalid_argument(format!(
+                    "columns has {name:?} and its stored name {:?}; request only one of them",
+                    column.name
+                )));
+            }
             let source = (column.writer.as_ref().filter(|it| it.attribute.id != ID_ATTRIBUTE))
                 .and_then(|writer| AttributeSource::find(&schema, &partitions, &writer.attribute));
             origins.push(if let Some(source) = source {

@@ -1,0 +1,58 @@
+"""Tables that commit 081f52b synced, in format version 2. `write_sync_fixture.py` wrote them."""
+
+import json
+import shutil
+from pathlib import Path
+from urllib.request import Request, urlopen
+
+import pytest
+from deltalake import write_deltalake
+from lake_support import DIMENSION, assert_equal_rows, create_rows, run_lake, search_rows
+from write_sync_fixture import PARTITIONS, create_rows_with_null_vector
+
+import vlake
+
+FIXTURE = Path(__file__).parent / "fixtures/format-2-sync/store"
+
+
+@pytest.fixture
+def lake(tmp_path):
+    store = shutil.copytree(FIXTURE, tmp_path / "store", copy_function=shutil.copyfile)
+    (tmp_path / "warehouse").mkdir()
+    with run_lake(store, tmp_path / "warehouse") as lake:
+        yield lake
+
+
+def test_only_new_files_need_skip_null_vectors(lake):
+    table = lake.connection.open_table("nulls")
+    assert table.sync(delta="in/nulls").added_file_count == 1
+    assert_equal_rows(table, create_rows([2]))
+    write_deltalake(lake.store / "in/nulls", create_rows_with_null_vector([3, 4]), mode="append")
+    with pytest.raises(vlake.InvalidArgumentError, match="null"):
+        table.sync(delta="in/nulls")
+
+
+def test_partition_columns_get_their_types(lake):
+    table, names = lake.connection.open_table("partitions"), ["price", "digest", "level"]
+    table.sync(delta="in/partitions")
+    results = table.search([1] * DIMENSION, columns=names)
+    assert [results[name][0] for name in names] == [PARTITIONS[name][0] for name in names]
+
+
+def test_attribute_of_a_float_partition_can_become_float32(lake):
+    table = lake.connection.open_table("partitions")
+    table.sync(delta="in/partitions")
+    table.set_attributes(["ratio"], {"ratio": "float32"})
+    table.request_rebuild(wait=True)
+    assert search_rows(table, filter="ratio = 0.1") == [{"id": 1}]
+    body = json.dumps({"vector": [1] * DIMENSION, "k": 1, "columns": ["ratio"]}).encode()
+    headers = {"Content-Type": "application/json"}
+    with urlopen(Request(f"{lake.url}/v1/tables/partitions/search", body, headers)) as response:
+        assert json.load(response)["results"][0]["columns"] == {"ratio": 0.1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the attribute stays float64")
+def test_attribute_of_a_float_partition_matches_its_literal(lake):
+    table = lake.connection.open_table("partitions")
+    table.sync(delta="in/partitions")
+    assert search_rows(table, filter="ratio = 0.1") == [{"id": 1}]
