@@ -25,7 +25,45 @@ work. The monitor samples every position of a batch, and leaves out the row of a
 
 ## Cost
 
-This is the cost of all fixes of recall together, on 3 million generated embeddings of 64 dimensions. Both versions searched the same index, in batches over HTTP. The counts are exact. The CPU times are from
+**A search takes 1.6 times the CPU time at 2,000 searches a second and 2.0 times at the peak, and the peak rate is half.** Recall@10 rose from 0.979 to 0.995.
+This compares `081f52b` with `bd0b443`, so it includes all fixes of recall and every other change between them. The table has 3 million generated rows of 64 dimensions, with an
+append and a delete each second and rebuilds back to back. The commits ran alternately, three times, on an idle virtual machine of 32 AMD EPYC cores (CPU family 25). The tables have every run.
+
+```sh
+cargo build --release --locked -p vlake -p vlake-bench
+export VLAKE_MEMORY_LIMIT=6GiB
+FLAGS='--rows 3000000 --file-rows 100000 --adopt float16 --seed 937 --query-node 0-3 --index-node 4-7 --recall-samples 1000 --no-final-checks'
+target/release/vlake-bench live --store $(mktemp -d -p /dev/shm) $FLAGS --rate 2000 --warmup-seconds 10 --seconds 30
+target/release/vlake-bench live --store $(mktemp -d -p /dev/shm) $FLAGS --rate 4000 --warmup-seconds 5 --find-peak 100 --trial-seconds 3 --seconds 10
+```
+
+At 2,000 searches a second, no search was refused, and each run published 5 or 6 rebuilds. The CPU time is that of the whole query process. The slowest of a run's 30 appends is also their p99.
+
+| Commit | Search p50, ms | Search p99, ms | Recall@10 | Cross-modal recall@10 | CPU ms a search | Append p50, ms | Slowest append, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `081f52b` | 1.6 | 4.3 | 0.9794 | 0.9790 | 0.75 | 4.9 | 10.7 |
+| | 1.6 | 4.4 | 0.9769 | 0.9807 | 0.79 | 4.4 | 12.1 |
+| | 1.6 | 4.3 | 0.9793 | 0.9838 | 0.81 | 4.0 | 7.9 |
+| `bd0b443` | 2.2 | 6.8 | 0.9934 | 0.9882 | 1.24 | 8.0 | 14.7 |
+| | 2.1 | 6.5 | 0.9946 | 0.9895 | 1.17 | 6.4 | 11.9 |
+| | 2.2 | 6.8 | 0.9948 | 0.9899 | 1.22 | 6.6 | 14.6 |
+
+Appends share the searches' 4 cores. These runs do not separate that from changes to the write path.
+
+The second command finds the peak of the 4 cores, and then offers it for 10 s.
+
+| Commit | Peak, searches/s | Then refused, % | Search p99, ms | Recall@10 | Cross-modal recall@10 | CPU ms a search | Append p50, ms | Slowest append, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `081f52b` | 9,000 | 0.9 | 83 | 0.9798 | 0.9831 | 0.44 | 29 | 46 |
+| | 9,000 | 2.3 | 85 | 0.9803 | 0.9819 | 0.45 | 34 | 37 |
+| | 10,000 | 0 | 38 | 0.9809 | 0.9793 | 0.39 | 28 | 43 |
+| `bd0b443` | 4,125 | 0 | 13 | 0.9951 | 0.9871 | 0.92 | 20 | 36 |
+| | 4,500 | 0 | 54 | 0.9946 | 0.9896 | 0.88 | 28 | 39 |
+| | 4,750 | 0 | 33 | 0.9958 | 0.9923 | 0.82 | 23 | 47 |
+
+No search failed and no answer was wrong in any run. Other sizes and dimensions, and sharded tables, were not measured.
+
+An earlier measurement, made during the fixes, counted the work of each kind of query on a table of the same size. Both versions searched the same index, in batches over HTTP. The counts are exact. The CPU times are from
 one run between two of the old version, on a very busy machine, and the new build had neither LTO nor the usual inlining, so they overstate the difference.
 
 | Queries | Before: clusters; rows; CPU ms | After |
