@@ -7,7 +7,7 @@
 **Cause.** Metadata files were ordered by their sequence number, which a rollback keeps and format version 1 lacks.
 
 **Fix.** A client reads a snapshot of the table before it asks the catalog. If a sync has committed since, the node changes nothing, and the client
-asks again. Every new metadata file is committed, also one with the snapshot that the table has, since it supersedes earlier answers. For a client
+asks again. Every new metadata file is committed, also one with the snapshot that the table has, since it supersedes earlier answers. With or
 without `seen_snapshot`, a file is older unless its log has the synced file or a later time.
 
 **Cost.** A metadata file that changes no row takes one log entry. A second follower asks the catalog twice after each commit of the first.

@@ -6,10 +6,12 @@
 
 **Cause.** Every lower sequence number counted as a late answer.
 
-**Fix.** No content of a metadata file can tell a restore from [a late answer](bug-late-catalog-answer-returns-deleted-row.md). Clients now show that
-their answer is recent by `seen_snapshot`, and the node applies it whatever its age.
+**Fix.** Files are ordered by their log and their time, so a restored table is followed from its next commit. Until then it cannot be told from
+[a stale replica](bug-stale-catalog-replica-returns-deleted-row.md), and the sync reports that with the remedy: a sync of the metadata file by name.
 
-**Cost.** One status request before the first sync of a client. A catalog that keeps answering with an old file is believed. An older test modelled a
-late answer in that way, and now delays one answer.
+**Cost.** A restore without a later commit needs that manual sync.
+
+**Failed attempt.** The first fix applied every answer that `seen_snapshot` showed to be recent, whatever the file's age. A stale replica then brought
+deleted rows back.
 
 **Tests.** `test_table_that_is_registered_again_from_an_earlier_file_is_followed` in `python/tests/test_sync_iceberg.py`.

@@ -10,6 +10,8 @@ import uuid
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import Mock
 from urllib.parse import parse_qs, urlsplit
 from urllib.request import Request, urlopen
 
@@ -219,38 +221,108 @@ def test_ignore_older_does_not_compare_the_times_of_two_sources(lake, catalog):
         assert_equal_rows(table, source.scan().to_arrow())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore gives the same answer")
-def test_stale_replica_of_a_catalog_brings_no_deleted_row_back(lake, catalog):
-    table = lake.create_table("stale")
-    source = create_source(catalog, "stale", create_rows(range(9)))
-    stale_source = catalog.load_table("media.stale")
+@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("change", ["delete", "rollback"])
+def test_stale_replica_of_a_catalog_brings_no_deleted_row_back(
+    lake, catalog, format_version, change
+):
+    name, properties = f"stale_{change}{format_version}", {"format-version": format_version}
+    table = lake.create_table(name)
+    source = create_source(catalog, name, create_rows(range(1, 9)), properties=properties)
+    source.append(create_rows([0]))
+    stale_source = catalog.load_table(f"media.{name}")
     stale_source.refresh = lambda: None
-    source.delete("id = 0")
+    source.delete("id = 0") if change == "delete" else roll_back(source, source.snapshots()[0])
     table.sync(iceberg=source)
-    assert not table.sync(iceberg=stale_source).is_changed
+    with pytest.raises(vlake.StaleMetadataError, match="stale replica"):
+        table.sync(iceberg=stale_source)
+    response = sync_without_seen_snapshot(lake, table, stale_source.metadata_location)
+    assert "stale replica" in response["stale_metadata_message"]
     assert_equal_rows(table, create_rows(range(1, 9)))
 
 
-def test_table_that_is_registered_again_from_an_earlier_file_is_followed(lake, catalog):
-    table, source = (
-        lake.create_table("restore"),
-        create_source(catalog, "restore", create_rows([0, 1])),
-    )
+def test_command_follower_waits_for_a_stale_replica(lake, catalog, tmp_path):
+    table = lake.create_table("lag")
+    source = create_source(catalog, "lag", create_rows([0, 1]))
+    stale_source = catalog.load_table("media.lag")
+    source.delete("id = 0")
+    table.sync(iceberg=source)
+    replica, log_path = Mock(), tmp_path / "follower.log"
+    replica.load_table.return_value = stale_source
+    with serve_rest_catalog(replica) as url, log_path.open("w") as log:
+        arguments = ["--iceberg", f"{url}/tables/lag", "--catalog-credential", "vlake:secret"]
+        command = lake.format_command("sync", table.name, *arguments, "--follow")
+        with subprocess.Popen([*command, "--interval-seconds", "0.02"], stderr=log) as follower:
+            try:
+                wait_until(lambda: replica.load_table.call_count > 3)
+                assert log_path.read_text().count("stale replica") == 1
+                assert_equal_rows(table, create_rows([1]))
+                source.append(create_rows([2]))
+                replica.load_table.return_value = source
+                expected_version = str(source.current_snapshot().snapshot_id)
+                wait_until(lambda: table.get_status().source.version == expected_version)
+                assert follower.poll() is None
+            finally:
+                follower.terminate()
+    assert_equal_rows(table, create_rows([1, 2]))
+
+
+def test_python_follower_waits_for_a_stale_replica(lake, catalog, caplog):
+    table = lake.create_table("python_lag")
+    source = create_source(catalog, "python_lag", create_rows([0, 1]))
+    locations = [source.metadata_location] * 3
+    source.delete("id = 0")
+    table.sync(iceberg=source)
+    source.append(create_rows([2]))
+    locations.append(source.metadata_location)
+    replica = SimpleNamespace()
+
+    def load_next_location():
+        assert_equal_rows(table, create_rows([1]))
+        replica.metadata_location = locations.pop(0)
+
+    replica.refresh = load_next_location
+    next(table.follow(iceberg=replica, interval_seconds=0))
+    assert caplog.text.count("stale replica") == 1
+    assert_equal_rows(table, create_rows([1, 2]))
+
+
+@pytest.mark.parametrize("client", ["python", "command"])
+@pytest.mark.parametrize("has_newer_commit", [False, True])
+def test_table_that_is_registered_again_from_an_earlier_file_is_followed(
+    lake, catalog, client, has_newer_commit
+):
+    name = f"restore_{client}{int(has_newer_commit)}"
+    table, source = lake.create_table(name), create_source(catalog, name, create_rows([0, 1]))
     location = source.metadata_location
     source.delete("id = 1")
-    source.append(create_rows([2]))
+    for row_id in [2, 3]:
+        source.append(create_rows([row_id]))
     with serve_rest_catalog(catalog) as url:
-        arguments = ["--iceberg", f"{url}/tables/restore", "--catalog-credential", "vlake:secret"]
-        for sync in [
-            lambda source: table.sync(iceberg=source),
-            lambda _: lake.run_command("sync", table.name, *arguments).check_returncode(),
-        ]:
-            source.append(create_rows([3]))
-            sync(source)
-            catalog.drop_table("media.restore")
-            source = catalog.register_table("media.restore", location)
-            sync(source)
-            assert_equal_rows(table, create_rows([0, 1]))
+        arguments = ["--iceberg", f"{url}/tables/{name}", "--catalog-credential", "vlake:secret"]
+
+        def sync_through_catalog():
+            """Return the error message, or an empty string after a success."""
+            if client == "command":
+                result = lake.run_command("sync", name, *arguments)
+                return result.stderr if result.returncode else ""
+            try:
+                table.sync(iceberg=source)
+            except vlake.StaleMetadataError as error:
+                return str(error)
+            return ""
+
+        assert sync_through_catalog() == ""
+        catalog.drop_table(f"media.{name}")
+        source = catalog.register_table(f"media.{name}", location)
+        if has_newer_commit:
+            source.delete("id = 0")
+        else:
+            assert f'by name: vlake sync {name} --iceberg "{location}"' in sync_through_catalog()
+            assert_equal_rows(table, create_rows([0, 2, 3]))
+            lake.run_command("sync", name, "--iceberg", location).check_returncode()
+        assert sync_through_catalog() == ""
+        assert_equal_rows(table, create_rows([1] if has_newer_commit else [0, 1]))
 
 
 def test_follower_waits_for_a_catalog_that_is_unreachable_at_its_start(lake, catalog):

@@ -24,7 +24,7 @@ pub struct SyncRequest {
     #[serde(default, skip_serializing_if = "is_default")]
     pub ignore_older: bool,
     /// A snapshot that the client has seen before it asked a catalog. The call fails if the table was
-    /// detached or dropped after it. With `ignore_older`, exactly the syncs after it count as later.
+    /// detached or dropped after it. With `ignore_older`, every sync after it counts as later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seen_snapshot: Option<u64>,
 }
@@ -52,4 +52,8 @@ pub struct SyncResponse {
     /// True if `ignore_older` has prevented the sync, because another followed `seen_snapshot`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_superseded: bool,
+    /// Present if `ignore_older` has prevented the sync, because `iceberg` is older than the synced
+    /// metadata file. It names the possible causes and the remedy, and a client must report it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stale_metadata_message: Option<String>,
 }

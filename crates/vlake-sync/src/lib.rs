@@ -26,7 +26,7 @@ use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
 use vlake_node::{Node, describe_source};
 use vlake_table::{FileChange, SourceChange, WriteOptions};
 
-use crate::listing::{Base, Listing};
+use crate::listing::{Base, Listing, ListingOutcome};
 pub use crate::locations::StoreLocation;
 use crate::reader::{LakeReader, convert_damage};
 
@@ -154,18 +154,22 @@ impl Synchronizer {
             let is_upgrade = base == Base::Proven && head.get_source().is_some_and(is_of_format_2);
             let listing = list_version(&reader, request, head.get_source(), base).await;
             let (version, error) = match listing {
-                Ok(None) => {
-                    let version = head.get_source().expect("only a synced table can be current");
-                    return Ok(describe_change(&head, version, &FileChange::default()));
+                Ok(outcome @ (ListingOutcome::Unchanged | ListingOutcome::Stale)) => {
+                    let version = head.get_source().expect("both outcomes need a synced version");
+                    let stale_metadata_message = (request.iceberg.as_deref())
+                        .filter(|_| matches!(outcome, ListingOutcome::Stale))
+                        .map(|location| format_stale_metadata_message(table, location));
+                    let response = describe_change(&head, version, &FileChange::default());
+                    return Ok(SyncResponse { stale_metadata_message, ..response });
                 }
-                Ok(Some(listing)) => {
+                Ok(ListingOutcome::Changed(listing)) => {
                     let version = Some(listing.version.clone());
                     if let Some(previous) = previous.filter(|it| {
                         it.version == version && it.error.kind() != ErrorKind::Conflict
                     }) {
                         return Err(previous.error);
                     }
-                    match self.commit_version(request, reader, &head, listing).await {
+                    match self.commit_version(request, reader, &head, *listing).await {
                         Ok(response) => return Ok(response),
                         Err(error) => (version, error),
                     }
@@ -258,19 +262,29 @@ fn create_contention_error(table: &str) -> Error {
     ))
 }
 
-/// Returns `None` if there is nothing to do after `previous`.
+fn format_stale_metadata_message(table: &str, location: &str) -> String {
+    format!(
+        "Iceberg metadata file {location:?} is older than the one that table {table:?} has synced, so \
+         nothing changed. Either a stale replica of the catalog has answered, or the source was \
+         restored from that file and has had no commit since. To apply a restore, sync that metadata \
+         file by name: vlake sync {table} --iceberg {location:?}"
+    )
+}
+
 async fn list_version(
     reader: &LakeReader,
     request: &SyncRequest,
     previous: Option<&SourceVersion>,
     base: Base,
-) -> Result<Option<Listing>> {
+) -> Result<ListingOutcome> {
     let (reader, request, previous) = (reader.clone(), request.clone(), previous.cloned());
     let list = move || match (&request.delta, &request.iceberg) {
-        (Some(location), None) => delta::list_version(&reader, location, previous.as_ref(), base),
+        (Some(location), None) => {
+            let listing = delta::list_version(&reader, location, previous.as_ref(), base)?;
+            Ok(listing.map(Box::new).map_or(ListingOutcome::Unchanged, ListingOutcome::Changed))
+        }
         (None, Some(location)) => {
-            let ignores_older = request.ignore_older && request.seen_snapshot.is_none();
-            iceberg::list_version(&reader, location, previous.as_ref(), ignores_older, base)
+            iceberg::list_version(&reader, location, previous.as_ref(), request.ignore_older, base)
         }
         _ => Err(Error::invalid_argument("a sync needs either delta or iceberg")),
     };
@@ -293,5 +307,6 @@ fn describe_change(head: &Snapshot, version: &SourceVersion, change: &FileChange
         removed_file_count: remove.len() as u64,
         deleted_row_count: delete_positions.iter().map(|(_, positions)| positions.len()).sum(),
         is_superseded: false,
+        stale_metadata_message: None,
     }
 }

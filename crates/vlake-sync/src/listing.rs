@@ -43,6 +43,14 @@ pub(crate) struct Listing {
     pub column_names: Option<ColumnNames>,
 }
 
+/// How the requested version relates to the synced one.
+pub(crate) enum ListingOutcome {
+    Unchanged,
+    /// With `ignore_older`, the Iceberg metadata file is older than the synced one.
+    Stale,
+    Changed(Box<Listing>),
+}
+
 /// Where a listing may start.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Base {

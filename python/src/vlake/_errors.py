@@ -43,6 +43,12 @@ class SnapshotExpiredError(VlakeError):
     code = "snapshot_expired"
 
 
+class StaleMetadataError(VlakeError):
+    """The catalog names an older Iceberg metadata file than the synced one. Nothing changed."""
+
+    code = "stale_metadata"
+
+
 class UnavailableError(VlakeError):
     """No node answered within `retry_timeout`. A write was applied wholly or not at all."""
 

@@ -1,6 +1,7 @@
 """The calls on one table."""
 
 import base64
+import logging
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -13,7 +14,7 @@ import numpy.typing as npt
 import pyarrow as pa
 
 from vlake._arrow import Rows, convert_rows
-from vlake._errors import InvalidArgumentError, TooLargeError, VlakeError
+from vlake._errors import InvalidArgumentError, StaleMetadataError, TooLargeError, VlakeError
 from vlake._results import convert_results
 from vlake._sync import DeltaLocation, IcebergLocation, SourceStatus, SyncResult, sync_table
 from vlake._transport import Transport, encode_json
@@ -24,6 +25,8 @@ _MAX_BATCH_RESULT_COUNT = 100_000
 _MAX_BATCH_RESULT_COUNT_WITH_COLUMNS = 4000
 _MAX_GET_ID_COUNT = 1000
 _MAX_POLL_INTERVAL_SECONDS = 1.0
+
+_LOGGER = logging.getLogger("vlake")
 
 _Paths = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 
@@ -270,6 +273,8 @@ class Table:
         `delta` is a directory. `iceberg` is a metadata file, the directory of a table without a
         catalog, or a PyIceberg table, which is refreshed. Locations are relative to the store, or
         lie in a source. From then on the table refuses other writes, until `detach_source`.
+
+        Raises `StaleMetadataError` if the catalog names an older metadata file than the synced one.
         """
         return self._sync_after(self.get_status().snapshot, delta, iceberg, skip_null_vectors)
 
@@ -283,6 +288,8 @@ class Table:
         response = sync_table(
             self._transport, self._path, delta, iceberg, skip_null_vectors, seen_snapshot
         )
+        if message := response.get("stale_metadata_message"):
+            raise StaleMetadataError(message)
         source = _parse_record(SourceStatus, response["source"])
         return _parse_record(SyncResult, response | {"source": source})
 
@@ -296,16 +303,24 @@ class Table:
     ) -> Iterator[SyncResult]:
         """Call `sync` for as long as the result is iterated, and yield each new version.
 
-        Raises once the table has been detached or dropped.
+        Raises once the table has been detached or dropped. Logs a `StaleMetadataError` as a
+        warning, and continues.
         """
         status = self.get_status()
         source, snapshot = status.source, status.snapshot
+        logged_warning = None
         while True:
-            result = self._sync_after(snapshot, delta, iceberg, skip_null_vectors)
-            snapshot = result.snapshot
-            if result.source != source:
-                source = result.source
-                yield result
+            try:
+                result = self._sync_after(snapshot, delta, iceberg, skip_null_vectors)
+            except StaleMetadataError as error:
+                if str(error) != logged_warning:
+                    logged_warning = str(error)
+                    _LOGGER.warning(logged_warning)
+            else:
+                snapshot, logged_warning = result.snapshot, None
+                if result.source != source:
+                    source = result.source
+                    yield result
             time.sleep(interval_seconds)
 
     def detach_source(self) -> TableStatus:

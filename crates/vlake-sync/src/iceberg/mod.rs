@@ -22,7 +22,7 @@ use self::manifests::{
     Entry, Manifest, convert_partition_value, read_manifest_list, reject_encryption,
 };
 use crate::listing::{
-    Base, Listing, SourceFile, compute_hash, format_fingerprint, split_fingerprint,
+    Base, Listing, ListingOutcome, SourceFile, compute_hash, format_fingerprint, split_fingerprint,
 };
 use crate::reader::LakeReader;
 
@@ -49,15 +49,14 @@ struct LiveFile {
     sequence_number: i64,
 }
 
-/// Returns `None` if `previous` is the current version of the table at `location`, or, with
-/// `ignores_older`, a later one.
+/// Returns `Stale` only with `ignores_older`, if `previous` is a later version of the table at `location`.
 pub(crate) fn list_version(
     reader: &LakeReader,
     location: &str,
     previous: Option<&SourceVersion>,
     ignores_older: bool,
     base: Base,
-) -> Result<Option<Listing>> {
+) -> Result<ListingOutcome> {
     let (metadata, file_location) = metadata::read_metadata(reader, location)?;
     let table = IcebergTable { reader, metadata: &metadata };
     let (schema, snapshot) = (metadata.current_schema().as_struct(), metadata.current_snapshot());
@@ -89,14 +88,24 @@ pub(crate) fn list_version(
             && !log.any(|it| {
                 hash_metadata_file(&it.metadata_file, it.timestamp_ms) == synced.file_hash
             });
-        if *previous == version || (ignores_older && is_older) {
-            return Ok(None);
+        if *previous == version {
+            return Ok(ListingOutcome::Unchanged);
+        }
+        if ignores_older && is_older {
+            return Ok(ListingOutcome::Stale);
         }
         has_checked_table_files = is_same_source && synced.schema_hash == state.schema_hash;
         base_snapshot =
             (previous.version.parse().ok()).and_then(|id| metadata.snapshot_by_id(id)).filter(
                 |it| has_checked_table_files && table.hash_paths(Some(it)) == synced.paths_hash,
             );
+    } else if let Some(previous) = previous.filter(|_| ignores_older)
+        && split_fingerprint(previous).0 == split_fingerprint(&version).0
+        // A fingerprint of format version 2 has no timestamp.
+        && let Some(synced_number) = find_format_2_field(previous, "last_sequence_number")
+        && metadata.last_sequence_number() < synced_number
+    {
+        return Ok(ListingOutcome::Stale);
     } else if let Some(previous) = previous.filter(|_| base == Base::Format2) {
         has_checked_table_files = previous.location == version.location
             && split_fingerprint(previous).0 == split_fingerprint(&version).0
@@ -128,20 +137,23 @@ pub(crate) fn list_version(
     apply_deletes(reader, &deletes, &mut files)?;
     let files = files.into_iter().map(|(location, live)| (location, live.file)).collect();
     let declared_columns = schema.fields().iter().map(|field| field.name.clone()).collect();
-    Ok(Some(Listing {
+    Ok(ListingOutcome::Changed(Box::new(Listing {
         version,
         files,
         removed_locations,
         entry_count,
         declared_columns,
         column_names,
-    }))
+    })))
 }
 
 /// Only a fingerprint of format version 2 has it.
 pub(crate) fn find_format_2_schema_id(version: &SourceVersion) -> Option<i64> {
-    serde_json::from_str::<serde_json::Value>(split_fingerprint(version).1).ok()?["schema_id"]
-        .as_i64()
+    find_format_2_field(version, "schema_id")
+}
+
+fn find_format_2_field(version: &SourceVersion, name: &str) -> Option<i64> {
+    serde_json::from_str::<serde_json::Value>(split_fingerprint(version).1).ok()?[name].as_i64()
 }
 
 /// The directory is left out, because a client and the log may spell it differently.

@@ -61,15 +61,22 @@ impl Command for Sync {
         let ignore_older = catalog.is_some();
         let mut request =
             SyncRequest { delta, iceberg, skip_null_vectors, ignore_older, seen_snapshot: None };
-        let mut printed_source = None;
+        let (mut printed_source, mut printed_warning) = (None, None);
         loop {
             match sync_newest_version(client, &table, &mut request, catalog.as_mut()).await {
+                Ok(SyncResponse { stale_metadata_message: Some(message), .. }) => {
+                    ensure!(self.follow, message);
+                    if printed_warning.as_ref() != Some(&message) {
+                        eprintln!("warning: {message}");
+                        printed_warning = Some(message);
+                    }
+                }
                 // Another follower, or an attempt whose response was lost, may have made the change.
                 Ok(response) if printed_source.as_ref() != Some(&response.source) => {
                     output.print(&response, format_response)?;
-                    printed_source = Some(response.source);
+                    (printed_source, printed_warning) = (Some(response.source), None);
                 }
-                Ok(_) => {}
+                Ok(_) => printed_warning = None,
                 Err(error) if self.follow && is_retryable(&error) => {
                     eprintln!("warning: {error:#}")
                 }
