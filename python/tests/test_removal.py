@@ -41,6 +41,9 @@ def test_directory_is_searched_for_the_files_that_the_table_lacks(
     old_paths = [write_export(store, f"reused/{id}.parquet", [id, id + 1]) for id in (1, 3)]
     table.add_files("reused")
     table.delete([2])
+    write_export(store, old_paths[0], [1, 2, 3, 4])
+    with pytest.raises(vlake.InvalidArgumentError, match="has deleted rows"):
+        table.add_files("reused", remove=old_paths)
     write_export(store, old_paths[0], [1, 3, 4])
     with pytest.raises(vlake.InvalidArgumentError, match="has changed"):
         table.add_files("reused")
@@ -49,6 +52,52 @@ def test_directory_is_searched_for_the_files_that_the_table_lacks(
     write_export(store, "reused/5.parquet", [5])
     assert table.add_files("reused").row_count == 1
     assert sorted(table.search([0, 0])["id"].to_pylist()) == [1, 3, 4, 5]
+
+
+@pytest.mark.parametrize("unchanged_ids", [[11, 12], [1, 2]])
+def test_replacement_does_not_drop_an_unchanged_partition(
+    create_table: CreateTable, store: Path, unchanged_ids: list[int]
+) -> None:
+    table = create_table(2, metric="l2")
+    directory = f"export-{unchanged_ids[0]}"
+    paths = [f"{directory}/region={region}/0.parquet" for region in ("eu", "us")]
+    write_export(store, paths[0], [1, 2])
+    write_export(store, paths[1], unchanged_ids)
+    table.add_files(directory)
+    write_export(store, paths[0], [1, 2, 3, 4])
+    with pytest.raises(vlake.InvalidArgumentError, match="region=us.*unchanged"):
+        table.add_files(directory, remove=paths)
+    table.add_files([directory, paths[1]], remove=paths)
+    assert sorted(table.search([0, 0])["id"].to_pylist()) == sorted([1, 2, 3, 4, *unchanged_ids])
+
+
+def test_rollback_to_a_directory_does_not_empty_the_table(
+    create_table: CreateTable, store: Path
+) -> None:
+    table = create_table(2, metric="l2")
+    first = write_export(store, "rollback/v1/a.parquet", [1, 2])
+    second = write_export(store, "rollback/v2/a.parquet", [1, 2, 3])
+    table.add_files("rollback/v1")
+    table.add_files("rollback/v2", remove=first)
+    with pytest.raises(vlake.InvalidArgumentError, match=f"{first}.*unchanged"):
+        table.add_files("rollback/v1", remove=second)
+    assert table.search([0, 0])["id"].to_pylist() == [1, 2, 3]
+    table.add_files(first, remove=second)
+    assert table.search([0, 0])["id"].to_pylist() == [1, 2]
+
+
+def test_directory_is_compacted_repeatedly_beside_its_old_files(
+    create_table: CreateTable, store: Path
+) -> None:
+    table = create_table(2, metric="l2")
+    ids = [1, 2, 3, 4]
+    path = write_export(store, "repeated/4.parquet", ids)
+    table.add_files("repeated")
+    while len(ids) > 1:
+        table.delete([ids.pop()])
+        old_path, path = path, write_export(store, f"repeated/{len(ids)}.parquet", ids)
+        table.add_files("repeated", remove=old_path)
+        assert table.search([0, 0])["id"].to_pylist() == ids
 
 
 def test_purge_keeps_the_other_rows_and_lists_registered_files(

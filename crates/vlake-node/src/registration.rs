@@ -63,6 +63,7 @@ impl Node {
             files.into_iter().map(|(file, path, _)| (file, path)).unzip();
         let removed_paths =
             change.remove.iter().flat_map(|path| canonicalize_registered_path(path)).collect();
+        let mut skipped_paths = BTreeSet::new();
         for (AddedFile { path, .. }, prefix, _) in directories {
             let StoreFileList { mut files, next_after } =
                 self.list_directory(&prefix, None).await?;
@@ -87,11 +88,14 @@ impl Node {
                     Some(Registration::New) if paths.insert(path.clone()) => {
                         add.push(AddedFile { path, ..AddedFile::default() })
                     }
+                    Some(Registration::Removed) if !paths.contains(&path) => {
+                        skipped_paths.insert(path);
+                    }
                     _ => {}
                 }
             }
         }
-        Ok(Some(FileChange { add, ..change }))
+        Ok(Some(FileChange { add, skipped_paths, ..change }))
     }
 
     async fn resolve_prefix(&self, prefix: &str) -> Result<String> {

@@ -34,6 +34,9 @@ pub struct FileChange {
     pub delete_positions: Vec<(String, RoaringBitmap)>,
     /// With it, the files of `remove` are not read, and those of `add` may belong to a lake table.
     pub source: Option<SourceChange>,
+    /// The unchanged removed files that the expansion of a directory has left out of `add`.
+    #[serde(skip)]
+    pub skipped_paths: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -123,6 +126,7 @@ impl Writer {
         }
         let mut plan = ReplacementPlan::new(files, true, removed, replacement);
         if change.source.is_none() {
+            Box::pin(self.check_skipped_files(head, &plan, &change.skipped_paths)).await?;
             Box::pin(self.carry_deletes(head, &mut plan)).await?;
         }
         Ok(PreparedWrite::Replacement(plan))

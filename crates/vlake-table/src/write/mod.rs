@@ -19,6 +19,7 @@ mod prepare;
 mod replacement;
 mod rewrite;
 mod row_matching;
+mod skipped_files;
 mod split;
 mod validate;
 mod vector_chunk;
@@ -57,6 +58,7 @@ const MAX_ATTEMPT_COUNT: usize = 5;
 const MIN_BYTES_PER_SECOND: f64 = 1e6;
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "a request has only one")]
 pub enum Write {
     Append { format: RowFormat, content: Bytes },
     Upsert { format: RowFormat, content: Bytes },

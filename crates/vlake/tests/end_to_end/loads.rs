@@ -222,7 +222,11 @@ fn directory_does_not_register_replaced_files_again() {
     server.write_file("store/raw/d.parquet", encode_rows(4..5));
     server.run_json_command("add-files t raw");
     assert_eq!(list_ids(&server), [1, 3, 4]);
-    server.run_json_command("add-files t raw --remove raw/d.parquet");
+    // An export with the same content would leave the same directory.
+    let output = server.run_command("add-files t raw --remove raw/d.parquet");
+    expect_failure(output, 1, &["raw/d.parquet", "unchanged"]);
+    assert_eq!(list_ids(&server), [1, 3, 4]);
+    server.run_json_command("add-files t --remove raw/d.parquet");
     assert_eq!(list_ids(&server), [1, 3]);
     // A new file of the same name and size, and a removed file that is named.
     server.write_file("store/raw/b.parquet", encode_rows(5..6));

@@ -1,0 +1,90 @@
+//! A replacement leaves out the unchanged removed files of an added directory, as the inputs of a
+//! compaction. An export or a rollback leaves the same directory, so the rows must confirm it.
+
+use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use vlake_catalog::{DataFile, Snapshot};
+use vlake_core::{Error, Result, RowIdRef};
+
+use super::Writer;
+use super::replacement::ReplacementPlan;
+use crate::Reader;
+
+impl Writer {
+    /// Fails unless the added files hold the live rows of the removed files in `skipped_paths`. If an
+    /// earlier commit has removed one of those paths, they must hold the live rows of all removed files.
+    pub(super) async fn check_skipped_files(
+        &self,
+        head: &Snapshot,
+        plan: &ReplacementPlan,
+        skipped_paths: &BTreeSet<String>,
+    ) -> Result<()> {
+        if skipped_paths.is_empty() {
+            return Ok(());
+        }
+        let mut earlier_paths = skipped_paths.clone();
+        plan.removed_files.values().for_each(|file| _ = earlier_paths.remove(&*file.path));
+        let mut added_keys = Vec::new();
+        for file in &plan.files {
+            added_keys.extend(self.read_row_keys(head, file, |_, _| true).await?);
+        }
+        added_keys.sort_unstable();
+        // For the first of equal keys, how many of them are matched.
+        let mut match_counts = vec![0u32; added_keys.len()];
+        let mut match_key = |key: u64| {
+            let start = added_keys.partition_point(|added| *added < key);
+            let Some(count) = match_counts.get_mut(start) else { return false };
+            *count += 1;
+            added_keys.get(start + *count as usize - 1) == Some(&key)
+        };
+        let mut deletion_vectors = plan.read_deletion_vectors(head).await?;
+        for (&file_id, file) in &plan.removed_files {
+            let skipped_path = skipped_paths.get(&*file.path).or(earlier_paths.first());
+            let Some(skipped_path) = skipped_path else { continue };
+            let deleted_rows = deletion_vectors.remove(&file_id).unwrap_or_default();
+            let snapshot = head.clone();
+            let is_live = move |row, id: RowIdRef<'_>| {
+                !deleted_rows.contains(row) && !snapshot.is_hidden(id, file_id, row)
+            };
+            let is_matched = match self.read_row_keys(head, file, is_live).await {
+                Err(error) if error.is_damage() => false,
+                keys => keys?.into_iter().all(&mut match_key),
+            };
+            if !is_matched {
+                return Err(Error::invalid_argument(format!(
+                    "an added directory holds the removed file {skipped_path:?} with unchanged \
+                     content, and the other added files may lack rows of {:?}. Also name \
+                     {skipped_path:?} to register it again, or name only the new files instead of \
+                     the directory to leave it out",
+                    file.path
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Hashes the id of each selected row with the Hive partitions of `file`, because ids may repeat
+    /// across partitions.
+    async fn read_row_keys(
+        &self,
+        head: &Snapshot,
+        file: &DataFile,
+        is_selected: impl Fn(u32, RowIdRef<'_>) -> bool + Send + Sync + 'static,
+    ) -> Result<Vec<u64>> {
+        let mut partition_hasher = DefaultHasher::new();
+        let partitions = file.path.rsplit('/').skip(1).filter(|segment| segment.contains('='));
+        partitions.for_each(|segment| segment.hash(&mut partition_hasher));
+        let compute_key = move |row, id: RowIdRef<'_>| {
+            let mut hasher = partition_hasher.clone();
+            id.hash(&mut hasher);
+            is_selected(row, id).then(|| hasher.finish())
+        };
+        let reader = self.create_reader(head);
+        let pieces = reader.split_id_rows(file)?;
+        let sizes = pieces.iter().map(|rows| Reader::estimate_id_read_memory_bytes(file, rows));
+        let size_bytes = sizes.max().unwrap_or(0);
+        let _buffers = self.memory_budget.reserve(size_bytes).await;
+        reader.select_ids(file, compute_key).await
+    }
+}

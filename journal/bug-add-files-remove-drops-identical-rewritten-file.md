@@ -1,0 +1,18 @@
+# A replacement from a directory lost a rewritten file with the same bytes
+
+**Found by** an independent tester of the fixes to the clients (a model).
+
+**Symptom.** A job exported a partitioned dataset again, and `add-files DIRECTORY --remove` with all old files dropped the rows of
+the partition that had not changed, with exit code 0.
+
+**Cause.** The node took every unchanged file of `remove` for the input of a compaction, and left it out.
+
+**Fix.** The writer checks that assumption: the added files must have each live id of such a file, as often and in the same Hive
+partition. Otherwise the call gets 400, which says how to keep the file and how to drop it. The table records no modification times,
+and an export need not rewrite an unchanged file, so times cannot decide it.
+
+**Cost.** Such a replacement reads the ids of its files, and holds 12 bytes for each added row. A compaction that drops rows and leaves
+its input in the added directory must name its new files. Without Hive partitions, other rows with the same ids pass for the file's.
+
+**Tests.** `test_replacement_does_not_drop_an_unchanged_partition` and `test_directory_is_compacted_repeatedly_beside_its_old_files` in
+`python/tests/test_removal.py`.
