@@ -94,6 +94,44 @@ def test_numpy_pandas_and_arrow_values_are_returned_unchanged(create_table):
         assert read_values(table).to_pylist() == expected
 
 
+def test_dict_views_and_matrices_without_iteration_are_columns(create_table):
+    class Matrix:
+        ndim = 2
+
+        def __array__(self, dtype=None, copy=None):
+            return np.eye(2)
+
+    table = create_table(2)
+    documents = {1: "b", 0: "a"}
+    table.append({"id": documents.keys(), "vector": Matrix(), "value": documents.values()})
+    assert read_values(table).to_pylist() == ["a", "b"]
+
+
+def test_decimal_nan_of_pandas_is_null(create_table):
+    table = create_table(2)
+    table.append(CONTAINERS["pandas"]([Decimal("1.5"), Decimal("NaN")]))
+    assert read_values(table).is_null().to_pylist() == [False, True]
+
+
+@pytest.mark.parametrize("depth", [0, 1])
+def test_chunks_of_which_one_has_a_null_array_are_appended(create_table, depth):
+    table = create_table(2)
+    values = [{"label": "a", "box": [0, 1]}, None]
+    data_type = pl.Struct({"label": pl.String, "box": pl.Array(pl.Int64, 2)})
+    if depth:
+        values, data_type = [[it] for it in values], pl.List(data_type)
+    frames = [
+        pl.DataFrame({"id": [row], "vector": [[1.0, 1]], "value": pl.Series([it], dtype=data_type)})
+        for row, it in enumerate(values)
+    ]
+    results = {
+        table.append(pl.concat(frames, rechunk=rechunk), idempotency_key="job")
+        for rechunk in (False, True)
+    }
+    assert len(results) == 1
+    assert read_values(table).to_pylist() == values
+
+
 def test_malformed_columns_are_refused(create_table):
     table = create_table(2)
     for rows in [

@@ -1,7 +1,7 @@
 """Conversion of the caller's rows to Arrow."""
 
 import sys
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, MappingView, Sequence, Set
 from typing import Any, Protocol
 
 import numpy as np
@@ -82,8 +82,11 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
     pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return values
-    if isinstance(values, str | bytes | bytearray | Mapping | Set) or not isinstance(
-        values, Iterable
+    is_unordered = isinstance(values, Set) and not isinstance(values, MappingView)
+    if (
+        is_unordered
+        or isinstance(values, str | bytes | bytearray | Mapping)
+        or not (isinstance(values, Iterable) or _is_array_like(values))
     ):
         raise ValueError(f"it is a {type(values).__name__}, but must have one value for each row")
     column: Any = values
@@ -115,6 +118,12 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
         # Searches compute with float32, so Python floats are not stored at twice that size.
         return pa.array(column, None if _holds_arrays(column) else pa.list_(pa.float32()))
     return convert_values(column)
+
+
+def _is_array_like(values: Any) -> bool:
+    """Whether NumPy or PyArrow reads `values` without `__iter__`."""
+    protocols = ("__arrow_array__", "__arrow_c_array__")
+    return getattr(values, "ndim", 1) == 2 or any(hasattr(values, name) for name in protocols)
 
 
 def _convert_matrix(matrix: Any, is_vector: bool) -> Any:

@@ -30,9 +30,14 @@ def inline_values(table: pa.Table) -> pa.Table:
         try:
             if _has_shared_values(field.type):
                 chunks = list(map(_normalize_array, chunks))
+            if any(chunk.type != chunks[0].type for chunk in chunks):
+                # A fixed-size list has become a list only in the chunks where it has nulls.
+                schemas = [pa.schema({"column": chunk.type}) for chunk in chunks]
+                data_type = pa.unify_schemas(schemas, promote_options="permissive").types[0]
+                chunks = [chunk.cast(data_type) for chunk in chunks]
+            columns.append(pa.chunked_array(chunks))
         except pa.ArrowException as error:
             raise InvalidArgumentError(f"column {field.name!r} is not valid: {error}") from error
-        columns.append(pa.chunked_array(chunks))
     return _replace_columns(table, columns)
 
 

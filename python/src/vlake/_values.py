@@ -6,6 +6,7 @@ compared.
 """
 
 import datetime
+import decimal
 import sys
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -74,5 +75,5 @@ def _is_missing(value: Any, is_nan_null: bool) -> bool:
     if value is None or (pandas is not None and (value is pandas.NaT or value is pandas.NA)):
         return True
     # NaN and NaT are not equal to themselves.
-    types = (float, np.floating, np.datetime64, np.timedelta64)
+    types = (float, decimal.Decimal, np.floating, np.datetime64, np.timedelta64)
     return is_nan_null and isinstance(value, types) and bool(value != value)
