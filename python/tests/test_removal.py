@@ -42,7 +42,7 @@ def test_directory_is_searched_for_the_files_that_the_table_lacks(
     table.add_files("reused")
     table.delete([2])
     write_export(store, old_paths[0], [1, 2, 3, 4])
-    with pytest.raises(vlake.InvalidArgumentError, match="has deleted rows"):
+    with pytest.raises(vlake.InvalidArgumentError, match="id 2 was deleted"):
         table.add_files("reused", remove=old_paths)
     write_export(store, old_paths[0], [1, 3, 4])
     with pytest.raises(vlake.InvalidArgumentError, match="has changed"):
