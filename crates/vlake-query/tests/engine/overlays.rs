@@ -128,8 +128,8 @@ async fn results_on_every_snapshot_are_the_same_wherever_the_entries_are() {
     assert!(read_count.load(Ordering::Relaxed) > 0);
 }
 
-#[tokio::test(start_paused = true)]
-async fn reads_of_entries_from_the_store_do_not_grow_with_the_number_of_deltas() {
+/// Returns the reads of deltas by the same searches on a table with 2 deltas, and on one with 30.
+async fn count_entry_reads() -> Vec<usize> {
     let mut entry_read_counts = Vec::new();
     for max_delta_count in [2, 100] {
         let (mut cluster, _indexer) = create_table(max_delta_count).await;
@@ -142,8 +142,25 @@ async fn reads_of_entries_from_the_store_do_not_grow_with_the_number_of_deltas()
         entry_read_counts.push(read_count.load(Ordering::Relaxed));
     }
     assert!(entry_read_counts[0] > 0);
+    entry_read_counts
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_entries_from_the_store_do_not_grow_with_the_number_of_deltas() {
+    let entry_read_counts = count_entry_reads().await;
     // The second table has 15 times the deltas, in which a third as many rows share a block.
     assert!(2 * entry_read_counts[1] < 7 * entry_read_counts[0], "{entry_read_counts:?}");
+}
+
+/// An open bug: see journal/bug-entry-reads-grow-with-delta-count.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reads grow by a factor of 3 or more")]
+async fn reads_of_entries_from_the_store_grow_by_a_factor_below_3() {
+    let entry_read_counts = count_entry_reads().await;
+    assert!(
+        entry_read_counts[1] < 3 * entry_read_counts[0],
+        "the reads grow by a factor of 3 or more: {entry_read_counts:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
