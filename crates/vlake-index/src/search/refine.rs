@@ -22,6 +22,9 @@ const PREFETCH_SIZE_BYTES: usize = 1536;
 const BURST_HIT_COUNT: usize = 32;
 /// The first batch has this many hits beyond the number of candidates.
 const EXTRA_HIT_COUNT: usize = 8;
+/// The `f32` transform of a row and a query causes the error of a code with this step, relative to the step of
+/// the centroid's 8-bit code. That is three units of rounding in the largest coordinate.
+const ROUNDING_STEP_RATIO: f32 = 3.0 * f32::EPSILON * i8::MAX as f32;
 
 /// The rows of one scan job.
 pub(super) struct Source {
@@ -53,6 +56,16 @@ impl LocatedHit<'_> {
 #[inline]
 fn compute_key(score: f32, bound: f32) -> f32 {
     bound.min(score).clamp(f32::MIN, f32::MAX)
+}
+
+/// The quantization step that describes the error in the score of `entry`. The rounding of a point grows with its
+/// norm, not with its residual, so it dominates in a narrow cluster far from the table's center.
+#[inline]
+fn compute_error_step(entry: &Entry<'_>, centroid: ScaledCode<'_>) -> f32 {
+    match entry.detail.split().0 {
+        DetailKind::Vector => 0.0,
+        kind => kind.compute_step(entry.residual.scale).max(ROUNDING_STEP_RATIO * centroid.scale),
+    }
 }
 
 pub(super) struct Refiner<'a> {
@@ -258,8 +271,7 @@ impl<'a> Refiner<'a> {
         if (self.is_hidden)(entry.id, entry.file_id, entry.row) {
             return self.hidden_keys.push(key);
         }
-        let detail_kind = entry.detail.split().0;
-        let code_step = detail_kind.compute_step(entry.residual.scale);
+        let code_step = compute_error_step(&entry, centroid);
         self.samples.push(Sample {
             key,
             bound,
@@ -269,10 +281,10 @@ impl<'a> Refiner<'a> {
             cell: source.cell,
         });
         let compute_deviation = |step| self.query.compute_code_deviation(step, score as f32);
-        // A row with a fine code must also survive the errors of the rows that set the threshold.
-        let is_fine = detail_kind == DetailKind::Fine;
+        // The rows that set the threshold may have only a record's code. A more precise row, even an exact one,
+        // must survive their errors.
         let record_step = self.query.model.get_record_kind().compute_step(entry.residual.scale);
-        let max_deviation = compute_deviation(if is_fine { record_step } else { code_step });
+        let max_deviation = compute_deviation(record_step.max(code_step));
         let max_key = compute_key(score as f32 + CODE_DEVIATION_COUNT * max_deviation, bound);
         if max_key >= threshold {
             let (Entry { file_id, .. }, source) = (entry, (source.part_index, row as u32));

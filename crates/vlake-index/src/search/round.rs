@@ -175,7 +175,7 @@ pub(super) struct Sample {
     /// bound holds only with high probability.
     pub key: f32,
     pub bound: f32,
-    /// The quantization step of the row's code; zero if the entry has the row's vector.
+    /// The quantization step that describes the error in the score; zero if the entry has the row's vector.
     pub code_step: f32,
     /// Whether the row is one of a segment that lies far outside the scan space.
     pub is_outlier: bool,
@@ -189,7 +189,7 @@ pub(super) struct Candidate {
     pub key: f32,
     /// Exact if the entry has the row's vector. It orders rows whose keys are equal after rounding.
     pub score: f64,
-    /// The highest key that the row could have without the errors of the codes.
+    /// The highest key that the row could have, relative to others, without the errors of the codes.
     pub max_key: f32,
     /// The standard deviation of the error in `score`.
     pub deviation: f32,

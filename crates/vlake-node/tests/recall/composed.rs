@@ -33,10 +33,10 @@ fn get_seeds() -> Range<u64> {
 }
 
 /// Measures each class of queries on the first generation, with deltas, among deleted rows, and after
-/// a rebuild.
-async fn measure_classes(distribution: Distribution, seed: u64) -> Vec<Measurement> {
+/// a rebuild. The last measurement is that of the delete loop.
+async fn measure_classes(distribution: Distribution, seed: u64, scale: usize) -> Vec<Measurement> {
     println!("seed {seed}: {distribution:?}");
-    let row_count = get_scale() * MAX_ROW_COUNT.min(VALUE_COUNT / distribution.dimension);
+    let row_count = scale * MAX_ROW_COUNT.min(VALUE_COUNT / distribution.dimension);
     let mut sampler = Sampler::new(distribution, row_count, seed);
     let mut table = TestTable::build(distribution.metric, sampler.draw_rows(row_count)).await;
     let queries = sampler.draw_rows(QUERY_COUNT);
@@ -62,7 +62,7 @@ async fn measure_classes(distribution: Distribution, seed: u64) -> Vec<Measureme
     measure(&table, "nearest rows deleted", &queries).await;
 
     let (label, query) = (format!("seed {seed}, results deleted"), sampler.draw_rows(1));
-    let step_count = get_scale().isqrt() * LOOP_STEP_COUNT;
+    let step_count = scale.isqrt() * LOOP_STEP_COUNT;
     let loop_measurement = table.measure_delete_loop(&label, &query, step_count).await;
 
     // No tombstone marks the deleted rows any more.
@@ -76,7 +76,7 @@ async fn measure_classes(distribution: Distribution, seed: u64) -> Vec<Measureme
 async fn check_distributions(cases: impl IntoIterator<Item = (u64, Distribution)>) {
     let mut failures = Vec::new();
     for (seed, distribution) in cases {
-        let measurements = measure_classes(distribution, seed).await;
+        let measurements = measure_classes(distribution, seed, get_scale()).await;
         let failed = measurements.iter().filter(|measurement| !measurement.keeps_promise());
         failures.extend(failed.map(Measurement::to_string));
     }
@@ -111,6 +111,24 @@ async fn few_rows_that_answer_all_queries() {
 #[tokio::test(start_paused = true)]
 async fn scores_that_rounding_or_the_codes_cannot_order() {
     check_seeds([610, 2198, 2246, 2810, 6239]).await;
+}
+
+/// The delete loop scans every row near its query, so only the order of the codes can cost it a result.
+async fn check_delete_loop_order(seed: u64, scale: usize) {
+    let measurements = measure_classes(Distribution::draw(seed), seed, scale).await;
+    let loop_measurement = measurements.last().unwrap();
+    assert!(loop_measurement.recall >= 0.998, "{loop_measurement}");
+}
+
+/// Only at this scale do some clusters near the query keep their vectors, and others not.
+#[tokio::test(start_paused = true)]
+async fn exact_rows_beside_rows_with_codes() {
+    check_delete_loop_order(70033, 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rounding_errors_that_exceed_those_of_fine_codes() {
+    check_delete_loop_order(70033, 1).await;
 }
 
 #[tokio::test(start_paused = true)]
