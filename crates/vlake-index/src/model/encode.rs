@@ -29,6 +29,9 @@ const MAX_COMPARED_BRANCH_SIZE_BYTES: usize = 320 << 10;
 /// Under dot, a row that is longer than its cluster's by this many typical radii can be the best result of queries
 /// for other clusters, because all rows share an offset with them.
 const OUTLYING_NORM_GAIN: f32 = 0.25;
+/// Rows of norm `n` at a distance `d` differ in score by `d * d / (2 * n)`. So beyond a norm of this many typical
+/// radii, the gain that a row needs falls in proportion.
+const MAX_USUAL_NORM_RATIO: f32 = 2.0;
 
 /// A row of a data file.
 #[derive(Clone, Copy)]
@@ -119,11 +122,13 @@ impl Model {
                 (residual.compute_squared_norm(), self.get_radius(cluster));
             let product =
                 compute_decoded_dot(&centroid, ScaledCode { scale: 0.0, ..residual }, residual);
+            let norm = compute_dot(&centroid, &centroid).sqrt().hypot(radius);
             // To first order, the row's norm minus that of the training rows. No large terms cancel.
-            let norm_gain = (product + (squared_distance - radius * radius) / 2.0)
-                / compute_dot(&centroid, &centroid).sqrt().hypot(radius);
+            let norm_gain = (product + (squared_distance - radius * radius) / 2.0) / norm;
+            let gain_factor = (MAX_USUAL_NORM_RATIO * typical_radius / norm).min(1.0);
             let excess = squared_distance.sqrt() - radius;
-            (excess > typical_radius || norm_gain > OUTLYING_NORM_GAIN * typical_radius)
+            (excess > typical_radius
+                || norm_gain > OUTLYING_NORM_GAIN * gain_factor * typical_radius)
                 .then_some((cluster, excess))
         };
         entries.iter().filter_map(measure_excess).collect()
