@@ -104,15 +104,20 @@ fn check_recall(label: &str, index: &Index, metric: Metric, rows: &Vectors, quer
     assert_recall(&format!("{label}, {metric:?}"), queries.par_iter().map(count_matches).sum());
 }
 
-/// The rows vary in a subspace of `rank`. Each of 24 further dimensions has `value` in 20 rows, and each query
-/// has one of them. With `is_rotated`, the statistics of the table's dimensions do not show that.
-fn check_rare_dimensions(metric: Metric, rank: usize, value: f32, is_rotated: bool) {
+/// The rows vary in a subspace of `rank`. Each of 24 further dimensions has `row_value` in 20 rows, and each query
+/// has `query_value` on one. With `is_rotated`, the statistics of the table's dimensions do not show that.
+fn check_rare_dimensions(
+    metric: Metric,
+    rank: usize,
+    [row_value, query_value]: [f32; 2],
+    is_rotated: bool,
+) {
     const COMMON_COUNT: usize = 104;
     const RARE_COUNT: usize = 24;
     let (mut rng, row_count) = (create_rng(), get_row_count());
     let axes: Vectors = (0..COMMON_COUNT).map(|_| generate_normal(&mut rng, rank)).collect();
     let factor = 2.6 / ((rank * COMMON_COUNT) as f32).sqrt();
-    let mut generate_vectors = |count: usize, rare_row_count: usize| -> Vectors {
+    let mut generate_vectors = |count: usize, rare_row_count: usize, value: f32| -> Vectors {
         let generate_vector = |_| {
             let latent = generate_normal(&mut rng, rank);
             let values = axes.iter().map(|axis| factor * compute_dot(axis, &latent));
@@ -128,8 +133,8 @@ fn check_rare_dimensions(metric: Metric, rank: usize, value: f32, is_rotated: bo
         }
         vectors
     };
-    let rows = generate_vectors(row_count, 20 * RARE_COUNT);
-    let queries = generate_vectors(QUERY_COUNT, QUERY_COUNT);
+    let rows = generate_vectors(row_count, 20 * RARE_COUNT, row_value);
+    let queries = generate_vectors(QUERY_COUNT, QUERY_COUNT, query_value);
     check_recall(
         "rare dimensions",
         &build_index(metric, &rows, row_count, true),
@@ -141,12 +146,38 @@ fn check_rare_dimensions(metric: Metric, rank: usize, value: f32, is_rotated: bo
 
 #[test]
 fn query_in_a_rare_direction_finds_the_rows_that_lie_far_out_in_it() {
-    check_rare_dimensions(Metric::Cosine, 6, 3.5, true);
+    check_rare_dimensions(Metric::Cosine, 6, [3.5; 2], true);
 }
 
 #[test]
 fn query_on_a_rare_dimension_finds_rows_that_are_otherwise_usual() {
-    check_rare_dimensions(Metric::Dot, 24, 2.0, false);
+    check_rare_dimensions(Metric::Dot, 24, [2.0; 2], false);
+}
+
+/// An open bug: see journal/bug-rare-concept-queries-lose-recall-on-embeddings.md.
+#[test]
+#[should_panic(expected = "rare dimensions, L2: recall")]
+fn query_in_a_rare_direction_finds_rows_that_are_otherwise_usual() {
+    check_rare_dimensions(Metric::L2, 12, [1.2, 3.6], true);
+}
+
+/// An open bug: see journal/bug-rare-concept-queries-lose-recall-on-embeddings.md.
+#[test]
+#[should_panic(expected = "rare concepts, Cosine: recall")]
+fn query_on_a_rare_concept_finds_the_embeddings_that_have_it() {
+    const CONCEPT_COUNT: usize = 24;
+    let (mut rng, row_count) = (create_rng(), get_row_count());
+    let mut rows = generate_embeddings(&mut rng, row_count + QUERY_COUNT, 128);
+    let mut queries = rows.split_off(row_count);
+    let concepts: Vectors =
+        (0..CONCEPT_COUNT).map(|_| normalize_vector(&generate_normal(&mut rng, 128))).collect();
+    for (vectors, weight) in [(&mut rows[..20 * CONCEPT_COUNT], 0.5), (&mut queries[..], 1.5)] {
+        for (vector, concept) in vectors.iter_mut().zip(concepts.iter().cycle()) {
+            *vector = normalize_vector(&add_vectors(vector, &scale_vector(concept, weight)));
+        }
+    }
+    let index = build_index(Metric::Cosine, &rows, row_count, true);
+    check_recall("rare concepts", &index, Metric::Cosine, &rows, &queries);
 }
 
 /// Returns rows, of which the last `short_count` have a norm of 0.6, and cross-modal queries.
@@ -209,15 +240,21 @@ fn mean_of_topic_distributions_finds_the_rows_with_many_topics() {
 }
 
 /// All rows and queries get `offset` on each value. Then `count` rows are appended that are `factor` times as long.
-fn check_long_rows(dimension: usize, offset: f32, count: usize, factor: f32) {
+/// Returns the rows and the queries.
+fn generate_long_rows(dimension: usize, offset: f32, count: usize, factor: f32) -> [Vectors; 2] {
     let (mut rng, row_count) = (create_rng(), get_row_count() * 128 / dimension);
     let mut rows = generate_embeddings(&mut rng, row_count + count + QUERY_COUNT, dimension);
     let offset = vec![offset; dimension];
     rows.iter_mut().for_each(|row| *row = normalize_vector(&add_vectors(row, &offset)));
     let queries = rows.split_off(row_count + count);
     rows[row_count..].iter_mut().for_each(|row| *row = scale_vector(row, factor));
+    [rows, queries]
+}
+
+fn check_long_rows(dimension: usize, offset: f32, count: usize, factor: f32) {
+    let [rows, queries] = generate_long_rows(dimension, offset, count, factor);
     for is_folded in [false, true] {
-        let index = build_index(Metric::Dot, &rows, row_count, is_folded);
+        let index = build_index(Metric::Dot, &rows, rows.len() - count, is_folded);
         check_recall(&format!("is_folded {is_folded}"), &index, Metric::Dot, &rows, &queries);
     }
 }
@@ -232,6 +269,21 @@ fn dot_search_finds_slightly_longer_rows_among_rows_with_a_large_offset() {
     check_long_rows(128, 0.2, 12, 1.15);
     // The rows hardly vary along the offset, so it lies outside the scan space.
     check_long_rows(512, 0.1, 12, 1.15);
+}
+
+#[test]
+fn dot_search_finds_barely_longer_rows_among_rows_with_a_very_large_offset() {
+    check_long_rows(64, 0.41, 30, 1.04);
+}
+
+/// An open bug: see journal/bug-upgraded-dot-index-misses-longer-rows.md.
+#[test]
+#[should_panic(expected = "unlisted clusters, Dot: recall")]
+fn dot_search_finds_longer_rows_that_an_earlier_version_has_not_listed() {
+    let [rows, queries] = generate_long_rows(64, 0.2, 30, 1.3);
+    let mut index = build_index(Metric::Dot, &rows, rows.len() - 30, false);
+    index.outlying_clusters = Default::default();
+    check_recall("unlisted clusters", &index, Metric::Dot, &rows, &queries);
 }
 
 /// The ranking alone misses about 20 of these rows at this effort. A few remain whose two nearest clusters tie.

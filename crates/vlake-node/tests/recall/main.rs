@@ -255,6 +255,20 @@ async fn appended_rows_beyond_the_range_of_the_coordinates() {
     }
 }
 
+/// An open bug: see journal/bug-one-large-row-makes-searches-take-seconds.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "searches scan the data files")]
+async fn one_row_beyond_the_range_of_the_coordinates_causes_no_exact_scan() {
+    let data = Data::generate(30, ROW_COUNT);
+    let mut table = TestTable::build_once(Metric::Dot, data.rows.clone()).await;
+    table.append(&(&data.rows.slice(s![..1, ..]) * 1e13)).await;
+    table.wait_until(|status| status.uncovered_row_count == 0).await;
+    let measurement = table.measure_recall("one clamped row", &data.queries, 10).await;
+    assert!(measurement.keeps_promise(), "{measurement}");
+    // A rescoring of that row would read it once, and then find it in the cache.
+    assert!(measurement.read_share < 0.2, "searches scan the data files: {measurement}");
+}
+
 async fn check_bursts(spreads: &[f32]) {
     let data = Data::generate(16, ROW_COUNT / 2);
     let centers = data.rows.slice(s![..20, ..]).to_owned();
