@@ -215,11 +215,16 @@ impl Snapshot {
     /// Whether `row` of file `file_id`, which has `id`, is deleted. This is the only check that
     /// index entries and uncovered files need.
     pub fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId, row: u32) -> bool {
+        self.get_state().removals.is_hidden(file_id, row)
+            || self.is_hidden_by_tombstone(id, file_id, row)
+    }
+
+    /// As [`Self::is_hidden`], without the removed files and the deletes by position.
+    pub fn is_hidden_by_tombstone(&self, id: RowIdRef<'_>, file_id: FileId, row: u32) -> bool {
         let state = self.get_state();
-        state.removals.is_hidden(file_id, row)
-            || state.tombstones.is_hidden(id, file_id)
-                && (state.new_rows.find_snapshot(file_id, row))
-                    .is_none_or(|snapshot| state.tombstones.is_hidden_after(id, file_id, snapshot))
+        state.tombstones.is_hidden(id, file_id)
+            && (state.new_rows.find_snapshot(file_id, row))
+                .is_none_or(|snapshot| state.tombstones.is_hidden_after(id, file_id, snapshot))
     }
 
     /// Whether a tombstone hides the rows with `id` in any file.

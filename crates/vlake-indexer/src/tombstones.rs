@@ -39,26 +39,21 @@ async fn resolve_tombstones(context: &Arc<Context>, head: Snapshot) -> Result<bo
     let skipped_files = head.get_removed_files().join(void_files);
     let files = stream_files(context.clone(), &(0..file_id_end), &skipped_files, Deletes::Ignore);
     let snapshot = head.get_id();
-    let context_of_jobs = context.clone();
     let jobs = files.map(move |file| {
         let file = Arc::new(file?);
         let pieces = reader.split_id_rows(&file.record)?;
         let estimate_bytes = |rows| Reader::estimate_id_read_memory_bytes(&file.record, rows);
         let size_bytes = pieces.iter().map(estimate_bytes).max().unwrap_or(0)
             + file.record.row_count as usize * size_of::<u32>();
-        let (context, head, reader) = (context_of_jobs.clone(), head.clone(), reader.clone());
+        let (head, reader) = (head.clone(), reader.clone());
         let future = async move {
             let file_id = file.id;
-            let select_row =
-                move |row, id: RowIdRef<'_>| head.is_hidden(id, file_id, row).then_some(row);
-            let mut rows =
-                RoaringBitmap::from_iter(reader.select_ids(&file.record, select_row).await?);
-            if !rows.is_empty() {
-                let read = |head: Snapshot| async move {
-                    head.get_deletion_vectors(file_id..file_id + 1).await
-                };
-                rows -= context.read_head(read).await?.remove(&file_id).unwrap_or_default();
-            }
+            // These include the rows that a fold has put into a deletion vector. The build's runs may
+            // still hold them, and searches of an index apply no deletion vector.
+            let select_row = move |row, id: RowIdRef<'_>| {
+                head.is_hidden_by_tombstone(id, file_id, row).then_some(row)
+            };
+            let rows = RoaringBitmap::from_iter(reader.select_ids(&file.record, select_row).await?);
             Ok((file_id, rows))
         };
         Ok(Job { size_bytes, future })

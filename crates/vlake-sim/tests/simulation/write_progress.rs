@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use tokio::time::sleep;
 use vlake_api::{CreateTableRequest, GetRequest, RowFormat};
+use vlake_catalog::Snapshot;
 use vlake_core::RowId;
 use vlake_sim::{Config, Simulation, TABLE, Write, simulate};
 use vlake_table::WriteOptions;
@@ -123,10 +124,20 @@ fn long_rebuild_refuses_no_delete_and_publishes_no_deleted_row() {
     // The build has read the rows before the deletes, or reads them afterwards.
     for extension in [".model", ".base"] {
         run_scenario(limit_tombstones, async |simulation| {
+            delete_rows(simulation, 199..200).await;
+            simulation.wait_until_settled().await?;
             let (trap, hold) = hold_request(simulation, match_put("/builds/", extension));
             simulation.request_rebuild().await;
             trap.wait_for_hit().await?;
-            append_rows(simulation, 1000..1050).await;
+            sleep(2 * SECOND).await;
+            // A fold of the old generation puts these rows into its deletion vectors.
+            let snapshot = delete_rows(simulation, 120..190).await;
+            append_rows(simulation, 1000..1040).await;
+            let is_folded = |head: &Snapshot| {
+                let bases = &head.get_generation().expect("the table is indexed").bases;
+                bases.iter().all(|base| base.applied_snapshot >= snapshot)
+            };
+            simulation.wait_for_head("the deletes are folded", is_folded).await?;
             exceed_tombstone_limit(simulation).await?;
             ensure!(simulation.read_head().await?.get_build().is_some(), "no long rebuild");
             drop(hold);
