@@ -249,6 +249,15 @@ fn select_type(
          strings, of at most {MAX_ATTRIBUTE_VALUE_SIZE_BYTES} bytes"
     );
     Err(Error::invalid_argument(match (required_type, inferred_type) {
+        (Some(required), _)
+            if is_lossy(required) && column.convertible_types.contains(required) =>
+        {
+            format!(
+                "attribute {name:?} has type {required} from its earlier values, but a partition has \
+             another notation, such as leading zeros; set its type with attribute_types: to \
+             {required} to read 01 as 1, or to string to keep them apart"
+            )
+        }
         (Some(required), Some(inferred)) => format!(
             "attribute {name:?} has type {required}, but its column has values of {found}; convert \
              them, or set the attribute's type to {inferred} with attribute_types"

@@ -1,9 +1,12 @@
 //! Sends requests to one node, with authentication and retries.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{MaybeDone, maybe_done, select_all};
 use reqwest::header::RETRY_AFTER;
 use reqwest::redirect::Policy;
 use reqwest::{Certificate, Method, RequestBuilder, Url};
@@ -42,6 +45,8 @@ pub(crate) struct Connection {
     token: Option<String>,
     retry_timeout: Duration,
     stall_timeout: Option<Duration>,
+    /// Whether a stalled attempt stays open beside its repeat.
+    keeps_stalled_attempts: bool,
     upload_window: Arc<UploadWindow>,
 }
 
@@ -73,6 +78,7 @@ impl Connection {
             token,
             retry_timeout,
             stall_timeout,
+            keeps_stalled_attempts: false,
             upload_window: Arc::default(),
         })
     }
@@ -90,6 +96,11 @@ impl Connection {
 
     pub async fn fetch_json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
         Ok(serde_json::from_slice(&self.fetch(request).await?)?)
+    }
+
+    /// For a call that reports its work and has no idempotency key: only its first attempt can report it.
+    pub async fn run_job<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
+        Self { keeps_stalled_attempts: true, ..self.clone() }.fetch_json(request).await
     }
 
     pub async fn write<T: DeserializeOwned>(
@@ -157,9 +168,19 @@ impl Connection {
     async fn run_attempt(&self, request: RequestBuilder) -> Result<Bytes> {
         let Some(mut stall_timeout) = self.stall_timeout else { return fetch_once(request).await };
         let probe_timeout = stall_timeout.min(MAX_PROBE_TIMEOUT);
+        // In the order of their start. Each has its result once it has ended.
+        let mut attempts: Vec<Pin<Box<MaybeDone<_>>>> = Vec::new();
         while let Some(attempt) = request.try_clone() {
-            if let Ok(result) = timeout(stall_timeout, fetch_once(attempt)).await {
-                return result;
+            attempts.push(Box::pin(maybe_done(fetch_once(attempt))));
+            let first_end = select_all(attempts.iter_mut()).map(drop);
+            if timeout(stall_timeout, first_end).await.is_ok() {
+                // A repeat finds the work done, and may answer just before the attempt that did it.
+                timeout(probe_timeout, &mut attempts[0]).await.ok();
+                let results = attempts.iter_mut().filter_map(|it| it.as_mut().take_output());
+                return results.reduce(Result::or).expect("an attempt has ended");
+            }
+            if !self.keeps_stalled_attempts {
+                attempts.clear();
             }
             self.create_request(Method::GET, &["readyz"]).timeout(probe_timeout).send().await?;
             stall_timeout = stall_timeout.saturating_mul(2);

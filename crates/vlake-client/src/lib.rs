@@ -238,14 +238,12 @@ impl Client {
 
     /// `to` is another store: an absolute path on the node, or an `s3://` URL.
     pub async fn back_up_table(&self, table: &str, to: String) -> Result<BackupResponse> {
-        self.connection
-            .fetch_json(self.create_post(table, "backup").json(&BackupRequest { to }))
-            .await
+        self.connection.run_job(self.create_post(table, "backup").json(&BackupRequest { to })).await
     }
 
     /// Returns when the version is visible.
     pub async fn sync_table(&self, table: &str, request: &SyncRequest) -> Result<SyncResponse> {
-        self.connection.fetch_json(self.create_post(table, "sync").json(request)).await
+        self.connection.run_job(self.create_post(table, "sync").json(request)).await
     }
 
     pub async fn detach_source(&self, table: &str) -> Result<TableStatus> {

@@ -1,6 +1,7 @@
 """Writes that may need several commits: rows above the size of one request, and directories."""
 
 import contextlib
+import re
 import uuid
 from collections.abc import Iterator
 from typing import Any
@@ -81,7 +82,15 @@ class TableWriter:
                 )
             if file["registration"] == "new":
                 sizes[file["path"]] = file["size_bytes"]
-        for batch in _group_files(sizes):
+        batches = list(_group_files(sizes))
+        if len(batches) > 1:
+            # The first commit fixes the type of an attribute that has none.
+            status = self._transport.read(self._path)
+            names = set(status["attributes"]) - set(status["attribute_types"])
+            if first_batch := _select_text_partitions(sorted(sizes), names):
+                sizes = {path: sizes[path] for path in sizes.keys() - first_batch}
+                batches = [sorted(first_batch), *_group_files(sizes)]
+        for batch in batches:
             responses.append(self._send_json("files", {"paths": batch}, None))
         return _combine_responses(responses)
 
@@ -159,6 +168,20 @@ def _explain_resumption(
     except error_type as error:
         prefix = progress if error.code == _KEY_REUSED else advice
         raise create_error(error.code, f"{prefix}: {error}") from error
+
+
+def _select_text_partitions(paths: list[str], names: set[str]) -> set[str]:
+    """Return a path with a text value for each partition of `names` that also has integers."""
+    text_paths: dict[str, str] = {}
+    integer_names = set()
+    for path in paths:
+        pairs = (part.split("=", 1) for part in path.split("/")[:-1] if "=" in part)
+        for name, value in {unquote(name): unquote(value) for name, value in pairs}.items():
+            if re.fullmatch("0|-?[1-9][0-9]*", value) and -(2**63) <= int(value) < 2**63:
+                integer_names.add(name)
+            elif value != "__HIVE_DEFAULT_PARTITION__":
+                text_paths.setdefault(name, path)
+    return {text_paths[name] for name in names & integer_names & text_paths.keys()}
 
 
 def _group_files(sizes: dict[str, int]) -> Iterator[list[str]]:

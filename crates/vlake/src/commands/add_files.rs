@@ -7,7 +7,8 @@ use clap::Args;
 use futures::{StreamExt, stream};
 use serde_json::json;
 use vlake_catalog::canonicalize_registered_path;
-use vlake_client::{Client, ListStoreFilesRequest, Registration, StoreFile};
+use vlake_client::{Client, ListStoreFilesRequest, Registration, StoreFile, TableStatus};
+use vlake_table::parse_partitions;
 
 use super::Command;
 use super::bulk::{BulkArguments, BulkSummary, flush_writes, retry_refusals};
@@ -64,8 +65,12 @@ impl Command for AddFiles {
         let bar = create_progress_bar("files", file_count as u64);
         let is_kept =
             |path: &String| is_registered(&listing, path) && !removed_paths.contains(path);
+        let mut first_batch = None;
         let batches = match self.remove.is_empty() {
-            true => group_files(file_sizes, self.bulk.get_batch_size_bytes() as u64),
+            true => {
+                first_batch = take_text_partitions(&mut file_sizes, &table);
+                group_files(file_sizes, self.bulk.get_batch_size_bytes() as u64)
+            }
             // The node selects the files of a directory, by their content if their path is removed.
             false => {
                 let is_added = |prefix: &&String| {
@@ -75,23 +80,32 @@ impl Command for AddFiles {
                 vec![prefixes.into_iter().cloned().collect()]
             }
         };
-        let commits = stream::iter(batches).map(async |paths: Vec<String>| {
+        let commit_batch = async |paths: Vec<String>| {
             let path_count = paths.len() as u64;
             let commit =
                 || writer.replace_files(&self.table, paths.clone(), self.remove.clone(), None);
             let response = retry_refusals(commit).await?;
             bar.inc(path_count);
             Ok(response)
-        });
-        let summary = self.bulk.run_commits(&table, commits).await.with_context(|| {
-            match self.remove.is_empty() {
-                true => format!(
-                    "stopped after {} of {file_count} files; run again to resume",
-                    bar.position()
-                ),
-                false => {
-                    "the files are replaced wholly or not at all, as `vlake files` shows".to_owned()
-                }
+        };
+        let commit_batches = async {
+            let first =
+                self.bulk.run_commits(&table, stream::iter(first_batch).map(&commit_batch)).await?;
+            let rest =
+                self.bulk.run_commits(&table, stream::iter(batches).map(&commit_batch)).await?;
+            anyhow::Ok(BulkSummary {
+                snapshot: first.snapshot.max(rest.snapshot),
+                row_count: first.row_count + rest.row_count,
+                commit_count: first.commit_count + rest.commit_count,
+            })
+        };
+        let summary = commit_batches.await.with_context(|| match self.remove.is_empty() {
+            true => format!(
+                "stopped after {} of {file_count} files; run again to resume",
+                bar.position()
+            ),
+            false => {
+                "the files are replaced wholly or not at all, as `vlake files` shows".to_owned()
             }
         })?;
         drop(bar);
@@ -162,6 +176,31 @@ async fn list_prefix(client: &Client, table: &str, prefix: &str) -> Result<Vec<S
             return Ok(files);
         }
     }
+}
+
+/// The first commit fixes the type of an attribute that has none. For each of those whose partitions are
+/// partly integers, this removes a file with a text partition from `file_sizes`, to be committed first.
+fn take_text_partitions(
+    file_sizes: &mut BTreeMap<String, u64>,
+    table: &TableStatus,
+) -> Option<Vec<String>> {
+    let (mut text_paths, mut integer_names) = (BTreeMap::new(), BTreeSet::new());
+    for path in file_sizes.keys() {
+        for partition in parse_partitions(path) {
+            if partition.is_text() {
+                text_paths.entry(partition.name).or_insert_with(|| path.clone());
+            } else if partition.value.is_some() {
+                integer_names.insert(partition.name);
+            }
+        }
+    }
+    text_paths.retain(|name, _| {
+        integer_names.contains(name)
+            && table.attributes.contains(name)
+            && !table.attribute_types.contains_key(name)
+    });
+    let paths = text_paths.into_values().filter(|path| file_sizes.remove(path).is_some());
+    Some(Vec::from_iter(paths)).filter(|paths| !paths.is_empty())
 }
 
 fn group_files(file_sizes: BTreeMap<String, u64>, batch_size_bytes: u64) -> Vec<Vec<String>> {

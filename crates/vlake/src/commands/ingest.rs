@@ -18,7 +18,7 @@ use vlake_table::{InputRules, RowCounts, Write};
 
 use super::Command;
 use super::bulk::{BulkArguments, retry_refusals};
-use super::load_record::{Load, LoadRecord};
+use super::load_record::{Load, LoadInput, LoadRecord};
 use super::output::{Output, create_progress_bar};
 use crate::input::{
     AttributeTypes, Batch, FileFormat, IdSource, InputFile, check_distinct_ids, open_dataset,
@@ -63,8 +63,7 @@ struct Input {
 struct InputSummary {
     row_counts: RowCounts,
     /// In the order of the commits.
-    batch_hashes: Vec<u8>,
-    batch_count: usize,
+    batch_hashes: Vec<u128>,
     size_bytes: usize,
     /// Whether the type of an attribute depends on which batch commits first.
     is_order_dependent: bool,
@@ -94,13 +93,17 @@ impl Command for Ingest {
         }
         // The validation may have taken long.
         let table = client.get_table_status(&self.table).await?;
-        let (key, record) = self.select_key(&table, &input, &input_summary)?;
+        let load_input = LoadInput {
+            paths: input.files.iter().filter_map(InputFile::find_canonical_path).collect(),
+            batch_hashes: input_summary.batch_hashes.clone(),
+        };
+        let (key, record) = self.select_key(client, &table, &input, &load_input).await?;
         // The default of --first-id applies only while the table is empty.
         let id_flag =
             if self.find_file_without_ids(&input.files).is_some() { " --first-id 0" } else { "" };
         let resume_flags = format!("--idempotency-key {key}{id_flag}");
         if input_summary.size_bytes > input.batch_size_bytes
-            || input_summary.batch_count > self.bulk.concurrency.get()
+            || input_summary.batch_hashes.len() > self.bulk.concurrency.get()
         {
             eprintln!("if this load stops, it resumes on any machine with {resume_flags}");
         }
@@ -154,6 +157,12 @@ impl Command for Ingest {
             }
         });
         record.map(LoadRecord::remove).transpose()?;
+        // This load has completed the stopped ones whose files it includes.
+        for record in LoadRecord::list_overlapping(&table, &load_input) {
+            if record.unfinished_load.as_ref().is_some_and(|it| it.input.is_subset(&load_input)) {
+                record.remove()?;
+            }
+        }
         result
     }
 }
@@ -190,28 +199,66 @@ impl Ingest {
         bail!("{name} holds no ids, and {cause}: pass --first-id or --ids-file")
     }
 
-    /// Returns the idempotency key, and the record that holds it until the load is complete.
-    fn select_key(
+    /// Also fails if a stopped load with other batches may have committed some of these rows.
+    async fn check_new_load(
         &self,
+        client: &Client,
         table: &TableStatus,
         input: &Input,
-        summary: &InputSummary,
+        load_input: &LoadInput,
+    ) -> Result<()> {
+        self.check_default_ids(table, &input.files)?;
+        if self.upsert || self.idempotency_key.is_some() {
+            return Ok(());
+        }
+        for record in LoadRecord::list_overlapping(table, load_input) {
+            let Some(load) = &record.unfinished_load else { continue };
+            let has_commit = match record.is_expired()? {
+                true => table.snapshot != load.snapshot,
+                false => load.has_commit(client, &table.name).await?,
+            };
+            ensure!(
+                !has_commit,
+                "an earlier run with some of these files or rows has stopped after a commit, and the \
+                 input or --batch-size has changed since: finish it with its own files and \
+                 --batch-size, or add --upsert to load each id once, or an unused --idempotency-key \
+                 to append all rows"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the idempotency key, and the record that holds it until the load is complete.
+    async fn select_key(
+        &self,
+        client: &Client,
+        table: &TableStatus,
+        input: &Input,
+        load_input: &LoadInput,
     ) -> Result<(String, Option<LoadRecord>)> {
-        let input_hash = compute_content_hash(summary.batch_hashes.clone().into());
+        let input_hash = compute_content_hash(
+            load_input.batch_hashes.iter().flat_map(|it| it.to_le_bytes()).collect(),
+        );
         // The repeat of an upsert adds no row twice, whatever its key.
         let mut record = (!self.upsert).then(|| LoadRecord::open(table, input_hash)).transpose();
         let recorded_key = match &record {
             Ok(Some(record)) if self.idempotency_key.is_none() => record.find_key(table)?,
             _ => None,
         };
+        // A load without a commit is checked like a new one, because the table may have changed. It
+        // keeps its key for a request that is still in progress.
         if let Some(key) = recorded_key {
+            let load = Load { key: key.to_owned(), snapshot: 0, input: load_input.clone() };
+            if !load.has_commit(client, &table.name).await? {
+                self.check_new_load(client, table, input, load_input).await?;
+            }
             eprintln!("resuming an earlier run with these rows, which has stopped");
             return Ok((key.to_owned(), record?));
         }
-        self.check_default_ids(table, &input.files)?;
+        self.check_new_load(client, table, input, load_input).await?;
         let generate_key = || format!("{:032x}", rand::random::<u128>());
         let key = self.idempotency_key.clone().unwrap_or_else(generate_key);
-        let load = Load { key, snapshot: table.snapshot };
+        let load = Load { key, snapshot: table.snapshot, input: load_input.clone() };
         if let Ok(Some(open_record)) = &mut record
             && open_record.unfinished_load.as_ref().is_none_or(|it| it.key != load.key)
             && let Err(error) = open_record.save(&load)
@@ -257,8 +304,7 @@ impl Input {
             summary.is_order_dependent |= is_order_dependent.with_context(|| file.name.clone())?;
             summary.row_counts.accepted += row_counts.accepted;
             summary.row_counts.skipped += row_counts.skipped;
-            summary.batch_hashes.extend(hash.to_le_bytes());
-            summary.batch_count += 1;
+            summary.batch_hashes.push(hash);
             summary.size_bytes += batch.content.len();
         }
         Ok(summary)

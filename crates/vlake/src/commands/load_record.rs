@@ -3,23 +3,76 @@
 //! A killed process prints nothing, so the record is written before the first commit. The key cannot be
 //! derived from the input alone: a second load of a file that was loaded whole must commit again.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{Read, Seek, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vlake_client::TableStatus;
+use vlake_client::{Client, ClientError, ErrorCode, RowFormat, TableStatus};
+
+use super::bulk::retry_refusals;
 
 /// How long the nodes keep an idempotency key.
 const KEY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// A batch beyond `--concurrency` is sent only after an earlier one has committed.
+const MAX_PROBED_BATCH_COUNT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub struct Load {
     pub key: String,
     /// The table's snapshot before the first commit.
     pub snapshot: u64,
+    #[serde(default)]
+    pub input: LoadInput,
+}
+
+impl Load {
+    /// Whether the table has one of the load's batches, visible or pending. A node looks up the key of
+    /// an append before it reads the body, so an empty one tells whether the key is in use.
+    pub async fn has_commit(&self, client: &Client, table: &str) -> Result<bool> {
+        for index in 0..self.input.batch_hashes.len().clamp(1, MAX_PROBED_BATCH_COUNT) {
+            let key = format!("{}/{index}", self.key);
+            let send_probe = || client.append(table, RowFormat::Parquet, Bytes::new(), Some(&key));
+            let Err(error) = retry_refusals(send_probe).await else {
+                bail!("the node has accepted an empty Parquet file");
+            };
+            match error.downcast_ref().and_then(ClientError::get_code) {
+                Some(ErrorCode::IdempotencyKeyReused) => return Ok(true),
+                Some(ErrorCode::InvalidArgument) => {}
+                _ => return Err(error),
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Identifies the rows of a load also among other files, or in other batches.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct LoadInput {
+    /// Canonical, and without pipes.
+    pub paths: BTreeSet<String>,
+    /// In the order of the commits.
+    pub batch_hashes: Vec<u128>,
+}
+
+impl LoadInput {
+    pub fn is_overlapping(&self, other: &Self) -> bool {
+        !self.paths.is_disjoint(&other.paths) || other.count_batches_in(self) > 0
+    }
+
+    pub fn is_subset(&self, other: &Self) -> bool {
+        !self.paths.is_empty() && self.paths.is_subset(&other.paths)
+            || self.count_batches_in(other) == self.batch_hashes.len()
+    }
+
+    fn count_batches_in(&self, other: &Self) -> usize {
+        let hashes = BTreeSet::from_iter(&other.batch_hashes);
+        self.batch_hashes.iter().filter(|hash| hashes.contains(hash)).count()
+    }
 }
 
 /// Locked for as long as the command runs.
@@ -33,15 +86,31 @@ pub struct LoadRecord {
 impl LoadRecord {
     /// `input_hash` identifies the requests of the load.
     pub fn open(table: &TableStatus, input_hash: u128) -> Result<Self> {
-        let directory = std::env::var_os("XDG_STATE_HOME")
-            .filter(|directory| !directory.is_empty())
-            .map(PathBuf::from)
-            .or_else(|| Some(std::env::home_dir()?.join(".local/state")))
-            .context("neither XDG_STATE_HOME nor HOME is set")?
-            .join("vlake/loads");
-        let path = directory.join(format!("{}-{}-{input_hash:032x}", table.name, table.uuid));
+        let name = format!("{}-{}-{input_hash:032x}", table.name, table.uuid);
+        Self::open_path(get_record_directory()?.join(name))
+    }
+
+    /// The records of the table's stopped loads that share a file or a batch with `input`, except
+    /// those that are open.
+    pub fn list_overlapping(table: &TableStatus, input: &LoadInput) -> Vec<Self> {
+        let prefix = format!("{}-{}-", table.name, table.uuid);
+        let entries = get_record_directory().ok().and_then(|it| fs::read_dir(it).ok());
+        // Locking the record of an unrelated load would keep its command from opening it.
+        let is_overlapping = |path: &PathBuf| {
+            let load = fs::read(path).ok().and_then(|it| serde_json::from_slice::<Load>(&it).ok());
+            load.is_some_and(|load| load.input.is_overlapping(input))
+        };
+        (entries.into_iter().flatten().flatten())
+            .filter(|entry| entry.file_name().to_string_lossy().starts_with(&prefix))
+            .map(|entry| entry.path())
+            .filter(is_overlapping)
+            .filter_map(|path| Self::open_path(path).ok())
+            .collect()
+    }
+
+    fn open_path(path: PathBuf) -> Result<Self> {
         let open_file = || {
-            fs::create_dir_all(&directory)?;
+            path.parent().map(fs::create_dir_all).transpose()?;
             let mut options = File::options();
             let mut file =
                 options.read(true).write(true).create(true).truncate(false).open(&path)?;
@@ -61,9 +130,8 @@ impl LoadRecord {
 
     /// The key of the unfinished load. Fails if resuming it could omit rows or repeat them.
     pub fn find_key(&self, table: &TableStatus) -> Result<Option<&str>> {
-        let Some(Load { key, snapshot }) = &self.unfinished_load else { return Ok(None) };
-        let age = self.file.metadata()?.modified()?.elapsed().unwrap_or_default();
-        if table.snapshot != *snapshot && age > KEY_LIFETIME {
+        let Some(Load { key, snapshot, .. }) = &self.unfinished_load else { return Ok(None) };
+        if table.snapshot != *snapshot && self.is_expired()? {
             bail!(
                 "an earlier run with these rows stopped over 24 hours ago, and may have committed some: \
                  add --upsert to load each id once, or an unused --idempotency-key to append all rows"
@@ -76,6 +144,11 @@ impl LoadRecord {
             );
         }
         Ok(Some(key))
+    }
+
+    /// Whether the nodes may have forgotten the load's key.
+    pub fn is_expired(&self) -> Result<bool> {
+        Ok(self.file.metadata()?.modified()?.elapsed().unwrap_or_default() > KEY_LIFETIME)
     }
 
     /// Durable when it returns.
@@ -95,4 +168,13 @@ impl LoadRecord {
         let result = self.file.set_len(0).and_then(|()| fs::remove_file(&self.path));
         result.with_context(|| format!("cannot remove {:?}", self.path))
     }
+}
+
+fn get_record_directory() -> Result<PathBuf> {
+    let directory = std::env::var_os("XDG_STATE_HOME")
+        .filter(|directory| !directory.is_empty())
+        .map(PathBuf::from)
+        .or_else(|| Some(std::env::home_dir()?.join(".local/state")))
+        .context("neither XDG_STATE_HOME nor HOME is set")?;
+    Ok(directory.join("vlake/loads"))
 }

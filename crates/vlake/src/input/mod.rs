@@ -111,6 +111,12 @@ impl InputFile {
         Ok(Self { name, format, source, constants: Vec::new() })
     }
 
+    /// `None` for a pipe.
+    pub fn find_canonical_path(&self) -> Option<String> {
+        let Source::Path(path) = &self.source else { return None };
+        Some(path.canonicalize().ok()?.display().to_string())
+    }
+
     /// Splits the file into batches of about `size_bytes`. Only a `.npy` file draws on `ids`.
     pub fn read_batches<'a>(
         &self,

@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::process::Stdio;
@@ -86,6 +86,89 @@ fn killed_ingest_does_not_resume_by_itself_after_a_delete() {
     expect_failure(server.run_command(SLOW_INGEST), 1, &["rows were deleted"]);
     server.run_json_command(&format!("{SLOW_INGEST} {flags}"));
     assert_eq!(list_ids(&server), Vec::from_iter(1..200));
+}
+
+#[test]
+fn killed_ingest_is_not_repeated_with_more_files_or_other_batches() {
+    let server = start_server_with_matrix();
+    (0..100)
+        .for_each(|id| _ = server.write_file(&format!("in/{id}.parquet"), encode_rows(id..id + 1)));
+    let line = "ingest t in --concurrency 1";
+    kill_ingest(&server, line);
+    server.write_file("in/100.parquet", encode_rows(100..101));
+    expect_failure(server.run_command(line), 1, &["has changed since", "--upsert"]);
+    fs::rename(server.get_directory().join("in"), server.get_directory().join("moved")).unwrap();
+    expect_failure(server.run_command("ingest t moved"), 1, &["has changed since"]);
+    server.run_json_command("ingest t moved --upsert");
+    assert_eq!(list_ids(&server), Vec::from_iter(0..101));
+    // The upsert has completed the load.
+    server.run_json_command("ingest t moved/0.parquet");
+
+    let server = start_server_with_matrix();
+    kill_ingest(&server, SLOW_INGEST);
+    expect_failure(server.run_command("ingest t rows.npy --first-id 0"), 1, &["--batch-size"]);
+    server.run_json_command(SLOW_INGEST);
+    assert_eq!(list_ids(&server), Vec::from_iter(0..200));
+}
+
+#[test]
+fn npy_load_without_a_commit_does_not_resume_over_the_ids_of_other_rows() {
+    let (token, read_token) = ("write-token-0123456789", "read-token-0123456789");
+    let server = Server::start(&["--token", token, "--read-token", read_token]);
+    let run_command = |line: &str, token| server.run_command(&format!("{line} --token {token}"));
+    assert!(run_command("create-table t --dimension 4", token).status.success());
+    write_array(&server.get_directory().join("a.npy"), &Array2::<f32>::ones((1, 4))).unwrap();
+    server.write_file("b.parquet", encode_rows(0..1));
+    expect_failure(run_command("ingest t a.npy", read_token), 1, &["stopped after 0"]);
+    assert!(run_command("ingest t b.parquet", token).status.success());
+    expect_failure(run_command("ingest t a.npy", token), 1, &["1 rows already"]);
+}
+
+#[test]
+fn add_files_infers_a_partition_attribute_over_all_its_commits() {
+    let server = Server::start(&[]);
+    server.run_json_command("create-table t --dimension 4 --metric l2 --attributes month");
+    for (id, partition) in (0..).zip(["2023/month=11", "2023/month=12", "2024/month=01"]) {
+        server
+            .write_file(&format!("store/raw/year={partition}/a.parquet"), encode_rows(id..id + 1));
+    }
+    let result = server.run_json_command("add-files t raw --batch-size 1 --concurrency 1");
+    assert_eq!(result["row_count"], 3);
+    assert_eq!(server.get_status()["attribute_types"]["month"], "string");
+    assert_eq!(list_ids(&server), [0, 1, 2]);
+}
+
+#[test]
+fn backup_that_outlasts_the_timeout_reports_its_first_attempt() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let mock_node = thread::spawn(move || {
+        let accept_request = || {
+            let (stream, _) = listener.accept().unwrap();
+            BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+            stream
+        };
+        let send_report = |mut stream: &TcpStream, object_count: u64| {
+            let body = json!({
+                "snapshot": 1, "oldest_snapshot": 1, "damaged_paths": [],
+                "copied_object_count": object_count, "copied_size_bytes": object_count,
+            })
+            .to_string();
+            let head = format!("connection: close\r\ncontent-length: {}", body.len());
+            write!(stream, "HTTP/1.1 200 OK\r\n{head}\r\n\r\n{body}").ok();
+        };
+        let (first, probe) = (accept_request(), accept_request());
+        send_report(&probe, 0);
+        let repeat = accept_request();
+        send_report(&repeat, 0);
+        send_report(&first, 7);
+        [first, probe, repeat]
+    });
+    let arguments = ["backup", "t", "--to=/copy", "--json", "--url", &url, "--timeout-seconds=2"];
+    let output = create_command(&arguments).output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["copied_object_count"], 7);
+    mock_node.join().unwrap();
 }
 
 #[test]
@@ -203,6 +286,11 @@ fn replacement_registers_a_rewritten_file_under_every_spelling() {
             }
             let line =
                 format!("add-files t {prefix} --remove raw//a.parquet --remove raw/b.parquet");
+            if has_same_size && !prefix.ends_with(".parquet") {
+                // The new file lacks the rows of the unchanged one, which an export may have kept.
+                expect_failure(server.run_command(&line), 1, &["raw/b.parquet", "unchanged"]);
+                fs::remove_file(server.get_directory().join("store/raw/b.parquet")).unwrap();
+            }
             assert_eq!(server.run_json_command(&line)["file_count"], 1);
             assert_eq!(list_ids(&server), Vec::from_iter(new_ids));
         }
