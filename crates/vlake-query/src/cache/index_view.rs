@@ -155,6 +155,7 @@ impl IndexView {
         for (index, view) in own_shards.chain(folds.map(|(index, fold)| (*index, fold))) {
             loads.push(async move {
                 let Some(shard) = view.slots[index].get() else { return Ok(()) };
+                shard.overlays.confirm_deltas(&self.snapshot);
                 view.extend_overlays(context, index, shard, deltas).await.map(drop)
             });
         }

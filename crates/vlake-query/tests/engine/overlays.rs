@@ -1,17 +1,19 @@
 //! Where the rows of deltas are kept, and what a new delta costs.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use serde_json::json;
 use tokio::time::{sleep, timeout};
-use vlake_api::SearchRequest;
+use vlake_api::{CreateTableRequest, PurgeRequest, RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_node::NodeOptions;
 use vlake_storage::{DiskCache, Fault, Store};
 use vlake_table::FileChange;
 
-use crate::harness::{BASE_ROW_COUNT, K, TABLE, TestCluster, TestNode, list_ids};
+use crate::harness::{BASE_ROW_COUNT, DIMENSION, K, TABLE, TestCluster, TestNode, list_ids};
 
 const DELTA_ROW_COUNT: usize = 3000;
 const COMMIT_ROW_COUNT: usize = 100;
@@ -274,12 +276,7 @@ async fn overlays_drop_an_unpublished_delta_whose_file_the_published_one_omits()
     commit_deltas(&mut cluster).await;
     let node = start_small_node(&mut cluster, None).await;
     // The index node stops after the query node has loaded its delta, and before the commit.
-    for node in [&indexer, &cluster.writer] {
-        node.store.set_fault_hook(|request| {
-            let content = String::from_utf8_lossy(request.content.map_or(&[], |it| it));
-            (request.path.contains("/log/") && content.contains(".delta")).then_some(Fault::Fail)
-        });
-    }
+    fail_delta_commits(&[&indexer, &cluster.writer]);
     let (start, loaded_bytes) = (cluster.live_ids.len(), get_overlay_bytes(&node));
     cluster.append_rows(start..start + 200).await;
     sleep(Duration::from_secs(5)).await;
@@ -302,6 +299,89 @@ async fn overlays_drop_an_unpublished_delta_whose_file_the_published_one_omits()
     for id in start + 200..start + 400 {
         let results = node.search(&cluster.rows.row(id).to_vec()).await.results;
         assert_eq!(list_ids(&results)[0], id as i64);
+    }
+}
+
+/// Returns a table that has had a purge, and its index node.
+async fn create_purged_table() -> (TestCluster, TestNode) {
+    let (cluster, indexer) = create_table(3).await;
+    let number = cluster.get_head().await.get_generation().unwrap().number;
+    cluster.writer.node.purge_table(TABLE, PurgeRequest::default()).await.unwrap();
+    cluster.wait_for_head(|head| head.get_generation().unwrap().number > number).await;
+    (cluster, indexer)
+}
+
+/// Registers a copy of the Parquet file that an append of `ids` to another table writes.
+async fn register_rows(cluster: &TestCluster, ids: Range<usize>) {
+    let (node, path) = (&cluster.writer.node, "exports/added.parquet");
+    node.create_table(CreateTableRequest::new("source", DIMENSION), None).await.unwrap();
+    let create_row = |id| json!({"id": id, "vector": cluster.rows.row(id).to_vec()});
+    let body = json!({"rows": Vec::from_iter(ids.map(create_row))}).to_string();
+    node.append("source", RowFormat::Json, body.into(), None).await.unwrap();
+    let source = node.get_catalog().open_table("source").await.unwrap();
+    let source_path = source.get_fresh_head().await.unwrap().get_file_path(0).await.unwrap();
+    cluster.store.put(path, cluster.store.get(&source_path).await.unwrap()).await.unwrap();
+    let change = FileChange::from_paths(vec![path.into()], Vec::new());
+    node.change_files(TABLE, change, None).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlays_drop_an_unpublished_delta_whose_rows_the_published_one_erases() {
+    // With `is_merged`, the query node first sees the published delta as a part of a merged one.
+    for is_merged in [false, true] {
+        let (mut cluster, indexer) = create_purged_table().await;
+        let node = cluster.start_node("query", Role::Query, |_| {}).await;
+        fail_delta_commits(&[&indexer, &cluster.writer]);
+        let (ids, loaded_bytes) = (7000..8000, get_overlay_bytes(&node));
+        register_rows(&cluster, ids.clone()).await;
+        sleep(Duration::from_secs(5)).await;
+        let head = cluster.get_head().await;
+        assert!(get_overlay_bytes(&node) > loaded_bytes && head.get_uncovered_row_count() == 1000);
+        indexer.node.stop().await;
+        sleep(Duration::from_secs(60)).await;
+        cluster.writer.store.set_fault_hook(|_| None);
+
+        cluster.delete_rows(ids.clone().step_by(10).map(|id| id as i64).collect()).await;
+        node.store.set_fault_hook(move |request| {
+            (is_merged && request.path.ends_with(".delta")).then_some(Fault::Fail)
+        });
+        let _indexer = cluster.start_node("third-indexer", Role::Index, keep_deltas(1)).await;
+        cluster.wait_until_covered().await;
+        if is_merged {
+            commit_delta(&mut cluster).await;
+            cluster.wait_for_head(|head| head.get_generation().unwrap().deltas.len() == 1).await;
+            node.store.set_fault_hook(|_| None);
+        }
+
+        for id in ids.step_by(5) {
+            let request = SearchRequest::new(cluster.rows.row(id).to_vec(), K);
+            let request = SearchRequest { filter: Some(format!("id = {id}")), ..request };
+            let results = node.node.search(TABLE, request).await.unwrap().results;
+            let expected = Vec::from_iter((id % 10 != 0).then_some(id as i64));
+            assert_eq!(list_ids(&results), expected, "is_merged is {is_merged}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlays_of_a_purged_table_keep_the_deltas_that_are_published_and_merged() {
+    let (mut cluster, _indexer) = create_purged_table().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    let read_count = count_delta_reads(&node);
+    for _ in 0..10 {
+        commit_delta(&mut cluster).await;
+    }
+    cluster.wait_for_head(|head| head.get_generation().unwrap().deltas.len() <= 3).await;
+    cluster.search_all(&node).await;
+    assert_eq!(read_count.load(Ordering::Relaxed), 10);
+}
+
+fn fail_delta_commits(nodes: &[&TestNode]) {
+    for node in nodes {
+        node.store.set_fault_hook(|request| {
+            let content = String::from_utf8_lossy(request.content.map_or(&[], |it| it));
+            (request.path.contains("/log/") && content.contains(".delta")).then_some(Fault::Fail)
+        });
     }
 }
 

@@ -95,7 +95,7 @@ impl IndexView {
                 self.loader.record_progress(context.priority);
             }
             if group.is_last {
-                overlays.complete_delta(&group.delta);
+                overlays.complete_delta(&self.snapshot, &group.delta);
             }
         }
         Ok(overlays)

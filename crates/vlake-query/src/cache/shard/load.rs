@@ -24,7 +24,8 @@ use crate::cache::{IndexView, Item};
 impl IndexView {
     /// Whether `overlays` have the entries of the view's deltas.
     pub fn is_covered_by(&self, overlays: &Overlays) -> bool {
-        overlays.file_ids.end >= self.covered_end && !overlays.contradicts(&self.generation.deltas)
+        overlays.file_ids.end >= self.covered_end
+            && !overlays.contradicts(&self.snapshot, &self.generation.deltas)
     }
 
     /// Returns the shard with its directory. If its overlays do not cover the view, they are
@@ -50,7 +51,7 @@ impl IndexView {
         deltas: &[DeltaRun],
     ) -> Result<Arc<Shard>> {
         let mut overlays = shard.overlays.clone();
-        if overlays.contradicts(deltas) {
+        if overlays.contradicts(&self.snapshot, deltas) {
             overlays = Arc::new(overlays.create_empty());
         }
         let deltas = select_continuation(deltas, overlays.file_ids.end);
@@ -74,7 +75,7 @@ impl IndexView {
                 view.slots[index].update(|shard| {
                     if shard.has_resident_overlays
                         && (shard.overlays.file_ids.end < overlays.file_ids.end
-                            || shard.overlays.contradicts(&deltas))
+                            || shard.overlays.contradicts(&view.snapshot, &deltas))
                     {
                         shard.overlays = overlays.clone();
                     }
@@ -148,7 +149,8 @@ impl IndexView {
         let base_key = self.create_key(&base.object.path);
         let cache_key = (base_key.clone(), Item::Overlays(clusters.clone(), base.file_id_end));
         let cached = sections.get::<Overlays>(&cache_key);
-        let mut overlays = match cached.filter(|it| !it.contradicts(&self.generation.deltas)) {
+        let cached = cached.filter(|it| !it.contradicts(&self.snapshot, &self.generation.deltas));
+        let mut overlays = match cached {
             Some(overlays) if overlays.file_ids.end >= self.covered_end => return Ok(overlays),
             Some(overlays) => Overlays::clone(&overlays),
             None => {

@@ -2,23 +2,52 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use vlake_catalog::{DeltaRun, FileSet};
+use vlake_catalog::{DeltaRun, FileSet, Snapshot};
 use vlake_core::{FileId, Result};
 use vlake_index::{ClusterId, Entries, Entry, Model, Overlay, OverlayAttributes};
 
 use super::entry_log::{EntryLog, FullPages};
 
+/// The part of a delta that was appended before this node saw its commit.
+struct AnnouncedDelta {
+    path: Arc<str>,
+    file_ids: Range<FileId>,
+    /// Outlasts the merge that removes `path` from the generation.
+    is_published: AtomicBool,
+}
+
+impl AnnouncedDelta {
+    fn is_published(&self) -> bool {
+        self.is_published.load(Ordering::Relaxed)
+    }
+
+    fn is_replaced_by(&self, delta: &DeltaRun) -> bool {
+        delta.file_ids.start < self.file_ids.end
+            && self.file_ids.start < delta.file_ids.end
+            && delta.object.path != self.path
+    }
+}
+
+/// Whether `snapshot` records the delta at `path`, which covers `file_id`.
+fn has_delta(snapshot: &Snapshot, path: &str, file_id: FileId) -> bool {
+    let deltas = snapshot.get_generation().map_or(&[][..], |generation| &generation.deltas);
+    let index = deltas.partition_point(|delta| delta.file_ids.end <= file_id);
+    deltas.get(index).is_some_and(|delta| *delta.object.path == *path)
+}
+
 /// The rows of the files `file_ids`, which start where the base run ends. A clone shares nearly all
 /// memory.
 ///
-/// Deltas never apply deletes, so the content does not depend on which runs it was read from. A
-/// merge therefore leaves it valid, and so does a delta that is never published, unless the published
-/// one omits other files.
+/// A merge keeps the entries of published deltas, so it leaves the content valid. A delta that is never
+/// published can differ from the published one: in the files that it omits and, once the table has had
+/// a purge, in the deleted rows whose values it erases.
 #[derive(Clone)]
 pub(crate) struct Overlays {
     pub file_ids: Range<FileId>,
     omitted_files: FileSet,
+    announced_deltas: Vec<Arc<AnnouncedDelta>>,
     pub entries: EntryLog,
     pub attributes: OverlayAttributes,
     clusters: Range<ClusterId>,
@@ -36,6 +65,7 @@ impl Overlays {
         Self {
             file_ids: file_id_start..file_id_start,
             omitted_files: FileSet::default(),
+            announced_deltas: Vec::new(),
             entries,
             attributes: OverlayAttributes::new(false),
             clusters,
@@ -48,8 +78,25 @@ impl Overlays {
         Self::new(self.get_clusters(), self.file_ids.start, self.entries.create_empty())
     }
 
-    /// Whether one of `deltas` has other entries for a file that is here.
-    pub(in crate::cache) fn contradicts(&self, deltas: &[DeltaRun]) -> bool {
+    /// Records which of the announced deltas `snapshot` has. All clones share the result.
+    pub(in crate::cache) fn confirm_deltas(&self, snapshot: &Snapshot) {
+        for announced in self.announced_deltas.iter().filter(|it| !it.is_published()) {
+            if has_delta(snapshot, &announced.path, announced.file_ids.start) {
+                announced.is_published.store(true, Ordering::Relaxed);
+            }
+        }
+    }
+
+    /// Whether one of `deltas` may have other entries for a file that is here. `snapshot` is that of
+    /// the view which reads them.
+    pub(in crate::cache) fn contradicts(&self, snapshot: &Snapshot, deltas: &[DeltaRun]) -> bool {
+        if snapshot.get_purge().is_some() {
+            self.confirm_deltas(snapshot);
+            let mut unconfirmed = self.announced_deltas.iter().filter(|it| !it.is_published());
+            if unconfirmed.any(|it| deltas.iter().any(|delta| it.is_replaced_by(delta))) {
+                return true;
+            }
+        }
         deltas.iter().any(|DeltaRun { file_ids, omitted_files, .. }| {
             !(omitted_files.is_empty() && self.omitted_files.is_empty())
                 && omitted_files.intersect(&self.file_ids) != self.omitted_files.intersect(file_ids)
@@ -57,7 +104,15 @@ impl Overlays {
     }
 
     /// Records that all blocks of `delta` are appended.
-    pub(super) fn complete_delta(&mut self, delta: &DeltaRun) {
+    pub(super) fn complete_delta(&mut self, snapshot: &Snapshot, delta: &DeltaRun) {
+        self.announced_deltas.retain(|announced| !announced.is_published());
+        if !has_delta(snapshot, &delta.object.path, delta.file_ids.start) {
+            self.announced_deltas.push(Arc::new(AnnouncedDelta {
+                path: delta.object.path.clone(),
+                file_ids: self.file_ids.end..delta.file_ids.end,
+                is_published: AtomicBool::new(false),
+            }));
+        }
         if !delta.omitted_files.is_empty() {
             let omitted_files = delta.omitted_files.intersect(&(self.file_ids.end..FileId::MAX));
             self.omitted_files = self.omitted_files.join(omitted_files.iterate_ranges());
