@@ -6,11 +6,11 @@
 
 **Cause.** A table counted as complete once entry 1 existed.
 
-**Fix.** A log with a gap does not open. One that only lacks its end is recognized by the backup's record, or by a data file that was staged
-under a later snapshot, and takes no commit. A copy of a table that was being written can stay in that state, so the refusal ends when the
+**Fix.** A log with a gap does not open. One that only lacks its end is recognized by an object that was staged
+under a later snapshot, and takes no commit. A backup [does not open](bug-partial-copy-of-registered-files-takes-writes.md) without its end. A copy of a table that was being written can stay in that state, so the refusal ends when the
 log has not grown for 60 s.
 
-**Cost.** Such a copy takes its first write after 60 s. A copy that pauses for longer, or that writes the log in order before any data file,
+**Cost.** Such a copy takes its first write after 60 s. A copy that pauses for longer, or that writes the log in order before any other object,
 is not recognized, so the manual asks for one rename.
 
 **Tests.** `log_that_is_still_being_copied_takes_no_commit`.

@@ -16,6 +16,7 @@ use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, Store, StoreClass};
 
 use crate::lease::Leases;
+use crate::log::Log;
 use crate::paths::{self, CLOCK_PATH};
 use crate::{Snapshot, Table};
 
@@ -47,6 +48,12 @@ fn create_marker_content() -> Bytes {
     MARKER_FORMAT.seal(Vec::new())
 }
 
+/// The snapshot that `object` marks, if it has the path and the size of a marker of `table`.
+pub(crate) fn parse_marker(table: &str, object: &ObjectMetadata) -> Option<SnapshotId> {
+    let id = paths::parse_snapshot(&object.path, |id| paths::format_marker_path(table, id));
+    id.filter(|_| object.size_bytes == TRAILER_SIZE_BYTES as u64)
+}
+
 /// The store's clock. The tables of a node share its readings.
 #[derive(Default)]
 pub(crate) struct StoreClock {
@@ -68,6 +75,13 @@ impl StoreClock {
         let clock = clock.ok_or_else(|| Error::unavailable(format!("{CLOCK_PATH} is missing")))?;
         *last_reading = Some((started_at, clock.clone()));
         Ok(clock)
+    }
+}
+
+impl Log {
+    /// Whether vlake wrote the object. A marker's name, a number, does not prove that.
+    pub async fn is_own_marker(&self, path: &str) -> Result<bool> {
+        Ok(self.objects.store.get_if_present(path).await? == Some(create_marker_content()))
     }
 }
 
@@ -119,12 +133,6 @@ impl Table {
         store.put_if_absent(&path, create_marker_content()).await.map(drop)
     }
 
-    /// Whether vlake wrote the object. A marker's name, a number, does not prove that.
-    async fn is_own_marker(&self, path: &str) -> Result<bool> {
-        let content = self.inner.log.objects.store.get_if_present(path).await?;
-        Ok(content == Some(create_marker_content()))
-    }
-
     /// The paths of the markers up to `oldest_snapshot`.
     pub(crate) async fn list_expired_markers(
         &self,
@@ -133,7 +141,7 @@ impl Table {
     ) -> Result<Vec<String>> {
         let mut paths = Vec::new();
         for (id, marker) in &ages.markers {
-            if *id <= oldest_snapshot && self.is_own_marker(&marker.path).await? {
+            if *id <= oldest_snapshot && self.inner.log.is_own_marker(&marker.path).await? {
                 paths.push(marker.path.clone());
             }
         }
@@ -146,15 +154,11 @@ impl Table {
         let clock = self.inner.log.objects.clock.read(&**store).await?;
 
         let directory = paths::format_marker_directory(self.get_name());
-        let parse_marker = |object: ObjectMetadata| {
-            let format_path = |id| paths::format_marker_path(self.get_name(), id);
-            let id = paths::parse_snapshot(&object.path, format_path)?;
-            (object.size_bytes == TRAILER_SIZE_BYTES as u64).then_some((id, object))
-        };
         let objects = store.list_all(&directory).await?;
         let leases =
             Leases::from_listing(&objects, clock.modified_at, self.get_options().staging_grace);
-        let markers = objects.into_iter().filter_map(parse_marker);
+        let markers =
+            objects.into_iter().filter_map(|it| Some((parse_marker(self.get_name(), &it)?, it)));
         let markers: Vec<(SnapshotId, _)> = markers.filter(|(id, _)| *id <= head).collect();
         if markers.iter().all(|(id, _)| *id < head) {
             self.write_marker(head).await?;
@@ -175,7 +179,11 @@ impl Table {
         };
         let old_markers = ages.markers.iter().filter(|(_, marker)| marker.modified_at <= cutoff);
         let mut found = match old_markers.max_by_key(|(id, _)| *id) {
-            Some((id, marker)) if *id > floor && self.is_own_marker(&marker.path).await? => *id,
+            Some((id, marker))
+                if *id > floor && self.inner.log.is_own_marker(&marker.path).await? =>
+            {
+                *id
+            }
             _ => floor,
         };
         let mut end = ages.head;

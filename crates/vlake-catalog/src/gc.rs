@@ -85,14 +85,14 @@ impl Table {
         self.refresh_head().await?;
         let head = self.inner.head.get();
         let ages = self.read_ages(head.id).await?;
+        self.delete_objects(ages.leases.expired_paths.clone()).await?;
         self.find_dropped_tables(&mut collector, head.get_lifecycle_snapshot()).await?;
         let (mut deleted_count, mut idle_time) = (0, Duration::MAX);
         if let Some(head) = &head.snapshot {
             let swept_fence = *collector.swept_fence.get_or_insert(head.get_fence());
-            let head = self.apply_backup_leases(self.raise_watermarks(head, &ages).await?).await?;
-            // The uploads of failed writes may hold purged rows, in any bucket.
-            let swept_fence = if is_purge_expired(&head) { 0 } else { swept_fence };
-            deleted_count += self.sweep_with_retries(head.clone(), swept_fence).await?;
+            let head = self.raise_watermarks(head, &ages).await?;
+            let (head, swept_count) = self.sweep_with_retries(head, swept_fence).await?;
+            deleted_count += swept_count;
             collector.swept_fence = Some(head.get_fence());
             deleted_count += self.delete_removed_files(&head).await?;
             let markers = self.list_expired_markers(&ages, head.get_oldest_snapshot()).await?;
@@ -102,7 +102,6 @@ impl Table {
                 idle_time = self.estimate_time_until_expiry(&ages, &head).await?;
             }
         }
-        self.delete_objects(ages.leases.expired_paths.clone()).await?;
         deleted_count += self.empty_dropped_tables(&mut collector, &ages).await?;
         metrics::counter!("vlake_gc_rounds_total").increment(1);
         metrics::counter!("vlake_gc_deleted_objects_total").increment(deleted_count);
@@ -159,22 +158,39 @@ impl Table {
         Ok(deleted_count)
     }
 
+    /// Also returns the head that it has swept by. Its oldest snapshot may be one that a backup has leased.
     pub(crate) async fn sweep_with_retries(
         &self,
         mut head: Snapshot,
         swept_fence: SnapshotId,
-    ) -> Result<u64> {
+    ) -> Result<(Snapshot, u64)> {
         for _ in 1..MAX_ATTEMPT_COUNT {
-            let error = match self.sweep_objects(&head, swept_fence).await {
-                Ok(deleted_count) => return Ok(deleted_count),
+            let error = match self.sweep_beside_backups(&head, swept_fence).await {
+                Ok(swept) => return Ok(swept),
                 Err(error) => self.explain_missing_object(head.get_oldest_snapshot(), error).await,
             };
             if error.kind() != ErrorKind::SnapshotExpired {
                 return Err(error);
             }
-            head = self.apply_backup_leases(self.get_cached_head()?).await?;
+            head = self.get_cached_head()?;
         }
-        self.sweep_objects(&head, swept_fence).await
+        self.sweep_beside_backups(&head, swept_fence).await
+    }
+
+    async fn sweep_beside_backups(
+        &self,
+        head: &Snapshot,
+        swept_fence: SnapshotId,
+    ) -> Result<(Snapshot, u64)> {
+        for id in self.list_leased_snapshots(head).await? {
+            let head = self.inner.log.override_oldest_snapshot(head, id);
+            match self.sweep_objects(&head, swept_fence).await {
+                // Its holder was paused, and has renewed it after a round had swept that snapshot.
+                Err(error) if error.is_damage() => tracing::info!(id, %error, "ignoring a lease"),
+                result => return Ok((head, result?)),
+            }
+        }
+        Ok((head.clone(), self.sweep_objects(head, swept_fence).await?))
     }
 
     async fn sweep_objects(&self, head: &Snapshot, swept_fence: SnapshotId) -> Result<u64> {
@@ -183,6 +199,8 @@ impl Table {
         let directory = namespace.get_object_directory();
         let mut deleted_count = self.sweep_directory(head, &reachability, &directory).await?;
 
+        // The uploads of failed writes may hold purged rows, in any bucket.
+        let swept_fence = if is_purge_expired(head) { 0 } else { swept_fence };
         let get_bucket =
             |id: SnapshotId| id.max(namespace.created_snapshot) / BUCKET_SNAPSHOT_COUNT;
         let (first, last) = (get_bucket(0), get_bucket(head.get_fence()));

@@ -4,6 +4,7 @@
 //! paused or cut off loses it, and its work then starts again. A fence lease affects only when GC raises
 //! the fence. A backup lease affects only when GC deletes the objects of expired snapshots.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use tokio::time::sleep;
 use vlake_core::{Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, Store};
 
+use crate::log::Log;
 use crate::{Snapshot, Table, paths};
 
 const FENCE_EXTENSION: &str = "lease";
@@ -39,6 +41,15 @@ impl BackupLease {
             // Otherwise it expires.
             self.store.delete(&self.path).await.ok();
         }
+    }
+}
+
+impl Log {
+    /// Returns `head` as if the snapshots from `id` on were retained.
+    pub fn override_oldest_snapshot(&self, head: &Snapshot, id: SnapshotId) -> Snapshot {
+        let mut state = head.get_state().clone();
+        state.watermarks.oldest_snapshot = id;
+        Snapshot::new(state, self.objects.clone())
     }
 }
 
@@ -74,18 +85,17 @@ impl Table {
         BackupLease { store, path, renewals }
     }
 
-    /// Returns `head` as if the snapshots that running backups copy had not expired.
-    pub(crate) async fn apply_backup_leases(&self, head: Snapshot) -> Result<Snapshot> {
-        let objects = &self.inner.log.objects;
-        let listing =
-            objects.store.list_all(&paths::format_marker_directory(self.get_name())).await?;
+    /// The expired snapshots of `head` from which running backups copy, in ascending order.
+    pub(crate) async fn list_leased_snapshots(
+        &self,
+        head: &Snapshot,
+    ) -> Result<BTreeSet<SnapshotId>> {
+        let directory = paths::format_marker_directory(self.get_name());
+        let listing = self.inner.log.objects.store.list_all(&directory).await?;
         let leases = listing.iter().filter_map(|object| parse_lease_path(&object.path));
         let expired_ids = head.get_created_snapshot()..head.get_oldest_snapshot();
         let leases = leases.filter(|(id, it)| *it == BACKUP_EXTENSION && expired_ids.contains(id));
-        let Some((oldest_snapshot, _)) = leases.min() else { return Ok(head) };
-        let mut state = head.get_state().clone();
-        state.watermarks.oldest_snapshot = oldest_snapshot;
-        Ok(Snapshot::new(state, objects.clone()))
+        Ok(leases.map(|(id, _)| id).collect())
     }
 
     fn create_lease_path(&self, snapshot: SnapshotId, extension: &str) -> String {

@@ -108,6 +108,10 @@ impl Log {
     pub async fn read_if_present(&self, id: SnapshotId) -> Result<Option<Entry>> {
         let path = self.get_path(id);
         let content = self.run_request(&path, self.objects.store.get_if_present(&path)).await?;
+        // A backup stores a lost entry as an empty object, and a node's first probe reads this one.
+        if id == 1 && content.as_ref().is_some_and(Bytes::is_empty) && self.contains(2).await? {
+            return Ok(None);
+        }
         self.resolve_placeholder(content)
             .await?
             .map(|content| decode_entry(id, &content))
@@ -193,10 +197,14 @@ impl Log {
     pub async fn find_head(&self, known: SnapshotId) -> Result<SnapshotId> {
         let found = self.search_head(known).await;
         // The entries that a backup is adding have gaps, and only the last of them is a valid head.
-        match self.complete_last_import(*found.as_ref().unwrap_or(&0)).await? {
-            true => self.search_head(known).await,
-            false => found,
+        let Some(end) = self.complete_last_import(*found.as_ref().unwrap_or(&0)).await? else {
+            return found;
+        };
+        let found = self.search_head(known.max(end)).await?;
+        if found == end && end > known {
+            self.check_backup_end(end).await?;
         }
+        Ok(found)
     }
 
     async fn search_head(&self, mut known: SnapshotId) -> Result<SnapshotId> {

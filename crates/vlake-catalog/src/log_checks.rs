@@ -9,6 +9,7 @@ use tokio::time::{Instant, timeout};
 use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::ObjectMetadata;
 
+use crate::age::parse_marker;
 use crate::log::{Entry, Log};
 use crate::paths::{self, Scope};
 use crate::state::State;
@@ -33,26 +34,43 @@ pub(crate) struct CopyProgress {
 }
 
 impl Log {
-    /// Finds the last entry that the backup record or a data file of the table of `state` names.
+    /// Finds the last entry that an object of the table of `state` names. A backup that lacks an entry
+    /// does not open.
     pub async fn detect_partial_copy(&self, state: &State) -> Result<()> {
-        let record = *self.backup_record.lock();
-        self.copy_progress.lock().last_id = match record {
-            Some(record) => record.snapshot,
-            None => self.find_last_staging_snapshot(state).await?,
+        let namespace = state.get_namespace();
+        let find_scope = |object: ObjectMetadata| match namespace.parse_scope(&object.path)? {
+            Scope::Staged(id) | Scope::Build(id) | Scope::Scratch(id) => Some(id),
         };
+        let find_in_data_files = async {
+            let buckets = self.list_numbered_directories(namespace.get_data_directory()).await?;
+            let Some(bucket) = buckets.first() else { return Ok(0) };
+            self.find_last_named_entry(bucket, find_scope).await
+        };
+        let (object_directory, marker_directory) =
+            (namespace.get_object_directory(), paths::format_marker_directory(&self.table));
+        let find_marker = |object: ObjectMetadata| parse_marker(&self.table, &object);
+        let find_in_markers = async {
+            let id = self.find_last_named_entry(&marker_directory, find_marker).await?;
+            let path = paths::format_marker_path(&self.table, id);
+            Ok(if id > state.id && self.is_own_marker(&path).await? { id } else { 0 })
+        };
+        let (data_id, object_id, marker_id) = future::try_join3(
+            find_in_data_files,
+            self.find_last_named_entry(&object_directory, find_scope),
+            find_in_markers,
+        )
+        .await?;
+        self.copy_progress.lock().last_id = data_id.max(object_id).max(marker_id);
         Ok(())
     }
 
-    async fn find_last_staging_snapshot(&self, state: &State) -> Result<SnapshotId> {
-        let namespace = state.get_namespace();
-        let buckets = self.list_numbered_directories(namespace.get_data_directory()).await?;
-        let Some(bucket) = buckets.first() else { return Ok(0) };
-        let find_last =
-            |last: SnapshotId, object: ObjectMetadata| match namespace.parse_scope(&object.path) {
-                Some(Scope::Staged(seen)) => future::ok(last.max(seen)),
-                _ => future::ok(last),
-            };
-        self.objects.store.list(bucket).take(MAX_LISTED_FILE_COUNT).try_fold(0, find_last).await
+    async fn find_last_named_entry(
+        &self,
+        directory: &str,
+        find_id: impl Fn(ObjectMetadata) -> Option<SnapshotId>,
+    ) -> Result<SnapshotId> {
+        let find_last = |last: SnapshotId, it| future::ok(last.max(find_id(it).unwrap_or(0)));
+        self.objects.store.list(directory).take(MAX_LISTED_FILE_COUNT).try_fold(0, find_last).await
     }
 
     fn check_copy_progress(&self, id: SnapshotId) -> Result<()> {

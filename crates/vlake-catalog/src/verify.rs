@@ -52,7 +52,12 @@ impl Table {
 
     /// As [`Self::verify`], for the objects of `scope`.
     pub async fn verify_objects(&self, scope: VerifyScope) -> Result<VerifyReport> {
-        let head = self.get_fresh_head().await;
+        // Unlike a probe, a search for the head reads where a backup ends.
+        let read_head = async {
+            let head = self.get_fresh_head().await?;
+            self.inner.log.find_head(head.get_id()).await.map(|_| head)
+        };
+        let head = read_head.await;
         let mut problems = self.inner.log.describe_gaps(self.inner.head.get_id()).await?;
         let mut head = match head {
             Err(error) if error.is_damage() => {

@@ -8,7 +8,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::envelope::TRAILER_SIZE_BYTES;
 use vlake_core::{Error, FileId, Priority, Result};
-use vlake_storage::{Upload, split_source_path};
+use vlake_storage::{ObjectMetadata, Upload, split_source_path};
 
 use crate::DataFile;
 use crate::objects::Objects;
@@ -57,6 +57,25 @@ pub(super) fn stream_retained_objects(
     stream::iter(objects).chain(files.try_flatten()).boxed()
 }
 
+fn start_upload(objects: &Objects, path: &str) -> Upload {
+    let buffer_bytes = ((BUFFERED_PART_COUNT - 1) * PART_SIZE_BYTES) as usize;
+    Upload::new(&objects.environment, objects.store.clone(), path, buffer_bytes)
+}
+
+/// Copies `object`, whatever its content, to `path` in the same store.
+pub(super) async fn copy_unchecked(
+    objects: &Objects,
+    object: &ObjectMetadata,
+    path: &str,
+) -> Result<()> {
+    let mut upload = start_upload(objects, path);
+    for start in (0..object.size_bytes).step_by(PART_SIZE_BYTES as usize) {
+        let range = start..object.size_bytes.min(start + PART_SIZE_BYTES);
+        upload.write(objects.store.get_range(&object.path, range).await?).await?;
+    }
+    upload.finish().await
+}
+
 impl RetainedObject {
     pub fn get_path(&self) -> &Arc<str> {
         &self.object.path
@@ -79,9 +98,7 @@ impl RetainedObject {
         destination: &Objects,
         create_check: CreateFileCheck,
     ) -> Result<u64> {
-        let buffer_bytes = ((BUFFERED_PART_COUNT - 1) * PART_SIZE_BYTES) as usize;
-        let store = destination.store.clone();
-        let mut upload = Upload::new(&source.environment, store, self.get_path(), buffer_bytes);
+        let mut upload = start_upload(destination, self.get_path());
         let size_bytes = self.read(source, create_check, Some(&mut upload)).await?;
         upload.finish().await.map(|()| size_bytes)
     }

@@ -39,6 +39,10 @@ impl Round<'_> {
             let reads = [self.source, self.destination].map(|log| read_intact_entry(log, id));
             match &future::try_join_all(reads).await?[..] {
                 [Some(entry), Some(copy)] if entry != copy => Err(self.create_history_error(id)),
+                [None, Some(_)] => {
+                    self.losses.lock().report_path(&self.source.get_path(id).into());
+                    Ok(None)
+                }
                 [_, copy] => Ok(copy.is_none().then_some(id)),
                 _ => unreachable!("there are two logs"),
             }
@@ -62,7 +66,7 @@ impl Round<'_> {
             return Ok(content);
         }
         let path = self.source.get_path(id);
-        if id > self.reachability.checkpoint_snapshot || id == self.head.get_created_snapshot() {
+        if id > self.reachability.checkpoint_snapshot {
             return Err(Error::corrupt(format!("log entry {path} is missing or damaged")));
         }
         self.losses.lock().report_path(&path.into());

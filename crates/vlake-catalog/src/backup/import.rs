@@ -114,8 +114,9 @@ impl<'a> Import<'a> {
 }
 
 impl Log {
+    /// A tool that copies the table in the order of its paths, or its log last, copies this before any entry.
     fn get_record_path(&self) -> String {
-        format!("{}/backup", paths::format_log_directory(&self.table))
+        format!("{}/data/backup-record", self.table)
     }
 
     fn get_bundle_directory(&self) -> String {
@@ -160,18 +161,31 @@ impl Log {
         state
     }
 
-    /// Completes the last import, unless entry `known` follows it. Returns whether a search for the
-    /// head that has found `known` may have seen only a part of it.
-    pub async fn complete_last_import(&self, known: SnapshotId) -> Result<bool> {
+    /// Completes the last import, unless entry `known` follows it. If a search for the head that
+    /// has found `known` may have seen only a part of it, returns an entry that the log must have.
+    pub async fn complete_last_import(&self, known: SnapshotId) -> Result<Option<SnapshotId>> {
         let record = self.read_backup_record().await?;
         let Some(record) = record.filter(|it| known < it.snapshot || known == it.placeholder_id)
         else {
-            return Ok(false);
+            return Ok(None);
         };
         let path = self.get_path(record.placeholder_id);
         let content = self.run_request(&path, self.objects.store.get_if_present(&path)).await?;
         self.resolve_placeholder(content).await?;
-        Ok(true)
+        Ok(Some(record.snapshot))
+    }
+
+    /// Fails unless the log has entry `id`, with which a backup has ended.
+    pub async fn check_backup_end(&self, id: SnapshotId) -> Result<()> {
+        if self.contains(id).await? {
+            return Ok(());
+        }
+        Err(Error::corrupt(format!(
+            "log entry {} of this backup is missing. Complete the copy of the table, or repeat the \
+             backup. To accept the loss of its last commits, delete {}",
+            self.get_path(id),
+            self.get_record_path()
+        )))
     }
 
     /// Returns the stored `content` of an entry or, if that is a placeholder, completes its import

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
 use super::content::RetainedObject;
 use crate::Snapshot;
-use crate::log::Log;
-use crate::reachability::drop_tombstones;
+use crate::command::Payload;
+use crate::log::{Body, Log};
+use crate::objects::REQUEST_CONCURRENCY;
+use crate::reachability::{Extent, Reachability, drop_tombstones};
 use crate::state::State;
 
 /// A report names at most this many objects.
@@ -25,9 +27,40 @@ pub(super) struct Losses {
 
 impl Losses {
     pub fn report_path(&mut self, path: &Arc<str>) {
-        if self.reported_paths.len() < MAX_REPORTED_COUNT {
+        if self.reported_paths.len() < MAX_REPORTED_COUNT && !self.reported_paths.contains(path) {
             self.reported_paths.push(path.clone());
         }
+    }
+
+    /// Returns `head` without the snapshots whose replay needs a lost entry, side object or checkpoint,
+    /// and what the others reference. Fails if the replay of `head` itself needs one.
+    pub async fn skip_lost_history(
+        &mut self,
+        log: &Log,
+        head: &Snapshot,
+    ) -> Result<(Snapshot, Reachability)> {
+        let compute_from = async |id| {
+            let head = log.override_oldest_snapshot(head, id);
+            Reachability::compute(log, &head, Extent::Head).await.map(|it| (head, it))
+        };
+        let mut failed_id = head.get_oldest_snapshot();
+        match compute_from(failed_id).await {
+            Err(error) if error.is_damage() => tracing::warn!(%error, "the backup starts later"),
+            result => return result,
+        }
+        let mut found = compute_from(head.get_id()).await?;
+        while failed_id + 1 < found.0.get_oldest_snapshot() {
+            let id = failed_id.midpoint(found.0.get_oldest_snapshot());
+            match compute_from(id).await {
+                Err(error) if error.is_damage() => failed_id = id,
+                result => found = result?,
+            }
+        }
+        let skipped_ids = stream::iter(head.get_oldest_snapshot()..=failed_id);
+        let lost_paths = skipped_ids.map(|id| list_lost_side_objects(log, id));
+        let lost_paths = lost_paths.buffered(REQUEST_CONCURRENCY).boxed().try_concat().await?;
+        lost_paths.iter().for_each(|path| self.report_path(path));
+        Ok(found)
     }
 
     /// Fails if it is a data file of `head`.
@@ -64,11 +97,10 @@ impl Losses {
             // The table has replayed a lost side object from its cache, which the copy cannot do.
             let side_objects = state.recovery_objects.iter();
             let mut side_objects = side_objects.filter(|(id, _)| *id > state.checkpoint.snapshot);
-            if let Some(error) = side_objects.find_map(|(_, path)| self.objects.get(path)) {
-                return Err(error.clone());
-            }
+            let side_error = side_objects.find_map(|(_, path)| self.objects.get(path));
             while file_ids.pop_if(|id| state.removals.files.contains(*id)).is_some() {}
-            let error = root_error.as_ref().or_else(|| self.find_needed_object(&state));
+            let error =
+                root_error.as_ref().or(side_error).or_else(|| self.find_needed_object(&state));
             if error.is_some() || !file_ids.is_empty() {
                 oldest_snapshot = state.id + 1;
             }
@@ -104,4 +136,22 @@ impl Losses {
         let objects = state.list_objects().into_iter();
         objects.filter(|it| is_needed(&it.path)).find_map(|it| self.objects.get(&it.path))
     }
+}
+
+/// The comparison of the logs reports a lost entry.
+async fn list_lost_side_objects(log: &Log, id: SnapshotId) -> Result<Vec<Arc<str>>> {
+    let commands = match log.read(id).await.map(|entry| entry.body) {
+        Ok(Body::Commands { commands, .. }) => commands,
+        Err(error) if !error.is_damage() => return Err(error),
+        _ => Vec::new(),
+    };
+    let mut paths = Vec::new();
+    for stored in commands {
+        let Payload::SideObject(path) = stored.payload.clone() else { continue };
+        match log.load_command(stored).await {
+            Err(error) if error.is_damage() => paths.push(path),
+            result => drop(result?),
+        }
+    }
+    Ok(paths)
 }

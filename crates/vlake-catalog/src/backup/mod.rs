@@ -12,24 +12,26 @@ mod content;
 mod entries;
 mod import;
 mod losses;
+mod registered;
 mod verify;
 
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future};
 use parking_lot::Mutex;
-use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Reservation, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, MemoryBudget, Reservation, Result, SnapshotId};
 use vlake_storage::Store;
 
 pub use self::content::{ContentCheck, CreateFileCheck};
 use self::content::{RetainedObject, stream_retained_objects};
 pub(crate) use self::import::BackupRecord;
 use self::losses::Losses;
+use self::registered::CopiedFiles;
 use crate::lease::BackupLease;
 use crate::log::Log;
 use crate::objects::REQUEST_CONCURRENCY;
-use crate::reachability::{Extent, Reachability};
-use crate::{Catalog, CatalogOptions, DataFile, Snapshot, Table, is_managed_path};
+use crate::reachability::Reachability;
+use crate::{Catalog, CatalogOptions, Snapshot, Table};
 
 /// A round fails if its lease has lapsed, or if another backup has extended the copy meanwhile.
 const MAX_ROUND_COUNT: usize = 3;
@@ -81,12 +83,12 @@ struct Round<'a> {
     backup: &'a Backup,
     source: &'a Log,
     destination: &'a Log,
+    /// Its oldest snapshot is the first from which the log can be replayed.
     head: &'a Snapshot,
     reachability: Reachability,
     /// The last entry of the copy.
     copied_id: SnapshotId,
-    /// The earlier backups have copied the files below this id.
-    copied_file_id_end: FileId,
+    copied_files: CopiedFiles,
     losses: Mutex<Losses>,
 }
 
@@ -154,15 +156,17 @@ impl Backup {
             Err(error) if error.is_damage() || error.kind() == ErrorKind::TableNotFound => None,
             copied_head => Some(copied_head?),
         };
+        let mut losses = Losses::default();
+        let (replayable_head, reachability) = losses.skip_lost_history(source, head).await?;
         let round = Round {
             backup: self,
             source,
             destination,
-            head,
-            reachability: Reachability::compute(source, head, Extent::Head).await?,
+            head: &replayable_head,
+            reachability,
             copied_id,
-            copied_file_id_end: copied_head.as_ref().map_or(0, Snapshot::get_next_file_id),
-            losses: Mutex::default(),
+            copied_files: CopiedFiles::read(copy).await?,
+            losses: losses.into(),
         };
         if copied_head.is_some_and(|it| it.get_uuid() != head.get_uuid()) {
             return Err(round.create_history_error(copied_id));
@@ -172,9 +176,9 @@ impl Backup {
 
         round.repair_entries(damaged_entries).await?;
         round.copy_objects().await?;
-        let losses = std::mem::take(&mut *round.losses.lock());
+        let mut losses = std::mem::take(&mut *round.losses.lock());
         let (snapshot, oldest_snapshot) =
-            (head.get_id(), losses.find_oldest_snapshot(source, head).await?);
+            (head.get_id(), losses.find_oldest_snapshot(source, round.head).await?);
         let record = BackupRecord { placeholder_id: copied_id + 1, snapshot, oldest_snapshot };
         let import = round.stage_entries(record).await?;
         lease.release().await;
@@ -185,42 +189,25 @@ impl Backup {
         }
 
         // An earlier backup may have stopped before its sweep, so this one lists all buckets.
-        let copied_head = Snapshot::new(head.get_state().clone(), destination.objects.clone());
-        copy.sweep_with_retries(copied_head, 0).await?;
+        let sweep_from =
+            |id| copy.sweep_with_retries(destination.override_oldest_snapshot(head, id), 0);
+        // The copy keeps the objects of earlier snapshots if it can, since a repair of the table needs them.
+        match sweep_from(head.get_oldest_snapshot()).await {
+            Err(error) if error.is_damage() && oldest_snapshot > head.get_oldest_snapshot() => {
+                sweep_from(oldest_snapshot).await?
+            }
+            result => result?,
+        };
         destination.delete_bundles(snapshot).await?;
         let mut report = self.report.lock();
         (report.snapshot, report.oldest_snapshot) = (snapshot, oldest_snapshot);
-        report.damaged_paths =
-            [losses.reported_paths, round.losses.into_inner().reported_paths].concat();
+        round.losses.into_inner().reported_paths.iter().for_each(|path| losses.report_path(path));
+        report.damaged_paths = losses.reported_paths;
         Ok(())
     }
 }
 
 impl Round<'_> {
-    /// Their paths are the user's, so the destination may have other files there.
-    async fn check_registered_files(&self) -> Result<()> {
-        let check = |it: RetainedObject| async move {
-            let Some((file_id, file)) = it.file.as_ref().filter(|it| !is_managed_path(&it.1.path))
-            else {
-                return Ok(());
-            };
-            (self.backup.destination.check_path)(&file.path)?;
-            if *file_id < self.copied_file_id_end
-                || self.head.get_removed_files().contains(*file_id)
-            {
-                return Ok(());
-            }
-            let _reservation = self.backup.reserve_memory(&it).await;
-            match it.check(&self.destination.objects, self.backup.create_check).await {
-                Err(error) if error.kind() == ErrorKind::Corrupt => Err(create_path_error(file)),
-                Err(error) if error.kind() != ErrorKind::ObjectNotFound => Err(error),
-                _ => Ok(()),
-            }
-        };
-        let checks = stream_retained_objects(&self.reachability).map_ok(check);
-        checks.try_buffer_unordered(REQUEST_CONCURRENCY).boxed().try_collect().await
-    }
-
     async fn copy_objects(&self) -> Result<()> {
         let copy = |it: RetainedObject| async move {
             let _reservation = self.backup.reserve_memory(&it).await;
@@ -242,7 +229,7 @@ impl Round<'_> {
         let is_intact = match object.check(destination, create_check).await {
             Err(error) if !error.is_damage() => return Err(error),
             Err(error) if error.kind() == ErrorKind::Corrupt => {
-                self.check_replacement(object, error).await.map(|()| false)?
+                self.prepare_replacement(object, error).await.map(|()| false)?
             }
             result => result.is_ok(),
         };
@@ -270,44 +257,4 @@ impl Round<'_> {
             result => result.map(drop),
         }
     }
-
-    /// Fails unless the `damage` is to a copy of `object`. At the path of a registered file, the
-    /// destination may have a file of its owner, or one that the copy of a table needs.
-    async fn check_replacement(&self, object: &RetainedObject, damage: Error) -> Result<()> {
-        let Some((file_id, file)) = object.file.as_ref().filter(|it| !is_managed_path(&it.1.path))
-        else {
-            return Ok(());
-        };
-        if *file_id < self.copied_file_id_end && !self.is_path_in_use(file).await? {
-            return Ok(());
-        }
-        let is_removed = self.head.get_removed_files().contains(*file_id);
-        Err(if is_removed { damage } else { create_path_error(file) })
-    }
-
-    /// Whether a table of the destination has other content at the path of `file`.
-    async fn is_path_in_use(&self, file: &DataFile) -> Result<bool> {
-        let catalog = &self.backup.catalog;
-        for name in catalog.list_tables().await? {
-            let head = catalog.open_table(&name).await?.get_cached_head()?;
-            let Some(file_id) = head.find_file_ids(&[file.path.to_string()]).await?[0] else {
-                continue;
-            };
-            let other = head.get_file(file_id).await?;
-            let object = RetainedObject { object: (&other).into(), file: Some((file_id, other)) };
-            match object.check(&self.destination.objects, self.backup.create_check).await {
-                Err(error) if error.is_damage() => {}
-                result => return result.map(|_| true),
-            }
-        }
-        Ok(false)
-    }
-}
-
-fn create_path_error(file: &DataFile) -> Error {
-    Error::invalid_argument(format!(
-        "the destination has another file at {:?}. If that path was registered again with other \
-         content, delete the earlier file from the destination, or back up to a new location",
-        file.path
-    ))
 }

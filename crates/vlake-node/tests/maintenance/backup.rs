@@ -164,7 +164,7 @@ async fn verify_finds_and_the_next_backup_repairs_each_damaged_or_missing_object
     copy.assert_restores(&history).await;
     assert_eq!(source.back_up(&copy).await.unwrap().copied_object_count, 0);
     let mut objects = copy.read_objects().await;
-    objects.retain(|path, _| !path.ends_with("/log/backup"));
+    objects.retain(|path, _| !path.ends_with("/backup-record"));
     for extension in ["a.parquet", ".files", ".base", ".delta", ".checkpoint", ".change", ".keys"] {
         assert!(objects.keys().any(|path| path.ends_with(extension)), "{extension}");
     }

@@ -1,6 +1,7 @@
 //! Backups and purges of real tables, on in-memory stores with a simulated clock.
 
 mod backup;
+mod backup_damage;
 mod purge;
 mod repair;
 mod support;

@@ -1,0 +1,199 @@
+//! Backups with foreign files in the destination, stale leases and incomplete logs.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::sleep;
+use vlake_api::{RowFormat, SearchRequest};
+use vlake_cluster::Role;
+use vlake_core::{ErrorKind, RowId};
+use vlake_storage::Store;
+
+use crate::support::*;
+
+const WRITER_ROLES: [Role; 2] = [Role::Query, Role::Ingest];
+const EXPORT_PATH: &str = "exports/a.parquet";
+
+fn format_entry_path(id: u64) -> String {
+    format!("{TABLE}/log/0/000/{id}")
+}
+
+/// A table in which only an earlier snapshot has the file at [`EXPORT_PATH`].
+async fn create_table_with_removed_file() -> TestNode {
+    let source = TestNode::start(&WRITER_ROLES).await;
+    source.write_export(EXPORT_PATH, 0..10).await;
+    source.write_export("exports/b.parquet", 0..20).await;
+    source.change_files(&[EXPORT_PATH], &[]).await;
+    source.change_files(&["exports/b.parquet"], &[EXPORT_PATH]).await;
+    source
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_backup_keeps_a_foreign_file_at_the_path_of_a_removed_file() {
+    let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
+    copy.0.put(EXPORT_PATH, Bytes::from_static(b"foreign")).await.unwrap();
+    for id in 20..23 {
+        assert_eq!(source.back_up(&copy).await.unwrap().damaged_paths, [EXPORT_PATH]);
+        assert_eq!(copy.0.get(EXPORT_PATH).await.unwrap(), "foreign");
+        source.append_rows(id..id + 1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_backup_keeps_a_file_that_an_earlier_snapshot_of_another_table_needs() {
+    for has_earlier_backup in [false, true] {
+        let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
+        let other = TestNode::start(&WRITER_ROLES).await;
+        other.create_table("other").await;
+        other.write_export(EXPORT_PATH, 30..40).await;
+        other.node.add_files("other", vec![EXPORT_PATH.to_owned()], None).await.unwrap();
+        let back_up_other = || other.node.back_up_table("other", copy.0.clone(), |_| Ok(()));
+        let change = vlake_table::FileChange::from_paths(Vec::new(), vec![EXPORT_PATH.to_owned()]);
+        other.node.change_files("other", change, None).await.unwrap();
+        if has_earlier_backup {
+            back_up_other().await.unwrap();
+            copy.0.delete(EXPORT_PATH).await.unwrap();
+        }
+        source.back_up(&copy).await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(back_up_other().await.unwrap().damaged_paths, [EXPORT_PATH]);
+        }
+        copy.assert_restores(&source.read_history().await.unwrap()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn foreign_file_that_has_replaced_the_copy_of_a_file_is_never_lost() {
+    let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
+    source.back_up(&copy).await.unwrap();
+    let content = copy.0.get(EXPORT_PATH).await.unwrap();
+    // Both can be the result of damage.
+    for (index, found) in [vec![7; content.len()].into(), content.slice(..100)].iter().enumerate() {
+        copy.0.put(EXPORT_PATH, found.clone()).await.unwrap();
+        assert_eq!(source.back_up(&copy).await.unwrap().damaged_paths, [""; 0]);
+        assert_eq!(copy.0.get(EXPORT_PATH).await.unwrap(), content);
+        assert!(copy.read_objects().await.values().any(|it| it == found), "index {index}");
+    }
+    copy.0.put(EXPORT_PATH, Bytes::from_static(b"foreign")).await.unwrap();
+    assert_eq!(source.back_up(&copy).await.unwrap().damaged_paths, [EXPORT_PATH]);
+    assert_eq!(copy.0.get(EXPORT_PATH).await.unwrap(), "foreign");
+}
+
+#[tokio::test(start_paused = true)]
+async fn lease_that_is_renewed_after_its_snapshot_was_swept_does_not_stop_garbage_collection() {
+    let (source, mut oldest_snapshots) = (TestNode::start(&Role::ALL).await, Vec::new());
+    for start in [0, 1000, 2000] {
+        for id in (start..start + 400).step_by(10) {
+            source.append_rows(id..id + 10).await;
+        }
+        source.delete_rows(start..start + 200).await;
+        source.rebuild_index().await;
+        source.expire_history().await;
+        oldest_snapshots.push(source.get_status().await.oldest_snapshot);
+    }
+    let path = format!("{TABLE}/markers/{}-{:016x}.backup-lease", oldest_snapshots[0], 1);
+    source.store.0.put(&path, Bytes::new()).await.unwrap();
+    source.node.collect_garbage(TABLE).await.unwrap();
+    sleep(Duration::from_secs(45)).await;
+    source.node.collect_garbage(TABLE).await.unwrap();
+    assert_eq!(source.store.list_paths(".backup-lease").await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_without_its_last_entry_fails_until_the_next_backup() {
+    let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..3).await;
+    let running = copy.start_node(&[Role::Query], 4).await;
+    source.back_up(&copy).await.unwrap();
+    running.get_status().await;
+    source.delete_rows(0..1).await;
+    let path = format_entry_path(source.back_up(&copy).await.unwrap().snapshot);
+    copy.0.delete(&path).await.unwrap();
+
+    let started = copy.copy_objects().await.start_node(&[Role::Query], 5).await;
+    for node in [&running.node, &started.node] {
+        let problems = node.verify_table(TABLE).await.unwrap().problems;
+        assert!(problems.iter().any(|it| it.contains(&path)), "{problems:?}");
+    }
+    let response = started.node.search(TABLE, SearchRequest::new(create_vector(1), 10)).await;
+    assert_eq!(response.unwrap_err().kind(), ErrorKind::Corrupt);
+    source.back_up(&copy).await.unwrap();
+    copy.assert_restores(&source.read_history().await.unwrap()).await;
+}
+
+/// Returns whether a node commits to a store that has only `objects`.
+async fn try_append(objects: impl IntoIterator<Item = (String, Bytes)>) -> bool {
+    let store = TestStore::new();
+    for (path, content) in objects {
+        store.0.put(&path, content).await.unwrap();
+    }
+    let node = store.start_node(&WRITER_ROLES, 5).await.node;
+    let result = node.append(TABLE, RowFormat::Json, encode_rows(99..100), None).await;
+    node.stop().await;
+    result.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn partial_copy_of_a_backup_of_registered_files_refuses_writes() {
+    let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
+    let last_path = format_entry_path(source.back_up(&copy).await.unwrap().snapshot);
+    // In the order of the paths, as `rsync` and `aws s3 sync` copy.
+    let objects = Vec::from_iter(copy.read_objects().await);
+    for count in 0..=objects.len() {
+        let is_complete = objects[..count].iter().any(|(path, _)| *path == last_path);
+        assert_eq!(try_append(objects[..count].to_vec()).await, is_complete, "count {count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn partial_copy_of_a_live_table_of_registered_files_refuses_writes() {
+    let source = create_table_with_removed_file().await;
+    sleep(Duration::from_secs(5)).await;
+    for entry_count in 1..source.get_status().await.snapshot {
+        let mut objects = source.store.read_objects().await;
+        let entry_paths = Vec::from_iter((1..=entry_count).map(format_entry_path));
+        objects.retain(|path, _| !path.contains("/log/") || entry_paths.contains(path));
+        assert!(!try_append(objects).await, "entry_count {entry_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_starts_after_a_lost_object_of_the_log_that_only_earlier_snapshots_need() {
+    let (source, complete_copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.delete_rows(1000..3000).await;
+    for id in 0..40 {
+        source.append_rows(id..id + 1).await;
+    }
+    let history = source.read_history().await.unwrap();
+    source.back_up(&complete_copy).await.unwrap();
+    let side_object = source.store.list_paths(".change").await.remove(0);
+    for path in [1, 2, 10].map(format_entry_path).into_iter().chain([side_object]) {
+        let store = source.store.copy_objects().await;
+        let content = store.0.get(&path).await.unwrap();
+        store.0.delete(&path).await.unwrap();
+        let source = store.start_node(&WRITER_ROLES, 5).await;
+        let ids = source.node.search(TABLE, SearchRequest::new(create_vector(1), 1)).await;
+        assert_eq!(ids.unwrap().results[0].id, RowId::Int64(1));
+        let copies = [TestStore::new(), complete_copy.copy_objects().await];
+        for copy in [&copies, &copies].into_iter().flatten() {
+            let report = source.back_up(copy).await.expect(&path);
+            assert_eq!(report.damaged_paths, [path.as_str()]);
+            assert!(report.oldest_snapshot < report.snapshot, "{path}: {report:?}");
+            let restored = copy.copy_objects().await.start_node(&[Role::Query], 6).await;
+            let expected = history.clone().split_off(&report.oldest_snapshot);
+            assert_eq!(restored.read_history().await.expect(&path), expected, "{path}");
+            // A checkpoint keeps its side objects, in case its root gets damaged.
+            let problems = restored.node.verify_table(TABLE).await.unwrap().problems;
+            assert!(problems.iter().all(|it| it.contains(".change")), "{path}: {problems:?}");
+            restored.node.stop().await;
+        }
+        // The repair of the table needs it.
+        assert_eq!(copies[1].0.get(&path).await.unwrap(), content);
+        store.0.put(&path, content).await.unwrap();
+        for copy in &copies {
+            source.back_up(copy).await.unwrap();
+            copy.assert_restores(&history).await;
+        }
+        source.node.stop().await;
+    }
+}
