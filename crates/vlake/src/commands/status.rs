@@ -1,14 +1,15 @@
 //! `status`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use indicatif::HumanDuration;
 use serde_json::json;
-use vlake_client::{Client, RecallStatus, SourceStatus, TableStatus};
+use vlake_client::{Client, ErrorCode, RecallStatus, SourceStatus, TableStatus};
 
 use super::Command;
 use super::output::{Output, format_table};
@@ -27,8 +28,20 @@ impl Command for Status {
         }
         let nodes = client.get_cluster_status().await?.nodes;
         let names = client.list_tables().await?;
-        let tables = try_join_all(names.iter().map(|name| client.get_table_status(name))).await?;
-        output.print(&json!({"nodes": nodes, "tables": tables}), |_| {
+        let statuses = join_all(names.iter().map(|name| client.get_table_status(name))).await;
+        let (mut tables, mut errors) = (Vec::new(), BTreeMap::new());
+        for (name, status) in names.into_iter().zip(statuses) {
+            match status.map_err(|error| (error.get_code(), error)) {
+                Ok(table) => tables.push(table),
+                // It was dropped after the listing.
+                Err((Some(ErrorCode::TableNotFound), _)) => {}
+                Err((Some(ErrorCode::DataLoss | ErrorCode::Internal), error)) => {
+                    errors.insert(name, error.to_string());
+                }
+                Err((_, error)) => return Err(error.into()),
+            }
+        }
+        output.print(&json!({"nodes": nodes, "tables": tables, "table_errors": errors}), |_| {
             let node_rows = nodes.iter().map(|node| {
                 vec![
                     node.address.clone(),
@@ -38,11 +51,15 @@ impl Command for Status {
                 ]
             });
             let header = ["TABLE", "SNAPSHOT", "ROWS", "FILES", "COVERED", "GENERATION", "REBUILD"];
-            format!(
-                "{}\n\n{}",
+            let mut sections = vec![
                 format_table(["NODE", "ROLES", "STATE", "VERSION"], node_rows),
-                format_table(header, tables.iter().map(format_summary))
-            )
+                format_table(header, tables.iter().map(format_summary)),
+            ];
+            if !errors.is_empty() {
+                let rows = errors.iter().map(|(name, error)| vec![name.clone(), error.clone()]);
+                sections.push(format_table(["UNREADABLE TABLE", "ERROR"], rows));
+            }
+            sections.join("\n\n")
         })
     }
 }

@@ -191,3 +191,18 @@ fn standalone_node_stays_outside_the_cluster_and_indexes_only_without_one() {
         standalone.get_status()["generation"] == 1
     });
 }
+
+#[test]
+fn status_reports_an_unreadable_table_beside_the_others() {
+    let server = Server::start(&[]);
+    server.create_table(4);
+    let first_entry = std::fs::read(server.get_directory().join("store/t/log/0/000/1")).unwrap();
+    server.write_file("store/renamed/log/0/000/1", first_entry);
+    let status = server.run_json_command("status");
+    assert_eq!(status["tables"].as_array().unwrap().len(), 1);
+    assert_eq!(status["tables"][0]["name"], "t");
+    let message = status["table_errors"]["renamed"].as_str().unwrap();
+    assert!(message.contains("is a copy of table"), "{message}");
+    let text = String::from_utf8(server.run_command("status").stdout).unwrap();
+    assert!(text.contains("is a copy of table") && text.contains("ready"), "{text}");
+}
