@@ -3,7 +3,6 @@
 import os
 import subprocess
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -11,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
-from conftest import BINARY, run_node
+from conftest import BINARY, run_node, wait_until
 from deltalake import DeltaTable, QueryBuilder
 from pyiceberg.catalog.sql import SqlCatalog
 
@@ -132,15 +131,22 @@ def check_followed_steps(lake, table, arguments, steps, read_source):
         subprocess.Popen(command, stdout=subprocess.DEVNULL) as first_follower,
         subprocess.Popen(command, stdout=subprocess.DEVNULL) as second_follower,
     ):
+
+        def wait_for_version(version):
+            def is_reached():
+                assert (first_follower.poll(), second_follower.poll()) == (None, None)
+                return getattr(table.get_status().source, "version", None) == str(version)
+
+            wait_until(is_reached)
+
         try:
             for step in steps:
                 step()
                 version, rows = read_source()
                 history.append(tuple(sorted(rows["id"].to_pylist())))
-                while getattr(table.get_status().source, "version", None) != str(version):
-                    assert (first_follower.poll(), second_follower.poll()) == (None, None)
-                    time.sleep(0.01)
+                wait_for_version(version)
                 assert_equal_rows(table, rows)
+                wait_until(lambda: history[-1] in {ids for _, ids in answers.copy()})
                 table.wait_until_indexed()
                 assert_equal_rows(table, rows)
         finally:

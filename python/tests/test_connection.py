@@ -8,14 +8,13 @@ import socket
 import subprocess
 import sys
 import threading
-import time
 import urllib.request
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import numpy as np
 import pytest
-from conftest import CreateTable, run_node
+from conftest import CreateTable, run_node, wait_until
 
 import vlake
 
@@ -49,15 +48,18 @@ def test_local_node_that_cannot_start_reports_the_cause(tmp_path: Path) -> None:
 def test_local_node_ends_with_a_killed_interpreter(tmp_path: Path) -> None:
     script = (
         "import os, sys, vlake; lake = vlake.connect(sys.argv[1]);"
-        "print(lake._local_node.url, flush=True); os.kill(os.getpid(), 9)"
+        "print(lake._local_node.stop.peek()[2][0].pid, flush=True); os.kill(os.getpid(), 9)"
     )
     output = subprocess.run([sys.executable, "-c", script, tmp_path], stdout=subprocess.PIPE).stdout
-    address = ("127.0.0.1", int(output.split(b":")[-1]))
-    deadline = time.monotonic() + 60
-    with pytest.raises(ConnectionError):
-        while time.monotonic() < deadline:
-            socket.create_connection(address).close()
-            time.sleep(0.05)
+    status_path = Path(f"/proc/{int(output)}/status")
+
+    def has_exited() -> bool:
+        try:
+            return "State:\tZ" in status_path.read_text()
+        except (FileNotFoundError, ProcessLookupError):
+            return True
+
+    wait_until(has_exited, timeout_seconds=60)
 
 
 def test_token_is_sent(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -75,6 +77,16 @@ def test_token_is_sent(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
         assert vlake.connect(url).list_tables() == ["media"]
 
 
+def kill_and_reserve_port(node: "subprocess.Popen[str]", url: str) -> socket.socket:
+    """Return a socket that refuses connections to `url`, so that no other process gets its port."""
+    node.kill()
+    node.wait()
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", int(url.rsplit(":", 1)[1])))
+    return reservation
+
+
 def test_calls_fail_over_from_paused_and_killed_nodes(tmp_path: Path) -> None:
     with run_node(tmp_path) as (first, first_url), run_node(tmp_path) as (second, second_url):
         urls = [first_url, second_url]
@@ -83,11 +95,13 @@ def test_calls_fail_over_from_paused_and_killed_nodes(tmp_path: Path) -> None:
         for _ in range(3):
             table.append(ROWS)
         first.send_signal(signal.SIGCONT)
-        second.kill()
-        assert table.search([1, 2]).num_rows == table.get_status().row_count == 3
-        first.kill()
-        with pytest.raises(vlake.UnavailableError, match="no node answered"):
-            vlake.connect(urls, retry_timeout=0.3).list_tables()
+        with kill_and_reserve_port(second, second_url):
+            assert table.search([1, 2]).num_rows == table.get_status().row_count == 3
+            with (
+                kill_and_reserve_port(first, first_url),
+                pytest.raises(vlake.UnavailableError, match="no node answered"),
+            ):
+                vlake.connect(urls, retry_timeout=0.3).list_tables()
 
 
 def test_write_whose_response_is_lost_is_applied_once(url: str, create_table: CreateTable) -> None:

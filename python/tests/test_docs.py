@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 from pathlib import Path
 from urllib.request import urlopen
 
@@ -17,8 +18,28 @@ def test_python_blocks_run_in_order(tmp_path: Path) -> None:
     subprocess.run([sys.executable, "-c", "\n".join(blocks)], cwd=tmp_path, check=True)
 
 
+def download_example_model() -> None:
+    """Fill the hub's local cache. Skip the test if the hub fails three times."""
+    from huggingface_hub import hf_hub_download
+
+    for delay_seconds in [0, 5, 20]:
+        time.sleep(delay_seconds)
+        try:
+            for name in ["tokenizer.json", "onnx/model.onnx"]:
+                hf_hub_download("Xenova/all-MiniLM-L6-v2", name)
+            return
+        # The exception types differ between the hub's HTTP and storage backends.
+        except Exception as error:
+            cause = repr(error)
+    pytest.skip(f"cannot download the model: {cause}")
+
+
 @pytest.mark.downloads_model
-def test_text_example_finds_the_matching_function(tmp_path: Path) -> None:
+def test_text_example_finds_the_matching_function(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    download_example_model()
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
     command = [sys.executable, ROOT / "python/examples/search_text.py", "delete a directory tree"]
     output = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True, check=True)
     assert "shutil.rmtree" in output.stdout

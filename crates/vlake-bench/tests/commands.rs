@@ -74,6 +74,9 @@ fn lifetime_follows_the_appends_upserts_and_deletes_of_each_day() {
     // Each day has 30 commits of 5 rows. Half of them are upserts, and each deletes one row.
     let last_day = &report["days"][2];
     assert_eq!(last_day["live_row_count"], 20_000 + 2 * (75 - 30));
+    // The runs hold each live row, and no row twice. A fold drops deleted ones.
+    let row_counts = ["base_row_count", "delta_row_count"].map(|it| last_day[it].as_u64().unwrap());
+    assert!((20_090..=20_300).contains(&row_counts.iter().sum::<u64>()), "{last_day}");
     assert!(last_day["recall"].as_f64().unwrap() > 0.5, "{last_day}");
     assert_eq!(report["indexing_failure_count"], 0);
 }

@@ -187,7 +187,8 @@ impl Catalog {
         Ok(table)
     }
 
-    pub(crate) fn find_open_table(&self, name: &str) -> Option<Table> {
+    /// Sends no request.
+    pub fn find_open_table(&self, name: &str) -> Option<Table> {
         self.inner.tables.read().get(name).cloned()
     }
 

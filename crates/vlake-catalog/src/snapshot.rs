@@ -59,6 +59,11 @@ impl Snapshot {
         &self.get_state().identity.settings
     }
 
+    /// The objects that the snapshot references, apart from data files and file indexes.
+    pub fn list_object_paths(&self) -> Vec<Arc<str>> {
+        self.get_state().list_objects().into_iter().map(|object| object.path).collect()
+    }
+
     /// The objects that the snapshot keeps only in case its checkpoint root is damaged.
     pub fn list_recovery_objects(&self) -> Vec<Arc<str>> {
         let state = self.get_state();

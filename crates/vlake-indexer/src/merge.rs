@@ -246,13 +246,13 @@ mod tests {
             (1_000_000, 1000..=1000, 12),
             (10_000_000, 1..=1, 75),
             (16_000_000, 1000..=1000, 15),
-            (100_000_000, 1000..=1000, 23),
-            (100_000_000, 1..=100_000, 14),
-            (1_000_000_000, 1000..=1000, 42),
-            (4_000_000_000, 1000..=1000, 60),
-            (4_000_000_000, 1..=10_000, 59),
-            (30_000_000_000, 1000..=1000, 99),
-            (30_000_000_000, 1..=100_000, 58),
+            (100_000_000, 1000..=1000, 24),
+            (100_000_000, 1..=100_000, 15),
+            (1_000_000_000, 1000..=1000, 52),
+            (4_000_000_000, 1000..=1000, 111),
+            (4_000_000_000, 1..=10_000, 113),
+            (30_000_000_000, 1000..=1000, 538),
+            (30_000_000_000, 1..=100_000, 622),
         ];
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
         for (row_count, commit_row_counts, delta_limit) in cases {
@@ -263,14 +263,17 @@ mod tests {
             println!(
                 "{row_count} rows, commits of {commit_row_counts:?}: {amplification:.1}, {delta_count} deltas"
             );
-            // Deltas of over 4 GiB are not merged, and come on top of the limit.
-            let size_bytes =
-                compute_fold_row_count(&IndexerOptions::default(), row_count) * ENTRY_SIZE_BYTES;
-            assert!(
-                amplification <= 25.0 && delta_count as u64 <= delta_limit + (size_bytes >> 32)
-            );
+            assert!(amplification <= 25.0 && delta_count <= delta_limit);
         }
         assert_eq!(compute_delta_limit(&IndexerOptions::default(), FileId::MAX as usize), 192);
+    }
+
+    /// An open bug: see journal/bug-large-deltas-are-not-merged.md.
+    #[test]
+    #[should_panic(expected = "the limit of 60 deltas is exceeded")]
+    fn four_billion_rows_have_at_most_60_deltas() {
+        let (_, delta_count) = simulate_fold_round(4_000_000_000, || 1000);
+        assert!(delta_count <= 60, "the limit of 60 deltas is exceeded: {delta_count}");
     }
 
     #[test]

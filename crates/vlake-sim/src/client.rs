@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{
     BatchSearchRequest, ErrorCode, GcResponse, RowFormat, SearchRequest, SearchResponse,
 };
-use vlake_core::{Error, ErrorKind, Resource, Result, SnapshotId};
+use vlake_core::{Deadline, Error, ErrorKind, Resource, Result, SnapshotId};
 use vlake_node::Node;
 use vlake_storage::Store;
 use vlake_table::WriteOptions;
@@ -19,8 +19,9 @@ use crate::write::{encode_id, encode_json, encode_parquet};
 use crate::{Machine, Simulation, TABLE, Write, trace};
 
 /// A healthy node succeeds within this time, whatever has happened to the others.
-const MAX_RESPONSE_TIME: Duration = Duration::from_secs(3);
-/// For a search that is a long chain of reads. It may fail, because its snapshots can expire.
+pub(crate) const MAX_RESPONSE_TIME: Duration = Duration::from_secs(3);
+/// For a search that is a long chain of reads. It may fail once it has outlasted the retention or
+/// its deadline.
 const MAX_COLD_SEARCH_TIME: Duration = Duration::from_secs(15);
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -144,7 +145,9 @@ impl Machine {
         let is_acknowledged: Vec<bool> =
             history.lock().writes.iter().map(|record| record.snapshot.is_some()).collect();
         let flush = async |node: Node| Ok(node.flush_writes(TABLE).await?.snapshot);
-        let snapshot = self.call("flush", None, None, flush).await?;
+        let (sent_at, result) = (Instant::now(), self.call("flush", None, None, flush).await);
+        self.check_waiting_call("flush", sent_at, result.as_ref().err());
+        let snapshot = result?;
         let mut history = history.lock();
         history.observe_snapshot(snapshot);
         for (record, _) in history.writes.iter_mut().zip(is_acknowledged).filter(|(_, it)| *it) {
@@ -169,18 +172,18 @@ impl Machine {
         // A bulk write is work that is larger by itself.
         let rows = write.get_registered_rows().unwrap_or(write.get_added_rows());
         let value_count = (rows.len() * world.config.table.dimension) as u64;
-        let is_bulk = value_count > world.config.options.indexer.max_uncovered_value_count;
+        let is_bulk = value_count > self.get_scan_budget();
         // The attempts of one write need not agree.
         let is_deferred = world.history.lock().may_defer
             && write.can_be_deferred()
             && self.simulation.create_rng().random_bool(0.3);
-        // A repeat of a deferred attempt waits for the rebuild, unless it is deferred too.
-        let awaits_rebuild = {
-            let record = &mut world.history.lock().writes[index];
-            record.has_deferred_attempt |= is_deferred;
-            record.has_deferred_attempt && !is_deferred
+        // A repeat of a deferred attempt waits for the rebuild, unless it is deferred too. That of a
+        // bulk attempt waits for the index also on a node with a larger budget.
+        let awaits_index = {
+            let record = &world.history.lock().writes[index];
+            record.has_deferred_attempt && !is_deferred || record.has_bulk_attempt
         };
-        let time_limit = (!is_bulk && !awaits_rebuild).then_some(MAX_RESPONSE_TIME);
+        let time_limit = (!is_bulk && !awaits_index).then_some(MAX_RESPONSE_TIME);
         let options = WriteOptions { is_deferred, ..key.into() };
         let send = async move |node: Node| match &*write {
             Write::Append(rows) => {
@@ -206,8 +209,26 @@ impl Machine {
                 Ok(node.delete(TABLE, ids, options.idempotency_key).await?.snapshot)
             }
         };
-        let result = self.call(&format!("write {index}"), None, time_limit, send).await;
+        let (is_sent, sent_at) = (self.get_node().is_some(), Instant::now());
+        let (name, attempt_index) =
+            (format!("write {index}"), self.begin_write_attempt(value_count));
+        let result = self.call(&name, None, time_limit, send).await;
+        let error = result.as_ref().err();
+        let is_unknown = is_sent && error.is_some_and(|it| it.kind() == ErrorKind::Unavailable);
+        if !is_unknown {
+            self.record_write_answer(attempt_index, error.is_none());
+        }
+        if time_limit.is_none() {
+            self.check_waiting_call(&name, sent_at, error);
+        }
+        if error.and_then(Error::get_exhausted_resource) == Some(Resource::Index) {
+            self.check_index_refusal(attempt_index);
+        }
         let mut history = world.history.lock();
+        let may_have_committed =
+            is_sent && error.is_some_and(|it| it.kind() != ErrorKind::Overloaded);
+        history.writes[index].has_deferred_attempt |= is_deferred && may_have_committed;
+        history.writes[index].has_bulk_attempt |= is_bulk && may_have_committed;
         match result {
             Ok(snapshot) => {
                 tracing::debug!(index, snapshot, is_deferred, "write acknowledged");
@@ -219,6 +240,29 @@ impl Machine {
             Err(_) => history.writes[index].has_failed_attempt = true,
         }
         result
+    }
+
+    /// A call that waits for the index has no time limit, but a healthy node does not fail it.
+    fn check_waiting_call(&self, name: &str, sent_at: Instant, error: Option<&Error>) {
+        let has_timed_out = sent_at.elapsed() >= self.simulation.get_config().client_timeout;
+        if !has_timed_out && self.is_healthy_since(sent_at) && self.is_unexpected_failure(error) {
+            trace::report_violation(format_args!(
+                "blocked: {name} on healthy machine {} failed after {:?} with {error:?}",
+                self.index,
+                sent_at.elapsed()
+            ));
+        }
+    }
+
+    /// Whether `error` is a 429 or 503 that the run does not permit. [`Self::check_index_refusal`]
+    /// judges those for the index.
+    fn is_unexpected_failure(&self, error: Option<&Error>) -> bool {
+        let Some(error) = error else { return false };
+        let is_permitted = self.simulation.world.history.lock().may_refuse
+            && error.kind() == ErrorKind::Overloaded;
+        let is_index_full = self.simulation.get_config().has_small_scan_budget()
+            && error.get_exhausted_resource() == Some(Resource::Index);
+        ErrorCode::from(error.kind()).is_retryable() && !is_permitted && !is_index_full
     }
 
     /// Sends one request. `time_limit` applies if the node stays healthy.
@@ -270,14 +314,12 @@ impl Machine {
             && self.is_healthy_since(sent_at)
         {
             metrics::counter!("calls_to_healthy_nodes").increment(1);
-            let is_permitted = simulation.world.history.lock().may_refuse
-                && error.is_some_and(|error| error.kind() == ErrorKind::Overloaded);
-            let is_index_full = simulation.get_config().has_small_scan_budget()
-                && error.and_then(Error::get_exhausted_resource) == Some(Resource::Index);
-            let has_failed = is_unavailable
-                && !is_permitted
-                && !is_index_full
-                && time_limit == MAX_RESPONSE_TIME;
+            let retention = Duration::from_secs(simulation.get_config().table.retention_seconds);
+            let may_have_expired =
+                elapsed >= retention && error.is_some_and(|it| it.kind() == ErrorKind::Unavailable);
+            let is_cold_search_late = time_limit == MAX_COLD_SEARCH_TIME
+                && (may_have_expired || elapsed >= Deadline::CALL_TIMEOUT);
+            let has_failed = self.is_unexpected_failure(error) && !is_cold_search_late;
             if elapsed >= time_limit || has_failed {
                 trace::report_violation(format_args!(
                     "blocked: {name} on healthy machine {machine} took {elapsed:?}, error {error:?}"
@@ -410,6 +452,7 @@ impl Simulation {
                 visible_snapshot: None,
                 has_failed_attempt: false,
                 has_deferred_attempt: false,
+                has_bulk_attempt: false,
                 is_refused: false,
             });
             history.writes.len() - 1

@@ -50,10 +50,12 @@ pub struct Config {
     /// Caches of a few KiB on S3 latency stand for a table that is far too large for its nodes. A
     /// search is then a long chain of reads, which gets a longer time limit.
     pub is_search_cold: bool,
-    /// For all machines, apart from `address` and `roles`.
+    /// For all machines, apart from `address`, `roles` and the two factors below.
     pub options: NodeOptions,
     /// Machines with only the index role have this multiple of the scan budget, as larger ones do.
     pub index_machine_budget_factor: u64,
+    /// By machine, the multiple of every option that `--memory-limit` decides. 1 where it is absent.
+    pub size_factors: Vec<usize>,
 }
 
 impl Config {
@@ -78,6 +80,7 @@ impl Config {
             is_search_cold: false,
             options: create_small_options(dimension),
             index_machine_budget_factor: 1,
+            size_factors: Vec::new(),
         }
     }
 
@@ -102,6 +105,47 @@ impl Config {
         indexer.bulk_stall_timeout = Duration::from_secs(1);
         self.index_machine_budget_factor = [1, 1, 16][self.seed as usize % 3];
         self
+    }
+
+    /// Gives the machines 1, 4 or 16 times the memory, so that they disagree about budgets. On even
+    /// seeds the smallest scan budget is 4 rows, which the random writes exceed.
+    pub fn with_mixed_sizes(mut self) -> Self {
+        if self.seed.is_multiple_of(2) {
+            self = self.with_small_scan_budget();
+            self.options.indexer.max_uncovered_value_count = 4 * self.table.dimension as u64;
+            self.index_machine_budget_factor = 1;
+        }
+        let rng = &mut Environment::for_test(!self.seed).create_rng();
+        self.size_factors = self.roles.iter().map(|_| choose(rng, &[1, 4, 16])).collect();
+        self
+    }
+
+    pub(crate) fn create_node_options(&self, machine_index: usize) -> NodeOptions {
+        let mut options = NodeOptions {
+            address: format!("machine:{machine_index}"),
+            roles: self.roles[machine_index].clone(),
+            ..self.options.clone()
+        };
+        let size_factor = self.size_factors.get(machine_index).copied().unwrap_or(1);
+        for limit in [
+            &mut options.write_memory_bytes,
+            &mut options.result_memory_bytes,
+            &mut options.exact_result_memory_bytes,
+            &mut options.cluster.tombstone_limit_bytes,
+            &mut options.catalog.cache_size_bytes,
+            &mut options.indexer.memory_bytes,
+            &mut options.query.memory_bytes,
+            &mut options.query.max_concurrent_query_count,
+        ] {
+            *limit *= size_factor;
+        }
+        options.indexer.max_uncovered_value_count *= size_factor as u64;
+        if options.roles == [Role::Index] {
+            options.indexer.max_uncovered_value_count *= self.index_machine_budget_factor;
+        }
+        let zone_index = machine_index.checked_rem(self.zone_count);
+        options.cluster.zone = zone_index.map(|index| format!("zone-{index}").into());
+        options
     }
 
     /// Whether a run's few rows can fill the index, which then refuses writes.

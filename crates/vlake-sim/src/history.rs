@@ -13,6 +13,7 @@ use vlake_api::{SearchRequest, SearchResponse};
 use vlake_core::{Error, ErrorKind, SnapshotId};
 use vlake_storage::Store;
 
+use crate::admission::WriteAttempt;
 use crate::model::{DataFiles, Model};
 use crate::selections::SelectionRecord;
 use crate::{Simulation, TABLE, Write, trace};
@@ -22,6 +23,7 @@ use crate::{Simulation, TABLE, Write, trace};
 pub struct History {
     /// In the order sent. Writes of one id never overlap.
     pub writes: Vec<WriteRecord>,
+    pub write_attempts: Vec<WriteAttempt>,
     /// The content of every data file that was put, by path. It tells which row a result names.
     pub data_files: BTreeMap<String, Bytes>,
     /// The registered files that their owner has deleted.
@@ -56,7 +58,10 @@ pub struct WriteRecord {
     pub visible_snapshot: Option<SnapshotId>,
     /// Such an attempt may commit at any time, and its key has no effect on a later table.
     pub has_failed_attempt: bool,
+    /// A deferred attempt has reached a node and has not been refused, so it may have committed.
     pub has_deferred_attempt: bool,
+    /// Likewise, for an attempt that exceeded the scan budget of its node.
+    pub has_bulk_attempt: bool,
     /// Its only attempt got `Overloaded`, so it is in no snapshot.
     pub is_refused: bool,
 }

@@ -8,11 +8,12 @@
 //! | --- | --- |
 //! | The simulated world | `simulation`, `config`, `machine`, `host`, `scheduler`, `trace` |
 //! | The time that work and transfers take | `cpu`, `bandwidth` |
-//! | Clients, and the check of their answers | `client`, `load`, `write`, `history`, `model` |
+//! | Clients, and the check of their answers | `client`, `admission`, `load`, `write`, `history`, `model` |
 //! | A random run | `random`, `workload`, `removal`, `faults`, `progress` |
 //!
 //! [`simulate`] runs any scenario, and [`run_random_scenario`] is the one that the seeds vary.
 
+mod admission;
 mod bandwidth;
 mod client;
 mod config;

@@ -9,7 +9,7 @@ use rand::RngExt;
 use tokio::time::{Instant, sleep};
 use vlake_cluster::Transport;
 use vlake_core::{Compute, Environment};
-use vlake_node::{Node, NodeOptions};
+use vlake_node::Node;
 use vlake_storage::{Fault, InstrumentedStore, Latency, LatencyProfile, Request, RequestKind};
 
 use crate::bandwidth::{Endpoint, LimitedTransport};
@@ -83,16 +83,7 @@ impl Machine {
         let (machine, hook_host) = (self.clone(), host.clone());
         store.set_fault_hook(move |request| machine.intercept_request(&hook_host, request));
 
-        let mut options = NodeOptions {
-            address: format!("machine:{}", self.index),
-            roles: world.config.roles[self.index].clone(),
-            ..world.config.options.clone()
-        };
-        if options.roles == [vlake_cluster::Role::Index] {
-            options.indexer.max_uncovered_value_count *= world.config.index_machine_budget_factor;
-        }
-        let zone_index = self.index.checked_rem(world.config.zone_count);
-        options.cluster.zone = zone_index.map(|index| format!("zone-{index}").into());
+        let options = world.config.create_node_options(self.index);
         let transport = world.network.create_transport(&environment, &options.address);
         let transport = self.limit_bandwidth(&store, transport);
         let start = Node::start(environment.clone(), Arc::new(store.clone()), transport, options);

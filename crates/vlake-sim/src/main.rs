@@ -34,6 +34,9 @@ struct Arguments {
     /// Makes most writes pending before they are visible.
     #[arg(long)]
     small_scan_budget: bool,
+    /// Gives the machines different amounts of memory, and so different budgets.
+    #[arg(long, conflicts_with = "small_scan_budget")]
+    mixed_sizes: bool,
 }
 
 #[derive(Default)]
@@ -62,6 +65,7 @@ fn main() -> ExitCode {
     let create_config = |seed| {
         let config = Config::generate(seed);
         let config = if arguments.charge_costs { config.with_costs() } else { config };
+        let config = if arguments.mixed_sizes { config.with_mixed_sizes() } else { config };
         if arguments.small_scan_budget { config.with_small_scan_budget() } else { config }
     };
     let totals = Mutex::new(Totals::default());

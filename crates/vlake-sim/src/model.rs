@@ -11,10 +11,12 @@ use crate::write::{Write, decode_id, decode_vectors};
 
 /// Errors of a distance, relative to the norms of the vectors.
 const EXACT_TOLERANCE: f64 = 1e-5;
-const ESTIMATE_TOLERANCE: f64 = 0.03;
+const ESTIMATE_TOLERANCE: f64 = 0.01;
 
 pub struct Model<'a> {
     metric: Metric,
+    /// Of all rows that the run writes.
+    mean_squared_norm: f64,
     rows: BTreeMap<i64, Vec<ModelRow<'a>>>,
     removed_paths: BTreeSet<&'a str>,
 }
@@ -87,7 +89,10 @@ impl<'a> Model<'a> {
                 rows.entry(row.id).or_default().push(version);
             }
         }
-        Self { metric, rows, removed_paths }
+        let all_rows = || history.writes.iter().flat_map(|record| record.write.get_added_rows());
+        let squared_norms = all_rows().map(|row| compute_dot(&row.vector, &row.vector));
+        let mean_squared_norm = squared_norms.sum::<f64>() / all_rows().count().max(1) as f64;
+        Self { metric, mean_squared_norm, rows, removed_paths }
     }
 
     /// `is_selected` gets each row's id and vector.
@@ -106,8 +111,10 @@ impl<'a> Model<'a> {
         files: &mut DataFiles,
     ) -> Result<()> {
         let query = &request.vector.values;
-        let tolerance =
-            if request.exact || request.rescore { EXACT_TOLERANCE } else { ESTIMATE_TOLERANCE };
+        let compute_tolerance = |vector| match request.exact || request.rescore {
+            true => EXACT_TOLERANCE * self.compute_scale(query, vector),
+            false => ESTIMATE_TOLERANCE * self.compute_estimate_scale(query, vector),
+        };
         ensure!(results.len() <= request.k, "{} results exceed k", results.len());
         ensure!(
             results.is_sorted_by(|a, b| a.distance <= b.distance),
@@ -125,8 +132,7 @@ impl<'a> Model<'a> {
             let row = row.with_context(|| format!("{result:?} is deleted or unknown"))?;
             let distance = Self::compute_distance(self.metric, query, row.vector);
             ensure!(
-                (distance - result.distance).abs()
-                    <= tolerance * self.compute_scale(query, row.vector),
+                (distance - result.distance).abs() <= compute_tolerance(row.vector),
                 "{result:?} has the true distance {distance}"
             );
             let previous = returned.insert((row.write_index, row.position), distance);
@@ -175,7 +181,16 @@ impl<'a> Model<'a> {
         }
     }
 
-    /// A code's error grows with the distance to its centroid, even if both vectors are short.
+    /// The scale of the bound that docs/api.md gives for an estimated distance.
+    fn compute_estimate_scale(&self, query: &[f32], vector: &[f32]) -> f64 {
+        match self.metric {
+            Metric::Cosine => 1.0,
+            Metric::L2 | Metric::Dot => {
+                compute_dot(query, query) + compute_dot(vector, vector).max(self.mean_squared_norm)
+            }
+        }
+    }
+
     fn compute_scale(&self, query: &[f32], vector: &[f32]) -> f64 {
         match self.metric {
             Metric::Cosine => 1.0,

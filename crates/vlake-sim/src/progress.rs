@@ -4,14 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use vlake_catalog::Snapshot;
 use vlake_storage::Store;
 
+use crate::client::MAX_RESPONSE_TIME;
 use crate::{Query, Simulation, TABLE, Write};
 
 /// Checkpoints share objects of these kinds for any length of time.
 const LONG_LIVED_EXTENSIONS: [&str; 4] = [".files", ".paths", ".keys", ".deletions"];
+const RECALL_QUERY_COUNT: usize = 30;
 const COMMIT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Whether the indexer has nothing left to do.
@@ -37,7 +39,9 @@ impl Simulation {
             self.request_rebuild().await;
         }
         self.wait_until_settled().await?;
+        let flushed_at = Instant::now();
         self.flush_writes().await;
+        ensure!(flushed_at.elapsed() < MAX_RESPONSE_TIME, "a flush without pending rows was slow");
         self.search_every_machine().await?;
         self.wait_until_garbage_is_deleted().await?;
         self.check_registered_files().await?;
@@ -48,7 +52,12 @@ impl Simulation {
         self.fail_power();
         self.clear_faults();
         self.search_every_machine().await?;
-        Ok(self.choose_machine().verify_table().await?)
+        self.choose_machine().verify_table().await?;
+        // A search for all rows measures no recall, and the table may have only one row.
+        for k in [1].into_iter().chain([10; RECALL_QUERY_COUNT]) {
+            self.choose_machine().search(Query { k, ..Query::default() }).await?;
+        }
+        Ok(())
     }
 
     /// Waits until the index covers every file, with no tombstone, fold or build left.
@@ -92,10 +101,12 @@ impl Simulation {
                 referenced.extend(generation.deltas.iter().map(|delta| &*delta.object.path));
             }
             referenced.extend(head.get_id_runs().iter().map(|run| &*run.object.path));
-            let recovery_objects = head.list_recovery_objects();
-            referenced.extend(
-                recovery_objects.iter().filter(|it| !replaced.contains(it)).map(|it| &**it),
-            );
+            let mut catalog_objects = head.list_object_paths();
+            catalog_objects
+                .retain(|path| LONG_LIVED_EXTENSIONS.iter().any(|it| path.ends_with(it)));
+            catalog_objects.extend(head.list_recovery_objects());
+            referenced
+                .extend(catalog_objects.iter().filter(|it| !replaced.contains(it)).map(|it| &**it));
             suspects.retain(|path| existing.contains(path) && !referenced.contains(path.as_str()));
             Ok(suspects.is_empty().then_some(()))
         });
@@ -110,9 +121,6 @@ impl Simulation {
             let objects = self.get_store().list_all(&format!("{TABLE}/{directory}")).await?;
             paths.extend(objects.into_iter().map(|object| object.path));
         }
-        paths.retain(|path| {
-            !LONG_LIVED_EXTENSIONS.iter().any(|extension| path.ends_with(extension))
-        });
         Ok(paths)
     }
 

@@ -222,7 +222,7 @@ async fn store_that_is_slow_at_any_load_gets_a_high_limit_again() {
     let fixture = Fixture::new().await;
     fixture.set_hook(|_| Some(Fault::PauseBefore(sleep(150 * MILLISECOND).boxed())));
     let store = fixture.start_node().with_class(StoreClass::Background);
-    read_continuously(store.clone(), 120 * SECOND).await;
+    read_continuously(store.clone(), 60 * SECOND).await;
     assert!(read_continuously(store, 3 * SECOND).await > 4000);
 }
 
@@ -320,14 +320,30 @@ async fn store_counts_as_failing_only_after_lasting_errors() {
 
 #[tokio::test(start_paused = true)]
 async fn searches_soon_get_a_high_limit_again_when_the_latency_and_its_spread_grow_tenfold() {
+    check_recovery_from_tenfold_latency(StoreClass::Search, 30 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn background_work_gets_a_high_limit_again_when_the_latency_grows_tenfold() {
+    check_recovery_from_tenfold_latency(StoreClass::Background, 60 * SECOND).await;
+}
+
+/// An open bug: see journal/bug-background-work-recovers-slowly-on-slower-store.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the limit is still low")]
+async fn background_work_soon_gets_a_high_limit_again_when_the_latency_grows_tenfold() {
+    check_recovery_from_tenfold_latency(StoreClass::Background, 30 * SECOND).await;
+}
+
+async fn check_recovery_from_tenfold_latency(class: StoreClass, recovery_time: Duration) {
     let fixture = Fixture::new().await;
-    let store = fixture.start_node().with_class(StoreClass::Search);
+    let store = fixture.start_node().with_class(class);
     fixture.backend.set_latency(Some(LatencyProfile::S3));
     read_continuously(store.clone(), SECOND).await;
     let (miss, read) = (Latency::from_millis(100, 300), Latency::from_millis(260, 1000));
     fixture.backend.set_latency(Some(LatencyProfile { miss, read, ..LatencyProfile::S3 }));
-    read_continuously(store.clone(), 30 * SECOND).await;
+    read_continuously(store.clone(), recovery_time).await;
     // The minimum limit allows about 70 reads.
     let read_count = read_continuously(store, 10 * SECOND).await;
-    assert!(read_count > 1000, "{read_count} reads");
+    assert!(read_count > 1000, "the limit is still low: {read_count} reads");
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use clap::Parser;
 use tempfile::TempDir;
 use tokio::sync::Mutex;
-use vlake_history::check::{Report, check_history};
+use vlake_history::check::{MINIMUM_RECALL_QUERY_COUNT, Report, check_history};
 use vlake_history::run::{RunOptions, record_corruption_histories, record_history};
 
 /// Each run keeps two cores busy, so the runs take turns.
@@ -35,6 +35,13 @@ async fn run_check(arguments: &[&str], serve_arguments: &[&str]) -> Report {
     let options = parse_options(directory.path(), arguments, serve_arguments);
     let report = check_history(&record_history(&options).await.unwrap(), None);
     assert!(report.violations.is_empty(), "{report}");
+    // Without a latency limit the rules accept any single 429, so these bound the totals.
+    let answer_count = report.get_count("answers");
+    assert!(4 * report.get_count("errors, 429 overloaded") < answer_count, "{report}");
+    let miss_count = report.get_count("rows that only a wider search for their own vector found");
+    assert!(200 * miss_count <= answer_count, "{report}");
+    let is_judged = |&(_, query_count): &(f64, usize)| query_count >= MINIMUM_RECALL_QUERY_COUNT;
+    assert!(report.recalls.values().any(is_judged), "no recall was judged:\n{report}");
     for situation in [
         "answers, exact",
         "answers, filtered",

@@ -24,6 +24,9 @@ pub async fn check_table(
     let changed_files = file_hashes.find_changed_files();
     violations.extend(changed_files.iter().map(|path| format!("{} changed", path.display())));
     let (file_count, problem_count) = (file_hashes.get_file_count(), violations.len());
+    if file_count == 0 {
+        eprintln!("data files          not compared: that needs --store with a directory");
+    }
     eprintln!("final checks        {file_count} data files compared, {problem_count} problems");
     Ok((violations, rows.approximate_miss_count))
 }

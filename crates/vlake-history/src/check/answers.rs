@@ -13,7 +13,7 @@ use crate::vectors::{Metric, Query};
 
 const MINIMUM_RECALL: f64 = 0.95;
 /// The mean of fewer queries is reported but too noisy to be judged.
-const MINIMUM_RECALL_QUERY_COUNT: usize = 100;
+pub const MINIMUM_RECALL_QUERY_COUNT: usize = 100;
 // The tolerances are relative to `Metric::get_distance_scale`.
 const EXACT_DISTANCE_TOLERANCE: f32 = 1e-5;
 const ESTIMATED_DISTANCE_TOLERANCE: f32 = 1e-2;

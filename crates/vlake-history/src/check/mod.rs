@@ -17,6 +17,7 @@ use std::fmt;
 use std::time::Duration;
 
 use crate::history::{Call, History, Response};
+pub use answers::MINIMUM_RECALL_QUERY_COUNT;
 use model::Model;
 use timeline::TableHistory;
 

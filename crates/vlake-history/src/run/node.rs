@@ -1,7 +1,7 @@
 //! A `vlake serve` process that the check starts, and the faults that it can suffer.
 
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -27,6 +27,8 @@ pub struct Node {
     pub url: String,
     pub reports: Vec<ProcessReport>,
     index: usize,
+    /// See [`reserve_port`].
+    _port_reservation: UdpSocket,
     command: Command,
     process: Option<Child>,
     memory_limit_bytes: u64,
@@ -38,22 +40,29 @@ pub struct Node {
     pub store_proxy: Option<Proxy>,
 }
 
+/// Returns a UDP socket on `port` if both TCP ports of a node are free. The socket keeps concurrent
+/// runs from choosing the same port while the node is starting or killed.
+fn reserve_port(port: u16) -> Option<UdpSocket> {
+    let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+    (is_free(port) && is_free(port + PEER_PORT_OFFSET)).then_some(reservation)
+}
+
 /// Starts the serving nodes, then the index nodes, and waits until all are ready.
 pub async fn start_nodes(binary: &Path, store: &str, options: &RunOptions) -> Result<Vec<Node>> {
-    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    let ports = (options.local.first_port..options.local.first_port + PEER_PORT_OFFSET)
-        .filter(|&port| is_free(port) && is_free(port + PEER_PORT_OFFSET));
+    let reservations = (options.local.first_port..options.local.first_port + PEER_PORT_OFFSET)
+        .filter_map(reserve_port);
     let node_count = options.local.serving_node_count + options.local.index_node_count;
     let mut nodes = Vec::new();
     let link = Link::new(options.local.store_megabits_per_second);
-    for (index, port) in ports.take(node_count).enumerate() {
+    for (index, reservation) in reservations.take(node_count).enumerate() {
         let mut store_proxy = None;
         if let Some(s3) = options.s3.as_ref().filter(|_| options.local.store_proxy) {
             let (listen, seed) =
                 ((Ipv4Addr::LOCALHOST, 0).into(), options.seed << 8 | index as u64);
             store_proxy = Some(Proxy::start(listen, &s3.s3_endpoint, link.clone(), seed).await?);
         }
-        let mut node = Node::new(index, port, binary, store, store_proxy, options)?;
+        let mut node = Node::new(index, reservation, binary, store, store_proxy, options)?;
         node.start_process()?;
         nodes.push(node);
     }
@@ -66,12 +75,13 @@ pub async fn start_nodes(binary: &Path, store: &str, options: &RunOptions) -> Re
 impl Node {
     fn new(
         index: usize,
-        port: u16,
+        port_reservation: UdpSocket,
         binary: &Path,
         store: &str,
         store_proxy: Option<Proxy>,
         options: &RunOptions,
     ) -> Result<Self> {
+        let port = port_reservation.local_addr()?.port();
         let directory = options.output_directory.join(format!("node-{index}"));
         fs::create_dir_all(&directory)?;
         let (log_path, cache_directory) = (directory.join("log.txt"), directory.join("cache"));
@@ -109,6 +119,7 @@ impl Node {
             url: format!("http://127.0.0.1:{port}"),
             reports: Vec::new(),
             index,
+            _port_reservation: port_reservation,
             command,
             process: None,
             memory_limit_bytes: options.local.memory_limit_mib << 20,
@@ -259,4 +270,15 @@ fn read_peak_resident_bytes(process_id: u32) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
     let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
     Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn port_stays_reserved_while_no_node_listens_on_it() {
+        let reservation = (25_000..26_000).find_map(reserve_port).unwrap();
+        assert!(reserve_port(reservation.local_addr().unwrap().port()).is_none());
+    }
 }

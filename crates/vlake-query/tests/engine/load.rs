@@ -205,6 +205,23 @@ async fn searches_that_would_queue_in_the_network_are_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn late_search_within_its_deadline_succeeds_on_idle_links() {
+    const READ_TIME: Duration = Duration::from_secs(2);
+    let (cluster, coordinator, _nodes) = start_with_shared_link(Duration::from_micros(500)).await;
+    let request = SearchRequest::new(cluster.queries[0].clone(), K);
+    let request = SearchRequest { columns: vec!["title".into()], ..request };
+    cluster.search_all(&coordinator).await;
+    // Every read of a data file ends at this time, however many follow each other.
+    let ends_at = Instant::now() + READ_TIME;
+    coordinator.store.set_fault_hook(move |request| {
+        let is_data_read = request.path.ends_with(".parquet");
+        is_data_read.then(|| Fault::PauseBefore(Box::pin(tokio::time::sleep_until(ends_at))))
+    });
+    assert_eq!(coordinator.node.search(TABLE, request).await.unwrap().results.len(), K);
+    assert!(Instant::now() >= ends_at);
+}
+
+#[tokio::test(start_paused = true)]
 async fn late_search_is_refused_only_while_the_links_are_overloaded() {
     const READ_TIME: Duration = Duration::from_secs(6);
     let (cluster, coordinator, _nodes) = start_with_shared_link(Duration::from_micros(500)).await;

@@ -76,6 +76,32 @@ fn bulk_write_takes_effect_after_the_writes_that_commit_while_it_is_indexed() {
 }
 
 #[test]
+fn append_above_the_reserved_rate_is_visible_in_time_beside_a_held_bulk_write() {
+    for (ids, directory, extension) in
+        [(QUEUED_IDS, "/staged/", ".delta"), (DEFERRED_IDS, "/builds/", ".base")]
+    {
+        run_scenario(limit_backlog, async |simulation| {
+            let (trap, hold) = hold_request(simulation, match_put(directory, extension));
+            let append_few_rows = async {
+                trap.wait_for_hit().await?;
+                // The client checks the 3 s, and that a 429 has a cause.
+                let write = Write::Append(simulation.generate_rows(500..503));
+                let row_count = match simulation.get_machine(0).write_once(write).await {
+                    Err(error) if error.kind() == ErrorKind::Overloaded => 200,
+                    result => result.map(|_| 203)?,
+                };
+                let response = simulation.get_machine(1).search(Query::default()).await?;
+                assert_eq!(response.results.len(), row_count);
+                drop(hold);
+                anyhow::Ok(())
+            };
+            futures::join!(append_rows(simulation, ids.clone()), append_few_rows).1?;
+            simulation.search_every_machine().await
+        });
+    }
+}
+
+#[test]
 fn generation_swap_publishes_the_queued_write_whose_delta_it_outdates() {
     run_scenario(limit_backlog, async |simulation| {
         let (base_trap, base_hold) = hold_request(simulation, match_put("/builds/", ".base"));
@@ -220,18 +246,23 @@ fn many_appending_clients_keep_the_backlog_bounded() {
             }
         };
         let check_backlog = async {
+            let mut max_uncovered_row_count = 0;
             while let head = simulation.read_head().await?
                 && head.get_row_count() < 840
             {
                 let generation = head.get_generation().unwrap();
-                assert!(head.get_uncovered_row_count() <= 2 * SCAN_BUDGET_ROW_COUNT);
+                max_uncovered_row_count =
+                    head.get_uncovered_row_count().max(max_uncovered_row_count);
                 let max_row_count = generation.count_base_rows() / 4 + 3 * SCAN_BUDGET_ROW_COUNT;
                 assert!(generation.estimate_unfolded_rows() <= max_row_count, "{generation:?}");
                 sleep(SECOND / 50).await;
             }
-            anyhow::Ok(())
+            anyhow::Ok(max_uncovered_row_count)
         };
-        futures::join!(join_all((0..64).map(append)), check_backlog).1?;
+        let row_count = futures::join!(join_all((0..64).map(append)), check_backlog).1?;
+        // Only the release of a write that has been pending for too long may exceed the budget.
+        let released_row_count = simulation.get_counter("vlake_released_rows_total");
+        assert!(row_count <= SCAN_BUDGET_ROW_COUNT + released_row_count.min(SCAN_BUDGET_ROW_COUNT));
         simulation.search_every_machine().await
     });
 }
@@ -269,6 +300,33 @@ fn deferred_repetition_of_a_pending_append_returns_only_when_it_is_visible() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn plain_repetition_of_a_deferred_append_waits_for_one_rebuild() {
+    run_scenario(limit_backlog, async |simulation| {
+        let node = simulation.get_machine(0).get_node().expect("machine 0 runs");
+        let vector = vec![1.0; simulation.get_config().table.dimension];
+        let content = format!(r#"{{"rows": [{{"id": 1000, "vector": {vector:?}}}]}}"#);
+        let append = async |is_deferred| {
+            let idempotency_key = Some("key".into());
+            let options = WriteOptions { idempotency_key, is_deferred, ..Default::default() };
+            node.append(TABLE, RowFormat::Json, content.clone().into(), options).await
+        };
+        append(true).await?;
+        let find_publication = async {
+            wait_for_generation(simulation, 2).await?;
+            anyhow::Ok(Instant::now())
+        };
+        let repeat = async { (append(false).await, Instant::now()) };
+        let (published_at, (response, returned_at)) = futures::join!(find_publication, repeat);
+        assert!(returned_at < published_at? + SECOND);
+        assert_eq!(count_uncovered_rows(simulation, response?.snapshot).await?, 0);
+        assert_eq!(simulation.read_head().await?.get_row_count(), 201);
+        // The model of the table does not know this row.
+        node.delete(TABLE, vec![RowId::Int64(1000)], None).await?;
+        Ok(())
+    });
 }
 
 #[test]

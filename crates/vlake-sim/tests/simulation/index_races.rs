@@ -277,12 +277,10 @@ fn builder_with_ten_times_the_latency_publishes_under_constant_ingest_and_gc() {
         config.latency = LatencyProfile::S3;
         // A node needs a retention that is longer than its own time to load a snapshot.
         config.table.retention_seconds = 10;
-        // With attributes, this rebuild takes about as long as `wait_for_generation` waits.
-        config.table.attributes.clear();
         config.options.catalog =
             CatalogOptions { staging_grace: 10 * SECOND, ..CatalogOptions::default() };
     };
-    run_scenario(configure, async |simulation| {
+    run_scenario_with_seeds(0..8, configure, async |simulation| {
         for index in [2, 3] {
             simulation.get_machine(index).set_store_condition(StoreCondition::Slow(10));
         }

@@ -17,8 +17,20 @@ const REPLANS: &str = "vlake_replanned_replacements_total";
 /// Folds retire each tombstone at once, so that a replacement cannot rely on it.
 fn fold_at_once(config: &mut Config) {
     config.options.indexer.max_tombstone_age = Duration::from_millis(1);
-    config.options.indexer.restart_growth_factor = f64::INFINITY;
     config.table.retention_seconds = 60;
+}
+
+/// By default, a build begins again when the table grows during it.
+fn run_with_and_without_restarts(
+    configure: fn(&mut Config),
+    scenario: impl AsyncFn(&Simulation) -> Result<()>,
+) {
+    run_scenario(configure, &scenario);
+    let disable_restarts = |config: &mut Config| {
+        configure(config);
+        config.options.indexer.restart_growth_factor = f64::INFINITY;
+    };
+    run_scenario(disable_restarts, &scenario);
 }
 
 /// A compaction of [`REGISTERED_IDS`] then waits for a rebuild.
@@ -69,7 +81,7 @@ async fn hide_rows(simulation: &Simulation, ids: Range<i64>, is_retired: bool) -
 fn rows_that_are_deleted_while_a_replacement_is_planned_stay_deleted() {
     for is_retired in [false, true] {
         let configure: fn(&mut Config) = if is_retired { fold_at_once } else { |_| {} };
-        run_scenario(configure, async |simulation| {
+        run_with_and_without_restarts(configure, async |simulation| {
             let replacement = register_files(simulation).await?;
             delete_rows(simulation, 1000..1001).await;
             let (trap, machine) =
@@ -100,7 +112,7 @@ fn delete_before_a_replacement_takes_effect_hides_its_copies_and_none_of_its_new
             "retired" => fold_at_once,
             _ => limit_backlog,
         };
-        run_scenario(configure, async |simulation| {
+        run_with_and_without_restarts(configure, async |simulation| {
             let mut replacement = register_files(simulation).await?;
             replacement.new_rows = simulation.generate_rows([0]);
             replacement.rows.extend(replacement.new_rows.clone());
@@ -145,7 +157,7 @@ fn delete_before_a_replacement_takes_effect_hides_its_copies_and_none_of_its_new
 fn rows_that_are_deleted_while_a_purge_copies_their_file_stay_deleted() {
     for is_retired in [false, true] {
         let configure: fn(&mut Config) = if is_retired { fold_at_once } else { |_| {} };
-        run_scenario(configure, async |simulation| {
+        run_with_and_without_restarts(configure, async |simulation| {
             delete_rows(simulation, 0..1).await;
             let (trap, machine) = (
                 simulation.set_pause_trap(match_put("/data/", ".parquet")),
@@ -200,7 +212,7 @@ fn purge_rewrites_the_copy_that_an_earlier_purge_commits_under_it() {
 
 #[test]
 fn replacement_commits_while_folds_keep_retiring_deletes_of_its_rows() {
-    run_scenario(fold_at_once, async |simulation| {
+    run_with_and_without_restarts(fold_at_once, async |simulation| {
         let replacement = register_files(simulation).await?;
         let trap = simulation.set_pause_trap(is_data_read);
         let delete = async {
@@ -283,7 +295,7 @@ fn build_or_fold_completes_although_its_files_are_replaced_and_deleted() {
     for (directory, extension) in
         [("/builds/", ".model"), ("/builds/", ".base"), ("/staged/", ".base")]
     {
-        run_scenario(fold_at_once, async |simulation| {
+        run_with_and_without_restarts(fold_at_once, async |simulation| {
             let replacement = register_files(simulation).await?;
             let (trap, hold) = hold_request(simulation, match_put(directory, extension));
             delete_rows(simulation, 1000..1001).await;
@@ -307,7 +319,7 @@ fn build_or_fold_completes_although_its_files_are_replaced_and_deleted() {
 
 #[test]
 fn deltas_resume_when_a_lost_uncovered_file_is_removed() {
-    run_scenario(fold_at_once, async |simulation| {
+    run_with_and_without_restarts(fold_at_once, async |simulation| {
         [2, 3].into_iter().for_each(|index| simulation.get_machine(index).crash());
         let rows = simulation.generate_rows(1000..1010);
         simulation.get_machine(0).write_once(Write::Register(rows.clone())).await?;

@@ -47,6 +47,10 @@ fn promises_hold_under_random_faults() {
     let mut totals = BTreeMap::<String, u64>::new();
     for (seed, report) in reports.iter().enumerate() {
         assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
+        // The mean of all runs would hide one table with a low recall.
+        if report.counters.get("recall_results") >= Some(&300) {
+            assert_recall(&report.counters);
+        }
         report
             .counters
             .iter()
@@ -69,6 +73,18 @@ fn promises_hold_for_pending_writes_under_random_faults() {
     for name in ["vlake_released_rows_total", "vlake_indexer_rebuilds_total/load"] {
         assert!(counters.iter().any(|it| it.get(name) > Some(&0)), "no run reached {name}");
     }
+}
+
+#[test]
+fn promises_hold_on_machines_of_different_sizes() {
+    let run_seed = |seed: u64| {
+        let report = run_random_scenario(Config::generate(seed).with_mixed_sizes());
+        assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
+        report.counters
+    };
+    let counters: Vec<_> = (2000..2040).into_par_iter().map(run_seed).collect();
+    let name = "vlake_indexer_rebuilds_total/load";
+    assert!(counters.iter().any(|it| it.get(name) > Some(&0)), "no run reached {name}");
 }
 
 #[test]

@@ -24,7 +24,15 @@ pub fn run_scenario(
     configure: impl Fn(&mut Config),
     scenario: impl AsyncFn(&Simulation) -> Result<()>,
 ) {
-    for seed in SEEDS {
+    run_scenario_with_seeds(SEEDS, configure, scenario);
+}
+
+pub fn run_scenario_with_seeds(
+    seeds: Range<u64>,
+    configure: impl Fn(&mut Config),
+    scenario: impl AsyncFn(&Simulation) -> Result<()>,
+) {
+    for seed in seeds {
         let mut config = Config::new(seed);
         // A scenario requests its rebuilds, and may hold one for long.
         config.options.indexer.min_rebuild_growth_factor = f64::INFINITY;
@@ -46,6 +54,7 @@ pub fn run_scenario(
 pub fn assert_recall(counters: &BTreeMap<String, u64>) {
     let [hit_count, result_count] =
         ["recall_hits", "recall_results"].map(|name| counters.get(name).copied().unwrap_or(0));
+    assert!(result_count > 0, "no search measured recall");
     assert!(100 * hit_count >= 95 * result_count, "recall is {hit_count} of {result_count}");
 }
 

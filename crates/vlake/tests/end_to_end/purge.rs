@@ -116,7 +116,17 @@ fn no_object_and_no_cache_holds_a_purged_row() {
     let report = std::thread::scope(|scope| {
         scope.spawn(|| {
             for row in purged.iter().cycle().take_while(|_| !is_done.load(Ordering::Relaxed)) {
-                assert!(!search_row(row).contains(&json!(row.id)));
+                let request = json!({"vector": row.vector, "rescore": true});
+                wait_until("a search ends within the retention of 0", || {
+                    let reply = peer.post("/v1/tables/t/search", request.clone());
+                    if reply.status == 503 {
+                        reply.expect_error(503, "unavailable", "retention_seconds");
+                        return false;
+                    }
+                    let results = reply.expect_status(200)["results"].take();
+                    assert!(results.as_array().unwrap().iter().all(|it| it["id"] != row.id));
+                    true
+                });
                 std::thread::sleep(std::time::Duration::from_millis(20));
             }
         });
