@@ -24,7 +24,7 @@ pub struct WriteAttempt {
 
 impl Machine {
     /// In vector components.
-    pub(crate) fn get_scan_budget(&self) -> u64 {
+    fn get_scan_budget(&self) -> u64 {
         let options = self.simulation.get_config().create_node_options(self.index);
         options.indexer.max_uncovered_value_count
     }

@@ -172,7 +172,7 @@ impl Machine {
         // A bulk write is work that is larger by itself.
         let rows = write.get_registered_rows().unwrap_or(write.get_added_rows());
         let value_count = (rows.len() * world.config.table.dimension) as u64;
-        let is_bulk = value_count > self.get_scan_budget();
+        let is_bulk = value_count > world.config.get_serving_scan_budget(self.index);
         // The attempts of one write need not agree.
         let is_deferred = world.history.lock().may_defer
             && write.can_be_deferred()

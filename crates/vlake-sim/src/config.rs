@@ -120,13 +120,21 @@ impl Config {
         self
     }
 
+    /// In vector components, without `index_machine_budget_factor`.
+    pub(crate) fn get_serving_scan_budget(&self, machine_index: usize) -> u64 {
+        self.options.indexer.max_uncovered_value_count * self.get_size_factor(machine_index) as u64
+    }
+
+    fn get_size_factor(&self, machine_index: usize) -> usize {
+        self.size_factors.get(machine_index).copied().unwrap_or(1)
+    }
+
     pub(crate) fn create_node_options(&self, machine_index: usize) -> NodeOptions {
         let mut options = NodeOptions {
             address: format!("machine:{machine_index}"),
             roles: self.roles[machine_index].clone(),
             ..self.options.clone()
         };
-        let size_factor = self.size_factors.get(machine_index).copied().unwrap_or(1);
         for limit in [
             &mut options.write_memory_bytes,
             &mut options.result_memory_bytes,
@@ -137,9 +145,9 @@ impl Config {
             &mut options.query.memory_bytes,
             &mut options.query.max_concurrent_query_count,
         ] {
-            *limit *= size_factor;
+            *limit *= self.get_size_factor(machine_index);
         }
-        options.indexer.max_uncovered_value_count *= size_factor as u64;
+        options.indexer.max_uncovered_value_count = self.get_serving_scan_budget(machine_index);
         if options.roles == [Role::Index] {
             options.indexer.max_uncovered_value_count *= self.index_machine_budget_factor;
         }
