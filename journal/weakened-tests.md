@@ -1,0 +1,73 @@
+# Tests that were loosened, could not fail, or failed now and then
+
+An independent review (a model) read the history from 0.1.0 to format 2, and listed these tests. Each item was then confirmed on the code.
+*Expected failure* means that the strict form runs in CI and fails, because only speed work could make it pass.
+
+## Loosened since 0.1.0
+
+| Item | Test or rule | State |
+| --- | --- | --- |
+| A1 | Uncovered rows under many appending clients | Restored to one scan budget. Only rows that were released may exceed it, by at most the second budget that the test allowed before. |
+| A2 | Probes beside commits on a store with key locks | [Expected failure](bug-searches-pause-during-commits-on-minio.md). The model still tests a put's lock only after its upload; `minio_key_stays_usable_when_its_writer_is_cut_off` shows that on MinIO. |
+| A3 | The simulator accepted any 429 for the index | Restored. It is a violation within the reserved rate, and unless the node's head has a build or rows that await a delta, or an earlier write of that node has committed meanwhile. |
+| A4 | No time limit for the plain repeat of a deferred write | Restored. Only an attempt that may have committed exempts a repeat, a healthy node may not fail it, and a scripted run bounds it by one rebuild. |
+| A5 | An append of 2 rows in place of 3 beside a held bulk write | A case with 3 rows was added. |
+| A6 | The scale of the composed recall tests | No weakening. |
+| A7 | Recall in the delete loop | Restored to 985 of 1,000. |
+| B1, B2 | Replaced seeds of the recall tests | The old seeds run too. |
+| B3 | The monitor's repair of filtered searches | Restored. |
+| B4 | Recovery of the limiter on a slow store | Restored to 60 s. |
+| B5 | The same when the latency grows tenfold | It runs for both classes. For background work, 30 s is an [expected failure](bug-background-work-recovers-slowly-on-slower-store.md). |
+| B6 | The rebuild on ten times the latency | Restored, with the attribute and 8 seeds. It takes 62 to 79 s of the 120 s allowed. |
+| B7 | Reads of delta entries | [Expected failure](bug-entry-reads-grow-with-delta-count.md). |
+| B8 | The number of deltas | The test's table has the real limits. The old one is an [expected failure](bug-large-deltas-are-not-merged.md). |
+| B9 | A direct commit that loses and is forwarded | Restored. |
+| B10 | Removal races without restarts of builds | They run with and without. `files_that_arrive_before_the_finish_step_go_into_the_base_runs` keeps its setting, because a restart leaves no such files. |
+| B11 | `array_contains(tags, NULL)` | Its refusal is tested. |
+| B12 | The rows in deltas of the lifetime benchmark | The old count of 300 is wrong once a fold runs. The test bounds the rows of all runs by the live and the written rows. |
+| B13 | The overload benchmark appends only to the loaded table | Unchanged. The stop of ingest that it avoided [is fixed](bug-appends-refused-while-table-grows.md), and has its own test. |
+| B14 | A late search on idle links | A read of 2 s must succeed. |
+
+## Weaker than the promise
+
+| Item | Rule | State |
+| --- | --- | --- |
+| C1 | Misses of a row's own vector in the history check | CI allows them in one answer of 200. There is still no check under `dot`, where a row need not be nearest to itself. |
+| C2 | One such miss in 5,000 in the benchmarks | Unchanged. The promise is a mean recall, so a limit of zero would fail correct runs. |
+| C3 | Cold and exact searches could fail at any time | They may fail only after their deadline, or with 503 after the retention. The limit of 15 s is unchanged. |
+| C4 | Any 429 for the writes of a burst | Unchanged. A burst exceeds the capacity on purpose, and the check requires that a refused write is in no snapshot. |
+| C5 | Estimated distances within 0.03 | Restored to the bound of docs/api.md. |
+
+## Could not fail, or did not run
+
+| Item | Check | State |
+| --- | --- | --- |
+| E1 | CI passed without MinIO | It fails. |
+| E2 | The history check in CI accepted any number of 429s | They must be fewer than a quarter of the answers. It still has no latency limit, which would depend on the machine. |
+| E3 | It could judge no recall | A class must have 100 queries. |
+| E4 | The simulator's recall passed with no result | Each run ends with 31 searches that measure it, and is judged by itself. |
+| E5 | Leaks of `.files`, `.paths`, `.keys` and `.deletions` | Checked. There was none. |
+| E6 | Machines of one size | 40 seeds and `--mixed-sizes` give them 1, 4 or 16 times the memory. Scripted runs still request their own rebuilds. |
+| E7 | No time limit for `flush` | In the simulator a healthy node may not fail it, and it takes under 3 s without pending rows. The history check has only its client's timeout. |
+| E8 | `fuzz/` and AArch64 were not compiled | Unchanged. |
+| E9 | The large recall tests and the upgrade check | Still run by hand: they need 18 GB, or the binary of a release. |
+| E10 | The benchmark compared no data file on S3 | It says so. |
+| E11 | The test of MinIO's key lock waited 200 ms | It waits for the server's `100 Continue`. |
+
+With these rules, 1,400 simulator seeds gave no wrong answer, loss or hang: 200 plain ones, 600 with `--small-scan-budget` and 600 with `--mixed-sizes`.
+In one, a pending write took 3.4 s in place of 3 s. The only ingest node was down, so all nodes committed directly, and the write's release was stored
+0.8 s after it was due. The cause was not confirmed. That write was within the budget only of its index node, which the simulator does not hold to the limit.
+
+## Failed now and then
+
+| Test | State |
+| --- | --- |
+| History checks: ports | A run reserves each node's port with a UDP socket, so concurrent runs take different ones. |
+| History checks: real time | Unchanged. On cores that other programs overload fivefold, searches miss their deadline, and a killed node took 26 s to exit. Accepting a 503 would loosen the rule. The rarest of the 25 situations still occurred 25 times in that run. |
+| End-to-end tests: random training and real deadlines | Unchanged. A node's generator also makes its unique ids, so it has no seed option. |
+| The purge beside searches | The test was wrong: a retention of 0 allows 503. It repeats a search only after the 503 that names `retention_seconds`. The objects that it expects are retained for an hour. |
+| The example with a downloaded model | The download is tried three times before the example runs offline. If the hub fails each time, the test is reported as skipped. |
+| Searches beside a followed source | Each wait has a timeout, and each step waits until the searches have seen its version. |
+| The Python client's freed ports | The test of a killed interpreter watches the node's process, and that of the failover keeps the ports bound. |
+| Linters and MinIO | Pinned. |
+| The simulator's fixed seeds | Any change draws new runs, but a commit that passes once always passes. |
