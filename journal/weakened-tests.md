@@ -45,7 +45,7 @@ An independent review (a model) read the history from 0.1.0 to format 2, and lis
 | E1 | CI passed without MinIO | It fails. |
 | E2 | The history check in CI accepted any number of 429s | They must be fewer than a quarter of the answers. It still has no latency limit, which would depend on the machine. |
 | E3 | It could judge no recall | A class must have 100 queries. |
-| E4 | The simulator's recall passed with no result | Each run ends with 31 searches that measure it, and is judged by itself. |
+| E4 | The simulator's recall passed with no result | Each run ends with 31 searches that measure it. A scripted run is judged by itself, and so is each of the 200 plain seeds that has 300 results. |
 | E5 | Leaks of `.files`, `.paths`, `.keys` and `.deletions` | Checked. There was none. |
 | E6 | Machines of one size | 40 seeds and `--mixed-sizes` give them 1, 4 or 16 times the memory. Scripted runs still request their own rebuilds. |
 | E7 | No time limit for `flush` | In the simulator a healthy node may not fail it, and it takes under 3 s without pending rows. The history check has only its client's timeout. |
@@ -64,7 +64,10 @@ In one, a pending write took 3.4 s in place of 3 s. The only ingest node was dow
 | --- | --- |
 | History checks: ports | A run reserves each node's port with a UDP socket, so concurrent runs take different ones. |
 | History checks: real time | Unchanged. On cores that other programs overload fivefold, searches miss their deadline, and a killed node took 26 s to exit. Accepting a 503 would loosen the rule. The rarest of the 25 situations still occurred 25 times in that run. |
-| End-to-end tests: random training and real deadlines | Unchanged. A node's generator also makes its unique ids, so it has no seed option. |
+| End-to-end tests: real deadlines | At most one test runs for every four cores. Where other programs overload the cores, the two tests of the demo still fail, because it publishes no rebuild in time. |
+| End-to-end tests: random training | Unchanged. A node's generator also makes its unique ids, so it has no seed option. |
+| The peak memory of a replay, an expected failure | It cannot pass by chance: eight starts peaked at 243 to 255 MiB, and the limit is 128 MiB. |
+| `cold_reads_grow_with_the_number_of_pieces` | Unchanged. Eight runs each made 25 and 1 reads for a cluster, where the limits are 20 and 2. |
 | The purge beside searches | The test was wrong: a retention of 0 allows 503. It repeats a search only after the 503 that names `retention_seconds`. The objects that it expects are retained for an hour. |
 | The example with a downloaded model | The download is tried three times before the example runs offline. If the hub fails each time, the test is reported as skipped. |
 | Searches beside a followed source | Each wait has a timeout, and each step waits until the searches have seen its version. |

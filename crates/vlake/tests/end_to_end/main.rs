@@ -5,6 +5,7 @@
 mod api;
 mod bulk_load;
 mod cli;
+mod concurrency;
 mod deployment;
 mod documentation;
 mod lifecycle;

@@ -18,12 +18,15 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use crate::concurrency::acquire_test_permit;
+
 pub const BINARY: &str = env!("CARGO_BIN_EXE_vlake");
 /// Only ends a test that would hang.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A `vlake` command that no variable of the test's environment affects.
 pub fn create_command(arguments: &[&str]) -> Command {
+    acquire_test_permit();
     let mut command = Command::new(BINARY);
     command.env_clear().env("VLAKE_THREADS", "2").args(arguments);
     command
