@@ -11,8 +11,8 @@ to the snapshot in which the replacement takes effect do not hide them. Rejectin
 would not help a pending one. A list of the new ids would be as large as the files, so they are a bitmap of rows.
 
 **Cost.** A replacement now always reads all ids of both sides. If their hashes, 48 bytes a row, exceed a quarter of the memory for writes,
-it reads them in several passes. That replaces the refusal of too many deleted ids. If a removed file is lost, no row counts as new, so a
-delete that overlaps with the call hides every added row with its id.
+it reads them in several passes. That replaces the refusal of too many deleted ids. For a lost file, see
+[the follow-up](bug-rewritten-file-loses-new-row-after-earlier-delete.md).
 
 **Tests.** `delete_before_a_replacement_takes_effect_hides_its_copies_and_none_of_its_new_rows` in the simulator, for a planned, a
 replanned, a pending and a released replacement.

@@ -190,7 +190,7 @@ impl Table {
         // Most searches end with their first request: nothing has become old enough.
         let mut candidate = found + 1;
         while candidate < end {
-            if self.inner.log.get_write_time(candidate + 1).await? <= cutoff {
+            if self.find_write_time(ages, candidate + 1).await? <= cutoff {
                 found = candidate;
             } else {
                 end = candidate;
@@ -198,6 +198,17 @@ impl Table {
             candidate = (found + 1).max(found.midpoint(end));
         }
         Ok(found)
+    }
+
+    /// The write time of entry `id` or, if that is lost, of the next one that exists.
+    async fn find_write_time(&self, ages: &Ages, id: SnapshotId) -> Result<Duration> {
+        for id in id..=ages.head {
+            match self.inner.log.get_write_time(id).await {
+                Err(error) if error.is_damage() => {}
+                result => return result,
+            }
+        }
+        Ok(ages.now)
     }
 
     /// How long after `ages` the oldest snapshot of `head` can expire at the earliest.

@@ -268,6 +268,9 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
     let removed_files = replacement.map_or(&[][..], |it| &it.removed_files);
     register_paths(state, if is_registration { files } else { &[] }, removed_files)?;
     let row_count = count_rows(files);
+    // Nothing could refuse it while it is pending, when a delete would hide rows that may be new.
+    let has_ambiguous_ids = replacement.is_some_and(|it| it.has_ambiguous_ids());
+    let limits = limits.filter(|limits| limits.is_acknowledged || !has_ambiguous_ids);
     let route = limits.map_or(WriteRoute::Direct, |limits| state.route_write(&limits, row_count));
     if route == WriteRoute::Direct && replaced_ids.is_some() {
         add_tombstones(state, replaced_ids, state.pending.list_later_files());

@@ -79,7 +79,10 @@ pub use options::CatalogOptions;
 pub use origins::RowOrigins;
 pub use paths::{ObjectKind, canonicalize_registered_path, is_managed_path};
 pub use pending::{BacklogLimits, FileSet, PendingWrite, PendingWrites, WriteRoute};
-pub use replacement::{CarriedDeletes, RemovedFile, Replacement, SourceChange, SourceVersion};
+pub use replacement::{
+    CarriedDeletes, IdFilter, IdHash, RemovedFile, Replacement, SourceChange, SourceVersion,
+    hash_id,
+};
 pub use snapshot::Snapshot;
 pub use table::{SnapshotSummary, Table};
 pub use types::{

@@ -315,7 +315,7 @@ impl Log {
     }
 
     /// The latest checkpoint of snapshot `id`, or `None` if entry `id` dropped the table.
-    async fn find_checkpoint(&self, id: SnapshotId) -> Result<Option<CheckpointRef>> {
+    pub async fn find_checkpoint(&self, id: SnapshotId) -> Result<Option<CheckpointRef>> {
         Ok(match self.read(id).await?.body {
             Body::CreateTable { .. } => Some(CheckpointRef { snapshot: id, root: None }),
             Body::DropTable { .. } => None,

@@ -6,8 +6,10 @@
 
 use std::sync::Arc;
 
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use vlake_core::{Error, FileId, Result, RowId, SnapshotId};
+use vlake_core::{Error, FileId, Result, RowId, RowIdRef, SnapshotId};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::apply::require;
 use crate::state::State;
@@ -44,6 +46,38 @@ pub struct RemovedFile {
 pub struct CarriedDeletes {
     pub checked_snapshot: SnapshotId,
     pub ids: Vec<RowId>,
+    /// The added rows that may be new ones or copies from a lost file. A later delete of one conflicts.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub ambiguous_ids: IdFilter,
+}
+
+/// Not `u128`, whose alignment would pad every row.
+pub type IdHash = [u64; 2];
+
+pub fn hash_id(id: RowIdRef<'_>) -> IdHash {
+    let hash = match id {
+        RowIdRef::Int64(id) => xxh3_128(&id.to_le_bytes()),
+        RowIdRef::String(id) => xxh3_128(id.as_bytes()),
+    };
+    [hash as u64, (hash >> 64) as u64]
+}
+
+/// A set of ids with false positives. It holds 24 bits of each hash, so it takes at most 2 MiB.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct IdFilter(RoaringBitmap);
+
+impl IdFilter {
+    fn truncate_hash(hash: IdHash) -> u32 {
+        (hash[0] >> 40) as u32
+    }
+
+    pub fn insert_hash(&mut self, hash: IdHash) {
+        self.0.insert(Self::truncate_hash(hash));
+    }
+
+    pub fn may_contain_any<'a>(&self, mut ids: impl Iterator<Item = &'a RowId>) -> bool {
+        !self.0.is_empty() && ids.any(|id| self.0.contains(Self::truncate_hash(hash_id(id.into()))))
+    }
 }
 
 /// A version of the lake table that a table follows. The catalog only compares it.
@@ -73,6 +107,10 @@ impl Replacement {
     fn changes_file(&self, file_id: FileId) -> bool {
         self.removed_files.binary_search_by_key(&file_id, |file| file.id).is_ok()
             || self.deleted_rows.contains_key(&file_id)
+    }
+
+    pub(crate) fn has_ambiguous_ids(&self) -> bool {
+        self.carried_deletes.as_ref().is_some_and(|it| !it.ambiguous_ids.0.is_empty())
     }
 
     /// Once this has passed, nothing can prevent [`Self::take_effect`].
@@ -105,13 +143,21 @@ impl Replacement {
             let is_claimed = pending.iter().any(|other| other.changes_file(file_id));
             require!(!is_claimed, "a pending write changes file_id {file_id}");
         }
-        if let Some(CarriedDeletes { checked_snapshot, .. }) = self.carried_deletes {
+        if let Some(CarriedDeletes { checked_snapshot, ref ambiguous_ids, .. }) =
+            self.carried_deletes
+        {
             let has_later_deletes =
                 |file: &RemovedFile| state.removals.has_rows_after(file.id, checked_snapshot);
             require!(
                 state.last_retired_snapshot <= checked_snapshot
                     && !self.removed_files.iter().any(has_later_deletes),
                 "rows were deleted after checked_snapshot {checked_snapshot}, and have no tombstone"
+            );
+            let later_ids = (self.removed_files.first().into_iter())
+                .flat_map(|file| state.tombstones.iterate_ids_after(checked_snapshot, file.id));
+            require!(
+                !ambiguous_ids.may_contain_any(later_ids),
+                "a delete after checked_snapshot {checked_snapshot} may concern a row of a lost file"
             );
         }
         Ok(())

@@ -1,8 +1,9 @@
 //! The idempotency keys of the earlier tables of a name. A repeat of one must not commit into the
 //! current table, whose key index does not have it.
 //!
-//! Their keys come from the last state of each dropped table or, once GC has deleted that, from its log
-//! entries. A node reads them with its first keyed write, and keeps them while they can be repeated.
+//! Their keys come from the last checkpoint of each dropped table, and from the log entries that it lacks:
+//! all, once GC has deleted it. A node reads them with its first keyed write, and keeps them while they
+//! can be repeated.
 
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::ops::Range;
@@ -29,23 +30,26 @@ pub(crate) struct DroppedKeys {
 
 struct DroppedTableKeys {
     created_snapshot: SnapshotId,
-    /// Only the key index of its last state.
+    /// Only the key index of its last checkpoint.
     key_index: Option<Arc<State>>,
-    /// Without `key_index`: the entries that are left to read, and the keys of the others.
+    /// Of the entries after `key_index`: those that are left to read, and the keys of the others.
     unread_ids: Range<SnapshotId>,
     logged_keys: FxHashMap<Key, SnapshotId>,
 }
 
 impl DroppedTableKeys {
-    async fn load(log: &Log, created_snapshot: SnapshotId, drop_id: SnapshotId) -> Result<Self> {
-        let key_index = match log.load_state(drop_id - 1, None).await {
-            Ok(State { identity, key_runs, recent_keys, .. }) => {
-                Some(Arc::new(State { key_runs, recent_keys, ..State::new((*identity).clone()) }))
-            }
-            Err(error) if error.is_damage() => None,
+    async fn load(table: &Table, drop_id: SnapshotId) -> Result<Self> {
+        let (created_snapshot, key_index) = match table.read_lifecycle_entry(drop_id).await {
+            Ok((_, created_snapshot, _)) => match table.inner.log.read_key_index(drop_id - 1).await
+            {
+                Err(error) if error.is_damage() => (created_snapshot, None),
+                key_index => (created_snapshot, key_index?),
+            },
+            // Without the drop's entry, all earlier entries count as one table.
+            Err(error) if error.is_damage() => (1, None),
             Err(error) => return Err(error),
         };
-        let unread_ids = created_snapshot + 1..drop_id;
+        let unread_ids = key_index.as_ref().map_or(created_snapshot, |state| state.id) + 1..drop_id;
         Ok(Self { created_snapshot, key_index, unread_ids, logged_keys: FxHashMap::default() })
     }
 
@@ -56,10 +60,13 @@ impl DroppedTableKeys {
         key: Key,
         horizon: SnapshotId,
     ) -> Result<Option<SnapshotId>> {
+        let mut indexed_snapshot = None;
         if let Some(state) = &self.key_index {
             match keys::find_records(&log.objects, state, &[key], horizon.saturating_sub(1)).await {
-                Err(error) if error.is_damage() => self.key_index = None,
-                records => return Ok(records?.get(&key).map(|record| record.get_snapshot())),
+                Err(error) if error.is_damage() => {
+                    (self.key_index, self.unread_ids.start) = (None, self.created_snapshot + 1);
+                }
+                records => indexed_snapshot = records?.get(&key).map(|it| it.get_snapshot()),
             }
         }
         let ids = self.unread_ids.start.max(horizon)..self.unread_ids.end;
@@ -69,11 +76,20 @@ impl DroppedTableKeys {
             self.logged_keys.extend(keys.into_iter().map(|key| (key, id)));
             self.unread_ids.start = id + 1;
         }
-        Ok(self.logged_keys.get(&key).copied())
+        Ok(self.logged_keys.get(&key).copied().max(indexed_snapshot))
     }
 }
 
 impl Log {
+    /// The keys up to the latest checkpoint of snapshot `id`, if there is one. Reads no tombstone chunk.
+    async fn read_key_index(&self, id: SnapshotId) -> Result<Option<Arc<State>>> {
+        let Some(root) = self.find_checkpoint(id).await?.and_then(|it| it.root) else {
+            return Ok(None);
+        };
+        let State { id, identity, key_runs, recent_keys, .. } = self.objects.read(&root).await?;
+        Ok(Some(Arc::new(State { id, key_runs, recent_keys, ..State::new((*identity).clone()) })))
+    }
+
     /// The clients' keys in entry `id`. A lost entry must not block the writes of a later table.
     async fn find_keys(&self, id: SnapshotId) -> Result<(SnapshotId, Vec<Key>)> {
         let commands = match self.read(id).await.map(|entry| entry.body) {
@@ -106,10 +122,7 @@ impl Table {
         while drop_id > horizon {
             let keys = match dropped.tables.entry(drop_id) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => {
-                    let (_, created_snapshot, _) = self.read_lifecycle_entry(drop_id).await?;
-                    entry.insert(DroppedTableKeys::load(log, created_snapshot, drop_id).await?)
-                }
+                Entry::Vacant(entry) => entry.insert(DroppedTableKeys::load(self, drop_id).await?),
             };
             drop_id = keys.created_snapshot - 1;
             let Some(snapshot) = keys.find_commit(log, key.key, horizon).await? else { continue };

@@ -14,7 +14,11 @@ async fn remove_file(node: &Node, id: FileId) -> Replacement {
     let DataFile { path, row_count, .. } = head.get_files(id..id + 1).await.unwrap()[0].clone();
     Replacement {
         removed_files: vec![RemovedFile { id, path, row_count }],
-        carried_deletes: Some(CarriedDeletes { checked_snapshot: head.get_id(), ids: Vec::new() }),
+        carried_deletes: Some(CarriedDeletes {
+            checked_snapshot: head.get_id(),
+            ids: Vec::new(),
+            ambiguous_ids: Default::default(),
+        }),
         ..Replacement::default()
     }
 }

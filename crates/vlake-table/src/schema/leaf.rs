@@ -175,6 +175,35 @@ impl LeafType {
         }
     }
 
+    /// Like [`Self::write_json`], but a number has the same text in every type that holds it exactly,
+    /// an instant has no time zone, and NaN differs from null.
+    pub fn write_canonical_json(self, value: &[u8], output: &mut Vec<u8>) -> Result<()> {
+        let float = match self {
+            Self::Float16 => f16::from_le_bytes(extend_integer(value, false)).to_f64(),
+            Self::Float32 => f32::from_le_bytes(extend_integer(value, false)).into(),
+            Self::Float64 => f64::from_le_bytes(extend_integer(value, false)),
+            Self::Decimal { scale, is_big_endian } => {
+                self.check_value(value)?;
+                let text = format_decimal(value, scale.into(), is_big_endian);
+                let trimmed_text = text.trim_end_matches('0').trim_end_matches('.');
+                output.extend_from_slice(if scale > 0 { trimmed_text } else { &text }.as_bytes());
+                return Ok(());
+            }
+            Self::Timestamp { unit, zone: Some(_) } => {
+                let zone = Some(get_utc_zone());
+                return Self::Timestamp { unit, zone }.write_json(value, output);
+            }
+            _ => return self.write_json(value, output),
+        };
+        if !float.is_finite() {
+            return write_serialized(&float.to_string(), output);
+        }
+        // `Display` uses no exponent, and with a precision it writes every digit of an integer.
+        let text = if float.fract() == 0.0 { format!("{float:.0}") } else { float.to_string() };
+        output.extend_from_slice(text.as_bytes());
+        Ok(())
+    }
+
     /// `value` is PLAIN, without a length prefix.
     pub fn write_json(self, value: &[u8], output: &mut Vec<u8>) -> Result<()> {
         let decode_integer = |bytes: &[u8]| i128::from_le_bytes(extend_integer(bytes, true));

@@ -11,15 +11,17 @@ use std::sync::Arc;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use rustc_hash::FxHashSet;
-use vlake_catalog::{DataFile, DeletionVectors, RowOrigins, RowPosition, Snapshot};
+use vlake_catalog::{
+    DataFile, DeletionVectors, IdFilter, IdHash, RowOrigins, RowPosition, Snapshot, hash_id,
+};
 use vlake_core::{Error, ErrorKind, FileId, Priority, Result, RowIdRef};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::Writer;
 use super::file_change::MIN_CONCURRENT_FILE_COUNT;
 use super::fingerprints::{Compared, Fingerprint};
 use super::replacement::{ReplacementPlan, explain_lost_file};
-use super::row_matching::{Group, IdHash, Location, Match, Matcher, Side, hash_id};
+use super::row_matching::{Group, Location, Match, Matcher, Side};
 use crate::Reader;
 
 /// The rows of one pass may take one part in this many of the memory for writes.
@@ -58,6 +60,8 @@ struct Comparison<'a> {
     added_files: Files,
     /// Those of `removed_files` that cannot be read.
     lost_files: BTreeMap<FileId, Arc<str>>,
+    /// The added ids that only `lost_files` may have.
+    ambiguous_ids: IdFilter,
     /// Of `removed_files`. The passes add the rows that tombstones hide.
     deleted_rows: DeletionVectors,
     origin_files: RangeInclusive<FileId>,
@@ -90,6 +94,7 @@ impl Writer {
             added_files: (0..).zip(plan.files.clone()).collect(),
             removed_files: &mut plan.removed_files,
             lost_files: BTreeMap::new(),
+            ambiguous_ids: IdFilter::default(),
             origin_files,
         };
         for index in 0..count {
@@ -122,8 +127,11 @@ impl Writer {
                 return Err(Error::new(ErrorKind::TooLarge, message));
             }
         }
-        let deleted_rows = comparison.deleted_rows;
+        let Comparison { deleted_rows, ambiguous_ids, .. } = comparison;
         plan.set_checked_snapshot(head, deleted_rows);
+        if let Some(carried) = &mut plan.replacement.carried_deletes {
+            carried.ambiguous_ids = ambiguous_ids;
+        }
         for (file, mut origins) in plan.files.iter_mut().zip(origins) {
             origins.exceptions.sort_unstable();
             Arc::make_mut(&mut origins.new_rows).optimize();
@@ -172,8 +180,18 @@ impl Comparison<'_> {
         let removed = compute.run(Priority::Background, sort_rows).await;
         let added = self.read_added_rows(partition, removed.clone()).await?;
         let shared_ids = self.find_shared_ids(partition, removed.clone()).await?;
-        let match_ids = move || Matcher::match_ids(&removed, added, &shared_ids);
-        let mut matcher = compute.run(Priority::Background, match_ids).await;
+        let has_lost_files = !self.lost_files.is_empty();
+        let mut ambiguous_ids = std::mem::take(&mut self.ambiguous_ids);
+        let match_ids = move || {
+            for (hash, _) in added.iter().filter(|_| has_lost_files) {
+                if find_rows(&removed, *hash).next().is_none() {
+                    ambiguous_ids.insert_hash(*hash);
+                }
+            }
+            (Matcher::match_ids(&removed, added, &shared_ids), ambiguous_ids)
+        };
+        let mut matcher;
+        (matcher, self.ambiguous_ids) = compute.run(Priority::Background, match_ids).await;
 
         for group in &mut matcher.undecided_groups {
             group.live.sort_by_key(|row| self.find_origin(*row));
@@ -331,14 +349,19 @@ impl Comparison<'_> {
             fingerprints.extend(rows?);
         }
         for group in groups {
-            // The other program may have added or dropped columns.
-            let mut names = Vec::from_iter(fingerprints[&(Side::Added, group.added[0])].keys());
-            names.retain(|name| {
-                group.iterate_rows().all(|row| fingerprints[&row].contains_key(*name))
-            });
+            // The other program may have added or dropped columns, so those of one side do not count.
+            let list_names = |side| {
+                let rows = group.iterate_rows().filter(|row| row.0 == side);
+                BTreeSet::from_iter(rows.flat_map(|row| fingerprints[&row].keys()))
+            };
+            let names = &list_names(Side::Added) & &list_names(Side::Removed);
+            // A column that a row's file lacks is null.
+            let null_hash = xxh3_64(b"null");
             let hash_values = |side, location| {
                 let (fingerprint, mut hasher) = (&fingerprints[&(side, location)], Xxh3::new());
-                names.iter().for_each(|name| hasher.update(&fingerprint[*name].to_le_bytes()));
+                for name in &names {
+                    hasher.update(&fingerprint.get(*name).unwrap_or(&null_hash).to_le_bytes());
+                }
                 hasher.digest()
             };
             if let Err(location) = matcher.split_group(group, hash_values) {

@@ -84,7 +84,7 @@ impl Writer {
             (self.create_reader(head), self.memory_budget.get_capacity_bytes());
         let size_bytes = capacity_bytes / MEMORY_DIVISOR;
         let budgets = ColumnBudgets::new(size_bytes, capacity_bytes);
-        let mut read = ColumnRead::new(head, names, budgets, size_bytes)?;
+        let mut read = ColumnRead::new(head, names, budgets, size_bytes)?.into_canonical();
         let rows = loop {
             match reader.read_columns(file, rows, &read, |_| futures::future::ok(())).await {
                 Ok(rows) => break rows,

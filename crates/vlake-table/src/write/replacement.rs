@@ -10,14 +10,17 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
 use vlake_catalog::{
-    CarriedDeletes, DataFile, DeletionVectors, FileSet, Operation, RemovedFile, Replacement,
-    Snapshot,
+    CarriedDeletes, DataFile, DeletionVectors, FileSet, IdFilter, Operation, RemovedFile,
+    Replacement, Snapshot,
 };
 use vlake_core::{Error, FileId, Result, RowId};
 
 use super::Writer;
 use super::file_change::MIN_CONCURRENT_FILE_COUNT;
 use crate::Reader;
+
+/// How often a delete that matches `ambiguous_ids` may cause another comparison of all rows.
+const MAX_REPEATED_COMPARISON_COUNT: usize = 4;
 
 pub(super) struct ReplacementPlan {
     pub files: Vec<DataFile>,
@@ -27,6 +30,7 @@ pub(super) struct ReplacementPlan {
     pub replacement: Replacement,
     /// The rows of `removed_files` whose deletes the replacement carries over.
     carried_rows: DeletionVectors,
+    repeated_comparison_count: usize,
 }
 
 impl ReplacementPlan {
@@ -48,14 +52,18 @@ impl ReplacementPlan {
             removed_files,
             replacement,
             carried_rows: DeletionVectors::new(),
+            repeated_comparison_count: 0,
         }
     }
 
     /// Declares that the added files show none of `deleted_rows`, which are all that `head` has deleted.
     pub fn set_checked_snapshot(&mut self, head: &Snapshot, deleted_rows: DeletionVectors) {
         self.carried_rows = deleted_rows;
-        self.replacement.carried_deletes =
-            Some(CarriedDeletes { checked_snapshot: head.get_id(), ids: Vec::new() });
+        self.replacement.carried_deletes = Some(CarriedDeletes {
+            checked_snapshot: head.get_id(),
+            ids: Vec::new(),
+            ambiguous_ids: IdFilter::default(),
+        });
     }
 
     pub fn create_operation(&self) -> Operation {
@@ -79,15 +87,20 @@ impl ReplacementPlan {
 }
 
 impl Writer {
-    /// Carries over the deletes up to `head`. Returns `false` if none of them has retired, so that a
-    /// conflict has had another cause.
+    /// Carries over the deletes up to `head`. Returns `false` if none of them has retired or matches
+    /// `ambiguous_ids`, so that a conflict has had another cause.
     pub(super) async fn follow_deletes(
         &self,
         head: &Snapshot,
         plan: &mut ReplacementPlan,
     ) -> Result<bool> {
         let is_outdated = |carried: &mut CarriedDeletes| {
-            carried.checked_snapshot < head.get_last_retired_snapshot()
+            let has_ambiguous_delete = |file_id: &FileId| {
+                let ids = head.list_deleted_ids(carried.checked_snapshot, *file_id);
+                carried.ambiguous_ids.may_contain_any(ids.iter())
+            };
+            (carried.checked_snapshot < head.get_last_retired_snapshot()
+                || plan.removed_files.keys().next().is_some_and(has_ambiguous_delete))
                 && plan.removed_files.keys().all(|file_id| head.is_file_visible(*file_id))
         };
         let Some(mut carried) = plan.replacement.carried_deletes.take_if(is_outdated) else {
@@ -105,6 +118,18 @@ impl Writer {
             .extend(stream::iter(reads).buffered(MIN_CONCURRENT_FILE_COUNT).try_concat().await?);
         if let Some(file_id) = plan.removed_files.keys().next() {
             carried.ids.extend(head.list_deleted_ids(carried.checked_snapshot, *file_id));
+        }
+        if carried.ambiguous_ids.may_contain_any(carried.ids.iter()) {
+            plan.repeated_comparison_count += 1;
+            if plan.repeated_comparison_count > MAX_REPEATED_COMPARISON_COUNT {
+                return Err(Error::unavailable(
+                    "a file of remove is lost, and deletes or upserts that may concern its rows keep \
+                     committing during the call: pause them, and repeat the call",
+                ));
+            }
+            // The comparison fails unless the match was a false positive.
+            plan.replacement.deleted_added_rows.clear();
+            return self.carry_deletes(head, plan).await.map(|()| true);
         }
         carried.ids.sort();
         carried.ids.dedup();

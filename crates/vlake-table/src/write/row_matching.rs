@@ -5,22 +5,11 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashSet;
-use vlake_core::{FileId, RowIdRef};
-use xxhash_rust::xxh3::xxh3_128;
+use vlake_catalog::IdHash;
+use vlake_core::FileId;
 
 /// The id of a removed file or the index of an added one, and a row's number.
 pub(super) type Location = (FileId, u32);
-
-/// Not `u128`, whose alignment would pad every row.
-pub(super) type IdHash = [u64; 2];
-
-pub(super) fn hash_id(id: RowIdRef<'_>) -> IdHash {
-    let hash = match id {
-        RowIdRef::Int64(id) => xxh3_128(&id.to_le_bytes()),
-        RowIdRef::String(id) => xxh3_128(id.as_bytes()),
-    };
-    [hash as u64, (hash >> 64) as u64]
-}
 
 /// What an added row is. A row without a match is a copy of the only live row with its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

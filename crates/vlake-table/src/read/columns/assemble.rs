@@ -70,6 +70,24 @@ impl<'a> Assembler<'a> {
         }
         match &node.shape {
             Shape::Leaf(_) => output.extend(self.take_entries(node)),
+            // By name and without nulls, so that the union of two schemas keeps the text.
+            Shape::Struct(fields) if output.is_canonical() => {
+                let mut fields = Vec::from_iter(fields.iter());
+                fields.sort_by(|left, right| left.0.cmp(&right.0));
+                output.extend(b"{")?;
+                let start = output.values.len();
+                for (name, field) in fields {
+                    let field_start = output.values.len();
+                    output.extend(if field_start > start { b"," } else { b"" })?;
+                    output.extend(encode_json_string(name).as_bytes())?;
+                    output.extend(b":")?;
+                    self.write_value(field, output)?;
+                    if output.values.ends_with(b":null") {
+                        output.values.truncate(field_start);
+                    }
+                }
+                output.extend(b"}")
+            }
             Shape::Struct(fields) => {
                 for (index, (name, field)) in fields.iter().enumerate() {
                     output.extend(if index == 0 { b"{" } else { b"," })?;

@@ -39,6 +39,8 @@ pub(super) struct Account {
     /// After a restart, one file at a time decodes its pages.
     decoding_lock: Option<tokio::sync::Mutex<()>>,
     balance: Mutex<Balance>,
+    /// See [`super::ColumnRead::into_canonical`].
+    pub is_canonical: bool,
 }
 
 #[derive(Default)]
@@ -52,18 +54,29 @@ struct Balance {
 
 impl Account {
     pub fn new(budgets: ColumnBudgets) -> Arc<Self> {
-        Arc::new(Self { budgets, decoding_lock: None, balance: Mutex::default() })
+        Arc::new(Self {
+            budgets,
+            decoding_lock: None,
+            balance: Mutex::default(),
+            is_canonical: false,
+        })
     }
 
     pub fn without_budget() -> Arc<Self> {
         let balance = Mutex::new(Balance { reserved_bytes: usize::MAX / 2, ..Balance::default() });
-        Arc::new(Self { budgets: ColumnBudgets::new(1, 1), decoding_lock: None, balance })
+        Arc::new(Self {
+            budgets: ColumnBudgets::new(1, 1),
+            decoding_lock: None,
+            balance,
+            is_canonical: false,
+        })
     }
 
     /// Returns the account for another attempt if a charge has failed, and otherwise `error`.
     pub async fn restart(self: Arc<Self>, error: Error, deadline: Deadline) -> Result<Arc<Self>> {
         let Some(demand_bytes) = self.balance.lock().demand_bytes else { return Err(error) };
         let (budgets, is_restarted) = (self.budgets.clone(), self.decoding_lock.is_some());
+        let is_canonical = self.is_canonical;
         drop(self);
         let capacity_bytes = budgets.overflow.get_capacity_bytes();
         if is_restarted && demand_bytes > capacity_bytes {
@@ -75,7 +88,12 @@ impl Account {
             budgets.overflow.reserve_until(deadline, reserved_bytes, "columns").await?,
         )];
         let balance = Mutex::new(Balance { reserved_bytes, reservations, ..Balance::default() });
-        Ok(Arc::new(Self { budgets, decoding_lock: Some(Default::default()), balance }))
+        Ok(Arc::new(Self {
+            budgets,
+            decoding_lock: Some(Default::default()),
+            balance,
+            is_canonical,
+        }))
     }
 
     pub async fn lock_decoding(&self) -> Option<MutexGuard<'_, ()>> {
@@ -179,10 +197,17 @@ impl<T: Clone> ChargedVec<T> {
 }
 
 impl ChargedVec<u8> {
+    pub fn is_canonical(&self) -> bool {
+        self.charge.account.is_canonical
+    }
+
     /// Appends the JSON text of a PLAIN value.
     pub fn write_leaf(&mut self, leaf_type: LeafType, value: &[u8]) -> Result<()> {
         self.reserve(leaf_type.estimate_json_size_bytes(value))?;
-        leaf_type.write_json(value, &mut self.values)
+        match self.is_canonical() {
+            true => leaf_type.write_canonical_json(value, &mut self.values),
+            false => leaf_type.write_json(value, &mut self.values),
+        }
     }
 
     /// Turns JSON text into the values of a result that the response holds `use_count` times.

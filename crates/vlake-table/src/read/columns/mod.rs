@@ -95,6 +95,15 @@ impl ColumnRead {
         Ok(Self { columns: columns.collect(), account: Account::new(budgets), max_buffer_bytes })
     }
 
+    /// Makes the text of a value independent of the width of its type, for comparisons. Attributes are
+    /// read as they are stored.
+    pub(crate) fn into_canonical(mut self) -> Self {
+        let columns = Arc::get_mut(&mut self.columns).expect("the read has not begun");
+        columns.iter_mut().for_each(|column| column.writer = None);
+        Arc::get_mut(&mut self.account).expect("the read has not begun").is_canonical = true;
+        self
+    }
+
     /// Returns the columns, which are all attributes, of the row with `id` and `encoded_row`.
     pub fn format_attributes(&self, id: RowIdRef<'_>, encoded_row: &[u8]) -> Result<ColumnValues> {
         let values: Vec<_> = read_row(encoded_row).chain([(ID_ATTRIBUTE, id.into())]).collect();

@@ -1,0 +1,107 @@
+"""How a replacement tells the rows with one id apart, and when it cannot."""
+
+import contextlib
+import math
+import time
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import run_node, wait_until
+
+import vlake
+
+
+def create_rows(ids, **columns):
+    return pa.table({"id": ids, "vector": [[1.0, 2.0]] * len(ids), **columns})
+
+
+def write_file(store, path, rows):
+    pq.write_table(rows, store / path)
+    return path
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+@pytest.mark.parametrize(
+    ("old_values", "new_values"),
+    [
+        (None, ["new"]),
+        (["old"], None),
+        ([math.nan], pa.nulls(1, pa.float64())),
+        ([1], [2.5]),
+        (pa.array([0.1], pa.float32()), [0.1]),
+        ([Decimal("10.5")], [Decimal("2.25")]),
+        ([{"b": 1}], [{"a": 2, "b": 1}]),
+    ],
+    ids=["added", "omitted", "nan", "integer", "float32", "decimal", "struct"],
+)
+def test_compaction_with_the_union_of_two_schemas_keeps_the_upserted_row(
+    create_table, store, old_values, new_values, is_reversed
+):
+    table, paths = create_table(2), []
+    for write, values in [(table.append, old_values), (table.upsert, new_values)]:
+        write(create_rows([1], **({} if values is None else {"value": values})))
+        paths += table.get([1])["file"].to_pylist()
+    parts = [pq.read_table(store / path) for path in paths]
+    rows = pa.concat_tables(parts[:: -1 if is_reversed else 1], promote_options="permissive")
+    table.add_files([write_file(store, f"{table.name}.parquet", rows)], remove=paths)
+    assert table.get([1])["row"].to_pylist() == [0 if is_reversed else 1]
+
+
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="the values look changed")
+def test_compaction_that_stores_a_duration_as_an_integer_is_accepted(create_table, store):
+    table, paths = create_table(2), []
+    for write, seconds in [(table.append, 1), (table.upsert, 2)]:
+        write(create_rows([1], value=pa.array([seconds], pa.duration("s"))))
+        paths += table.get([1])["file"].to_pylist()
+    rows = create_rows([1, 1], value=[1, 2])
+    table.add_files([write_file(store, f"{table.name}.parquet", rows)], remove=paths)
+
+
+def delete_during_replacement(table, paths, deleted_id, wait_for_call):
+    """Assert that the call is refused, or that no earlier delete hides its new row 99."""
+    with ThreadPoolExecutor(1) as pool:
+        call = pool.submit(table.add_files, paths, remove=["a.parquet"])
+        wait_for_call()
+        delete_snapshot = table.delete([deleted_id]).snapshot
+    with contextlib.suppress(*([vlake.InvalidArgumentError] if deleted_id == 99 else [])):
+        if call.result().snapshot > delete_snapshot:
+            assert "a.parquet" in table.get([99])["file"].to_pylist()
+
+
+def create_table_with_two_files(url, store, dimension=2):
+    table = vlake.connect(url).create_table("media", dimension)
+    for path, ids in [("a.parquet", [1, 2]), ("b.parquet", [98, 99])]:
+        rows = pa.table({"id": ids, "vector": [[1.0] * dimension] * 2})
+        table.add_files([write_file(store, path, rows)])
+    return table
+
+
+@pytest.mark.parametrize("deleted_id", [98, 99])
+def test_rewritten_file_loses_no_new_row_to_a_delete_during_the_call(tmp_path, deleted_id):
+    with run_node(tmp_path, "--allow-fault-injection", "--store-latency", "s3") as (_, url):
+        table = create_table_with_two_files(url, tmp_path)
+        paths = [write_file(tmp_path, "a.parquet", create_rows([1, 2, 99]))]
+        paths += [
+            write_file(tmp_path, f"{it}.parquet", create_rows([it])) for it in range(100, 400)
+        ]
+        delete_during_replacement(table, paths, deleted_id, lambda: time.sleep(0.3))
+
+
+def test_rewritten_file_above_the_scan_budget_loses_no_new_row_to_an_earlier_delete(tmp_path):
+    with run_node(tmp_path) as (_, url):
+        row_count, dimension = 150_000, 256
+        table = create_table_with_two_files(url, tmp_path, dimension)
+        values = np.random.default_rng(0).random(row_count * dimension, np.float32)
+        vectors = pa.FixedSizeListArray.from_arrays(values, dimension)
+        rows = pa.table({"id": range(99, 99 + row_count), "vector": vectors})
+        paths = [write_file(tmp_path, "a.parquet", rows)]
+
+        def is_committed():
+            status = table.get_status()
+            return status.pending_row_count > 0 or status.row_count > 4
+
+        delete_during_replacement(table, paths, 99, lambda: wait_until(is_committed))
