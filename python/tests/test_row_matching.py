@@ -62,14 +62,14 @@ def test_compaction_that_stores_a_duration_as_an_integer_is_accepted(create_tabl
 
 
 def delete_during_replacement(table, paths, deleted_id, wait_for_call):
-    """Assert that the call is refused, or that no earlier delete hides its new row 99."""
+    """Assert that the call is refused, or that only a later delete hides its new row 99."""
     with ThreadPoolExecutor(1) as pool:
         call = pool.submit(table.add_files, paths, remove=["a.parquet"])
         wait_for_call()
         delete_snapshot = table.delete([deleted_id]).snapshot
     with contextlib.suppress(*([vlake.InvalidArgumentError] if deleted_id == 99 else [])):
-        if call.result().snapshot > delete_snapshot:
-            assert "a.parquet" in table.get([99])["file"].to_pylist()
+        is_live = call.result().snapshot > delete_snapshot or deleted_id != 99
+        assert ("a.parquet" in table.get([99])["file"].to_pylist()) == is_live
 
 
 def create_table_with_two_files(url, store, dimension=2):
