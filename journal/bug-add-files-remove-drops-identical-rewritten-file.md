@@ -12,7 +12,9 @@ partition. Otherwise the call gets 400, which says how to keep the file and how 
 and an export need not rewrite an unchanged file, so times cannot decide it.
 
 **Cost.** Such a replacement reads the ids of its files, and holds 12 bytes for each added row. A compaction that drops rows and leaves
-its input in the added directory must name its new files. Without Hive partitions, other rows with the same ids pass for the file's.
+its input in the added directory must name its new files. If the call also removes a file that it does not skip, the
+vectors are read and compared too, because the added rows with the same ids may be that file's.
 
-**Tests.** `test_replacement_does_not_drop_an_unchanged_partition` and `test_directory_is_compacted_repeatedly_beside_its_old_files` in
+**Tests.** `test_replacement_does_not_drop_an_unchanged_partition`, `test_replacement_does_not_drop_an_unchanged_file_whose_ids_another_has`
+and `test_directory_is_compacted_repeatedly_beside_its_old_files` in
 `python/tests/test_removal.py`.

@@ -71,6 +71,19 @@ def test_replacement_does_not_drop_an_unchanged_partition(
     assert sorted(table.search([0, 0])["id"].to_pylist()) == sorted([1, 2, 3, 4, *unchanged_ids])
 
 
+def test_replacement_does_not_drop_an_unchanged_file_whose_ids_another_has(
+    create_table: CreateTable, store: Path
+) -> None:
+    table = create_table(2, metric="l2")
+    paths = [write_export(store, f"repeated-ids/{name}.parquet", [1, 2]) for name in "ab"]
+    pq.write_table(pa.table({"id": [1, 2], "vector": [[5.0, 5]] * 2}), store / paths[1])
+    table.add_files("repeated-ids")
+    write_export(store, paths[0], [1, 2, 3, 4])
+    with pytest.raises(vlake.InvalidArgumentError, match=f"{paths[1]}.*unchanged"):
+        table.add_files("repeated-ids", remove=paths)
+    assert table.add_files(paths, remove=paths).row_count == 6
+
+
 def test_rollback_to_a_directory_does_not_empty_the_table(
     create_table: CreateTable, store: Path
 ) -> None:

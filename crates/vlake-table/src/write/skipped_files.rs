@@ -8,8 +8,11 @@ use vlake_catalog::{DataFile, Snapshot};
 use vlake_core::{Error, Result, RowIdRef};
 
 use super::Writer;
+use super::fingerprints::Compared;
 use super::replacement::ReplacementPlan;
 use crate::Reader;
+
+const FINGERPRINT_ROW_COUNT: usize = 4096;
 
 impl Writer {
     /// Fails unless the added files hold the live rows of the removed files in `skipped_paths`. If an
@@ -25,9 +28,13 @@ impl Writer {
         }
         let mut earlier_paths = skipped_paths.clone();
         plan.removed_files.values().for_each(|file| _ = earlier_paths.remove(&*file.path));
+        // Added rows with the same ids may succeed those of another removed file.
+        let compares_vectors =
+            plan.removed_files.values().any(|file| !skipped_paths.contains(&*file.path))
+                && earlier_paths.len() < skipped_paths.len();
         let mut added_keys = Vec::new();
         for file in &plan.files {
-            added_keys.extend(self.read_row_keys(head, file, |_, _| true).await?);
+            added_keys.extend(self.read_row_keys(head, file, compares_vectors, |_, _| true).await?);
         }
         added_keys.sort_unstable();
         // For the first of equal keys, how many of them are matched.
@@ -47,7 +54,7 @@ impl Writer {
             let is_live = move |row, id: RowIdRef<'_>| {
                 !deleted_rows.contains(row) && !snapshot.is_hidden(id, file_id, row)
             };
-            let is_matched = match self.read_row_keys(head, file, is_live).await {
+            let is_matched = match self.read_row_keys(head, file, compares_vectors, is_live).await {
                 Err(error) if error.is_damage() => false,
                 keys => keys?.into_iter().all(&mut match_key),
             };
@@ -65,11 +72,12 @@ impl Writer {
     }
 
     /// Hashes the id of each selected row with the Hive partitions of `file`, because ids may repeat
-    /// across partitions.
+    /// across partitions, and with its vector if `includes_vectors`.
     async fn read_row_keys(
         &self,
         head: &Snapshot,
         file: &DataFile,
+        includes_vectors: bool,
         is_selected: impl Fn(u32, RowIdRef<'_>) -> bool + Send + Sync + 'static,
     ) -> Result<Vec<u64>> {
         let mut partition_hasher = DefaultHasher::new();
@@ -78,13 +86,26 @@ impl Writer {
         let compute_key = move |row, id: RowIdRef<'_>| {
             let mut hasher = partition_hasher.clone();
             id.hash(&mut hasher);
-            is_selected(row, id).then(|| hasher.finish())
+            is_selected(row, id).then(|| (row, hasher.finish()))
         };
         let reader = self.create_reader(head);
         let pieces = reader.split_id_rows(file)?;
         let sizes = pieces.iter().map(|rows| Reader::estimate_id_read_memory_bytes(file, rows));
         let size_bytes = sizes.max().unwrap_or(0);
-        let _buffers = self.memory_budget.reserve(size_bytes).await;
-        reader.select_ids(file, compute_key).await
+        let buffers = self.memory_budget.reserve(size_bytes).await;
+        let selected = reader.select_ids(file, compute_key).await?;
+        drop(buffers);
+        let (rows, mut keys): (Vec<u32>, Vec<u64>) = selected.into_iter().unzip();
+        if includes_vectors {
+            let key_chunks = keys.chunks_mut(FINGERPRINT_ROW_COUNT);
+            for (rows, keys) in rows.chunks(FINGERPRINT_ROW_COUNT).zip(key_chunks) {
+                let fingerprints =
+                    self.read_fingerprints(head, file, rows, Compared::Vector).await?;
+                for (key, fingerprint) in keys.iter_mut().zip(fingerprints) {
+                    fingerprint.into_values().for_each(|hash| *key ^= hash);
+                }
+            }
+        }
+        Ok(keys)
     }
 }
