@@ -10,12 +10,15 @@
 the absent one: with each put, with each read of new entries, and in a probe once its last such check is older than 50 times the check's
 duration or than 1 s. A peer's newer head is evidence too. A table exists if entry 1 or 2 does.
 
+That missed two or more consecutive lost entries. So a probe and a put also need a recent listing of the log after the head.
+
 **Cost.** Five listings when a node opens a table, and two more requests in at most one probe a second on S3. A check in every probe would
-triple their requests. What remains: a running node that has missed all announcements does not notice the loss of two or more consecutive
-entries after its head, and notices that of one up to 1 s late.
+triple their requests. A table in use takes two listings every 2.5 s on S3, and the first call after 5 s without one waits for them.
+A running node that has missed all announcements notices the loss of one entry up to 1 s late, and that of more up to 5 s late.
 
 **Failed attempts.** A second round of requests after a probe had found entries made searches on a slow MinIO exceed their limit. With the
 check in the background polls, an idle table cost over 0.1 requests a second.
 
 **Tests.** `starting_node_takes_no_gap_for_the_end_of_the_log` and `node_that_is_behind_a_lost_entry_neither_answers_nor_fills_the_gap`.
-`node_that_is_behind_two_lost_entries_does_not_answer` shows what remains, and is expected to fail.
+For longer gaps, `node_that_is_behind_two_lost_entries_does_not_answer` and
+`node_that_is_behind_a_long_gap_on_a_slow_store_neither_answers_nor_fills_it`.

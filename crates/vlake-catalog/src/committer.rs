@@ -397,8 +397,14 @@ impl Table {
         streak: &mut Streak,
         backoff: &mut Backoff,
     ) -> Result<bool> {
-        let (id, head, started_at) = (entry.snapshot, &self.inner.head, Instant::now());
-        let put = self.put_with_hedge(&entry, streak.mean_put_duration).await;
+        let (id, head) = (entry.snapshot, &self.inner.head);
+        let (gap_check, started_at) =
+            (head.check_for_gap(self.inner.peers.is_some()).await, Instant::now());
+        let put = match gap_check {
+            Err(error) if error.is_damage() => Err(error),
+            _ if head.get_id() >= id => Ok(false),
+            _ => self.put_with_hedge(&entry, streak.mean_put_duration).await,
+        };
         let is_won = matches!(put, Ok(true));
         streak.record_put(started_at, is_won);
         if is_won {

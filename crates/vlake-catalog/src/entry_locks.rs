@@ -108,7 +108,7 @@ impl Table {
     pub(crate) async fn probe_between_puts(&self) -> Result<()> {
         let (head, state) = (&self.inner.head, &self.inner.entry_locks.0);
         if !self.has_entry_locks() {
-            return head.probe_store().await;
+            return head.probe_store(self.inner.peers.is_some()).await;
         }
         if state.lock().start_signal_read() {
             self.get_environment().spawn(self.clone().read_signal());
@@ -118,7 +118,7 @@ impl Table {
             timeout_at(end, head.wait_for_id(id)).await.ok();
         }
         let started_at = Instant::now();
-        head.probe_store().await?;
+        head.probe_store(self.inner.peers.is_some()).await?;
         state.lock().read_duration = started_at.elapsed();
         Ok(())
     }

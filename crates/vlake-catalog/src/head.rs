@@ -1,5 +1,7 @@
 //! The newest state that a node has read, and how it follows the log. Only durable entries enter it.
 
+mod gap_check;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +17,7 @@ use crate::log::{Body, Entry, LoadedEntry, Log};
 use crate::objects::{FORMAT_VERSION, Objects};
 use crate::state::State;
 use crate::{Snapshot, files};
+use gap_check::GapCheckSchedule;
 
 /// The number of entries that a node asks for at once when it has found that it is behind.
 pub(crate) const READ_AHEAD_COUNT: u64 = 3;
@@ -94,6 +97,7 @@ pub(crate) struct HeadCache {
     catch_up_lock: Arc<Mutex<()>>,
     /// The time from which a probe must check the log's end again.
     next_check_at: Arc<RwLock<Instant>>,
+    gap_check_schedule: Arc<RwLock<GapCheckSchedule>>,
 }
 
 impl HeadCache {
@@ -106,6 +110,7 @@ impl HeadCache {
             apply_lock: Arc::default(),
             catch_up_lock: Arc::default(),
             next_check_at: Arc::new(Instant::now().into()),
+            gap_check_schedule: Arc::default(),
         }
     }
 
@@ -234,8 +239,12 @@ impl HeadCache {
     }
 
     /// The freshness probe: on success, the cached head is at least the log's head at the time of
-    /// the call. With nothing new, that takes one request, and now and then two more beside it.
-    pub async fn probe_store(&self) -> Result<()> {
+    /// the call. With nothing new, that takes one request, and now and then a few more beside it.
+    pub async fn probe_store(&self, has_peers: bool) -> Result<()> {
+        future::try_join(self.probe_next_entry(), self.check_for_gap(has_peers)).await.map(drop)
+    }
+
+    async fn probe_next_entry(&self) -> Result<()> {
         let (id, started_at) = (self.get_id(), Instant::now());
         if started_at < *self.next_check_at.read() {
             return match self.log.read_if_present(id + 1).await? {

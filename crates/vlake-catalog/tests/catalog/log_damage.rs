@@ -6,12 +6,12 @@ use futures::FutureExt;
 use tokio::time::sleep;
 use vlake_catalog::{CatalogOptions, Operation};
 use vlake_core::ErrorKind;
-use vlake_storage::{Fault, Store};
+use vlake_storage::{Fault, LatencyProfile, Store};
 
 use crate::harness::*;
 
 fn format_entry_path(id: u64) -> String {
-    format!("{TABLE}/log/0/000/{id}")
+    format!("{TABLE}/log/0/{:03}/{id}", id / 1000)
 }
 
 #[tokio::test(start_paused = true)]
@@ -206,9 +206,7 @@ async fn log_that_is_still_being_copied_takes_no_commit() {
     }
 }
 
-/// An open bug. A probe looks behind one absent entry, and only a listing would find the later ones.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node answers on snapshot 5")]
 async fn node_that_is_behind_two_lost_entries_does_not_answer() {
     let (fixture, behind) = create_log(5).await;
     let writer = fixture.start_node().await;
@@ -218,5 +216,33 @@ async fn node_that_is_behind_two_lost_entries_does_not_answer() {
     }
     if let Ok(head) = behind.table.get_fresh_head().await {
         panic!("the node answers on snapshot {}", head.get_id());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_is_behind_a_long_gap_on_a_slow_store_neither_answers_nor_fills_it() {
+    // The last entry has a longer name than the head, or is in a later directory.
+    for (head_id, lost_ids) in [
+        (5, 6..10),
+        (98, 99..103),
+        (120, 121..140),
+        (120, 122..140),
+        (995, 996..1001),
+        (999, 1000..1004),
+    ] {
+        let (fixture, behind) = create_log(head_id).await;
+        behind.store.set_latency(Some(LatencyProfile::S3));
+        let (first_lost_id, last_id) =
+            (lost_ids.start.max(behind.get_head().await.get_id() + 1), lost_ids.end);
+        let writer = fixture.start_node().await;
+        while writer.delete(&[1]).await.snapshot < last_id {}
+        for id in first_lost_id..last_id {
+            fixture.store.delete(&format_entry_path(id)).await.unwrap();
+        }
+        sleep(Duration::from_secs(6)).await;
+        assert!(commit_delete(&behind).await.is_some(), "{head_id}");
+        assert!(!fixture.contains(&format_entry_path(first_lost_id)).await);
+        let error_kind = get_error_kind(behind.table.get_fresh_head().await);
+        assert_eq!(error_kind, Some(ErrorKind::Corrupt), "{head_id}");
     }
 }
