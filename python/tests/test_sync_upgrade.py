@@ -51,8 +51,10 @@ def test_attribute_of_a_float_partition_can_become_float32(lake):
         assert json.load(response)["results"][0]["columns"] == {"ratio": 0.1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the attribute stays float64")
 def test_attribute_of_a_float_partition_matches_its_literal(lake):
     table = lake.connection.open_table("partitions")
     table.sync(delta="in/partitions")
     assert search_rows(table, filter="ratio = 0.1") == [{"id": 1}]
+    assert search_rows(table, filter="ratio = 0.10000000149011612") == [{"id": 1}]
+    status = table.get_status()
+    assert (status.attribute_types["ratio"], status.pending_attributes) == ("float32", [])

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vlake_core::{Error, Result};
-use vlake_filter::{Attribute, AttributeId, AttributeType, ID_ATTRIBUTE};
+use vlake_filter::{Attribute, AttributeId, AttributeType, ID_ATTRIBUTE, TypeSet};
 
 use crate::{Column, ColumnSet, Snapshot, TableSettings};
 
@@ -114,6 +114,19 @@ impl Attributes {
         }
         (self.list, self.undeclared_ids) = (list.into(), undeclared_ids.into());
         Ok(())
+    }
+
+    /// Format version 2 took a 32-bit partition `column` for `float64`. Both types encode a value alike,
+    /// so the attribute keeps its id and needs no rebuild.
+    pub fn narrow_float_type(&mut self, column: &Column) {
+        let is_selected = |attribute: &Attribute| {
+            attribute.name == column.name && attribute.value_type == Some(AttributeType::Float64)
+        };
+        if column.natural_types == TypeSet::from_iter([AttributeType::Float32])
+            && let Some(index) = self.list.iter().position(is_selected)
+        {
+            Arc::make_mut(&mut self.list)[index].value_type = Some(AttributeType::Float32);
+        }
     }
 
     /// Checks the types after `columns` has taken those of new files, and infers the missing ones.

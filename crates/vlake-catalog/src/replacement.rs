@@ -201,7 +201,10 @@ impl Replacement {
             state.last_delete_snapshot = state.id;
         }
         state.row_count -= self.count_removed_rows();
-        self.replaced_columns.iter().for_each(|column| state.columns.replace_column(column));
+        for column in &self.replaced_columns {
+            state.columns.replace_column(column);
+            state.attributes.narrow_float_type(column);
+        }
         if let Some(source) = &self.source {
             state.source = source.new.clone().map(Arc::new);
             if source.new.is_none() && !state.is_entry_before_v3 {
