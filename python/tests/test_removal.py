@@ -1,6 +1,6 @@
 """The replacement of files, and the purge of deleted rows."""
 
-import contextlib
+import os
 from pathlib import Path
 
 import pandas as pd
@@ -133,7 +133,6 @@ def test_purge_keeps_the_other_rows_and_lists_registered_files(
     assert pq.read_table(store / rows["file"][0].as_py())["tags"].to_pylist() == [["c"], []]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the size is compared")
 def test_directory_with_a_rewritten_file_of_the_same_size_is_refused(
     create_table: CreateTable, store: Path
 ) -> None:
@@ -144,6 +143,18 @@ def test_directory_with_a_rewritten_file_of_the_same_size_is_refused(
     write_export(store, "rewritten/0.parquet", [3, 4])
     if path.stat().st_size != size_bytes:
         pytest.fail("the size has changed")
-    with contextlib.suppress(vlake.InvalidArgumentError):
+    with pytest.raises(vlake.InvalidArgumentError, match="has changed since its registration"):
         table.add_files("rewritten")
-        raise AssertionError("the rewritten file was skipped")
+    table.add_files("rewritten", remove="rewritten/0.parquet")
+    assert table.search([0, 0])["id"].to_pylist() == [3, 4]
+
+
+def test_directory_with_a_touched_file_adds_only_the_new_ones(
+    create_table: CreateTable, store: Path
+) -> None:
+    table = create_table(2, metric="l2")
+    path = store / write_export(store, "touched/0.parquet", [1, 2])
+    table.add_files("touched")
+    os.utime(path, (0, 0))
+    write_export(store, "touched/1.parquet", [3])
+    assert table.add_files("touched").row_count == 1

@@ -18,6 +18,9 @@ use crate::objects::{FORMAT_VERSION, StoredObject, measure_encoded_size};
 
 pub(crate) const BLOCK_PATH_COUNT: usize = 32;
 
+/// A record of version 2 lacks this many last fields of `DataFile`. Each is `None`, which takes one byte.
+const V3_RECORD_FIELD_COUNT: usize = 2;
+
 /// The prefix length, the suffix length and the bytes between them.
 type Difference<'a> = (usize, usize, &'a [u8]);
 
@@ -44,8 +47,9 @@ impl RecordBlock {
     pub fn has_files(&self, files: &[DataFile]) -> bool {
         let add_file = |bytes, file| {
             let mut bytes: Vec<u8> = postcard::to_extend(file, bytes).expect("a vector grows");
-            // Version 2 lacks the last field, which is `None` and takes one byte.
-            bytes.truncate(bytes.len() - usize::from(self.format_version < 3));
+            if self.format_version < 3 {
+                bytes.truncate(bytes.len() - V3_RECORD_FIELD_COUNT);
+            }
             bytes
         };
         xxh3_64(&files.iter().fold(Vec::new(), add_file)) as u32 == self.checksum

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -77,6 +78,9 @@ pub struct DataFile {
     /// `None` if each row's origin is its own position.
     #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub origins: Option<Arc<RowOrigins>>,
+    /// The store's timestamp of a registered file, from before its validation.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub modified_at: Option<Duration>,
 }
 
 /// The value of a column in all rows of a file. It is stored, so add variants at the end only.

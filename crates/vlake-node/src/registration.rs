@@ -4,6 +4,7 @@
 //! removed stay in their directory for the table's retention.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_api::{ListStoreFilesRequest, MAX_PATH_COUNT, Registration, StoreFile, StoreFileList};
@@ -18,6 +19,9 @@ use crate::Node;
 use crate::files::READ_CONCURRENCY;
 
 const LOOKUP_CONCURRENCY: usize = 32;
+/// One listing reads this many bytes of registered files with another timestamp whole, and then only
+/// their footers. In a copy of a store, all files have another timestamp.
+const MAX_COMPARED_SIZE_BYTES: u64 = 1 << 30;
 
 impl Node {
     /// Lists `prefix` if it is a file, and otherwise the `*.parquet` files below it that no table
@@ -26,18 +30,21 @@ impl Node {
         let (store, prefix) = (&*self.shared.store, self.resolve_prefix(&request.prefix).await?);
         let object = if prefix.is_empty() { None } else { store.head(&prefix).await? };
         let is_named = object.is_some() && !is_directory(store, &prefix, object.as_ref()).await?;
-        let mut list = match object.filter(|_| is_named) {
+        let (objects, next_after) = match object.filter(|_| is_named) {
             Some(object) => {
                 reject_table_files(store, &[prefix]).await?;
-                StoreFileList { files: vec![describe_object(object)], next_after: None }
+                (vec![object], None)
             }
             None => self.list_directory(&prefix, request.after.as_deref()).await?,
         };
-        if let Some(table) = &request.table {
-            let (_, head) = self.open_snapshot(table, None).await?;
-            self.set_registrations(&head, &mut list.files, is_named, &BTreeSet::new()).await?;
-        }
-        Ok(list)
+        let files = match &request.table {
+            Some(table) => {
+                let (_, head) = self.open_snapshot(table, None).await?;
+                self.find_registrations(&head, objects, is_named, &BTreeSet::new()).await?
+            }
+            None => objects.into_iter().map(|object| describe_object(object, None)).collect(),
+        };
+        Ok(StoreFileList { files, next_after })
     }
 
     /// Replaces each directory of `change.add` by its files that the table lacks. Those include a
@@ -65,18 +72,17 @@ impl Node {
             change.remove.iter().flat_map(|path| canonicalize_registered_path(path)).collect();
         let mut skipped_paths = BTreeSet::new();
         for (AddedFile { path, .. }, prefix, _) in directories {
-            let StoreFileList { mut files, next_after } =
-                self.list_directory(&prefix, None).await?;
+            let (objects, next_after) = self.list_directory(&prefix, None).await?;
             if next_after.is_some() {
                 let message = format!("directory {path:?} has more than {MAX_PATH_COUNT} files");
                 return Err(Error::new(ErrorKind::TooLarge, message));
             }
-            if files.is_empty() {
+            if objects.is_empty() {
                 let message = format!("the store has no Parquet file under {path:?}");
                 return Err(Error::invalid_argument(message));
             }
             let (_, head) = self.open_snapshot(table, None).await?;
-            self.set_registrations(&head, &mut files, false, &removed_paths).await?;
+            let files = self.find_registrations(&head, objects, false, &removed_paths).await?;
             for StoreFile { path, registration, .. } in files {
                 match registration {
                     Some(Registration::Changed) => {
@@ -105,11 +111,16 @@ impl Node {
         Ok(self.shared.catalog.resolve_registered_paths(&[prefix.to_owned()]).await?.remove(0))
     }
 
-    async fn list_directory(&self, prefix: &str, after: Option<&str>) -> Result<StoreFileList> {
+    /// Also returns the `after` of the next page, if there is one.
+    async fn list_directory(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> Result<(Vec<ObjectMetadata>, Option<String>)> {
         let store = &*self.shared.store;
         let directory = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
         reject_table_files(store, &[directory]).await?;
-        let mut files: Vec<StoreFile> = Vec::new();
+        let mut files: Vec<ObjectMetadata> = Vec::new();
         let mut objects = store.list_after(prefix, after);
         while let Some(object) = objects.try_next().await? {
             let path = &object.path;
@@ -120,56 +131,71 @@ impl Node {
             {
                 if files.len() == MAX_PATH_COUNT {
                     let next_after = files.last().map(|file| file.path.clone());
-                    return Ok(StoreFileList { files, next_after });
+                    return Ok((files, next_after));
                 }
-                files.push(describe_object(object));
+                files.push(object);
             }
         }
-        Ok(StoreFileList { files, next_after: None })
+        Ok((files, None))
     }
 
     /// `removed_paths` count as removed. With `is_named`, a removed file counts as new.
-    async fn set_registrations(
+    async fn find_registrations(
         &self,
         head: &Snapshot,
-        files: &mut [StoreFile],
+        objects: Vec<ObjectMetadata>,
         is_named: bool,
         removed_paths: &BTreeSet<String>,
-    ) -> Result<()> {
-        let paths: Vec<String> = files.iter().map(|file| file.path.clone()).collect();
+    ) -> Result<Vec<StoreFile>> {
+        let paths: Vec<String> = objects.iter().map(|object| object.path.clone()).collect();
         let file_ids = head.find_latest_file_ids(&paths).await?;
+        let (reader, compared_size_bytes) = (self.create_reader(head), AtomicU64::new(0));
         let select_registration = async |index: usize| {
             let Some(file_id) = file_ids[index] else { return Ok(Registration::New) };
-            let record = head.get_file(file_id).await?;
-            let has_same_size = record.size_bytes == files[index].size_bytes;
-            if !head.get_removed_files().contains(file_id) && !removed_paths.contains(&paths[index])
-            {
-                return Ok(if has_same_size {
-                    Registration::Registered
-                } else {
-                    Registration::Changed
-                });
+            let record = DataFile { index: None, ..head.get_file(file_id).await? };
+            let ObjectMetadata { ref path, size_bytes, modified_at } = objects[index];
+            let has_same_size = record.size_bytes == size_bytes;
+            if head.get_removed_files().contains(file_id) || removed_paths.contains(path) {
+                let is_removed =
+                    !is_named && has_same_size && is_unchanged(reader.verify_file(&record).await)?;
+                return Ok(if is_removed { Registration::Removed } else { Registration::New });
             }
-            let is_removed = !is_named && has_same_size && self.is_unchanged(head, record).await?;
-            Ok::<_, Error>(if is_removed { Registration::Removed } else { Registration::New })
+            let reserve_bytes = || {
+                let add_size =
+                    |sum: u64| Some(sum + size_bytes).filter(|sum| *sum <= MAX_COMPARED_SIZE_BYTES);
+                compared_size_bytes
+                    .fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_size)
+                    .is_ok()
+            };
+            let is_registered = has_same_size
+                && (record.modified_at == Some(modified_at)
+                    || is_unchanged(match reserve_bytes() {
+                        true => reader.verify_file(&record).await,
+                        false => reader.verify_footer(&record).await,
+                    })?);
+            Ok::<_, Error>(if is_registered {
+                Registration::Registered
+            } else {
+                Registration::Changed
+            })
         };
-        let registrations = stream::iter(0..files.len()).map(select_registration);
+        let registrations = stream::iter(0..objects.len()).map(select_registration);
         let registrations: Vec<_> = registrations.buffered(READ_CONCURRENCY).try_collect().await?;
-        for (file, registration) in files.iter_mut().zip(registrations) {
-            file.registration = Some(registration);
-        }
-        Ok(())
-    }
-
-    /// Whether the object at the path of `record` matches its checksums.
-    async fn is_unchanged(&self, head: &Snapshot, record: DataFile) -> Result<bool> {
-        match self.create_reader(head).verify_file(&DataFile { index: None, ..record }).await {
-            Err(error) if error.kind() == ErrorKind::Corrupt => Ok(false),
-            result => result.map(|()| true),
-        }
+        let files = objects.into_iter().zip(registrations);
+        Ok(files
+            .map(|(object, registration)| describe_object(object, Some(registration)))
+            .collect())
     }
 }
 
-fn describe_object(object: ObjectMetadata) -> StoreFile {
-    StoreFile { path: object.path, size_bytes: object.size_bytes, registration: None }
+/// Whether an object has passed the `verification` of its checksums.
+fn is_unchanged(verification: Result<()>) -> Result<bool> {
+    match verification {
+        Err(error) if error.kind() == ErrorKind::Corrupt => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+fn describe_object(object: ObjectMetadata, registration: Option<Registration>) -> StoreFile {
+    StoreFile { path: object.path, size_bytes: object.size_bytes, registration }
 }

@@ -256,6 +256,7 @@ impl Writer {
                 path: path.into(),
                 size_bytes: metadata.size_bytes,
                 partition_values,
+                modified_at: Some(metadata.modified_at),
                 ..DataFile::default()
             },
         };
