@@ -15,4 +15,4 @@ or names the pool, so such a store cannot be made safe.
 **Limits.** A pool with under 1% of the free space can escape the trials at the start, although it then gets as few entries. A pool that is
 added under running nodes is noticed after a few seconds, in which two nodes that commit directly can still both win.
 
-**Test.** `minio_with_two_pools_is_refused_at_every_start`.
+**Tests.** `minio_with_two_pools_is_refused_at_every_start`. `minio_that_gets_a_second_pool_is_refused_by_a_running_node` is expected to fail.

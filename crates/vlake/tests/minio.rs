@@ -1,7 +1,7 @@
 //! The log on MinIO servers whose drives the tests change. `.ci/with-minio` puts `minio` on the path.
 
 use std::net::TcpListener;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,20 +17,24 @@ struct Server {
     endpoint: String,
 }
 
+fn spawn_minio(address: &str, directory: &Path, pools: &[&str]) -> Child {
+    Command::new("minio")
+        .args(["server", "--quiet", "--address", address])
+        .args(pools.iter().map(|pool| directory.join(pool)))
+        .envs([("MINIO_ROOT_USER", "testkey"), ("MINIO_ROOT_PASSWORD", "testsecret")])
+        .envs(["MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"].map(|it| (it, "off")))
+        .env("MINIO_CI_CD", "1")
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()
+        .expect("minio is on the path")
+}
+
 impl Server {
     fn start(pools: &[&str]) -> Self {
         let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
         let directory = TempDir::new().unwrap();
-        let process = Command::new("minio")
-            .args(["server", "--quiet", "--address", &address])
-            .args(pools.iter().map(|pool| directory.path().join(pool)))
-            .envs([("MINIO_ROOT_USER", "testkey"), ("MINIO_ROOT_PASSWORD", "testsecret")])
-            .envs(["MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"].map(|it| (it, "off")))
-            .env("MINIO_CI_CD", "1")
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .spawn()
-            .expect("minio is on the path");
+        let process = spawn_minio(&address, directory.path(), pools);
         let server = Self { process, directory, endpoint: format!("http://{address}") };
         let create_bucket = Command::new("curl")
             .args([
@@ -48,6 +52,14 @@ impl Server {
             .status();
         assert!(create_bucket.unwrap().success());
         server
+    }
+
+    async fn restart(&mut self, pools: &[&str]) {
+        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+        let address = self.endpoint.trim_start_matches("http://");
+        self.process = spawn_minio(address, self.directory.path(), pools);
+        // The store retries until the server answers.
+        self.open_store().put("restarted", "".into()).await.unwrap();
     }
 
     fn get_drive(&self, number: usize) -> PathBuf {
@@ -144,4 +156,18 @@ async fn minio_with_two_pools_is_refused_at_every_start() {
         let error = result.unwrap_err();
         assert_eq!(error.kind(), ErrorKind::InvalidArgument, "{error}");
     }
+}
+
+/// An open bug: see journal/bug-minio-with-two-pools-loses-acknowledged-appends.md.
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
+#[should_panic(expected = "the store accepts a put-if-absent")]
+async fn minio_that_gets_a_second_pool_is_refused_by_a_running_node() {
+    let mut server = Server::start(&["first{1...2}"]);
+    let store = server.open_store();
+    check_put_if_absent(&*store, &Environment::for_system(1)).await.unwrap();
+    server.restart(&["first{1...2}", "second{1...2}"]).await;
+    store.get("restarted").await.unwrap();
+    let outcome = store.put_if_absent("entry", "content".into()).await;
+    assert!(outcome.is_err(), "the store accepts a put-if-absent");
 }

@@ -246,3 +246,41 @@ async fn node_that_is_behind_a_long_gap_on_a_slow_store_neither_answers_nor_fill
         assert_eq!(error_kind, Some(ErrorKind::Corrupt), "{head_id}");
     }
 }
+
+/// Copies a table of 10 entries up to entry 4, and tries commits for `pause`.
+async fn check_paused_copy(has_other_objects: bool, pause: Duration) {
+    let (original, copy) = (Fixture::new().await, Fixture::new().await);
+    let writer = original.start_node().await;
+    for id in 2..=10 {
+        writer.append(&[id]).await;
+    }
+    let mut paths = original.list_paths("").await;
+    paths.retain(|path| has_other_objects && !path.contains("/log/"));
+    for path in paths.into_iter().chain((1..=4).map(format_entry_path)) {
+        copy.store.put(&path, original.store.get(&path).await.unwrap()).await.unwrap();
+    }
+    let node = copy.start_node().await;
+    for delay in [Duration::ZERO, pause] {
+        sleep(delay).await;
+        assert!(commit_delete(&node).await.is_some(), "the node commits to a partial copy");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_pauses_briefly_takes_no_commit() {
+    check_paused_copy(true, Duration::from_secs(30)).await;
+}
+
+/// An open bug: see journal/bug-table-copy-into-running-store-is-damaged.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node commits to a partial copy")]
+async fn copy_that_pauses_for_over_a_minute_takes_no_commit() {
+    check_paused_copy(true, Duration::from_secs(90)).await;
+}
+
+/// An open bug: see journal/bug-table-copy-into-running-store-is-damaged.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node commits to a partial copy")]
+async fn copy_that_writes_the_log_first_takes_no_commit() {
+    check_paused_copy(false, Duration::ZERO).await;
+}
