@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
 
 use vlake_catalog::{DataFile, Snapshot};
 use vlake_core::{Error, Result, RowIdRef};
@@ -28,10 +29,31 @@ impl Writer {
         }
         let mut earlier_paths = skipped_paths.clone();
         plan.removed_files.values().for_each(|file| _ = earlier_paths.remove(&*file.path));
-        // Added rows with the same ids may succeed those of another removed file.
-        let compares_vectors =
-            plan.removed_files.values().any(|file| !skipped_paths.contains(&*file.path))
-                && earlier_paths.len() < skipped_paths.len();
+        // Ids suffice only if every removed row has a successor. Otherwise an added id may be another file's.
+        if self.find_unmatched_file(head, plan, false, |_| true).await?.is_none() {
+            return Ok(());
+        }
+        let is_skipped = |path: &str| skipped_paths.contains(path) || !earlier_paths.is_empty();
+        let Some(path) = self.find_unmatched_file(head, plan, true, is_skipped).await? else {
+            return Ok(());
+        };
+        let skipped_path = skipped_paths.get(&*path).or(earlier_paths.first());
+        let skipped_path = skipped_path.expect("is_skipped has selected the file");
+        Err(Error::invalid_argument(format!(
+            "an added directory holds the removed file {skipped_path:?} with unchanged content, and \
+             the other added files may lack rows of {path:?}. Also name {skipped_path:?} to register \
+             it again, or name only the new files instead of the directory to leave it out"
+        )))
+    }
+
+    /// The path of the first selected removed file that is lost, or has a live row that the added files lack.
+    async fn find_unmatched_file(
+        &self,
+        head: &Snapshot,
+        plan: &ReplacementPlan,
+        compares_vectors: bool,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> Result<Option<Arc<str>>> {
         let mut added_keys = Vec::new();
         for file in &plan.files {
             added_keys.extend(self.read_row_keys(head, file, compares_vectors, |_, _| true).await?);
@@ -47,8 +69,9 @@ impl Writer {
         };
         let mut deletion_vectors = plan.read_deletion_vectors(head).await?;
         for (&file_id, file) in &plan.removed_files {
-            let skipped_path = skipped_paths.get(&*file.path).or(earlier_paths.first());
-            let Some(skipped_path) = skipped_path else { continue };
+            if !is_selected(&file.path) {
+                continue;
+            }
             let deleted_rows = deletion_vectors.remove(&file_id).unwrap_or_default();
             let snapshot = head.clone();
             let is_live = move |row, id: RowIdRef<'_>| {
@@ -59,16 +82,10 @@ impl Writer {
                 keys => keys?.into_iter().all(&mut match_key),
             };
             if !is_matched {
-                return Err(Error::invalid_argument(format!(
-                    "an added directory holds the removed file {skipped_path:?} with unchanged \
-                     content, and the other added files may lack rows of {:?}. Also name \
-                     {skipped_path:?} to register it again, or name only the new files instead of \
-                     the directory to leave it out",
-                    file.path
-                )));
+                return Ok(Some(file.path.clone()));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Hashes the id of each selected row with the Hive partitions of `file`, because ids may repeat

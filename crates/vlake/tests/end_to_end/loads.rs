@@ -267,26 +267,24 @@ fn vector_column_of_the_type_null_is_skipped() {
 #[test]
 fn replacement_registers_a_rewritten_file_under_every_spelling() {
     for prefix in ["raw", "./raw/a.parquet", "."] {
-        for new_ids in [10..30, 30..40] {
+        for (new_ids, is_compaction) in [(10..30, true), (10..30, false), (30..40, false)] {
             let server = Server::start(&[]);
             server.create_table(4);
             let old_path = server.write_file("store/raw/a.parquet", encode_rows(10..20));
             server.write_file("store/raw/b.parquet", encode_rows(20..30));
             server.run_json_command("add-files t raw");
-            let content = encode_rows(new_ids.clone());
+            let old_vectors = [10, 20].map(|seed| generate_vectors(seed, 10, 4)).concat();
+            let content = match is_compaction {
+                true => encode_parquet(&create_rows(10, &old_vectors)),
+                false => encode_rows(new_ids.clone()),
+            };
             let has_same_size = content.len() as u64 == old_path.metadata().unwrap().len();
             assert_eq!(has_same_size, new_ids.start == 30);
             fs::write(old_path, content).unwrap();
-            if !has_same_size {
-                expect_failure(
-                    server.run_command("add-files t raw"),
-                    1,
-                    &["raw/a.parquet", "changed"],
-                );
-            }
+            expect_failure(server.run_command("add-files t raw"), 1, &["raw/a.parquet", "changed"]);
             let line =
                 format!("add-files t {prefix} --remove raw//a.parquet --remove raw/b.parquet");
-            if has_same_size && !prefix.ends_with(".parquet") {
+            if !is_compaction && !prefix.ends_with(".parquet") {
                 // The new file lacks the rows of the unchanged one, which an export may have kept.
                 expect_failure(server.run_command(&line), 1, &["raw/b.parquet", "unchanged"]);
                 fs::remove_file(server.get_directory().join("store/raw/b.parquet")).unwrap();
