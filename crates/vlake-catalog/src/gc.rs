@@ -11,6 +11,7 @@ use vlake_core::{Deadline, ErrorKind, Result, SnapshotId};
 
 use crate::age::Ages;
 use crate::command::Change;
+use crate::head::Head;
 use crate::lifecycle::DroppedTable;
 use crate::objects::REQUEST_CONCURRENCY;
 use crate::paths::{BUCKET_SNAPSHOT_COUNT, Namespace, Scope, find_file_object_kind};
@@ -86,7 +87,6 @@ impl Table {
         let head = self.inner.head.get();
         let ages = self.read_ages(head.id).await?;
         self.delete_objects(ages.leases.expired_paths.clone()).await?;
-        self.find_dropped_tables(&mut collector, head.get_lifecycle_snapshot()).await?;
         let (mut deleted_count, mut idle_time) = (0, Duration::MAX);
         if let Some(head) = &head.snapshot {
             let swept_fence = *collector.swept_fence.get_or_insert(head.get_fence());
@@ -102,6 +102,8 @@ impl Table {
                 idle_time = self.estimate_time_until_expiry(&ages, &head).await?;
             }
         }
+        // After the sweep, so that the loss of an old entry does not stop that.
+        self.find_dropped_tables(&mut collector, &head).await?;
         deleted_count += self.empty_dropped_tables(&mut collector, &ages).await?;
         metrics::counter!("vlake_gc_rounds_total").increment(1);
         metrics::counter!("vlake_gc_deleted_objects_total").increment(deleted_count);
@@ -254,12 +256,14 @@ impl Table {
         self.delete_objects(garbage).await
     }
 
-    async fn find_dropped_tables(&self, collector: &mut Collector, last: SnapshotId) -> Result<()> {
-        let (mut id, mut found) = (last, Vec::new());
+    /// Reads only the drops. Each creation but the first directly follows one.
+    async fn find_dropped_tables(&self, collector: &mut Collector, head: &Head) -> Result<()> {
+        let last = head.get_lifecycle_snapshot();
+        let (mut id, mut found) = (last - u64::from(head.snapshot.is_some()), Vec::new());
         while id > collector.lifecycle_snapshot {
-            let (_, previous_id, dropped) = self.read_lifecycle_entry(id).await?;
+            let (_, created_snapshot, dropped) = self.read_lifecycle_entry(id).await?;
             found.extend(dropped);
-            id = previous_id;
+            id = created_snapshot.saturating_sub(1);
         }
         collector.dropped_tables.extend(found);
         collector.lifecycle_snapshot = last;

@@ -142,7 +142,11 @@ impl Table {
         while id > 0 {
             let (key, previous_id, _) = self.read_lifecycle_entry(id).await?;
             let path = paths::format_key_pointer_path(self.get_name(), key.key);
-            if self.read_pointer(&key).await? == Some(id) {
+            let pointer = match self.read_pointer(&key).await {
+                Err(error) if error.is_damage() => None,
+                pointer => pointer?,
+            };
+            if pointer == Some(id) {
                 store.sync(&path).await?;
                 break;
             }

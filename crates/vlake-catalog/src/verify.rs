@@ -67,6 +67,11 @@ impl Table {
             }
             head => head?,
         };
+        // A drop reads this entry, however long ago it has expired.
+        match self.read_lifecycle_entry(head.get_created_snapshot()).await {
+            Err(error) if error.is_damage() => problems.push(error.to_string()),
+            result => drop(result?),
+        }
         problems.extend(restore_file_list(&self.inner.log, head.get_state()).await?);
         let (snapshot, damaged_paths) = (head.get_id(), BTreeSet::new());
         let mut report = VerifyReport { snapshot, object_count: 0, problems, damaged_paths };
@@ -90,7 +95,10 @@ impl Table {
                     }
                 }
                 Err(error) if has_expired && error.kind() == ErrorKind::ObjectNotFound => continue,
-                Err(error) if error.is_damage() => report.problems.push(error.to_string()),
+                Err(error) if error.is_damage() => {
+                    let problem = Some(error.to_string());
+                    report.problems.extend(problem.filter(|it| !report.problems.contains(it)));
+                }
                 Err(error) => return Err(error),
             }
             return Ok(report);

@@ -182,9 +182,10 @@ async fn backup_starts_after_a_lost_object_of_the_log_that_only_earlier_snapshot
             let restored = copy.copy_objects().await.start_node(&[Role::Query], 6).await;
             let expected = history.clone().split_off(&report.oldest_snapshot);
             assert_eq!(restored.read_history().await.expect(&path), expected, "{path}");
-            // A checkpoint keeps its side objects, in case its root gets damaged.
+            // A checkpoint keeps its side objects, in case its root gets damaged, and a drop reads entry 1.
             let problems = restored.node.verify_table(TABLE).await.unwrap().problems;
-            assert!(problems.iter().all(|it| it.contains(".change")), "{path}: {problems:?}");
+            let is_still_used = path.ends_with(".change") || path == format_entry_path(1);
+            assert!(problems.iter().all(|it| is_still_used && it.contains(&path)), "{problems:?}");
             restored.node.stop().await;
         }
         // The repair of the table needs it.

@@ -2,6 +2,7 @@
 
 mod backup;
 mod backup_damage;
+mod log_damage;
 mod purge;
 mod repair;
 mod support;
