@@ -11,6 +11,7 @@
 
 **Cost.** One more request for a creation. An attempt to create a table that the node has open now skips all these requests.
 
-**Still open.** An object that is stored after the creation hides the table in the same way. Finding such tables would take a request for
-each object at the top of the store, in each poll, or a registry of tables. Neither was tried.
-`test_table_is_listed_after_an_object_with_its_name_is_stored` in `python/tests/test_minio.py` is expected to fail.
+**An object that is stored later** hid the table in the same way. So on MinIO each table also has the empty object `_tables/TABLE`, which its creation writes, or the
+first node that lists it. That costs a put for each table and one more listing in each poll. Probing every object at the top of the store was rejected, because a
+bucket can have any number of them. A table that no node of this release has listed before the object was stored is found only when a call names it.
+Test: `test_table_is_listed_after_an_object_with_its_name_is_stored` in `python/tests/test_minio.py`.

@@ -11,7 +11,6 @@ import vlake
 
 
 @pytest.mark.skipif(S3_ENDPOINT is None, reason="needs .ci/with-minio")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MinIO omits the directory")
 def test_table_is_listed_after_an_object_with_its_name_is_stored(monkeypatch):
     for variable, value in S3_VARIABLES.items():
         monkeypatch.setenv(variable, value)

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::RemoteHandle;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::RwLock;
@@ -21,6 +22,10 @@ use crate::{
     AttributeDefinition, CatalogOptions, IdempotencyKey, Snapshot, Table, TableSettings, paths,
     peers,
 };
+
+/// MinIO leaves a directory out of a listing if an object has the same path. So there, each table also
+/// has an empty object of its name in this directory.
+const NAME_DIRECTORY: &str = "_tables";
 
 /// The tables of one store. Cheap to clone.
 #[derive(Clone)]
@@ -147,7 +152,9 @@ impl Catalog {
         if self.find_open_table(name).is_none_or(|table| table.get_cached_head().is_err()) {
             self.check_foreign_objects(name).await?;
         }
-        self.insert_table(name).commit_creation(settings, attributes, key).await
+        let snapshot = self.insert_table(name).commit_creation(settings, attributes, key).await?;
+        self.record_name(name).await;
+        Ok(snapshot)
     }
 
     /// Fails if the paths that a new table `name` would manage hold an object, but no log.
@@ -266,13 +273,39 @@ impl Catalog {
         tables
     }
 
+    /// After a failure, the next listing of the tables records it.
+    async fn record_name(&self, name: &str) {
+        let (store, path) = (&self.inner.objects.store, format!("{NAME_DIRECTORY}/{name}"));
+        if store.has_blocking_reads()
+            && let Err(error) = store.put_if_absent(&path, Bytes::new()).await
+        {
+            tracing::debug!(path, %error, "cannot record the name of a table");
+        }
+    }
+
+    async fn list_recorded_names(&self) -> Result<BTreeSet<String>> {
+        let store = &self.inner.objects.store;
+        if !store.has_blocking_reads() {
+            return Ok(BTreeSet::new());
+        }
+        let objects = store.list_all(NAME_DIRECTORY).await?;
+        Ok(objects.iter().filter_map(|it| Some(it.path.split_once('/')?.1.to_owned())).collect())
+    }
+
     async fn open_all_logs(&self) -> Result<()> {
-        let names = self.inner.objects.store.list_directories("").await?;
+        let directories = self.inner.objects.store.list_directories("");
+        let (mut names, recorded_names) =
+            future::try_join(directories, self.list_recorded_names()).await?;
+        let recorded_names = &recorded_names;
+        names.retain(|name| !recorded_names.contains(name));
+        names.extend(recorded_names.iter().cloned());
         let open = |name: String| async move {
             match self.open_log(&name).await {
-                Err(error) if error.kind() != ErrorKind::TableNotFound => Err(error),
-                _ => Ok(()),
+                Ok(_) if !recorded_names.contains(&name) => self.record_name(&name).await,
+                Err(error) if error.kind() != ErrorKind::TableNotFound => return Err(error),
+                _ => {}
             }
+            Ok(())
         };
         stream::iter(names).map(open).buffered(REQUEST_CONCURRENCY).boxed().try_collect().await
     }
