@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde_json::{Value, json};
 use tokio::time::sleep;
-use vlake_api::{BackupResponse, RowFormat, SearchRequest, TableStatus};
+use vlake_api::{BackupResponse, RowFormat, SearchRequest, SearchResult, TableStatus};
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::{Environment, Result, RowId};
 use vlake_node::{Node, NodeOptions};
@@ -128,6 +128,15 @@ pub fn format_email(id: i64) -> String {
     format!("person-{id}@example.com")
 }
 
+/// `result` is that of a search for the vector of id 1.
+fn check_row(result: &SearchResult) {
+    let RowId::Int64(id) = result.id else { panic!("id {:?} is no integer", result.id) };
+    let differences = create_vector(id).into_iter().zip(create_vector(1)).map(|(a, b)| a - b);
+    let distance: f64 = differences.map(|it| f64::from(it).powi(2)).sum();
+    assert!((result.distance - distance).abs() < 1e-4, "id {id}: {}", result.distance);
+    assert_eq!(result.columns.as_ref().unwrap().parse().unwrap()["email"], format_email(id));
+}
+
 pub fn encode_rows(ids: Range<i64>) -> Bytes {
     let create_row = |id| json!({"id": id, "vector": create_vector(id), "email": format_email(id)});
     json!({"rows": ids.map(create_row).collect::<Vec<Value>>()}).to_string().into()
@@ -194,15 +203,20 @@ impl TestNode {
         self.node.back_up_table(TABLE, destination.0.clone(), |_| Ok(())).await
     }
 
-    /// Also searches the index of each snapshot.
+    /// Also searches the index of each snapshot, and checks the vector and the column of each row.
     pub async fn read_history(&self) -> Result<History> {
         let (status, mut history) = (self.node.get_table_status(TABLE).await?, History::new());
         for id in status.oldest_snapshot..=status.snapshot {
             let request =
                 SearchRequest { snapshot: Some(id), ..SearchRequest::new(create_vector(1), 1000) };
-            self.node.search(TABLE, SearchRequest { k: 10, ..request.clone() }).await?;
             let response =
-                self.node.search(TABLE, SearchRequest { exact: true, ..request }).await?;
+                self.node.search(TABLE, SearchRequest { k: 10, ..request.clone() }).await?;
+            let has_rows = !response.results.is_empty();
+            // Before its first file, a table has no column.
+            let columns = Vec::from_iter(has_rows.then(|| "email".to_owned()));
+            let request = SearchRequest { exact: true, columns, ..request };
+            let response = self.node.search(TABLE, request).await?;
+            response.results.iter().for_each(check_row);
             let mut ids: Vec<RowId> = response.results.into_iter().map(|it| it.id).collect();
             ids.sort();
             history.insert(id, ids);
