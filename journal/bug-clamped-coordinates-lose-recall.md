@@ -8,8 +8,6 @@
 
 **Fix.** A search whose query or results lie beyond a tenth of that limit scans the covered files exactly.
 
-**What remains.** Under `dot`, a search sees a clamped row only if its sign vector scores high. If a table has just a few such rows and none of them does, the search can miss one whose true score is high.
-
-**Cost.** Each such search costs as much as one with `exact`. Under `dot`, one such row is a result of about half of all searches, until it is deleted.
+**Cost.** Each such search costs as much as one with `exact`. Under `dot`, a few such rows [no longer cause it](bug-one-large-row-makes-searches-take-seconds.md).
 
 **Test.** `appended_rows_beyond_the_range_of_the_coordinates` in `vlake-node`.

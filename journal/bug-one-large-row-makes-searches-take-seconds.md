@@ -1,12 +1,17 @@
-# Open: under dot, one row with a norm of 1e13 makes searches take seconds
+# Under dot, one row with a norm of 1e13 made searches take seconds
 
 **Found by** an independent tester of the recall fixes (a model).
 
-**Symptom.** One such row is appended to 400,000 unit rows of 256 dimensions, on a store with S3's latency. The searches of eight clients then take a median of 6 s, where 081f52b takes 17 ms. None fails, and recall holds.
+**Symptom.** One such row was appended to 400,000 unit rows of 256 dimensions, on a store with S3's latency. The searches of eight clients then took a median of 6 s, where 081f52b took 17 ms. None failed, and recall held.
 
-**Cause.** It is the cost of [the fix for clamped coordinates](bug-clamped-coordinates-lose-recall.md). A search that has a result beyond the range of the coordinates scans all data files, and under `dot` such a
-row is a result of about half of all queries.
+**Cause.** It was the cost of [the fix for clamped coordinates](bug-clamped-coordinates-lose-recall.md). Clamping each coordinate turned a row into its sign vector, whose score says little about the true one. So a search with such a
+result scanned all data files, and under `dot` that row is a result of about half of all queries.
 
-**State.** No fix has been tried. Undoing the exact scan would bring back a recall of 0.05 on tables with many such rows. Rescoring only the clamped rows would suffice if the index listed them all. Deleting the row ends the scans.
+**Fix.** A long point is scaled to the norm of 1e12, and keeps its direction. Under `dot` its score then has the right sign, and exceeds those of the usual rows whenever the true one does. A search rescores only such results from the
+data files. It scans exactly only if its tenth result is that large too, or if an earlier release has trained the model, which is [rebuilt](bug-upgraded-dot-index-misses-longer-rows.md).
+That also finds a clamped row whose sign vector scored low and whose true score was high.
 
-**Test.** `one_row_beyond_the_range_of_the_coordinates_causes_no_exact_scan` in `vlake-node` is an expected failure: 49% of its searches read the store.
+**Cost.** One store read for each such row, until its vector leaves the cache. The limit for the exact scan under `dot` fell from a score of 1e11 to one of 1e9, now of the tenth result.
+
+**Tests.** In `vlake-node`, 49% of the searches of `one_row_beyond_the_range_of_the_coordinates_causes_no_exact_scan` read the store, and now 2% do.
+`few_rows_beyond_the_range_of_the_coordinates_are_ordered_by_their_true_scores` has six such rows, and a `k` of 1, 3 and 10.

@@ -1,26 +1,48 @@
-# Open: queries on a rare direction that is no axis have a recall of 0.84 to 0.90
+# Queries on a rare direction that is no axis had a recall of 0.65 to 0.90
 
 **Found by** an independent tester of the recall fixes (a model).
 
-**Symptom.** 300,000 embeddings of 128 dimensions are searched under `cosine`. Each of 24 random directions is in 20 rows with a weight of 0.5, and a query is an ordinary row plus 1.5 times one of them.
-Recall is 0.87 to 0.89 while the status reports 0.998; 081f52b has 0.68. Query weights of 1 and 2 have 0.95 to 0.98, and 0.5 and 3 over 0.99.
+**Symptom.** 300,000 embeddings of 128 dimensions were searched under `cosine`. Each of 24 random directions was in 20 rows with a weight of 0.5, and a query was an ordinary row plus 1.5 times one of them.
+Recall was 0.87 to 0.89 while the status reported 0.998; 081f52b had 0.68. The table of [the earlier bug](bug-rare-dimension-queries-lose-recall.md) had 0.84 under `l2` and 0.90 under `dot` if it was rotated.
+A sweep over both weights found such losses on every kind of table that it tried.
 
-The table of [the earlier bug](bug-rare-dimension-queries-lose-recall.md) fails too if it is rotated and the queries have three times the rows' value: 0.84 under `l2`, and 0.90 under `dot`. The monitor raised the first to 0.92.
+**Cause.** There were two.
 
-**Cause.** The missed rows are in cells that the search does not scan. They hardly move their cells' means, and are too near their centroids to be extreme rows. Only the statistics of single axes make
-a search scan all cells, and those do not see a direction.
+- The missed rows were in cells that the search did not scan. They hardly move their cells' means, and are too near their centroids to be extreme rows. Only the statistics of single axes made a search scan all cells.
+- In a wide table most of such a direction lies outside the scan space. The bound allowed for that only in rows with four times the typical squared norm there, and pruned the others.
 
-**Failed attempt.** A search already scans more cells if its results lie unusually far above theirs (the *surprise* in `cell_ranks.rs`). That does not tell these queries from others: its median is 3.2 and 1.4
-on the two tables, and 3.4 on an ordinary one.
+**Fix.** Nothing in the index tells whether such rows exist, so a search assumes that they do.
 
-| Check of heavy tails | Embeddings | Rotated table |
+| Step | Rule |
+| --- | --- |
+| Measure | The query's *unexplained part* is what its angle to the nearest centroid has beyond that of the cluster's rows. That works under every metric. The distance of the results gives a second estimate, and the larger one counts |
+| Clusters | A query with a large such part opens all, up to the limit for uncertain queries |
+| Cells | A cell is scanned if a row that extends 1.25 of its radii along that part would reach the k-th score. A result far above its cell raises that length, up to twice |
+| Bound | A row is an outlier from 1.5 times the typical squared norm outside the scan space. For the other rows, the bound grows by 0.9 of what they can gain there. An index node rebuilds an older projected model once, and the bound is wider until then |
+
+The table has the lowest recall of a sweep, with 100 queries for each pair of weights: 0.5 to 3 in the query, and 0.15 to 1.2 in the rows. The constants were chosen on these tables, and the last column
+is from runs with values near the final ones, on tables of other sizes.
+
+| Table | Before | After |
 | --- | --- | --- |
-| As it is | 0.855 | 0.831 |
-| With a limit of 1,000 instead of 15 on its factor | 0.855 | 0.831 |
-| The same, and three times as sensitive | 0.904 | 0.857 |
-| Requiring all cells of the opened clusters | 0.998 | 0.998 |
+| Embeddings with topics, 128 dimensions, `cosine` | 0.878 | 0.991 |
+| Rank 12 in 128 dimensions, `l2` | 0.653 | 0.986 |
+| The same under `dot` | 0.800 | 0.982 |
+| The benchmarks' rows, 64 dimensions, `cosine` | 0.818 | 0.983 |
+| The same with 768 dimensions | 0.804 | 0.956 |
 
-**State.** The last line is a fix, but it would apply to every query that is far from all rows. A cross-modal search of 3 million rows would scan about twenty times the rows, and the cost would grow with the table.
-It was not adopted. A cheaper one needs a description of each cell's unusual rows, and so a new index format. `exact` finds the rows.
+**Failed attempts.**
 
-**Tests.** `query_on_a_rare_concept_finds_the_embeddings_that_have_it` and `query_in_a_rare_direction_finds_rows_that_are_otherwise_usual` in `vlake-index`, as expected failures.
+| Attempt | Result |
+| --- | --- |
+| A more sensitive check of heavy tails (the *surprise* in `cell_ranks.rs`) | 0.904 and 0.857 on the reported tables. It does not tell these queries from ordinary ones |
+| A share of all cells that grows with the novelty | All cells already for a query weight of 0.75, and yet 0.95 under `dot` with unequal norms, where distances show no novelty |
+| The distance from the nearest centroid, in radii | 0.82 on the benchmarks' rows. Distances between unit vectors are bounded, and wide clusters leave no room above the usual one |
+| A wider bound alone, with the old limit for outliers | 0.974, and a cross-modal search of 768 dimensions refined a third of the table |
+
+**Cost.** A cross-modal query is an ordinary row plus a direction that the rows lack, so it cannot be told from these queries, and pays the most.
+
+**What remains.** A search still opens only 4,096 clusters unless its results come from the later ones. With 25,000 small clusters, which stand for 50 million rows, the reported queries have 0.953.
+Opening all would make each cross-modal search scan about half of a table of any size. A cheaper fix needs a description of each cluster's unusual rows, and so a new index format.
+
+**Tests.** In `vlake-index`, the tests whose names contain `rare_concept` or `rare_direction`. The one with 25,000 clusters is an expected failure, because these tests require 0.985.

@@ -31,7 +31,7 @@ The extreme rows are derived from the factors in a scan section whenever it is o
 **Failed attempt.** Extreme rows and uncertain clusters alone fixed the reported table, but gave 0.90 under `dot` on 1.2 million rows of rank 24 with a rare value of 2. Such rows are
 only two deviations farther from their centroid than others, so half of them are not extreme. The third line of the table fixes that.
 
-**What remains.** That line sees only the table's own axes. After a random rotation, the same kind of table with 1.2 million rows has 0.97 to 0.997 under the three metrics, and [other weights have 0.84](bug-rare-concept-queries-lose-recall-on-embeddings.md). And above 4,096 clusters, an
+**What remains.** That line sees only the table's own axes. After a random rotation, the same kind of table with 1.2 million rows has 0.97 to 0.997 under the three metrics, and other weights had 0.84 until [a later fix](bug-rare-concept-queries-lose-recall-on-embeddings.md). And above 4,096 clusters, an
 uncertain query does not open all. With 25,000 small clusters, 40 short rows gave 0.91 under a fixed limit and 0.999 under the growing one. Three such rows gave 0.98, because a search often meets none of them.
 
 **Cost.** Up to 2% more memory for scan sections. The time is in [the next entry](bug-mean-query-on-topic-vectors-loses-recall.md#cost), for all fixes of recall together.

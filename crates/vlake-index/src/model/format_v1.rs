@@ -53,6 +53,7 @@ impl Model {
             bit_count: if dimension < 192 { 2 } else { 1 },
             projection: projection.map(upgrade_projection),
             row_rotation: None,
+            is_before_v3: true,
         };
         let upgrade_branch =
             |Branch { center, radius, clusters, point_count, squared_error_sum }| {

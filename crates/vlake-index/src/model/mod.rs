@@ -16,8 +16,8 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
-use vlake_core::envelope::Format;
-use vlake_core::{Error, Result};
+use vlake_core::envelope::{Format, read_version};
+use vlake_core::{Error, Metric, Result};
 use vlake_vector::{CodeMatrix, DIMENSION_ALIGNMENT, ScaledCode};
 
 pub use self::encode::SourceRow;
@@ -31,7 +31,7 @@ use self::tree::MIN_GROUPED_CLUSTER_COUNT;
 use crate::run::DetailKind;
 use crate::{ClusterId, Entries, ShardId};
 
-const FORMAT: Format = Format { name: "index model", magic: *b"VLMD", version: 2 };
+const FORMAT: Format = Format { name: "index model", magic: *b"VLMD", version: 3 };
 
 /// The highest [`IndexOptions::precision`].
 pub const MAX_PRECISION: u8 = 2;
@@ -163,8 +163,9 @@ impl Model {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let model = Some(FORMAT.decode_or_upgrade(bytes, format_v1::Model::upgrade)?)
-            .filter(Self::is_consistent);
+        let mut model = FORMAT.decode_or_upgrade(bytes, format_v1::Model::upgrade)?;
+        model.transform.scan_space.is_before_v3 = read_version(bytes) < Some(3);
+        let model = Some(model).filter(Self::is_consistent);
         model.ok_or_else(|| Error::corrupt("index model has parts that do not fit together"))
     }
 
@@ -214,7 +215,7 @@ impl Model {
 
     /// Whether a branch of the mean size has groups.
     pub(crate) fn has_groups(&self) -> bool {
-        !self.is_outdated()
+        !self.has_version_1()
             && self.get_cluster_count() >= MIN_GROUPED_CLUSTER_COUNT * self.branches.len()
     }
 
@@ -255,9 +256,21 @@ impl Model {
             / point_count as f64
     }
 
-    /// Whether the model has format version 1, whose codes are less safe than those of a rebuild.
+    /// Whether the model's codes are less safe than those of a rebuild, so that searches must read more.
     pub fn is_outdated(&self) -> bool {
+        let space = &self.transform.scan_space;
+        self.has_version_1()
+            || self.may_omit_outlying_clusters()
+            || space.is_before_v3 && space.projection.is_some()
+    }
+
+    fn has_version_1(&self) -> bool {
         self.transform.scan_space.row_rotation.is_none()
+    }
+
+    /// Before format version 3, a row's norm alone did not make its cluster an outlying one.
+    pub(crate) fn may_omit_outlying_clusters(&self) -> bool {
+        self.transform.metric == Metric::Dot && self.transform.scan_space.is_before_v3
     }
 
     /// The detail that every row of a base run has at least.

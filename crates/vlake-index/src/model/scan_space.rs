@@ -25,7 +25,8 @@ const MIN_SAMPLE_ROW_COUNT: usize = 1024;
 pub(super) const MAX_SAMPLE_ROW_COUNT: usize = 8192;
 const PROJECTION_BATCH_ROW_COUNT: usize = 32;
 /// A row is an outlier if it has this many times the typical squared norm outside the scan space.
-const OUTLIER_RATIO: f32 = 4.0;
+const OUTLIER_RATIO: f32 = 1.5;
+const OUTLIER_RATIO_BEFORE_V3: f32 = 4.0;
 /// A share that no error of the 8-bit axes reaches, and that is too small to change a bound.
 const MIN_OUTSIDE_SHARE: f32 = 0.01;
 
@@ -37,6 +38,9 @@ pub(crate) struct ScanSpace {
     pub(super) projection: Option<Projection>,
     /// From the axes of the cells' codes to those of the rows' codes. Format version 1 has none.
     pub(super) row_rotation: Option<Rotation>,
+    /// Whether the model has a format version below 3. An earlier release may then have encoded its rows.
+    #[serde(skip)]
+    pub is_before_v3: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -65,7 +69,7 @@ impl ScanSpace {
         let has_two_bits = dimension < MIN_CODE_BIT_COUNT || is_precise;
         let bit_count = if has_two_bits && ScanCodec::is_valid(dimension, 2) { 2 } else { 1 };
         let row_rotation = Some(Rotation::new(dimension, !seed));
-        Self { dimension, bit_count, projection: None, row_rotation }
+        Self { dimension, bit_count, projection: None, row_rotation, is_before_v3: false }
     }
 
     /// Returns the subspace in which the residuals of `points` vary most, or `self` if none is much
@@ -169,8 +173,12 @@ impl ScanSpace {
         self.projection.as_ref().is_some_and(|typical| {
             let squared_norm = residual.compute_squared_norm();
             let limit = typical.outside_squared_norm.max(typical.outside_share * squared_norm);
-            self.measure_outside(squared_norm, coordinates) > OUTLIER_RATIO * limit
+            self.measure_outside(squared_norm, coordinates) > self.get_outlier_ratio() * limit
         })
+    }
+
+    pub fn get_outlier_ratio(&self) -> f32 {
+        if self.is_before_v3 { OUTLIER_RATIO_BEFORE_V3 } else { OUTLIER_RATIO }
     }
 
     /// Returns the coordinates of `point` as a row, on the axes of the cells' codes.

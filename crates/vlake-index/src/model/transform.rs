@@ -5,7 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 use vlake_core::{MAX_DIMENSION, Metric};
-use vlake_vector::{DIMENSION_ALIGNMENT, Rotation, ScanCodec, compute_dot_f64, vectorize};
+use vlake_vector::{
+    DIMENSION_ALIGNMENT, Rotation, ScanCodec, compute_dot, compute_dot_f64, vectorize,
+};
 
 use super::scan_space::{MAX_SAMPLE_ROW_COUNT, ScanSpace};
 use super::tails::{Tails, compute_shares};
@@ -13,10 +15,11 @@ use super::tails::{Tails, compute_shares};
 /// The greatest length at which a cosine query is searched.
 pub(crate) const MAX_STRETCH: f32 = 4.0;
 const MEDIAN_SAMPLE_ROW_COUNT: usize = 255;
-/// Larger coordinates are clamped, so that squares stay finite in `f32`.
-const MAX_COORDINATE: f64 = 1e12;
-/// A point with a clamped coordinate has ten times this norm, at least.
-pub(crate) const MAX_RELIABLE_NORM: f64 = MAX_COORDINATE / 10.0;
+/// A longer point is clamped to this norm, so that squares stay finite in `f32`. It keeps its direction.
+/// Before format version 3, each coordinate was clamped instead.
+const MAX_NORM: f64 = 1e12;
+/// A clamped point has ten times this norm, at least.
+pub(crate) const MAX_RELIABLE_NORM: f64 = MAX_NORM / 10.0;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Transform {
@@ -49,6 +52,11 @@ impl DistanceScale {
     /// The inverse of [`Self::get_distance`].
     pub fn get_score(&self, distance: f64) -> f64 {
         (self.offset - distance) / self.factor
+    }
+
+    /// What a row's score gains for each unit that it moves along a part of the query with `norm` in the point space.
+    pub fn compute_score_slope(&self, norm: f32) -> f32 {
+        2.0 * norm / self.point_factor
     }
 
     /// In the point space. Under dot, as if the query and the row had the typical norm.
@@ -144,17 +152,20 @@ impl Transform {
         let mut points = vec![0.0; vectors.len() * point_dimension];
         for (vector, point) in vectors.zip(points.chunks_exact_mut(point_dimension)) {
             let factor = get_normalization(self.metric, vector);
-            vectorize(
-                #[inline(always)]
-                || {
-                    for ((output, &value), &center) in
-                        point.iter_mut().zip(vector).zip(&self.center)
-                    {
-                        let value = (f64::from(value) * factor - f64::from(center)) * self.scale;
-                        *output = value.clamp(-MAX_COORDINATE, MAX_COORDINATE) as f32;
-                    }
-                },
-            );
+            let offsets = (vector.iter().zip(&self.center))
+                .map(|(&value, &center)| f64::from(value) * factor - f64::from(center));
+            let scale_offsets = |point: &mut [f32], scale: f64| {
+                let pairs = point.iter_mut().zip(offsets.clone());
+                vectorize(
+                    #[inline(always)]
+                    || pairs.for_each(|(output, offset)| *output = (offset * scale) as f32),
+                );
+            };
+            scale_offsets(point, self.scale);
+            if f64::from(compute_dot(point, point)) > MAX_NORM * MAX_NORM {
+                let squared_norm: f64 = offsets.clone().map(|offset| offset * offset).sum();
+                scale_offsets(point, MAX_NORM / squared_norm.sqrt());
+            }
             self.rotation.apply(point);
         }
         points

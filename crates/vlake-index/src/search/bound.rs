@@ -19,6 +19,10 @@ const ROUNDING_ERROR_FACTOR: f32 = 4.0;
 /// scan dimension.
 const MAX_OUTSIDE_NORM_RATIO: f32 = 0.4;
 
+/// The bound allows for this share of the most that a row which is no outlier can gain outside the scan space.
+/// The margin for the code's error covers the rest.
+const OUTSIDE_GAIN_SHARE: f32 = 0.9;
+
 /// The rows of a tight cell share their error, and so do queries with a common offset. One failure of the
 /// bound can then cost a class of queries all its results, so it gets up to this many more deviations.
 const SHARED_ERROR_DEVIATION_COUNT: f32 = 1.5;
@@ -130,6 +134,21 @@ impl ScanErrors {
             discounted_squared_norm: (1.0 - OUTSIDE_ERROR_WEIGHT) * outside,
             outside_margins: [excess_share * outlier_margin, outlier_margin],
         }
+    }
+
+    /// What a row can gain by pointing along a part of the query outside the scan space, in deviations of its code's
+    /// error. That part has at most `max_norm`. `squared_distance` is the query's from the nearest centroid.
+    pub fn compute_outside_deviation_count(
+        &self,
+        space: &ScanSpace,
+        max_norm: f32,
+        squared_distance: f32,
+    ) -> f32 {
+        let squared_norm = self.norms.outside_squared_norm.min(max_norm * max_norm);
+        let row_share = (space.get_outlier_ratio() - 1.0) * self.typical_outside_share;
+        let variance = self.code_variance * self.norms.reduce_distance(squared_distance);
+        let squared_count = squared_norm * row_share / variance.max(f32::MIN_POSITIVE);
+        (OUTSIDE_GAIN_SHARE * self.norm_ratio * squared_count.sqrt()).min(MAX_DEVIATION_COUNT)
     }
 
     /// The standard deviation of the error in the score of a cell whose mean is `mean_norm` from the cluster's

@@ -34,6 +34,7 @@ mod scan;
 mod selection;
 mod stop_rule;
 mod stretch;
+mod unexplained;
 
 pub(crate) use self::assignment::find_nearest_clusters;
 pub use self::calibration::{Calibration, MIN_EFFORT, PROMISED_K, TARGET_RECALL, Trial};

@@ -31,6 +31,7 @@ use super::router::Router;
 use super::routes::Routes;
 use super::stop_rule::StopRule;
 use super::stretch::{MIN_STRETCHED_DISTANCE, choose_stretch};
+use super::unexplained::UnexplainedPart;
 use crate::ClusterId;
 use crate::model::{DistanceScale, MAX_RELIABLE_NORM};
 
@@ -59,6 +60,12 @@ const MAX_DEVIATION_SHORTFALL: f32 = 0.7;
 /// The seed round meets about this share of the deleted rows that a whole search does.
 const SEED_HIDDEN_SHARE: f32 = 0.3;
 
+/// A row with a clamped norm scores that norm times its cosine with the query. Up to this k-th score it is a result
+/// from a cosine of 0.001, which is about the error of its code.
+const MAX_LAST_DOT_SCORE: f64 = MAX_RELIABLE_NORM / 100.0;
+/// The score of such a row at a cosine of 0.000001.
+const MIN_CLAMPED_DOT_SCORE: f64 = MAX_LAST_DOT_SCORE / 1000.0;
+
 /// The coordinator's state of one search:
 /// `while let Some(round) = search.plan_round(&mut query) { search.add_result(result of the round) }`.
 pub struct Search<'a> {
@@ -70,6 +77,8 @@ pub struct Search<'a> {
     outlying_clusters: OutlyingClusters,
     /// See [`Round::nearest_cluster`]. The ranking may put it far behind wider clusters, or those of a stretched query.
     nearest_cluster: Option<ClusterId>,
+    /// Measured once, on the first clusters of the search.
+    unexplained_part: Option<UnexplainedPart>,
     /// See [`Self::add_dense_clusters`].
     dense_clusters: Vec<ClusterId>,
     /// The rounds that were planned since the start or the last restart.
@@ -119,6 +128,7 @@ impl<'a> Search<'a> {
             router: Routes::Tree(Router::new(query)),
             outlying_clusters: OutlyingClusters::default(),
             nearest_cluster: None,
+            unexplained_part: None,
             dense_clusters: Vec::new(),
             round_count: 0,
             candidates: Vec::new(),
@@ -154,6 +164,8 @@ impl<'a> Search<'a> {
         }
         if self.round_count == 0 {
             let mut clusters = self.router.find_seed_clusters(query, &self.rule);
+            let ids = clusters.iter().map(|&node| self.router.get_cluster_id(query.model, node));
+            self.unexplained_part.get_or_insert_with(|| UnexplainedPart::measure(query, ids));
             let scores = &self.router.get_clusters().scores;
             let nearest = (0..scores.len()).max_by_key(|&node| get_sort_key(scores[node]));
             self.nearest_cluster = nearest
@@ -229,13 +241,23 @@ impl<'a> Search<'a> {
         work
     }
 
-    /// Whether the query or a result is so large that its coordinates were clamped. The estimates then say
-    /// nothing, and only an exact scan finds the nearest rows.
+    /// Whether the query or the results are so large that their norms may have been clamped. The estimates then
+    /// do not tell which rows are the nearest, and only an exact scan finds them.
     pub fn is_out_of_range(&self, query: &Query<'_>) -> bool {
-        let max_score = if query.is_dot() { MAX_RELIABLE_NORM } else { MAX_RELIABLE_NORM.powi(2) };
+        if query.is_dot() && !query.model.transform.scan_space.is_before_v3 {
+            let last = self.candidates.iter().take(self.rule.k).next_back();
+            return last.is_some_and(|row| row.score.abs() > MAX_LAST_DOT_SCORE);
+        }
         let mut results = self.candidates.iter().take(self.k);
+        let max_score = if query.is_dot() { MAX_RELIABLE_NORM } else { MAX_RELIABLE_NORM.powi(2) };
         query.half_squared_norm.is_some_and(|it| f64::from(it) > max_score)
             || results.any(|row| row.score.abs() > max_score)
+    }
+
+    /// The number of the first results whose norms may have been clamped, so that their distances must come from the
+    /// data files. [`Self::finish`] returns them all, even beyond `k`. Only scores under dot are positive.
+    pub fn count_clamped_results(&self) -> usize {
+        self.candidates.iter().filter(|row| row.score > MIN_CLAMPED_DOT_SCORE).count()
     }
 
     /// The nearest `k` live rows, or all if the index has fewer, with estimated distances.
@@ -251,6 +273,7 @@ impl<'a> Search<'a> {
         if is_ambiguous {
             retain_ambiguous(&mut self.candidates, self.rule.k);
         }
+        let result_count = self.k.max(self.count_clamped_results());
         let create_neighbor = |Candidate { score, id, file_id, row, attributes, .. }| Neighbor {
             attributes,
             id,
@@ -261,7 +284,7 @@ impl<'a> Search<'a> {
         let mut neighbors: Vec<Neighbor> =
             self.candidates.into_iter().map(create_neighbor).collect();
         neighbors.sort_by(Neighbor::compare_distance);
-        neighbors.truncate(if is_ambiguous { usize::MAX } else { self.k });
+        neighbors.truncate(if is_ambiguous { usize::MAX } else { result_count });
         neighbors
     }
 
@@ -276,6 +299,26 @@ impl<'a> Search<'a> {
         let hidden_count = self.hidden_keys.len() as f32 / seen_share
             + self.filter_state.excluded_row_count as f32;
         compute_hidden_deviation_count(hidden_count / self.rule.k as f32)
+    }
+
+    fn get_unexplained_part(&self) -> UnexplainedPart {
+        self.unexplained_part.unwrap_or(UnexplainedPart::ZERO)
+    }
+
+    /// What the bound needs for rows that point along the query outside the scan space, and are no outliers.
+    fn compute_outside_deviation_count(&self, query: &Query<'_>) -> f32 {
+        let space = &query.model.transform.scan_space;
+        if space.get_outside_share() == 0.0 {
+            return 0.0;
+        }
+        // Before version 3, a row's offset under dot lacked its gain along the centroid.
+        let norm = match query.model.may_omit_outlying_clusters() {
+            true => 1.0,
+            false => self.stretch * self.get_unexplained_part().norm,
+        };
+        let best_score = self.router.get_clusters().scores.iter().copied().fold(f32::MIN, f32::max);
+        let squared_distance = query.get_squared_error_scale(best_score);
+        query.errors.compute_outside_deviation_count(space, norm, squared_distance)
     }
 
     /// Starts again if the results, or the deleted rows among them, show that the bound was too narrow.
@@ -309,6 +352,7 @@ impl<'a> Search<'a> {
             discarded_work: self.get_work(),
             min_deviation_count,
             nearest_cluster: self.nearest_cluster,
+            unexplained_part: self.unexplained_part,
             filter_state: std::mem::take(&mut self.filter_state),
             ..search
         };
@@ -415,11 +459,10 @@ impl<'a> Search<'a> {
             self.work.opened_cell_count as f32 / self.get_probed_cluster_count() as f32;
         self.rule.measure_growth(query, cells_per_cluster);
         let threshold = self.candidates.get(self.rule.k - 1).map_or(f32::MIN, |last| last.key);
-        self.rule.measure_uncertainty(
-            query,
-            threshold,
-            self.outlying_clusters.get_max_unlisted_distance(),
-        );
+        let unlisted_distance = (self.outlying_clusters.get_max_unlisted_distance())
+            .or(query.model.may_omit_outlying_clusters().then_some(0.0));
+        let unexplained_part = self.get_unexplained_part();
+        self.rule.measure_uncertainty(query, threshold, unlisted_distance, unexplained_part);
         let result_nodes = samples.iter().take(PROMISED_K).map(|row| row.cluster_node);
         self.rule.allow_for_rank(self.router.get_clusters().find_last_rank(result_nodes));
         let mut outlying_clusters = self.outlying_clusters.clone();
@@ -434,18 +477,27 @@ impl<'a> Search<'a> {
 
         let rows: Vec<_> = samples.iter().filter_map(|row| Some((row.key, row.cell?))).collect();
         let ranking = self.rule.measure_cell_ranking(query, &rows, threshold);
-        let create_forecast = |nodes: &[u32]| {
+        let create_forecast = |ranking: Ranking, nodes: &[u32]| {
             let nodes = nodes.iter().map(|&node| clusters.get_node(node));
             Forecast::new(query, &self.moments, cells_per_cluster, &ranking, nodes)
         };
-        let ranks = CellRanks::new(ranking, &self.sampled_cells, create_forecast(&new_nodes));
+        let all_nodes = [opened_nodes, &new_nodes].concat();
+        let ranks =
+            CellRanks::new(ranking, &self.sampled_cells, create_forecast(ranking, &new_nodes));
         let mean_rank = ranks.estimate_mean_rank(&rows, 0.0);
         let required_count = ranks.count_required_cells(query, clusters, &self.moments, samples);
         let target_count = self.rule.compute_target(&self.rule.parameters.cell, mean_rank);
         // Nothing but a row's own code shows that it uses a rare dimension, or is a near-duplicate.
         let blindness = if self.options.keeps_equal_codes { 1.0 } else { query.rarity };
-        let cell_count = cells_per_cluster * (opened_nodes.len() + new_nodes.len()) as f32;
-        let required_count = required_count.max(blindness.powi(3) * cell_count);
+        let cell_count = cells_per_cluster * all_nodes.len() as f32;
+        let bonus = self.rule.compute_unexplained_bonus(query, unexplained_part, &rows);
+        let reaching_count = (bonus > 0.0 && threshold > f32::MIN)
+            .then(|| create_forecast(ranking.with_bonus(bonus), &all_nodes))
+            .flatten()
+            .map_or(0.0, |forecast| forecast.count_cells_above(threshold));
+        let required_count = required_count
+            .max(blindness.powi(3) * cell_count)
+            .max(reaching_count / REQUIRED_CELL_FACTOR);
         let target_count = target_count.max(REQUIRED_CELL_FACTOR * required_count);
 
         let scanned_count = self.work.scanned_cell_count as f32;
@@ -462,7 +514,7 @@ impl<'a> Search<'a> {
         // If the last round found fewer cells than predicted, this one asks for as many more.
         let correction = (self.requested_cell_count / ranked_count.max(1.0)).max(1.0);
         let requested_count = self.requested_cell_count.max(correction * target_count);
-        let forecast = create_forecast(&[opened_nodes, &new_nodes].concat());
+        let forecast = create_forecast(ranking, &all_nodes);
         let min_priority =
             forecast.map_or(f32::NEG_INFINITY, |forecast| forecast.find_priority(requested_count));
         self.requested_cell_count = requested_count;
@@ -493,7 +545,8 @@ impl<'a> Search<'a> {
         let filter = self.create_round_filter(query, &mut probes);
         sort_by_integer(&mut probes, |probe| probe.cluster as i32);
         self.scanned_masks.sort_unstable_by_key(CellMask::get_key);
-        let mut deviation_count = self.rule.get_deviation_count();
+        let mut deviation_count =
+            self.rule.get_deviation_count() + self.compute_outside_deviation_count(query);
         if self.round_count == 0 {
             deviation_count += self.rule.parameters.seed_deviation_count;
         }

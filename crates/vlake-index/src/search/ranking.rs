@@ -77,8 +77,12 @@ impl Ranking {
         Self { bonus, variance_weight: 0.0, narrow_radius: 0.0, threshold: f32::MIN }
     }
 
+    pub fn with_bonus(self, bonus: f32) -> Self {
+        Self { bonus, ..self }
+    }
+
     pub fn with_min_bonus(self, min_bonus: f32) -> Self {
-        Self { bonus: self.bonus.max(min_bonus), ..self }
+        self.with_bonus(self.bonus.max(min_bonus))
     }
 
     /// The result is at least `f32::MIN`. A NaN would never be selected, and a search would not end.

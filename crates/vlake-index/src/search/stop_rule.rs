@@ -13,6 +13,7 @@ use super::parameters::{ByNovelty, FilterRule, LevelRule, StopParameters};
 use super::query::Query;
 use super::ranking::{Node, Ranking};
 use super::round::{Sample, measure_concentration};
+use super::unexplained::UnexplainedPart;
 
 /// A cell counts with at least this share of its cluster's radius, or every query near a cell of
 /// duplicates would be novel.
@@ -69,6 +70,21 @@ const CONCENTRATED_GROWTH_FACTOR: f32 = 0.2;
 /// that of the table's center. Every cluster may have a few rows near the center.
 const CENTER_RATIO_START: f32 = 0.9;
 const CENTER_RATIO_END: f32 = 1.1;
+/// It also rises over this range of [`UnexplainedPart::tangent_ratio`].
+const TANGENT_RATIO_START: f32 = 1.6;
+const TANGENT_RATIO_END: f32 = 2.8;
+/// Any cell may have a row that extends this many of its radii along the query's unexplained part. Most longer
+/// ones are extreme rows.
+const MAX_ALIGNED_RADIUS_RATIO: f32 = 1.25;
+/// If one of the best rows lies farther above its cell than the others do, unscanned rows may have this times that
+/// lead. It raises the bonus by at most the second factor.
+const OBSERVED_BONUS_FACTOR: f32 = 2.0;
+const MAX_BONUS_GROWTH: f32 = 2.0;
+/// Over this range of the novelty, the least norm of the unexplained part rises from 0 to this many radii of the
+/// results' cells.
+const NOVEL_NORM_START: f32 = 0.25;
+const NOVEL_NORM_END: f32 = 0.8;
+const NOVEL_RADIUS_RATIO: f32 = 1.2;
 /// A filter singles out the rows next to the query, and not their topic, over this range of its share in the
 /// clusters around them.
 const SINGLED_OUT_START: f32 = 0.5;
@@ -229,10 +245,12 @@ impl<'a> StopRule<'a> {
         query: &Query<'_>,
         threshold: f32,
         unlisted_distance: Option<f32>,
+        UnexplainedPart { tangent_ratio, .. }: UnexplainedPart,
     ) {
         let center_ratio =
             query.half_squared_norm.map_or(0.0, |center_gap| -threshold / center_gap);
         let uncertainty = compute_ramp(center_ratio, CENTER_RATIO_START, CENTER_RATIO_END)
+            .max(compute_ramp(tangent_ratio, TANGENT_RATIO_START, TANGENT_RATIO_END))
             .max(self.novelty)
             .max(query.rarity)
             .max(f32::from(unlisted_distance.is_some()));
@@ -316,6 +334,26 @@ impl<'a> StopRule<'a> {
         let variance = best_rows.last().map_or(0.0, |row| query.get_squared_error_scale(row.0));
         self.measure_ranking(best_rows, threshold)
             .with_min_bonus(MIN_BONUS_DEVIATION_COUNT * (variance / dimension).sqrt())
+    }
+
+    /// How far, in radii, a row can score above the mean of its cell by pointing along the query's unexplained
+    /// `part`. Among wide clusters some centroid is at a small angle by chance, so the novelty gives a second estimate
+    /// of that part. `best_rows` are scores with their cells.
+    pub fn compute_unexplained_bonus(
+        &self,
+        query: &Query<'_>,
+        part: UnexplainedPart,
+        best_rows: &[(f32, Node)],
+    ) -> f32 {
+        let row_count = best_rows.len().max(1) as f32;
+        let radius = best_rows.iter().map(|(_, cell)| cell.radius).sum::<f32>() / row_count;
+        let weight = compute_ramp(self.novelty, NOVEL_NORM_START, NOVEL_NORM_END).sqrt();
+        let slope = query.distance_scale.compute_score_slope(NOVEL_RADIUS_RATIO * weight * radius);
+        let effort_factor = self.effort.min(1.0) * self.get_strictness().sqrt();
+        let bonus = MAX_ALIGNED_RADIUS_RATIO * effort_factor * slope.max(query.stretch * part.norm);
+        let excesses = best_rows.iter().map(|&(key, cell)| cell.compute_excess(key, self.is_dot));
+        let lead = excesses.clone().fold(0.0, f32::max) - excesses.sum::<f32>() / row_count;
+        (OBSERVED_BONUS_FACTOR * lead / radius).min(MAX_BONUS_GROWTH * bonus).max(bonus)
     }
 
     /// `best_rows` are scores with their nodes, best first. `threshold` is that of [`Ranking`].

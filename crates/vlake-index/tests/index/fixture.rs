@@ -1,6 +1,7 @@
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{FileId, Metric, OutlyingClusters, RowIdRef};
 use vlake_filter::{AttributeType, List, Value, encode_row};
 use vlake_index::{
@@ -85,6 +86,14 @@ pub fn train_model_with(
     });
     let model = Model::new(transform.clone(), branches.collect(), options.clone(), 7, shard_map);
     Model::decode(&model.encode()).unwrap()
+}
+
+/// As if an earlier release had stored `model`. The layouts of the two versions are equal.
+pub fn convert_to_version_2(model: &Model) -> Model {
+    let sealed = model.encode();
+    let (payload, trailer) = sealed.split_at(sealed.len() - TRAILER_SIZE_BYTES);
+    let format = Format { name: "model", magic: *trailer.first_chunk().unwrap(), version: 2 };
+    Model::decode(&format.seal(payload.to_vec())).unwrap()
 }
 
 /// The attributes of [`encode_attributes`], whose ids count from 1.

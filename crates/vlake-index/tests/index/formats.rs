@@ -8,7 +8,9 @@ use vlake_index::{
     ScanSection, Search, SegmentDirectory, ShardMap,
 };
 
-use crate::fixture::{Index, encode_rows, generate_rows, slice_object, train_model};
+use crate::fixture::{
+    Index, convert_to_version_2, encode_rows, generate_rows, slice_object, train_model,
+};
 
 fn create_entries(shard_map: ShardMap) -> (Model, Entries) {
     let rows = generate_rows(2000, 20, 1);
@@ -139,4 +141,19 @@ fn model_with_a_cell_row_count_of_zero_is_refused() {
         Model::decode(&format.seal(payload)).is_err_and(|error| error.kind() == ErrorKind::Corrupt)
     };
     assert!(offsets.any(is_refused));
+}
+
+#[test]
+fn model_of_version_2_is_outdated_under_dot_or_with_a_projection() {
+    let cases = [(Metric::Dot, 20, true), (Metric::L2, 300, true), (Metric::L2, 20, false)];
+    for (metric, dimension, is_outdated) in cases {
+        let rows = generate_rows(2000, dimension, 1);
+        let model = train_model(metric, &rows, dimension, ShardMap::Neighboring);
+        assert!(!model.is_outdated());
+        assert_eq!(
+            convert_to_version_2(&model).is_outdated(),
+            is_outdated,
+            "{metric:?}, {dimension}"
+        );
+    }
 }

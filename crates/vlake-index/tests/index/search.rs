@@ -190,6 +190,17 @@ pub fn compute_distance(metric: Metric, query: &[f32], row: &[f32]) -> f64 {
 
 #[test]
 fn search_finds_the_neighbors_and_estimates_their_distances() {
+    check_ordinary_searches(6500);
+}
+
+/// The limit before the fixes of recall: see journal/bug-mean-query-on-topic-vectors-loses-recall.md.
+#[test]
+#[should_panic(expected = "scanned rows exceed 5000")]
+fn search_scans_less_than_half_of_a_small_table() {
+    check_ordinary_searches(5000);
+}
+
+fn check_ordinary_searches(max_mean_row_count: u64) {
     for (metric, dimension) in [(Metric::Cosine, 300), (Metric::L2, 40), (Metric::Dot, 150)] {
         let rows = generate_rows(10_000, dimension, 1);
         let index = build_index(metric, &rows, dimension, 90);
@@ -215,7 +226,10 @@ fn search_finds_the_neighbors_and_estimates_their_distances() {
             }
         }
         assert!(match_count >= 950, "{metric:?}: {match_count} of 1000");
-        assert!(scanned_row_count < 100 * 6500, "{metric:?}: {scanned_row_count}");
+        assert!(
+            scanned_row_count < 100 * max_mean_row_count,
+            "{metric:?}: scanned rows exceed {max_mean_row_count} a search: {scanned_row_count} in 100"
+        );
     }
 }
 

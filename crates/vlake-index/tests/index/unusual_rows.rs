@@ -16,7 +16,9 @@ use vlake_vector::{Rotation, compute_dot, get_sort_key};
 use vlake_workload::{Generator, Stream};
 
 use crate::filters::{bind_filter, is_match, list_numbers};
-use crate::fixture::{FILE_ROW_COUNT, Index, Training, encode_rows, train_model_with};
+use crate::fixture::{
+    FILE_ROW_COUNT, Index, Training, convert_to_version_2, encode_rows, train_model_with,
+};
 use crate::search::{REQUEST, Request, compute_distance, run_search};
 
 const QUERY_COUNT: usize = 100;
@@ -154,30 +156,92 @@ fn query_on_a_rare_dimension_finds_rows_that_are_otherwise_usual() {
     check_rare_dimensions(Metric::Dot, 24, [2.0; 2], false);
 }
 
-/// An open bug: see journal/bug-rare-concept-queries-lose-recall-on-embeddings.md.
 #[test]
-#[should_panic(expected = "rare dimensions, L2: recall")]
 fn query_in_a_rare_direction_finds_rows_that_are_otherwise_usual() {
     check_rare_dimensions(Metric::L2, 12, [1.2, 3.6], true);
 }
 
-/// An open bug: see journal/bug-rare-concept-queries-lose-recall-on-embeddings.md.
-#[test]
-#[should_panic(expected = "rare concepts, Cosine: recall")]
-fn query_on_a_rare_concept_finds_the_embeddings_that_have_it() {
+/// The last `QUERY_COUNT` of the unit `rows` become the queries. Each of 24 random directions is added to 20 rows with
+/// `row_weight`, and one of them to each query with `query_weight`.
+fn add_rare_concepts(
+    rng: &mut Xoshiro256PlusPlus,
+    mut rows: Vectors,
+    [row_weight, query_weight]: [f32; 2],
+) -> [Vectors; 2] {
     const CONCEPT_COUNT: usize = 24;
-    let (mut rng, row_count) = (create_rng(), get_row_count());
-    let mut rows = generate_embeddings(&mut rng, row_count + QUERY_COUNT, 128);
+    let (row_count, dimension) = (rows.len() - QUERY_COUNT, rows[0].len());
     let mut queries = rows.split_off(row_count);
     let concepts: Vectors =
-        (0..CONCEPT_COUNT).map(|_| normalize_vector(&generate_normal(&mut rng, 128))).collect();
-    for (vectors, weight) in [(&mut rows[..20 * CONCEPT_COUNT], 0.5), (&mut queries[..], 1.5)] {
+        (0..CONCEPT_COUNT).map(|_| normalize_vector(&generate_normal(rng, dimension))).collect();
+    for (vectors, weight) in
+        [(&mut rows[..20 * CONCEPT_COUNT], row_weight), (&mut queries[..], query_weight)]
+    {
         for (vector, concept) in vectors.iter_mut().zip(concepts.iter().cycle()) {
             *vector = normalize_vector(&add_vectors(vector, &scale_vector(concept, weight)));
         }
     }
-    let index = build_index(Metric::Cosine, &rows, row_count, true);
-    check_recall("rare concepts", &index, Metric::Cosine, &rows, &queries);
+    [rows, queries]
+}
+
+fn check_rare_concepts(
+    rng: &mut Xoshiro256PlusPlus,
+    metric: Metric,
+    rows: Vectors,
+    weights: [f32; 2],
+) {
+    let [rows, queries] = add_rare_concepts(rng, rows, weights);
+    let index = build_index(metric, &rows, rows.len(), true);
+    check_recall("rare concepts", &index, metric, &rows, &queries);
+}
+
+/// The rows of the benchmarks, whose clusters are almost as wide as the table.
+fn generate_workload_rows(count: usize, dimension: usize) -> Vectors {
+    let generator = Generator::new(get_setting("VLAKE_RECALL_SEED") as u64, dimension);
+    generator.generate_rows(Stream::Base, 0..count).outer_iter().map(|row| row.to_vec()).collect()
+}
+
+#[test]
+fn query_on_a_rare_concept_finds_the_embeddings_that_have_it() {
+    let mut rng = create_rng();
+    let rows = generate_embeddings(&mut rng, get_row_count() + QUERY_COUNT, 128);
+    check_rare_concepts(&mut rng, Metric::Cosine, rows, [0.5, 1.5]);
+}
+
+#[test]
+fn query_on_a_rare_concept_finds_its_rows_among_wide_clusters() {
+    let rows = generate_workload_rows(get_row_count() + QUERY_COUNT, 64);
+    for metric in [Metric::Cosine, Metric::Dot] {
+        check_rare_concepts(&mut create_rng(), metric, rows.clone(), [0.8, 1.4]);
+    }
+}
+
+#[test]
+fn query_on_a_rare_concept_outside_the_scan_space_finds_its_rows() {
+    let rows = generate_workload_rows(get_row_count() / 4 + QUERY_COUNT, 768);
+    check_rare_concepts(&mut create_rng(), Metric::Cosine, rows, [0.3, 1.7]);
+}
+
+/// 25,000 small clusters stand for a table of 50 million rows. An open bug: see
+/// journal/bug-rare-concept-queries-lose-recall-on-embeddings.md.
+#[test]
+#[should_panic(expected = "rare concepts in many clusters, Cosine: recall")]
+fn query_on_a_rare_concept_finds_its_rows_in_more_clusters_than_a_search_opens_at_first() {
+    let mut rng = create_rng();
+    let rows = generate_embeddings(&mut rng, 200_000 + QUERY_COUNT, 128);
+    let [rows, queries] = add_rare_concepts(&mut rng, rows, [0.5, 1.5]);
+    let (values, rare_row_count) = (rows.concat(), 20 * 24);
+    let training = Training { cluster_row_count: 8, branch_count: 160, ..Training::default() };
+    // A large table's sample has hardly any of the rare rows.
+    let sample = &values[rare_row_count * 128..];
+    let model = train_model_with(Metric::Cosine, sample, 128, ShardMap::Neighboring, training);
+    let entries = encode_rows(&model, &values, 128);
+    let index = Index::build(model, &entries, FileId::MAX);
+    check_recall("rare concepts in many clusters", &index, Metric::Cosine, &rows, &queries);
+}
+
+#[test]
+fn dot_query_in_a_rare_direction_finds_rows_that_are_otherwise_usual() {
+    check_rare_dimensions(Metric::Dot, 12, [1.3, 6.0], true);
 }
 
 /// Returns rows, of which the last `short_count` have a norm of 0.6, and cross-modal queries.
@@ -276,12 +340,11 @@ fn dot_search_finds_barely_longer_rows_among_rows_with_a_very_large_offset() {
     check_long_rows(64, 0.41, 30, 1.04);
 }
 
-/// An open bug: see journal/bug-upgraded-dot-index-misses-longer-rows.md.
 #[test]
-#[should_panic(expected = "unlisted clusters, Dot: recall")]
 fn dot_search_finds_longer_rows_that_an_earlier_version_has_not_listed() {
     let [rows, queries] = generate_long_rows(64, 0.2, 30, 1.3);
     let mut index = build_index(Metric::Dot, &rows, rows.len() - 30, false);
+    index.model = convert_to_version_2(&index.model);
     index.outlying_clusters = Default::default();
     check_recall("unlisted clusters", &index, Metric::Dot, &rows, &queries);
 }

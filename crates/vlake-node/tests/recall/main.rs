@@ -255,9 +255,7 @@ async fn appended_rows_beyond_the_range_of_the_coordinates() {
     }
 }
 
-/// An open bug: see journal/bug-one-large-row-makes-searches-take-seconds.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "searches scan the data files")]
 async fn one_row_beyond_the_range_of_the_coordinates_causes_no_exact_scan() {
     let data = Data::generate(30, ROW_COUNT);
     let mut table = TestTable::build_once(Metric::Dot, data.rows.clone()).await;
@@ -267,6 +265,25 @@ async fn one_row_beyond_the_range_of_the_coordinates_causes_no_exact_scan() {
     assert!(measurement.keeps_promise(), "{measurement}");
     // A rescoring of that row would read it once, and then find it in the cache.
     assert!(measurement.read_share < 0.2, "searches scan the data files: {measurement}");
+}
+
+/// The index has these rows with one norm, so only the data files can order them.
+#[tokio::test(start_paused = true)]
+async fn few_rows_beyond_the_range_of_the_coordinates_are_ordered_by_their_true_scores() {
+    let data = Data::generate(31, ROW_COUNT);
+    let mut table = TestTable::build_once(Metric::Dot, data.rows.clone()).await;
+    for (index, factor) in [1e13, 1e15, 1e17, 1e19, 1e21, 1e23].into_iter().enumerate() {
+        table.append(&(&data.rows.slice(s![index..=index, ..]) * factor)).await;
+    }
+    table.wait_until(|status| status.uncovered_row_count == 0).await;
+    for label in ["clamped rows in a delta", "clamped rows in a base run"] {
+        for k in [1, 3, 10] {
+            let measurement =
+                table.measure_recall(&format!("{label}, k {k}"), &data.queries, k).await;
+            assert!(measurement.recall >= 0.98 && measurement.read_share < 0.2, "{measurement}");
+        }
+        table.rebuild().await;
+    }
 }
 
 async fn check_bursts(spreads: &[f32]) {

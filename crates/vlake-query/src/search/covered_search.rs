@@ -65,6 +65,11 @@ pub(super) async fn search_covered_files(
                 continue;
             }
             answer.neighbors.truncate(goal.k);
+        } else if answer.clamped_row_count > 0 {
+            context.stages.start_stage(Stage::Rescoring);
+            let clamped_rows = &mut answer.neighbors[..answer.clamped_row_count];
+            Box::pin(rescore_neighbors(context, view, vector, clamped_rows)).await?;
+            answer.neighbors.sort_by(Neighbor::compare_distance);
         }
         context.stages.start_stage(Stage::UncoveredFiles);
         return Ok(answer);
