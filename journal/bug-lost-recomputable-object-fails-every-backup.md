@@ -8,8 +8,9 @@
 
 **Fix.** Readers do without these objects, so the backup [leaves them out and names them](bug-backup-fails-after-documented-repair.md). `verify` also has a damaged id run written again.
 
-**Still open.** Nothing writes a lost checkpoint root or file index again, so `verify` names it until a checkpoint or a generation replaces it. On an idle table
-that may be never. No call fails.
+On an idle table, nothing replaced a lost checkpoint root or file index, so `verify` named it forever. It now encodes the file index again from
+the data file. For a root it commits two checkpoints, because each keeps its parent, and an empty change of the settings, up to which an idle
+table's snapshots expire.
 
-**Tests.** `damaged_object_of_the_table_is_never_copied` and `lost_id_run_is_written_again_after_verify` in `vlake-node`.
-`lost_file_index_is_written_again_after_verify` is expected to fail.
+**Tests.** `damaged_object_of_the_table_is_never_copied` and `lost_id_run_is_written_again_after_verify` in `vlake-node`, and beside
+the latter `lost_file_index_is_written_again_after_verify` and `lost_checkpoint_roots_are_replaced_after_verify`.

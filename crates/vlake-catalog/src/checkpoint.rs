@@ -1,19 +1,20 @@
 //! Checkpoints. One moves the bulk of the state into chunks, and stores the rest as a root from
 //! which the log can be replayed. It writes only what changed since its parent.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
-use vlake_core::{Error, FileId, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, FileId, Result, SnapshotId};
 
 use crate::files::{DeletionMerge, FileChunk};
 use crate::keys::{self, KeyRun};
 use crate::objects::{FORMAT_VERSION, Objects, StoredObject};
 use crate::state::{CheckpointRef, ObjectUse, State};
 use crate::tombstone_chunks::{self, TombstoneChunk};
-use crate::{CatalogOptions, format_v1};
+use crate::{CatalogOptions, Operation, Snapshot, Table, format_v1};
 
 impl StoredObject for State {
     const FORMAT: Format =
@@ -138,6 +139,31 @@ impl Checkpoint {
             .chain(self.new_file_chunks.iter().flat_map(FileChunk::list_objects))
             .chain(self.new_key_run.list_objects())
             .chain(self.tombstone_chunks.iter().filter(is_new).map(|it| (&it.path).into()))
+    }
+}
+
+impl Table {
+    /// Commits checkpoints until the head needs no root in `damaged_paths`. That takes two, because a
+    /// checkpoint keeps its parent.
+    pub async fn replace_damaged_roots(&self, damaged_paths: &BTreeSet<Arc<str>>) -> Result<()> {
+        let has_damaged_root = |head: &Snapshot| {
+            let State { checkpoint, recovery_objects, .. } = head.get_state();
+            let mut paths = checkpoint.root.iter().chain(recovery_objects.iter().map(|it| &it.1));
+            paths.any(|path| path.ends_with(State::EXTENSION) && damaged_paths.contains(path))
+        };
+        let mut head = self.get_cached_head()?;
+        if !has_damaged_root(&head) || self.is_standby_copy(&head).await? {
+            return Ok(());
+        }
+        while has_damaged_root(&head) {
+            match self.write_checkpoint(&head).await {
+                Err(error) if error.kind() != ErrorKind::Conflict => return Err(error),
+                _ => head = self.get_fresh_head().await?,
+            }
+        }
+        // An idle table expires only the snapshots before its last operation.
+        let operation = Operation::UpdateSettings { retention_seconds: None, attributes: None };
+        self.commit(&head, operation).await.map(drop)
     }
 }
 

@@ -493,7 +493,7 @@ impl Table {
         });
     }
 
-    async fn write_checkpoint(&self, head: &Snapshot) -> Result<Receipt> {
+    pub(crate) async fn write_checkpoint(&self, head: &Snapshot) -> Result<Receipt> {
         let checkpoint = Checkpoint::write(&self.inner.log.objects, head.get_state()).await?;
         self.submit(head, Change::Checkpoint(checkpoint), None, Deadline::NONE).await
     }

@@ -133,6 +133,12 @@ impl Verification<'_> {
             (report.object_count, report.problems);
         // A damaged log may have no readable snapshot.
         let is_readable = self.response.problems.is_empty() || self.table.get_cached_head().is_ok();
+        if is_readable
+            && !self.damaged_paths.is_empty()
+            && let Err(error) = self.table.replace_damaged_roots(&self.damaged_paths).await
+        {
+            tracing::warn!(%error, "a damaged checkpoint root was not replaced");
+        }
         Ok(is_readable.then_some(Cursor::Runs(RunCursor::Base(0))))
     }
 
@@ -255,14 +261,27 @@ impl Verification<'_> {
         }
     }
 
-    async fn read_file(&self, head: &Snapshot, mut file: DataFile) -> Result<u64> {
-        file.index.take_if(|index| self.damaged_paths.contains(&index.path));
+    async fn read_file(&self, head: &Snapshot, file: DataFile) -> Result<u64> {
+        let reader = self.node.create_reader(head);
         self.table.check_object_size(&file.path, file.size_bytes).await?;
-        if let Some(index) = &file.index {
+        reader.verify_file(&DataFile { index: None, ..file.clone() }).await?;
+        let Some(index) = &file.index else { return Ok(file.size_bytes) };
+        let check_index = async {
             self.table.check_object_size(&index.path, index.size_bytes).await?;
+            reader.verify_index(&file).await
+        };
+        let Err(error) = check_index.await else { return Ok(file.size_bytes) };
+        // GC may have deleted it with its snapshot, and a purge relies on that.
+        let error = self.table.explain_read_error(head, error).await;
+        if !error.is_damage() {
+            return Err(error);
         }
-        self.node.create_reader(head).verify_file(&file).await?;
-        Ok(file.size_bytes)
+        if !self.table.is_standby_copy(head).await?
+            && let Err(error) = reader.restore_index(&file, index).await
+        {
+            tracing::warn!(%error, "a damaged file index was not restored");
+        }
+        if self.damaged_paths.contains(&index.path) { Ok(file.size_bytes) } else { Err(error) }
     }
 }
 

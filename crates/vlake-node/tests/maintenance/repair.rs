@@ -27,7 +27,11 @@ async fn lost_id_run_is_written_again_after_verify() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the object is not repaired")]
 async fn lost_file_index_is_written_again_after_verify() {
     check_repair(1, ".file-index").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_checkpoint_roots_are_replaced_after_verify() {
+    check_repair(40, ".checkpoint").await;
 }

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt, future};
 use vlake_api::ColumnValues;
 use vlake_catalog::{Column, DataFile, ObjectRef, TableSettings};
-use vlake_core::{Environment, FileId, Metric, Neighbor, Priority, Result, RowIdRef};
+use vlake_core::{Environment, Error, FileId, Metric, Neighbor, Priority, Result, RowIdRef};
 use vlake_filter::{Attribute, AttributeBatch};
 use vlake_storage::{Store, StoreClass};
 
@@ -332,10 +332,29 @@ impl Reader {
                 self.environment.get_compute().run(Priority::Background, move || fetched.verify());
             verification.await.map_err(|error| open_file.add_context(error))?;
         }
-        if let Some(index) = &file.index {
-            self.load_index(index, file.row_count).await?;
+        self.verify_index(file).await
+    }
+
+    pub async fn verify_index(&self, file: &DataFile) -> Result<()> {
+        let Some(index) = &file.index else { return Ok(()) };
+        self.load_index(index, file.row_count).await.map(drop)
+    }
+
+    /// Stores the file index of `file` again. Fails if another release has encoded it with another size.
+    pub async fn restore_index(&self, file: &DataFile, index: &ObjectRef) -> Result<()> {
+        let loaded = self.encode_file(self.open_file(file)?, Residency::Codes).await?;
+        let compute = self.environment.get_compute();
+        let content = compute.run(self.priority, move || loaded.encode_index()).await;
+        if content.len() as u64 != index.size_bytes {
+            let message = format!(
+                "{} would have {} bytes, not {}",
+                index.path,
+                content.len(),
+                index.size_bytes
+            );
+            return Err(Error::corrupt(message));
         }
-        Ok(())
+        self.store.put(&index.path, content).await
     }
 
     /// Reads the footer, and checks its checksum.
