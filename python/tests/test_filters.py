@@ -286,13 +286,29 @@ def test_json_rows_give_lists_mixed_numbers_and_declared_times(url: str, create_
     assert table.get([0, 1, 2], columns=["tags"])["tags"].to_pylist() == [["a", "b"], [], None]
 
 
-@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="removed files count")
 def test_removed_file_does_not_block_an_attribute(create_table):
     table = create_table(1)
     table.append([{"id": 1, "vector": [1], "year": "2020"}])
     table.add_files(remove=table.get([1])["file"].to_pylist())
     table.append([{"id": 1, "vector": [1], "year": 2020}])
     assert table.set_attributes(["year"]).attribute_types == {"year": "integer"}
+
+
+@pytest.mark.parametrize("types", [None, {"year": "integer"}])
+def test_only_the_remaining_files_of_an_indexed_table_decide_on_an_attribute(create_table, types):
+    table = create_table(1, metric="l2")
+    for row_id, year in enumerate([2020, "2021", 2022, "2023"]):
+        table.append([{"id": row_id, "vector": [row_id], "year": year}])
+    table.request_rebuild(wait=True)
+    table.add_files(remove=table.get([1])["file"].to_pylist())
+    with pytest.raises(vlake.InvalidArgumentError, match="string"):
+        table.set_attributes(["year"], types)
+    table.add_files(remove=table.get([3])["file"].to_pylist())
+    assert table.set_attributes(["year"], types).attribute_types == {"year": "integer"}
+    table.request_rebuild(wait=True)
+    assert table.search([0], filter="year > 2020")["id"].to_pylist() == [2]
+    with pytest.raises(vlake.InvalidArgumentError, match="string"):
+        table.append([{"id": 4, "vector": [4], "year": "2024"}])
 
 
 @pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="it needs a rebuild")

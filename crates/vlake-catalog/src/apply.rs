@@ -139,6 +139,11 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
         Operation::RecordColumns { file_ids, columns } => {
             state.columns.record_files(file_ids, columns)?;
         }
+        Operation::ReplaceColumns { file_id_end, columns } => {
+            require!(*file_id_end == state.next_file_id, "files follow file_id_end {file_id_end}");
+            state.columns.narrow_columns(columns);
+            state.build.as_ref().map(|it| it.id).map_or(Ok(()), |id| abandon_build(state, id))?;
+        }
         Operation::PublishDeltas { generation, deltas } => {
             let start = get_generation(state, *generation)?.get_covered_end();
             let covered_end = check_deltas(state, deltas, start)?;
@@ -264,6 +269,7 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
         Some(replacement) => replacement.check(state, files.len())?,
         None => check_no_source(state)?,
     }
+    files.iter().try_for_each(|file| state.columns.check_revision(file))?;
     state.record_write();
     let removed_files = replacement.map_or(&[][..], |it| &it.removed_files);
     register_paths(state, if is_registration { files } else { &[] }, removed_files)?;

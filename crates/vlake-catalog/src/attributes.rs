@@ -167,6 +167,11 @@ impl Snapshot {
             || !self.get_state().attributes.missing_in_generation.contains(&id)
     }
 
+    /// Checks the number and the names of `definitions`.
+    pub fn validate_definitions(&self, definitions: &[AttributeDefinition]) -> Result<()> {
+        validate_definitions(definitions, self.get_settings())
+    }
+
     /// Fails as a commit would whose files make `columns` the table's.
     pub fn check_attribute_types(&self, columns: &ColumnSet) -> Result<()> {
         self.get_state().attributes.clone().update_types(columns, false)
@@ -281,7 +286,7 @@ fn select_type(
         ),
         (None, _) => format!(
             "column {name:?} cannot be an attribute, because it has values of {found}: {limits}, \
-             all of one type. Removed files count too, so give converted values a new column name"
+             all of one type"
         ),
     }))
 }

@@ -73,7 +73,7 @@ impl Column {
     }
 }
 
-/// Only grows, so a writer may leave out of its operation what any earlier snapshot has recorded. The
+/// Only grows within a revision, so a writer may leave out of its operation what that has recorded. The
 /// exception is [`crate::Replacement::replaced_columns`], for a table that accepts no other write.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ColumnSet {
@@ -82,6 +82,8 @@ pub struct ColumnSet {
     names_size_bytes: usize,
     /// The columns of the files below this id are not recorded yet.
     unrecorded_file_end: FileId,
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    revision: u32,
 }
 
 impl ColumnSet {
@@ -138,6 +140,26 @@ impl ColumnSet {
         if let Some(known) = self.columns.get_mut(&column.name) {
             *known = column.clone();
         }
+    }
+
+    /// Begins a new revision, which has `columns` in place of those with their names.
+    pub(crate) fn narrow_columns(&mut self, columns: &[Column]) {
+        columns.iter().for_each(|column| self.replace_column(column));
+        self.revision += 1;
+    }
+
+    pub fn get_revision(&self) -> u32 {
+        self.revision
+    }
+
+    /// Fails if the record of `file` may leave out a type that the set no longer has.
+    pub(crate) fn check_revision(&self, file: &DataFile) -> Result<()> {
+        if file.column_set_revision.is_none_or(|revision| revision == self.revision) {
+            return Ok(());
+        }
+        Err(Error::unavailable(
+            "the table's attributes changed during the write, which was not committed: repeat it",
+        ))
     }
 
     pub(crate) fn add_file(&mut self, file_id: FileId, file: &DataFile) {

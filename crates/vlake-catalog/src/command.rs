@@ -97,6 +97,7 @@ impl Command {
                 | Operation::ReleaseWrite { .. }
                 | Operation::RecordBuildFailure { .. }
                 | Operation::RecordColumns { .. }
+                | Operation::ReplaceColumns { .. }
                 | Operation::BeginFold { .. }
                 | Operation::RequestRebuild
                 | Operation::UpdateSettings { .. }

@@ -131,6 +131,10 @@ pub enum Operation {
     /// Retires the tombstones up to `snapshot` whose files are below `file_id_end`, and deletes by
     /// position the `rows` that they hide there. Unlike a fold, it also works during a build.
     ResolveTombstones { snapshot: SnapshotId, file_id_end: FileId, rows: DeletionVectors },
+
+    /// Replaces the summaries of `columns` by those of the files that are not removed, and abandons a
+    /// registered build, which may read removed files. `file_id_end` must be the next file id.
+    ReplaceColumns { file_id_end: FileId, columns: Vec<Column> },
 }
 
 impl Operation {
@@ -161,6 +165,7 @@ impl Operation {
             Self::ReplaceFiles { .. } => "replace_files",
             Self::RequestPurge => "request_purge",
             Self::ResolveTombstones { .. } => "resolve_tombstones",
+            Self::ReplaceColumns { .. } => "replace_columns",
         }
     }
 

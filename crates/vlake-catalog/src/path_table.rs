@@ -19,7 +19,7 @@ use crate::objects::{FORMAT_VERSION, StoredObject, measure_encoded_size};
 pub(crate) const BLOCK_PATH_COUNT: usize = 32;
 
 /// A record of version 2 lacks this many last fields of `DataFile`. Each is `None`, which takes one byte.
-const V3_RECORD_FIELD_COUNT: usize = 2;
+const V3_RECORD_FIELD_COUNT: usize = 3;
 
 /// The prefix length, the suffix length and the bytes between them.
 type Difference<'a> = (usize, usize, &'a [u8]);

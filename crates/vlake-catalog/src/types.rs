@@ -81,6 +81,9 @@ pub struct DataFile {
     /// The store's timestamp of a registered file, from before its validation.
     #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub modified_at: Option<Duration>,
+    /// The revision of the table's columns that `new_columns` was compared with, if any.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub column_set_revision: Option<u32>,
 }
 
 /// The value of a column in all rows of a file. It is stored, so add variants at the end only.

@@ -57,9 +57,18 @@ impl Node {
         let UpdateTableRequest { retention_seconds, attributes, attribute_types } = request;
         let has_attributes = attributes.is_some();
         let definitions = define_attributes(attributes.unwrap_or_default(), attribute_types)?;
-        let attributes = has_attributes.then_some(definitions);
+        let attributes = has_attributes.then(|| definitions.clone());
         let operation = Operation::UpdateSettings { retention_seconds, attributes };
-        let (table, receipt) = self.commit_operation(table, operation, key).await?;
+        let commit = || self.commit_operation(table, operation.clone(), key.clone());
+        let (table, receipt) = match commit().await {
+            Err(error) if error.kind() == ErrorKind::InvalidArgument => {
+                if !Box::pin(self.narrow_columns(table, &definitions)).await? {
+                    return Err(error);
+                }
+                commit().await?
+            }
+            result => result?,
+        };
         let snapshot = match table.get_snapshot(receipt.snapshot).await {
             Err(error) if error.kind() == ErrorKind::SnapshotExpired => table.get_cached_head()?,
             snapshot => snapshot?,

@@ -183,3 +183,22 @@ async fn file_chunk_is_never_restored_from_another_registration_of_its_paths() {
         assert_eq!(restored.as_deref(), (layout_size_bytes == 1).then_some(&expected[4..]));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn replacement_of_columns_and_a_write_that_it_has_not_seen_exclude_each_other() {
+    let node = Fixture::new().await.start_node().await;
+    let replace_columns = async |file_id_end| {
+        let operation = Operation::ReplaceColumns { file_id_end, columns: Vec::new() };
+        get_error_kind(node.commit(operation).await)
+    };
+    let append = async |revision| {
+        let file = node.stage_append(&[1]).await.get_files()[0].clone();
+        let files = vec![DataFile { column_set_revision: Some(revision), ..file }];
+        get_error_kind(node.commit(Operation::Append { files }).await)
+    };
+    assert_eq!(append(0).await, None);
+    assert_eq!(replace_columns(0).await, Some(ErrorKind::Conflict));
+    assert_eq!(replace_columns(1).await, None);
+    assert_eq!(append(0).await, Some(ErrorKind::Unavailable));
+    assert_eq!(append(1).await, None);
+}

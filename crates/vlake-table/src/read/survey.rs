@@ -67,9 +67,11 @@ impl Reader {
         let open_file = self.open_file(file)?;
         let footer_range = open_file.layout.footer.clone();
         let footer = open_file.fetch_range(footer_range.clone()).await?;
+        let field_names = open_file.layout.get_field_names().to_vec();
         let open = move || {
             let metadata = decode_footer(&footer.verify()?)?;
-            let schema = FileSchema::for_committed_file(metadata.file_metadata());
+            let schema = FileSchema::for_committed_file(metadata.file_metadata())
+                .rename_fields(&field_names);
             let survey = FileSurvey::new(&schema, metadata.file_metadata().schema_descr());
             Ok((list_column_chunks(&metadata, footer_range.start)?.0, schema, survey))
         };

@@ -186,6 +186,7 @@ pub(super) fn remove_known_columns(mut file: DataFile, known_columns: &mut Colum
     if let Some(columns) = &mut file.new_columns {
         columns.retain(|column| known_columns.insert(column));
         columns.shrink_to_fit();
+        file.column_set_revision = Some(known_columns.get_revision());
     }
     file
 }
