@@ -20,16 +20,18 @@ A sweep over both weights found such losses on every kind of table that it tried
 | Cells | A cell is scanned if a row that extends 1.25 of its radii along that part would reach the k-th score. A result far above its cell raises that length, up to twice |
 | Bound | A row is an outlier from 1.5 times the typical squared norm outside the scan space. For the other rows, the bound grows by 0.9 of what they can gain there. An index node rebuilds an older projected model once, and the bound is wider until then |
 
-The table has the lowest recall of a sweep, with 100 queries for each pair of weights: 0.5 to 3 in the query, and 0.15 to 1.2 in the rows. The constants were chosen on these tables, and the last column
-is from runs with values near the final ones, on tables of other sizes.
+The table has the lowest recall of a sweep, with 100 queries for each pair of weights: 0.75 to 3 in the query, and 0.3 to 0.8 in the rows. The constants were chosen on such tables.
+The last line's rows had weights of 0.2 to 0.5 after the fix.
 
 | Table | Before | After |
 | --- | --- | --- |
-| Embeddings with topics, 128 dimensions, `cosine` | 0.878 | 0.991 |
-| Rank 12 in 128 dimensions, `l2` | 0.653 | 0.986 |
-| The same under `dot` | 0.800 | 0.982 |
-| The benchmarks' rows, 64 dimensions, `cosine` | 0.818 | 0.983 |
-| The same with 768 dimensions | 0.804 | 0.956 |
+| Embeddings with topics, 128 dimensions, `cosine` | 0.878 | 0.995 |
+| Rank 12 in 128 dimensions, `l2` | 0.653 | 0.990 |
+| The same under `dot` | 0.800 | 0.992 |
+| The benchmarks' rows, 64 dimensions, `cosine` | 0.818 | 0.992 |
+| The same with 768 dimensions | 0.804 | 0.982 |
+
+With the real programs, a table like the reported one had 0.997 on one node, and 0.999 on four that shared its shards.
 
 **Failed attempts.**
 
@@ -41,6 +43,16 @@ is from runs with values near the final ones, on tables of other sizes.
 | A wider bound alone, with the old limit for outliers | 0.974, and a cross-modal search of 768 dimensions refined a third of the table |
 
 **Cost.** A cross-modal query is an ordinary row plus a direction that the rows lack, so it cannot be told from these queries, and pays the most.
+Both versions searched one index of 3 million generated rows of 64 dimensions over HTTP, alternately and three times. The counts are exact. The CPU times are those of the whole process on a machine with
+five to ten times more runnable threads than cores, so only their ratios mean something.
+
+| Queries | `dfe20fa`: clusters; rows; CPU ms | With the fix |
+| --- | --- | --- |
+| Like the rows | 173; 29,000; 2.0 to 2.4 | 208; 82,000; 2.7 to 3.3 |
+| Cross-modal | 1,368; 123,000; 5.8 to 7.4 | 1,388; 1,259,000; 14.7 to 17.4 |
+
+With a fifth of the searches cross-modal, that is 1.7 times the CPU time. Wide tables pay more. On 200,000 x 768, a search like the rows scans 46,000 rows instead of 25,000. A cross-modal one scans all instead of 84,000, and
+refines 26,000 instead of 2,300 until a rebuild has learned its offset.
 
 **What remains.** A search still opens only 4,096 clusters unless its results come from the later ones. With 25,000 small clusters, which stand for 50 million rows, the reported queries have 0.953.
 Opening all would make each cross-modal search scan about half of a table of any size. A cheaper fix needs a description of each cluster's unusual rows, and so a new index format.
