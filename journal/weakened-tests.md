@@ -67,6 +67,7 @@ In one, a pending write took 3.4 s in place of 3 s. The only ingest node was dow
 | End-to-end tests: real deadlines | At most one test runs for every four cores. Where other programs overload the cores, the two tests of the demo still fail, because it publishes no rebuild in time. |
 | End-to-end tests: random training | Unchanged. A node's generator also makes its unique ids, so it has no seed option. |
 | The peak memory of a replay, an expected failure | It cannot pass by chance: eight starts peaked at 243 to 255 MiB, and the limit is 128 MiB. |
+| A pool that is added to MinIO, an expected failure | A retried put could be refused by chance, so it runs up to three times. |
 | `cold_reads_grow_with_the_number_of_pieces` | Unchanged. Eight runs each made 25 and 1 reads for a cluster, where the limits are 20 and 2. |
 | The purge beside searches | The test was wrong: a retention of 0 allows 503. It repeats a search only after the 503 that names `retention_seconds`. The objects that it expects are retained for an hour. |
 | The example with a downloaded model | The download is tried three times before the example runs offline. If the hub fails each time, the test is reported as skipped. |

@@ -163,11 +163,14 @@ async fn minio_with_two_pools_is_refused_at_every_start() {
 #[ignore = "needs the minio that .ci/run installs"]
 #[should_panic(expected = "the store accepts a put-if-absent")]
 async fn minio_that_gets_a_second_pool_is_refused_by_a_running_node() {
-    let mut server = Server::start(&["first{1...2}"]);
-    let store = server.open_store();
-    check_put_if_absent(&*store, &Environment::for_system(1)).await.unwrap();
-    server.restart(&["first{1...2}", "second{1...2}"]).await;
-    store.get("restarted").await.unwrap();
-    let outcome = store.put_if_absent("entry", "content".into()).await;
-    assert!(outcome.is_err(), "the store accepts a put-if-absent");
+    // A put that is retried can follow a periodic trial, and so be refused by chance.
+    for _ in 0..3 {
+        let mut server = Server::start(&["first{1...2}"]);
+        let store = server.open_store();
+        check_put_if_absent(&*store, &Environment::for_system(1)).await.unwrap();
+        server.restart(&["first{1...2}", "second{1...2}"]).await;
+        store.get("restarted").await.unwrap();
+        let outcome = store.put_if_absent("entry", "content".into()).await;
+        assert!(outcome.is_err(), "the store accepts a put-if-absent");
+    }
 }
