@@ -148,6 +148,52 @@ def test_malformed_columns_are_refused(create_table):
     assert table.get_status().file_count == 0
 
 
+def test_array_without_dimensions_is_not_split_into_characters(create_table):
+    table = create_table(2, id_type="string")
+    table.append(ROWS | {"id": ["1", "2"]})
+    for call in [
+        table.delete,
+        table.get,
+        table.set_attributes,
+        lambda value: table.append(ROWS | {"id": value}),
+    ]:
+        with pytest.raises(vlake.InvalidArgumentError, match="but must"):
+            call(np.array("12"))
+    assert table.get(["1", "2"]).num_rows == 2
+
+
+@pytest.mark.parametrize("container", [pd.Categorical, pd.CategoricalIndex])
+def test_categories_that_no_type_holds_are_refused(create_table, container):
+    table = create_table(2)
+    with pytest.raises(vlake.InvalidArgumentError, match=r"row 1: datetime.* would become"):
+        table.append(ROWS | {"value": container([NOON.date(), NOON])})
+    table.append(ROWS | {"value": container([NOON.date(), None], [NOON.date(), NOON])})
+    assert read_values(table).to_pylist() == [NOON.date(), None]
+
+
+def test_masks_of_the_arrays_in_a_series_are_kept(create_table):
+    table = create_table(2)
+    arrays = pd.Series([np.ma.array([1.0, 2.0], mask=[0, 1]), np.ones(2)])
+    with pytest.raises(vlake.InvalidArgumentError, match="null"):
+        table.append(ROWS | {"vector": arrays})
+    table.append(ROWS | {"value": arrays})
+    assert read_values(table).to_pylist() == [[1.0, None], [1.0, 1.0]]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_chunks_with_a_null_array_beside_a_field_of_the_type_null(create_table, order):
+    tags = pa.list_(pa.dictionary(pa.int8(), pa.string()), 1)
+    data_type = pa.list_(pa.struct({"unset": pa.null(), "tags": tags}))
+    values = [[{"unset": None, "tags": it}] * 3 for it in [["a"], None][::order]]
+    table = create_table(2)
+    results = {
+        table.append(ROWS | {"value": pa.chunked_array(chunks, data_type)}, idempotency_key="job")
+        for chunks in [[values[:1], values[1:]], [values]]
+    }
+    assert len(results) == 1
+    assert read_values(table).to_pylist() == values
+
+
 def test_rows_without_vectors_are_skipped(create_table):
     table = create_table(2)
     for rows in [

@@ -32,6 +32,11 @@ def convert_rows(rows: Rows, vector_column: str) -> pa.Table:
         raise InvalidArgumentError(f"rows cannot be converted to Arrow: {error}") from error
 
 
+def is_scalar(value: Any) -> bool:
+    """Whether `value` is a single value although it is iterable, as a 0-dimensional array is."""
+    return isinstance(value, str | bytes | bytearray) or getattr(value, "shape", None) == ()
+
+
 def _convert_rows(rows: Any, vector_column: str) -> pa.Table:
     pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
     columns: Mapping[Any, Any]
@@ -85,7 +90,8 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
     is_unordered = isinstance(values, Set) and not isinstance(values, MappingView)
     if (
         is_unordered
-        or isinstance(values, str | bytes | bytearray | Mapping)
+        or is_scalar(values)
+        or isinstance(values, Mapping)
         or not (isinstance(values, Iterable) or _is_array_like(values))
     ):
         raise ValueError(f"it is a {type(values).__name__}, but must have one value for each row")
@@ -100,9 +106,12 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
     ):
         if is_vector and column.isna().all():
             return pa.nulls(len(column), pa.list_(pa.float32()))
-        if column.dtype != object or is_vector:
+        if getattr(column.dtype, "categories", column).dtype != object:
             return pa.array(column, from_pandas=True)
-        return convert_values(column.tolist(), is_nan_null=True)
+        column = _replace_masked_arrays(column.tolist())
+        if is_vector:
+            return pa.array(column, from_pandas=True)
+        return convert_values(column, is_nan_null=True)
     elif getattr(values, "ndim", 1) == 2:
         return _convert_matrix(np.asanyarray(values), is_vector)
     elif (
@@ -111,13 +120,17 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
         or hasattr(values, "__arrow_c_array__")
     ):
         return pa.array(column)
-    # PyArrow cuts a NumPy string at its first NUL, and ignores the mask of an array in a list.
-    column = column.tolist() if isinstance(column, np.ndarray) else column
-    column = [it.tolist() if isinstance(it, np.ma.MaskedArray) else it for it in column]
+    # PyArrow cuts a NumPy string at its first NUL.
+    column = _replace_masked_arrays(column.tolist() if isinstance(column, np.ndarray) else column)
     if is_vector:
         # Searches compute with float32, so Python floats are not stored at twice that size.
         return pa.array(column, None if _holds_arrays(column) else pa.list_(pa.float32()))
     return convert_values(column)
+
+
+def _replace_masked_arrays(values: Iterable[Any]) -> list[Any]:
+    """PyArrow ignores the mask of an array in a list."""
+    return [it.tolist() if isinstance(it, np.ma.MaskedArray) else it for it in values]
 
 
 def _is_array_like(values: Any) -> bool:

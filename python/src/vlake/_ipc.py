@@ -20,6 +20,9 @@ ARROW_STREAM_TYPE = "application/vnd.apache.arrow.stream"
 # Rows with more than this many times the limit in memory are not copied to be measured.
 _MAX_OVERHEAD_FACTOR = 2
 
+# The index of the child at each level of a nested type.
+_FieldPath = tuple[int, ...]
+
 
 def inline_values(table: pa.Table) -> pa.Table:
     """Replace views and dictionaries, of which each slice would carry the values of all rows."""
@@ -29,12 +32,11 @@ def inline_values(table: pa.Table) -> pa.Table:
         chunks = [chunk for chunk in column.chunks if len(chunk) > 0] or [pa.nulls(0, field.type)]
         try:
             if _has_shared_values(field.type):
-                chunks = list(map(_normalize_array, chunks))
-            if any(chunk.type != chunks[0].type for chunk in chunks):
-                # A fixed-size list has become a list only in the chunks where it has nulls.
-                schemas = [pa.schema({"column": chunk.type}) for chunk in chunks]
-                data_type = pa.unify_schemas(schemas, promote_options="permissive").types[0]
-                chunks = [chunk.cast(data_type) for chunk in chunks]
+                list_paths: set[_FieldPath] = set()
+                chunks = [_normalize_array(chunk, list_paths) for chunk in chunks]
+                if any(chunk.type != chunks[0].type for chunk in chunks):
+                    # A fixed-size list has become a list only since the first chunk with nulls.
+                    chunks = [_normalize_array(chunk, list_paths) for chunk in chunks]
             columns.append(pa.chunked_array(chunks))
         except pa.ArrowException as error:
             raise InvalidArgumentError(f"column {field.name!r} is not valid: {error}") from error
@@ -103,20 +105,25 @@ def _normalize_table(table: pa.Table) -> pa.Table:
     for field, column in zip(table.schema, table.columns, strict=True):
         try:
             chunks = column.chunks or [pa.nulls(0, field.type)]
-            columns.append(_normalize_array(pa.concat_arrays(chunks)))
+            columns.append(_normalize_array(pa.concat_arrays(chunks), set()))
         except pa.ArrowException as error:
             raise InvalidArgumentError(f"column {field.name!r} is not valid: {error}") from error
     return _replace_columns(table, columns)
 
 
-def _normalize_array(array: Any) -> Any:
-    """Return `array` with inline values, with no elements in null lists, and zeros under nulls."""
+def _normalize_array(array: Any, list_paths: set[_FieldPath], path: _FieldPath = ()) -> Any:
+    """Return `array` with inline values, with no elements in null lists, and zeros under nulls.
+
+    A fixed-size list with nulls becomes a list, and its path is added to `list_paths`. One whose
+    path is there already becomes a list too.
+    """
     data_type = array.type
     if isinstance(array, pa.ExtensionArray):
-        storage: Any = _normalize_array(array.storage)
+        storage: Any = _normalize_array(array.storage, list_paths, path)
         return data_type.wrap_array(storage) if storage.type == data_type.storage_type else storage
     if pa.types.is_dictionary(data_type):
-        return _normalize_array(_normalize_array(array.dictionary).take(array.indices))
+        dictionary = _normalize_array(array.dictionary, list_paths, path)
+        return _normalize_array(dictionary.take(array.indices), list_paths, path)
     if data_type in (pa.string_view(), pa.binary_view()):
         array = array.cast(
             pa.large_string() if data_type == pa.string_view() else pa.large_binary()
@@ -124,7 +131,10 @@ def _normalize_array(array: Any) -> Any:
     is_null = np.asarray(array.is_null()) if array.null_count else None
     if pa.types.is_struct(data_type) and data_type.num_fields > 0:
         # `flatten` makes the fields of a null struct null.
-        children = list(map(_normalize_array, array.flatten()))
+        children = [
+            _normalize_array(child, list_paths, (*path, index))
+            for index, child in enumerate(array.flatten())
+        ]
         fields = [
             field.with_type(child.type).with_nullable(True)
             for field, child in zip(data_type, children, strict=True)
@@ -132,28 +142,36 @@ def _normalize_array(array: Any) -> Any:
         mask = None if is_null is None else pa.array(is_null)
         return pa.StructArray.from_arrays(children, fields=fields, mask=mask)
     if isinstance(array, pa.ListArray | pa.LargeListArray | pa.FixedSizeListArray):
-        return _normalize_lists(array, is_null)
+        return _normalize_lists(array, is_null, list_paths, path)
     if is_null is None or pa.types.is_nested(data_type) or pa.types.is_run_end_encoded(data_type):
         return array
     return array.take(pa.array(np.arange(len(array)), mask=is_null))
 
 
-def _normalize_lists(array: Any, is_null: Any) -> Any:
+def _normalize_lists(
+    array: Any, is_null: Any, list_paths: set[_FieldPath], path: _FieldPath
+) -> Any:
     data_type = array.type
     mask = None if is_null is None else pa.array(is_null)
     if pa.types.is_map(data_type):
         entries = pa.ListArray.from_arrays(
             pa.concat_arrays([array.offsets]), array.values, mask=mask
         )
-        lists = _normalize_lists(entries, is_null)
+        lists = _normalize_lists(entries, is_null, list_paths, path)
         keys, items = lists.values.flatten()
         return pa.MapArray.from_arrays(lists.offsets, keys, items, mask=mask)
     # `flatten` leaves out the elements of null lists.
-    values = _normalize_array(array.flatten())
+    values = _normalize_array(array.flatten(), list_paths, (*path, 0))
     if len(values) < len(array.values):
         # The padding of a slice is written from the bytes that follow it.
         values = pa.concat_arrays([values])
-    if pa.types.is_fixed_size_list(data_type) and is_null is None and data_type.list_size > 0:
+    if is_null is not None:
+        list_paths.add(path)
+    if (
+        pa.types.is_fixed_size_list(data_type)
+        and path not in list_paths
+        and data_type.list_size > 0
+    ):
         field = data_type.value_field.with_type(values.type)
         return pa.FixedSizeListArray.from_arrays(values, type=pa.list_(field, data_type.list_size))
     field = data_type.value_field.with_type(values.type)

@@ -13,7 +13,7 @@ import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 
-from vlake._arrow import Rows, convert_rows
+from vlake._arrow import Rows, convert_rows, is_scalar
 from vlake._errors import InvalidArgumentError, StaleMetadataError, TooLargeError, VlakeError
 from vlake._results import convert_results
 from vlake._sync import DeltaLocation, IcebergLocation, SourceStatus, SyncResult, sync_table
@@ -318,7 +318,7 @@ class Table:
                     _LOGGER.warning(logged_warning)
             else:
                 snapshot, logged_warning = result.snapshot, None
-                if result.source != source:
+                if result.is_changed or result.source != source:
                     source = result.source
                     yield result
             time.sleep(interval_seconds)
@@ -567,7 +567,7 @@ def _convert_paths(name: str, paths: _Paths) -> list[str]:
 
 
 def _convert_list(name: str, values: Iterable[Any]) -> list[Any]:
-    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
+    if is_scalar(values) or not isinstance(values, Iterable):
         raise InvalidArgumentError(f"{name} is {values!r}, but must be a list")
     # Iterating over a dict or a data frame yields its column names.
     if isinstance(values, Mapping) or len(getattr(values, "shape", ())) > 1:
