@@ -241,6 +241,20 @@ def test_stale_replica_of_a_catalog_brings_no_deleted_row_back(
     assert_equal_rows(table, create_rows(range(1, 9)))
 
 
+def test_stale_replica_of_a_catalog_brings_no_dropped_table_back(lake, catalog):
+    table = lake.create_table("dropped")
+    dropped_source = create_source(catalog, "dropped", create_rows([1, 2]))
+    table.sync(iceberg=dropped_source)
+    dropped_source.refresh = lambda: None
+    catalog.drop_table("media.dropped")
+    table.sync(iceberg=create_source(catalog, "dropped", create_rows([7])))
+    with pytest.raises(vlake.StaleMetadataError, match="stale replica"):
+        table.sync(iceberg=dropped_source)
+    assert_equal_rows(table, create_rows([7]))
+    table.sync(iceberg=dropped_source.metadata_location)
+    assert_equal_rows(table, create_rows([1, 2]))
+
+
 def test_command_follower_waits_for_a_stale_replica(lake, catalog, tmp_path):
     table = lake.create_table("lag")
     source = create_source(catalog, "lag", create_rows([0, 1]))
@@ -538,6 +552,17 @@ def test_table_may_use_the_stored_names_that_format_version_2_exposed(lake, cata
         table.request_rebuild(wait=True)
     with pytest.raises(vlake.InvalidArgumentError, match="request only one of them"):
         search_rows(table, ["a b", "a_x20b"])
+
+
+def test_imported_file_has_the_escaped_names_of_its_columns(lake, catalog):
+    columns = {"a-b": lambda id: id, "3d": lambda id: -id}
+    source = create_source(catalog, "alias", create_rows([1], **columns))
+    pq.write_table(create_rows([2], **columns), path := lake.warehouse / "alias.parquet")
+    source.add_files([path.as_uri()])
+    table = lake.connection.create_table("alias", DIMENSION, metric="l2", attributes=["a_x2Db"])
+    table.sync(iceberg=source)
+    assert search_rows(table, ["_3d"], filter="a_x2Db = 2") == [{"id": 2, "_3d": -2}]
+    assert_equal_rows(table, create_rows([1, 2], **columns))
 
 
 @pytest.mark.parametrize("name", ["dataset", "v2-final", "2027-01-09", "20270109-export"])

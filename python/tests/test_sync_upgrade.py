@@ -8,7 +8,7 @@ from urllib.request import Request, urlopen
 import pytest
 from deltalake import write_deltalake
 from lake_support import DIMENSION, assert_equal_rows, create_rows, run_lake, search_rows
-from write_sync_fixture import PARTITIONS, create_rows_with_null_vector
+from write_sync_fixture import ESCAPED_STRUCT, PARTITIONS, create_rows_with_null_vector
 
 import vlake
 
@@ -30,6 +30,13 @@ def test_only_new_files_need_skip_null_vectors(lake):
     write_deltalake(lake.store / "in/nulls", create_rows_with_null_vector([3, 4]), mode="append")
     with pytest.raises(vlake.InvalidArgumentError, match="null"):
         table.sync(delta="in/nulls")
+
+
+def test_struct_with_an_escaped_field_name_keeps_its_type(lake):
+    table = lake.connection.open_table("escaped")
+    location = max(lake.store.glob("in/escaped/metadata/*.json")).relative_to(lake.store)
+    table.sync(iceberg=location)
+    assert table.get([1], columns=["details"])["details"].to_pylist() == [ESCAPED_STRUCT]
 
 
 def test_partition_columns_get_their_types(lake):

@@ -3,15 +3,18 @@
 python write_sync_fixture.py NEW_DIRECTORY
 """
 
+import datetime
 import decimal
+import os
 import shutil
 import sys
+import tempfile
 from pathlib import Path
 
 import pyarrow as pa
 from conftest import run_node
 from deltalake import write_deltalake
-from lake_support import DIMENSION, create_rows
+from lake_support import DIMENSION, create_rows, open_catalog
 
 import vlake
 
@@ -21,6 +24,7 @@ PARTITIONS = {
     "digest": pa.array([b"ab"]),
     "level": pa.array([3], pa.int8()),
 }
+ESCAPED_STRUCT = {"created-on": datetime.date(2024, 1, 2)}
 
 
 def create_rows_with_null_vector(ids):
@@ -28,6 +32,16 @@ def create_rows_with_null_vector(ids):
     rows = create_rows(ids)
     vectors = pa.array([None, *rows["vector"].to_pylist()[1:]], rows["vector"].type)
     return rows.set_column(1, "vector", vectors)
+
+
+def write_iceberg_table(store):
+    """Return the metadata file. All locations are relative to `store`, so that it can be copied."""
+    os.chdir(store)
+    rows = create_rows([1], details=lambda _: ESCAPED_STRUCT)
+    with tempfile.TemporaryDirectory() as directory, open_catalog(directory, "in") as catalog:
+        source = catalog.create_table("media.escaped", rows.schema, location="in/escaped")
+        source.append(rows)
+        return source.metadata_location
 
 
 def write_tables(store):
@@ -40,10 +54,12 @@ def write_tables(store):
         table.sync(delta="in/nulls", skip_null_vectors=True)
         table = connection.create_table("partitions", DIMENSION, metric="l2", attributes=["ratio"])
         table.sync(delta="in/partitions")
+        table = connection.create_table("escaped", DIMENSION, metric="l2")
+        table.sync(iceberg=write_iceberg_table(store))
     # These directories hold the state of nodes, and not that of tables.
     for directory in store.glob("_*"):
         shutil.rmtree(directory)
 
 
 if __name__ == "__main__":
-    write_tables(Path(sys.argv[1]) / "store")
+    write_tables(Path(sys.argv[1]).resolve() / "store")

@@ -10,6 +10,7 @@ use crate::layout::FileLayout;
 
 /// For each field that a file stores under another name than the source's: the stored names from the
 /// top-level column down to the field, without those inside lists and maps, and the source's name.
+/// A top-level column that the file stores unescaped has an entry with its escaped name.
 pub type FieldNames = Vec<(Vec<String>, String)>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

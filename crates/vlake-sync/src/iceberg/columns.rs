@@ -107,10 +107,25 @@ impl ColumnNames {
                  support that; rewrite the table's files (rewrite_data_files with rewrite-all)"
             ))
         })?;
+        names.extend(self.list_escaped_aliases(columns));
         let texts = names.iter().flat_map(|(path, name)| path.iter().chain([name]));
         let size_bytes: usize = texts.map(|text| NAME_OVERHEAD_BYTES + text.len()).sum();
         file.field_names = Some(names);
         reader.keep_memory(NAME_COPY_COUNT * size_bytes)
+    }
+
+    /// The escaped name of each top-level column that the file stores unescaped, as an imported file
+    /// does. The table has that name through the files of other writers.
+    fn list_escaped_aliases(&self, columns: &[TypePtr]) -> FieldNames {
+        let fields = self.schema.as_struct();
+        let is_unused = |alias: &str| {
+            fields.field_by_name(alias).is_none() && columns.iter().all(|it| it.name() != alias)
+        };
+        (columns.iter().map(|column| column.name()))
+            .filter(|name| fields.field_by_name(name).is_some())
+            .map(|name| (vec![escape_name(name)], name.to_owned()))
+            .filter(|(path, _)| is_unused(&path[0]))
+            .collect()
     }
 
     /// Adds the escaped names of `columns` to `names`, or describes the first mismatch.
@@ -230,11 +245,18 @@ fn find_element(list: &StoredType) -> &StoredType {
 }
 
 pub(super) fn has_escaped_names(schema: &Schema) -> bool {
-    let is_identifier = |name: &str| {
-        !name.starts_with(char::is_numeric)
-            && name.chars().all(|it| it.is_alphanumeric() || it == '_')
-    };
-    schema.field_id_to_fields().values().any(|field| !is_identifier(&field.name))
+    schema.field_id_to_fields().values().any(|field| escape_name(&field.name) != field.name)
+}
+
+fn escape_name(name: &str) -> String {
+    let prefix = if name.starts_with(char::is_numeric) { "_" } else { "" };
+    name.chars().fold(prefix.to_owned(), |mut text, character| {
+        match character.is_alphanumeric() || character == '_' {
+            true => text.push(character),
+            false => text.push_str(&format!("_x{:X}", u32::from(character))),
+        }
+        text
+    })
 }
 
 /// Writers escape a name that is not an identifier, as `a_x20b` for `a b` and `_3d` for `3d`. They

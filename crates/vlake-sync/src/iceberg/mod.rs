@@ -82,7 +82,8 @@ pub(crate) fn list_version(
     {
         let mut log = metadata.metadata_log().iter();
         let is_same_source = source_id == split_fingerprint(&version).0;
-        let is_older = is_same_source
+        // A table that is dropped and created again has another UUID, and the same location.
+        let is_older = (is_same_source || previous.location == version.location)
             && state.file_hash != synced.file_hash
             && state.latest_update_ms <= synced.latest_update_ms
             && !log.any(|it| {

@@ -8,7 +8,7 @@ mod leaf;
 mod temporal;
 mod variant;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
@@ -95,12 +95,17 @@ impl FileSchema {
     /// Applies [`crate::FieldNames`].
     pub fn rename_fields(mut self, names: &[(Vec<String>, String)]) -> Self {
         if !names.is_empty() {
-            let names = names.iter().map(|(path, name)| (&path[..], name)).collect();
-            let stored_names = Vec::from_iter(self.columns.iter().map(|(name, _)| name.clone()));
-            rename_fields(&mut self.columns, &[], &names);
-            let names: BTreeSet<_> = self.columns.iter().map(|(name, _)| name).collect();
-            let aliases = stored_names.into_iter().zip(0..);
-            self.aliases = aliases.filter(|(name, _)| !names.contains(name)).collect();
+            let names_by_path = names.iter().map(|(path, name)| (&path[..], name)).collect();
+            rename_fields(&mut self.columns, &[], &names_by_path);
+            let indexes: BTreeMap<_, _> =
+                self.columns.iter().map(|(name, _)| name).zip(0..).collect();
+            let aliases = names.iter().filter_map(|(path, name)| match &path[..] {
+                [alias] if !indexes.contains_key(alias) => {
+                    Some((alias.clone(), *indexes.get(name)?))
+                }
+                _ => None,
+            });
+            self.aliases = aliases.collect();
         }
         self
     }

@@ -8,8 +8,8 @@ use roaring::RoaringBitmap;
 use serde::Serialize;
 use vlake_api::MAX_PATH_COUNT;
 use vlake_catalog::{
-    Column, ColumnSet, DataFile, Operation, PartitionValue, Replacement, Snapshot, SourceChange,
-    is_managed_path,
+    ArrowType, Column, ColumnSet, DataFile, Operation, PartitionValue, Replacement, Snapshot,
+    SourceChange, is_managed_path,
 };
 use vlake_core::{Error, ErrorKind, FileId, Result};
 
@@ -108,14 +108,16 @@ impl Writer {
         replacement.deleted_rows.retain(|file_id, _| !removed.contains_key(file_id));
 
         let (files, columns) = self.validate_files(rules, head, &change).await?;
-        // Format version 2 recorded other types for the partition columns of a source.
+        // Format version 2 recorded other types for the partition columns of a source, and the escaped
+        // names of nested fields.
         if change.source.is_some()
             && head.get_source().is_some()
             && removed.len() == head.count_visible_files(0) as usize
             && let Some((_, file)) = removed.first_key_value()
             && LakeFile::from_file(file)?.is_none()
         {
-            replacement.replaced_columns = select_partition_columns(&change.add, &columns);
+            replacement.replaced_columns =
+                select_replaced_columns(&change.add, &columns, head.get_columns());
         }
         for ((index, file), added) in (0..).zip(&files).zip(&change.add) {
             if !added.deleted_positions.is_empty() {
@@ -267,10 +269,25 @@ impl Writer {
     }
 }
 
-fn select_partition_columns(files: &[AddedFile], columns: &ColumnSet) -> Vec<Column> {
+/// Those of `columns` that are partitions of `files`, or that `recorded_columns` has with another type.
+fn select_replaced_columns(
+    files: &[AddedFile],
+    columns: &ColumnSet,
+    recorded_columns: &ColumnSet,
+) -> Vec<Column> {
     let values = files.iter().flat_map(|file| file.partition_values.iter().flatten());
-    let names: BTreeSet<_> = values.map(|(name, _)| name).collect();
-    names.into_iter().filter_map(|name| columns.get_column(name).cloned()).collect()
+    let partition_names: BTreeSet<&str> = values.map(|(name, _)| &**name).collect();
+    let has_other_type = |column: &Column| {
+        let recorded_type = recorded_columns.get_column(&column.name).map(|it| &it.arrow_type);
+        matches!(
+            (recorded_type, &column.arrow_type),
+            (Some(ArrowType::Described(recorded)), ArrowType::Described(new)) if recorded != new
+        )
+    };
+    (columns.iterate_names().filter_map(|name| columns.get_column(name)))
+        .filter(|column| partition_names.contains(&*column.name) || has_other_type(column))
+        .cloned()
+        .collect()
 }
 
 /// The numbers of the rows at `positions`.

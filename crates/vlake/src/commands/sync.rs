@@ -72,7 +72,9 @@ impl Command for Sync {
                     }
                 }
                 // Another follower, or an attempt whose response was lost, may have made the change.
-                Ok(response) if printed_source.as_ref() != Some(&response.source) => {
+                Ok(response)
+                    if response.is_changed || printed_source.as_ref() != Some(&response.source) =>
+                {
                     output.print(&response, format_response)?;
                     (printed_source, printed_warning) = (Some(response.source), None);
                 }

@@ -1,0 +1,59 @@
+"""What the followers of both clients report."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+from conftest import wait_until
+from deltalake import write_deltalake
+from lake_support import create_rows, run_lake
+
+
+@pytest.fixture
+def lake(tmp_path):
+    (tmp_path / "warehouse").mkdir()
+    with run_lake(tmp_path / "store", tmp_path / "warehouse") as lake:
+        yield lake
+
+
+def create_source_again(directory, ids):
+    shutil.rmtree(directory, ignore_errors=True)
+    write_deltalake(directory, create_rows(ids))
+
+
+def test_python_follower_yields_a_table_that_was_created_again(lake, monkeypatch):
+    directory, table = lake.warehouse / "items", lake.create_table("items")
+    create_source_again(directory, [1])
+    versions = table.follow(delta=directory, interval_seconds=0)
+    next(versions)
+    create_source_again(directory, [2])
+    sync_after, results = table._sync_after, []
+
+    def sync_once(*arguments):
+        assert not results, "the follower has omitted a change"
+        results.append(sync_after(*arguments))
+        return results[0]
+
+    monkeypatch.setattr(table, "_sync_after", sync_once)
+    assert next(versions).source.version == "0"
+
+
+def test_command_follower_prints_a_table_that_was_created_again(lake, tmp_path):
+    directory, table = lake.warehouse / "items", lake.create_table("items")
+    write_deltalake(directory, create_rows([1]))
+    write_deltalake(tmp_path / "again", create_rows([2]))
+    arguments = ["--delta", directory, "--follow", "--interval-seconds", "0.02"]
+    command = lake.format_command("sync", table.name, *arguments)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as follower:
+        try:
+            follower.stdout.readline()
+            # The follower never finds the directory without a table.
+            for pattern in ["*.parquet", "_delta_log/*.json"]:
+                [path] = (tmp_path / "again").glob(pattern)
+                path.replace(directory / path.relative_to(tmp_path / "again"))
+            wait_until(lambda: table.get([2]).num_rows == 1)
+            write_deltalake(directory, create_rows([3]), mode="append")
+            assert json.loads(follower.stdout.readline())["source"]["version"] == "0"
+        finally:
+            follower.terminate()
