@@ -33,10 +33,11 @@ def test_failing_rebuild_ends_the_wait(create_table: CreateTable, store: Path) -
     path.write_bytes(content)
 
 
-def test_partition_attribute_is_inferred_over_all_commits(create_table, store, monkeypatch):
+@pytest.mark.parametrize("months", [["11", "12", "01"], ["2023-11-01", "2023-12-01", "unknown"]])
+def test_partition_attribute_is_inferred_over_all_commits(create_table, store, monkeypatch, months):
     monkeypatch.setattr("vlake._writes._REGISTRATION_FILE_COUNT", 1)
     table = create_table(1, attributes=["month"])
-    rows = {"id": [0, 1, 2], "vector": [[1.0]] * 3, "year": [1, 1, 2], "month": ["11", "12", "01"]}
-    pq.write_to_dataset(pa.table(rows), store / "padded", ["year", "month"])
-    assert table.add_files("padded").row_count == 3
+    rows = {"id": [0, 1, 2], "vector": [[1.0]] * 3, "year": [1, 1, 2], "month": months}
+    pq.write_to_dataset(pa.table(rows), store / f"{table.name}_raw", ["year", "month"])
+    assert table.add_files(f"{table.name}_raw").row_count == 3
     assert table.get([0, 1, 2], columns=["month"])["month"].to_pylist() == rows["month"]

@@ -116,6 +116,20 @@ impl Client {
         self.connection.upload(request, idempotency_key).await
     }
 
+    /// As [`Self::append`]. A repeat of `idempotency_key` also needs the same `load_hash`.
+    pub async fn append_with_load_hash(
+        &self,
+        table: &str,
+        format: RowFormat,
+        body: Bytes,
+        idempotency_key: &str,
+        load_hash: u128,
+    ) -> Result<WriteResponse> {
+        let request = attach_rows(self.create_write(table, "append"), format, body)
+            .header(LOAD_HASH_HEADER, format!("{load_hash:032x}"));
+        self.connection.upload(request, Some(idempotency_key)).await
+    }
+
     pub async fn upsert(
         &self,
         table: &str,

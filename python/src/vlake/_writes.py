@@ -1,6 +1,7 @@
 """Writes that may need several commits: rows above the size of one request, and directories."""
 
 import contextlib
+import datetime
 import re
 import uuid
 from collections.abc import Iterator
@@ -87,7 +88,7 @@ class TableWriter:
             # The first commit fixes the type of an attribute that has none.
             status = self._transport.read(self._path)
             names = set(status["attributes"]) - set(status["attribute_types"])
-            if first_batch := _select_text_partitions(sorted(sizes), names):
+            if first_batch := _select_mixed_partitions(sorted(sizes), names):
                 sizes = {path: sizes[path] for path in sizes.keys() - first_batch}
                 batches = [sorted(first_batch), *_group_files(sizes)]
         for batch in batches:
@@ -170,18 +171,24 @@ def _explain_resumption(
         raise create_error(error.code, f"{prefix}: {error}") from error
 
 
-def _select_text_partitions(paths: list[str], names: set[str]) -> set[str]:
-    """Return a path with a text value for each partition of `names` that also has integers."""
-    text_paths: dict[str, str] = {}
-    integer_names = set()
+def _select_mixed_partitions(paths: list[str], names: set[str]) -> set[str]:
+    """Return a path of each type for each partition of `names` whose values have several types."""
+    examples: dict[str, dict[str, str]] = {name: {} for name in names}
     for path in paths:
         pairs = (part.split("=", 1) for part in path.split("/")[:-1] if "=" in part)
         for name, value in {unquote(name): unquote(value) for name, value in pairs}.items():
-            if re.fullmatch("0|-?[1-9][0-9]*", value) and -(2**63) <= int(value) < 2**63:
-                integer_names.add(name)
-            elif value != "__HIVE_DEFAULT_PARTITION__":
-                text_paths.setdefault(name, path)
-    return {text_paths[name] for name in names & integer_names & text_paths.keys()}
+            if name in names and value != "__HIVE_DEFAULT_PARTITION__":
+                examples[name].setdefault(_infer_partition_type(value), path)
+    return {path for by_type in examples.values() if len(by_type) > 1 for path in by_type.values()}
+
+
+def _infer_partition_type(value: str) -> str:
+    if re.fullmatch("0|-?[1-9][0-9]*", value) and -(2**63) <= int(value) < 2**63:
+        return "integer"
+    with contextlib.suppress(ValueError):
+        if datetime.date.fromisoformat(value).isoformat() == value:
+            return "date"
+    return "string"
 
 
 def _group_files(sizes: dict[str, int]) -> Iterator[list[str]]:

@@ -23,8 +23,8 @@ pub(crate) fn list_constants(
     values: Option<&[(String, PartitionValue)]>,
 ) -> Vec<(String, Option<Constant>)> {
     let convert_partition = |partition: Partition| {
-        let is_integer = !partition.is_text();
-        (partition.name, partition.value.map(|text| Constant::Text(text, is_integer)))
+        let constant = partition.create_constant();
+        (partition.name, constant)
     };
     match values {
         Some(values) => values.iter().map(|(name, it)| (name.clone(), Constant::new(it))).collect(),
@@ -32,8 +32,19 @@ pub(crate) fn list_constants(
     }
 }
 
+impl Partition {
+    /// The type that an attribute infers from this value alone. `None` for null.
+    pub fn find_natural_type(&self) -> Option<AttributeType> {
+        Some(self.create_constant()?.find_natural_type())
+    }
+
+    fn create_constant(&self) -> Option<Constant> {
+        Some(Constant::Text(self.value.clone()?, !self.is_text()))
+    }
+}
+
 /// A partition column that a client stores in the copy of a file.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ConstantColumn {
     pub(crate) name: String,
     pub(crate) value_type: AttributeType,

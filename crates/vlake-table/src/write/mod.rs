@@ -77,6 +77,8 @@ pub struct WriteOptions {
     pub is_dry_run: bool,
     /// The hash that `idempotency_key` is bound to, if the write was derived from another request.
     pub request_hash: Option<u128>,
+    /// Identifies all requests of a load, or is 0. `idempotency_key` is bound to it too.
+    pub load_hash: u128,
 }
 
 impl From<Option<String>> for WriteOptions {
@@ -158,12 +160,14 @@ impl Writer {
         gate: &dyn WriteGate,
     ) -> Result<Receipt> {
         let small_call_deadline = Deadline::expire_after(self.options.call_timeout);
-        let WriteOptions { idempotency_key, skips_null_vectors, request_hash, .. } = options;
+        let WriteOptions { idempotency_key, skips_null_vectors, request_hash, load_hash, .. } =
+            options;
         let (write, key) = match idempotency_key {
             None => (write, None),
             Some(key) => {
                 let add_hash = move || {
-                    let content_hash = request_hash.unwrap_or_else(|| write.compute_hash());
+                    let content_hash =
+                        request_hash.unwrap_or_else(|| write.compute_hash()) ^ load_hash;
                     (write, Some(IdempotencyKey { key, content_hash }))
                 };
                 self.environment.get_compute().run(Priority::Foreground, add_hash).await

@@ -7,7 +7,9 @@ use clap::Args;
 use futures::{StreamExt, stream};
 use serde_json::json;
 use vlake_catalog::canonicalize_registered_path;
-use vlake_client::{Client, ListStoreFilesRequest, Registration, StoreFile, TableStatus};
+use vlake_client::{
+    AttributeType, Client, ListStoreFilesRequest, Registration, StoreFile, TableStatus,
+};
 use vlake_table::parse_partitions;
 
 use super::Command;
@@ -68,7 +70,7 @@ impl Command for AddFiles {
         let mut first_batch = None;
         let batches = match self.remove.is_empty() {
             true => {
-                first_batch = take_text_partitions(&mut file_sizes, &table);
+                first_batch = take_mixed_partitions(&mut file_sizes, &table);
                 group_files(file_sizes, self.bulk.get_batch_size_bytes() as u64)
             }
             // The node selects the files of a directory, by their content if their path is removed.
@@ -88,17 +90,9 @@ impl Command for AddFiles {
             bar.inc(path_count);
             Ok(response)
         };
-        let commit_batches = async {
-            let first =
-                self.bulk.run_commits(&table, stream::iter(first_batch).map(&commit_batch)).await?;
-            let rest =
-                self.bulk.run_commits(&table, stream::iter(batches).map(&commit_batch)).await?;
-            anyhow::Ok(BulkSummary {
-                snapshot: first.snapshot.max(rest.snapshot),
-                row_count: first.row_count + rest.row_count,
-                commit_count: first.commit_count + rest.commit_count,
-            })
-        };
+        let serial_count = usize::from(first_batch.is_some());
+        let commits = stream::iter(first_batch.into_iter().chain(batches)).map(&commit_batch);
+        let commit_batches = self.bulk.run_commits(&table, commits, serial_count);
         let summary = commit_batches.await.with_context(|| match self.remove.is_empty() {
             true => format!(
                 "stopped after {} of {file_count} files; run again to resume",
@@ -178,28 +172,28 @@ async fn list_prefix(client: &Client, table: &str, prefix: &str) -> Result<Vec<S
     }
 }
 
-/// The first commit fixes the type of an attribute that has none. For each of those whose partitions are
-/// partly integers, this removes a file with a text partition from `file_sizes`, to be committed first.
-fn take_text_partitions(
+/// The first commit fixes the type of an attribute that has none. For each of those whose partitions
+/// suggest several types, this removes a file of each type from `file_sizes`, to be committed first.
+fn take_mixed_partitions(
     file_sizes: &mut BTreeMap<String, u64>,
     table: &TableStatus,
 ) -> Option<Vec<String>> {
-    let (mut text_paths, mut integer_names) = (BTreeMap::new(), BTreeSet::new());
+    let mut examples: BTreeMap<String, Vec<(AttributeType, String)>> = (table.attributes.iter())
+        .filter(|name| !table.attribute_types.contains_key(*name))
+        .map(|name| (name.clone(), Vec::new()))
+        .collect();
     for path in file_sizes.keys() {
         for partition in parse_partitions(path) {
-            if partition.is_text() {
-                text_paths.entry(partition.name).or_insert_with(|| path.clone());
-            } else if partition.value.is_some() {
-                integer_names.insert(partition.name);
+            if let Some(examples) = examples.get_mut(&partition.name)
+                && let Some(value_type) = partition.find_natural_type()
+                && examples.iter().all(|(other, _)| *other != value_type)
+            {
+                examples.push((value_type, path.clone()));
             }
         }
     }
-    text_paths.retain(|name, _| {
-        integer_names.contains(name)
-            && table.attributes.contains(name)
-            && !table.attribute_types.contains_key(name)
-    });
-    let paths = text_paths.into_values().filter(|path| file_sizes.remove(path).is_some());
+    let examples = examples.into_values().filter(|examples| examples.len() > 1).flatten();
+    let paths = examples.map(|(_, path)| path).filter(|path| file_sizes.remove(path).is_some());
     Some(Vec::from_iter(paths)).filter(|paths| !paths.is_empty())
 }
 

@@ -11,7 +11,7 @@ use clap::Args;
 use futures::{Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
 use tokio::time::sleep;
-use vlake_client::{Client, ErrorCode, TableStatus, WriteParameters, WriteResponse};
+use vlake_client::{Client, ClientError, ErrorCode, TableStatus, WriteParameters, WriteResponse};
 
 use super::output::create_progress_bar;
 use super::status::format_rebuild;
@@ -66,27 +66,36 @@ impl BulkArguments {
         usize::try_from(self.batch_size.0).unwrap_or(usize::MAX).max(1)
     }
 
-    /// Runs `commits` and stops at the first error. `table` is the status before the first one.
+    /// Runs `commits` and stops at the first error. `table` is the status before the first one. The
+    /// others begin when the first `serial_count` have ended.
     pub async fn run_commits(
         &self,
         table: &TableStatus,
         commits: impl Stream<Item = impl Future<Output = Result<WriteResponse>>>,
+        serial_count: usize,
     ) -> Result<BulkSummary> {
-        let mut responses = pin!(commits.buffer_unordered(self.concurrency.get()));
+        let mut commits = pin!(commits.fuse());
         let mut summary = BulkSummary { snapshot: table.snapshot, row_count: 0, commit_count: 0 };
-        while let Some(response) = responses.try_next().await? {
-            summary.snapshot = summary.snapshot.max(response.snapshot);
-            summary.row_count += response.row_count;
-            summary.commit_count += 1;
+        for (count, concurrency) in [(serial_count, 1), (usize::MAX, self.concurrency.get())] {
+            let mut responses = pin!(commits.as_mut().take(count).buffer_unordered(concurrency));
+            while let Some(response) = responses.try_next().await? {
+                summary.snapshot = summary.snapshot.max(response.snapshot);
+                summary.row_count += response.row_count;
+                summary.commit_count += 1;
+            }
         }
         Ok(summary)
     }
 }
 
+pub fn get_error_code(error: &anyhow::Error) -> Option<ErrorCode> {
+    error.downcast_ref().and_then(ClientError::get_code)
+}
+
 /// Repeats `write` for as long as the node refuses it, as it does while the index absorbs earlier rows.
-pub async fn retry_refusals<F>(write: impl Fn() -> F) -> Result<WriteResponse>
+pub async fn retry_refusals<T, F>(write: impl Fn() -> F) -> Result<T>
 where
-    F: Future<Output = vlake_client::Result<WriteResponse>>,
+    F: Future<Output = vlake_client::Result<T>>,
 {
     loop {
         match write().await {

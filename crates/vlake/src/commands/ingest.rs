@@ -1,5 +1,6 @@
 //! `ingest`. A large input takes several commits, so all of it is validated before the first.
 
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -7,21 +8,23 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use clap::Args;
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt, TryStreamExt};
 use tokio::task::spawn_blocking;
 use vlake_catalog::TableSettings;
-use vlake_client::{Client, ClientError, ErrorCode, RowFormat, TableStatus};
-use vlake_table::{InputRules, RowCounts, Write};
+use vlake_client::{AttributeType, Client, ErrorCode, TableStatus};
+use vlake_table::{InputRules, RowCounts};
 
 use super::Command;
-use super::bulk::{BulkArguments, retry_refusals};
-use super::load_record::{Load, LoadInput, LoadRecord};
+use super::bulk::{BulkArguments, get_error_code, retry_refusals};
+use super::load_record::{
+    Load, LoadInput, LoadRecord, append_first_batch, compute_content_hash, format_batch_key,
+};
 use super::output::{Output, create_progress_bar};
 use crate::input::{
     AttributeTypes, Batch, FileFormat, IdSource, InputFile, check_distinct_ids, open_dataset,
+    retype_partitions,
 };
 
 const VALIDATION_CONCURRENCY: usize = 8;
@@ -67,6 +70,8 @@ struct InputSummary {
     size_bytes: usize,
     /// Whether the type of an attribute depends on which batch commits first.
     is_order_dependent: bool,
+    /// After the commits.
+    attribute_types: BTreeMap<String, AttributeType>,
 }
 
 impl Command for Ingest {
@@ -74,7 +79,7 @@ impl Command for Ingest {
         let client = &self.bulk.configure_client(client);
         let table = client.get_table_status(&self.table).await?;
         let files: Arc<[InputFile]> = open_dataset(&self.files, &table)?.into();
-        let input = Input {
+        let mut input = Input {
             ids: self.select_ids(&table, &files)?,
             files,
             rules: InputRules {
@@ -84,7 +89,7 @@ impl Command for Ingest {
             batch_size_bytes: self.bulk.get_batch_size_bytes(),
         };
         let input_summary =
-            input.validate(&table, self.upsert).await.context("nothing was committed")?;
+            input.prepare_batches(&table, self.upsert).await.context("nothing was committed")?;
         let RowCounts { accepted: row_count, skipped: skipped_row_count } =
             input_summary.row_counts;
         // Of two batches with one id, the later one must commit later.
@@ -97,7 +102,8 @@ impl Command for Ingest {
             paths: input.files.iter().filter_map(InputFile::find_canonical_path).collect(),
             batch_hashes: input_summary.batch_hashes.clone(),
         };
-        let (key, record) = self.select_key(client, &table, &input, &load_input).await?;
+        let (key, mut record) = self.select_key(client, &table, &input, &load_input).await?;
+        let load_hash = load_input.compute_hash();
         // The default of --first-id applies only while the table is empty.
         let id_flag =
             if self.find_file_without_ids(&input.files).is_some() { " --first-id 0" } else { "" };
@@ -116,15 +122,18 @@ impl Command for Ingest {
                 let (file_index, batch) = batch?;
                 let Batch { format, content, .. } =
                     input.files[file_index].add_constants(batch, &input.rules)?;
-                let key = format!("{key}/{index}");
-                let (table, key) = (&self.table, Some(key.as_str()));
+                let key = format_batch_key(&key, index);
+                let table = &self.table;
                 let response = match self.upsert {
                     true => {
-                        retry_refusals(|| client.upsert(table, format, content.clone(), key))
+                        retry_refusals(|| client.upsert(table, format, content.clone(), Some(&key)))
                             .await?
                     }
+                    false if index == 0 => {
+                        append_first_batch(&writer, table, format, content, &key, load_hash).await?
+                    }
                     false => {
-                        retry_refusals(|| writer.append(table, format, content.clone(), key))
+                        retry_refusals(|| writer.append(table, format, content.clone(), Some(&key)))
                             .await?
                     }
                 };
@@ -132,15 +141,19 @@ impl Command for Ingest {
                 Ok(response)
             };
             let commits = input.stream_batches().enumerate().map(&commit_batch);
-            let summary = self.bulk.run_commits(&table, commits).await?;
+            let summary = self.bulk.run_commits(&table, commits, 1).await?;
             bar.finish_and_clear();
             summary.finish(&writer, &self.table).await
         };
         let summary = load.await.map_err(|error| {
-            let code = error.downcast_ref().and_then(ClientError::get_code);
-            let advice = match code {
+            let advice = match get_error_code(&error) {
                 Some(ErrorCode::IdempotencyKeyReused) => {
-                    "the key belongs to other rows or another --batch-size".to_owned()
+                    // A new record would attribute the commits of the other load to this input.
+                    let is_unused = |it: &mut LoadRecord| it.unfinished_load.is_none() && bar.position() == 0;
+                    record.take_if(is_unused).map(LoadRecord::remove);
+                    "the key belongs to other rows or another --batch-size: finish that load with its \
+                     own input, or pass --upsert without the key to load each id once"
+                        .to_owned()
                 }
                 _ => format!("to resume, add {resume_flags}"),
             };
@@ -206,6 +219,7 @@ impl Ingest {
         table: &TableStatus,
         input: &Input,
         load_input: &LoadInput,
+        recorded_key: Option<&str>,
     ) -> Result<()> {
         self.check_default_ids(table, &input.files)?;
         if self.upsert || self.idempotency_key.is_some() {
@@ -213,9 +227,13 @@ impl Ingest {
         }
         for record in LoadRecord::list_overlapping(table, load_input) {
             let Some(load) = &record.unfinished_load else { continue };
+            // Of two loads with one key, the node accepts only one.
+            if recorded_key == Some(&load.key) {
+                continue;
+            }
             let has_commit = match record.is_expired()? {
                 true => table.snapshot != load.snapshot,
-                false => load.has_commit(client, &table.name).await?,
+                false => !load.revoke_key(client, &table.name).await?,
             };
             ensure!(
                 !has_commit,
@@ -224,6 +242,7 @@ impl Ingest {
                  --batch-size, or add --upsert to load each id once, or an unused --idempotency-key \
                  to append all rows"
             );
+            record.remove()?;
         }
         Ok(())
     }
@@ -236,9 +255,7 @@ impl Ingest {
         input: &Input,
         load_input: &LoadInput,
     ) -> Result<(String, Option<LoadRecord>)> {
-        let input_hash = compute_content_hash(
-            load_input.batch_hashes.iter().flat_map(|it| it.to_le_bytes()).collect(),
-        );
+        let input_hash = load_input.compute_hash();
         // The repeat of an upsert adds no row twice, whatever its key.
         let mut record = (!self.upsert).then(|| LoadRecord::open(table, input_hash)).transpose();
         let recorded_key = match &record {
@@ -250,12 +267,12 @@ impl Ingest {
         if let Some(key) = recorded_key {
             let load = Load { key: key.to_owned(), snapshot: 0, input: load_input.clone() };
             if !load.has_commit(client, &table.name).await? {
-                self.check_new_load(client, table, input, load_input).await?;
+                self.check_new_load(client, table, input, load_input, Some(key)).await?;
             }
             eprintln!("resuming an earlier run with these rows, which has stopped");
             return Ok((key.to_owned(), record?));
         }
-        self.check_new_load(client, table, input, load_input).await?;
+        self.check_new_load(client, table, input, load_input, None).await?;
         let generate_key = || format!("{:032x}", rand::random::<u128>());
         let key = self.idempotency_key.clone().unwrap_or_else(generate_key);
         let load = Load { key, snapshot: table.snapshot, input: load_input.clone() };
@@ -278,6 +295,22 @@ impl Ingest {
 }
 
 impl Input {
+    /// As [`Self::validate`], and gives the partition columns the types that the load's attributes will
+    /// have. A rerun finds those types in the table, and must make the same batches.
+    async fn prepare_batches(
+        &mut self,
+        table: &TableStatus,
+        is_upsert: bool,
+    ) -> Result<InputSummary> {
+        let summary = self.validate(table, is_upsert).await?;
+        let Some(files) = retype_partitions(&self.files, table, summary.attribute_types.clone())
+        else {
+            return Ok(summary);
+        };
+        self.files = files.into();
+        self.validate(table, is_upsert).await
+    }
+
     /// Makes the node's checks of each commit. Returns the first error in file order.
     async fn validate(&self, table: &TableStatus, is_upsert: bool) -> Result<InputSummary> {
         let bar = create_progress_bar("validate", self.files.len() as u64);
@@ -307,7 +340,7 @@ impl Input {
             summary.batch_hashes.push(hash);
             summary.size_bytes += batch.content.len();
         }
-        Ok(summary)
+        Ok(InputSummary { attribute_types: types.into_map(), ..summary })
     }
 
     /// Reads the batches on another thread, each with the index of its file. An error ends them.
@@ -338,11 +371,6 @@ impl Input {
         }
         self.ids.check_exhausted()
     }
-}
-
-/// The same in every release, and for every format.
-fn compute_content_hash(content: Bytes) -> u128 {
-    Write::Append { format: RowFormat::Parquet, content }.compute_hash()
 }
 
 fn get_settings(table: &TableStatus) -> TableSettings {

@@ -12,14 +12,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vlake_client::{Client, ClientError, ErrorCode, RowFormat, TableStatus};
+use vlake_client::{Client, ErrorCode, RowFormat, TableStatus, WriteResponse};
 
-use super::bulk::retry_refusals;
+use super::bulk::{get_error_code, retry_refusals};
 
 /// How long the nodes keep an idempotency key.
 const KEY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
-/// A batch beyond `--concurrency` is sent only after an earlier one has committed.
-const MAX_PROBED_BATCH_COUNT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub struct Load {
@@ -31,23 +29,61 @@ pub struct Load {
 }
 
 impl Load {
-    /// Whether the table has one of the load's batches, visible or pending. A node looks up the key of
-    /// an append before it reads the body, so an empty one tells whether the key is in use.
+    /// Whether the table has the load's first batch, visible or pending. A node looks up the key of an
+    /// append before it reads the body, so an empty one tells whether the key is in use.
     pub async fn has_commit(&self, client: &Client, table: &str) -> Result<bool> {
-        for index in 0..self.input.batch_hashes.len().clamp(1, MAX_PROBED_BATCH_COUNT) {
-            let key = format!("{}/{index}", self.key);
-            let send_probe = || client.append(table, RowFormat::Parquet, Bytes::new(), Some(&key));
-            let Err(error) = retry_refusals(send_probe).await else {
-                bail!("the node has accepted an empty Parquet file");
-            };
-            match error.downcast_ref().and_then(ClientError::get_code) {
-                Some(ErrorCode::IdempotencyKeyReused) => return Ok(true),
-                Some(ErrorCode::InvalidArgument) => {}
-                _ => return Err(error),
-            }
+        let key = format_batch_key(&self.key, 0);
+        let send_probe = || client.append(table, RowFormat::Parquet, Bytes::new(), Some(&key));
+        let Err(error) = retry_refusals(send_probe).await else {
+            bail!("the node has accepted an empty Parquet file");
+        };
+        match get_error_code(&error) {
+            Some(ErrorCode::IdempotencyKeyReused) => Ok(true),
+            Some(ErrorCode::InvalidArgument) => Ok(false),
+            _ => Err(error),
         }
-        Ok(false)
     }
+
+    /// Commits an empty delete with the key of the first batch, so that a request that is still in
+    /// progress fails. Returns false if the load has a commit.
+    pub async fn revoke_key(&self, client: &Client, table: &str) -> Result<bool> {
+        let key = format_batch_key(&self.key, 0);
+        match retry_refusals(|| client.delete(table, Vec::new(), Some(&key))).await {
+            Err(error) if get_error_code(&error) == Some(ErrorCode::IdempotencyKeyReused) => {
+                Ok(false)
+            }
+            result => result.map(|_| true),
+        }
+    }
+}
+
+pub fn format_batch_key(load_key: &str, batch_index: usize) -> String {
+    format!("{load_key}/{batch_index}")
+}
+
+/// Binds the load's key to all its batches. No other batch is sent before this returns, so a run with
+/// other batches commits none of them.
+pub async fn append_first_batch(
+    writer: &Client,
+    table: &str,
+    format: RowFormat,
+    content: Bytes,
+    key: &str,
+    load_hash: u128,
+) -> Result<WriteResponse> {
+    let append = || writer.append_with_load_hash(table, format, content.clone(), key, load_hash);
+    match retry_refusals(append).await {
+        // A release before format version 3 has bound the key to this batch alone.
+        Err(error) if get_error_code(&error) == Some(ErrorCode::IdempotencyKeyReused) => {
+            retry_refusals(|| writer.append(table, format, content.clone(), Some(key))).await
+        }
+        result => result,
+    }
+}
+
+/// The same in every release, and for every format.
+pub fn compute_content_hash(content: Bytes) -> u128 {
+    vlake_table::Write::Append { format: RowFormat::Parquet, content }.compute_hash()
 }
 
 /// Identifies the rows of a load also among other files, or in other batches.
@@ -60,6 +96,11 @@ pub struct LoadInput {
 }
 
 impl LoadInput {
+    /// Identifies the requests of the load.
+    pub fn compute_hash(&self) -> u128 {
+        compute_content_hash(self.batch_hashes.iter().flat_map(|it| it.to_le_bytes()).collect())
+    }
+
     pub fn is_overlapping(&self, other: &Self) -> bool {
         !self.paths.is_disjoint(&other.paths) || other.count_batches_in(self) > 0
     }

@@ -35,6 +35,11 @@ impl AttributeTypes {
         }
     }
 
+    /// The attributes that have a type.
+    pub fn into_map(self) -> BTreeMap<String, AttributeType> {
+        self.types.into_iter().filter_map(|(name, it)| Some((name, it?))).collect()
+    }
+
     /// Returns whether an attribute would get another type if this batch, which has `columns`, were
     /// the first to commit.
     pub fn add_batch(

@@ -1,5 +1,6 @@
 //! Local directories of files: their listing, their Hive partitions, and lake tables among them.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -17,19 +18,28 @@ pub fn open_dataset(paths: &[PathBuf], table: &TableStatus) -> Result<Vec<InputF
         file_paths.extend(if path.is_dir() { list_directory(path)? } else { vec![path.clone()] });
     }
     reject_local_table_files(&file_paths)?;
-    let texts: Vec<String> = file_paths.iter().map(|path| path.to_string_lossy().into()).collect();
-    let open_file =
-        |(path, constants): (&PathBuf, _)| Ok(InputFile { constants, ..InputFile::open(path)? });
+    let files: Vec<_> =
+        file_paths.iter().map(|path| InputFile::open(path)).collect::<Result<_>>()?;
+    Ok(retype_partitions(&files, table, table.attribute_types.clone()).unwrap_or(files))
+}
+
+/// Returns `files` with the partition columns that they have once the attributes of `table` have
+/// `attribute_types`, or `None` if they have those already.
+pub fn retype_partitions(
+    files: &[InputFile],
+    table: &TableStatus,
+    mut attribute_types: BTreeMap<String, AttributeType>,
+) -> Option<Vec<InputFile>> {
     // Only a declared type turns the partition `01` into an integer.
-    let mut attribute_types = table.attribute_types.clone();
     attribute_types.retain(|name, value_type| {
-        *value_type != AttributeType::Integer || !table.inferred_attributes.contains(name)
+        *value_type != AttributeType::Integer
+            || table.attribute_types.contains_key(name) && !table.inferred_attributes.contains(name)
     });
-    file_paths
-        .iter()
-        .zip(create_constant_columns(&texts, &attribute_types))
-        .map(open_file)
-        .collect()
+    let paths: Vec<String> = files.iter().map(|file| file.name.clone()).collect();
+    let constants = create_constant_columns(&paths, &attribute_types);
+    let is_changed = files.iter().map(|file| &file.constants).ne(&constants);
+    let create_file = |(file, constants): (&InputFile, _)| InputFile { constants, ..file.clone() };
+    is_changed.then(|| files.iter().zip(constants).map(create_file).collect())
 }
 
 fn list_directory(directory: &Path) -> Result<Vec<PathBuf>> {

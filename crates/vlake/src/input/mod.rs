@@ -10,6 +10,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::RecordBatch;
@@ -23,7 +24,7 @@ use vlake_table::{
 };
 
 pub use self::commit_checks::{AttributeTypes, check_distinct_ids};
-pub use self::dataset::open_dataset;
+pub use self::dataset::{open_dataset, retype_partitions};
 pub use self::npy::IdSource;
 
 /// The bytes from which the format of a file is told.
@@ -38,6 +39,7 @@ pub enum FileFormat {
 }
 
 /// A file that can be read more than once.
+#[derive(Clone)]
 pub struct InputFile {
     pub name: String,
     pub format: FileFormat,
@@ -46,25 +48,26 @@ pub struct InputFile {
     constants: Vec<ConstantColumn>,
 }
 
+#[derive(Clone)]
 enum Source {
     /// Opened for each read, because a command may have more files than it can keep open.
     Path(PathBuf),
     /// The content of a pipe.
-    TemporaryFile(File),
+    TemporaryFile(Arc<File>),
 }
 
 impl Source {
     /// `-` is standard input.
     fn new(path: &Path) -> Result<Self> {
         if path == Path::new("-") {
-            return Ok(Self::TemporaryFile(copy_to_temporary_file(io::stdin())?));
+            return Ok(Self::TemporaryFile(copy_to_temporary_file(io::stdin())?.into()));
         }
         let metadata = path.metadata()?;
         ensure!(!metadata.is_dir(), "it is a directory");
         if metadata.is_file() {
             return Ok(Self::Path(path.to_owned()));
         }
-        Ok(Self::TemporaryFile(copy_to_temporary_file(File::open(path)?)?))
+        Ok(Self::TemporaryFile(copy_to_temporary_file(File::open(path)?)?.into()))
     }
 
     /// Returns the file, positioned at its start.

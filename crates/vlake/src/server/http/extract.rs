@@ -9,7 +9,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use vlake_api::{IDEMPOTENCY_KEY_HEADER, RowFormat, WriteParameters};
+use vlake_api::{IDEMPOTENCY_KEY_HEADER, LOAD_HASH_HEADER, RowFormat, WriteParameters};
 use vlake_core::{Error, Priority, Result};
 use vlake_table::WriteOptions;
 
@@ -81,8 +81,18 @@ impl<S: Send + Sync> FromRequestParts<S> for RowWrite {
             is_deferred: defer,
             is_dry_run: dry_run,
             request_hash: None,
+            load_hash: parse_load_hash(parts)?,
         }))
     }
+}
+
+fn parse_load_hash(parts: &Parts) -> Result<u128> {
+    let Some(value) = parts.headers.get(LOAD_HASH_HEADER) else { return Ok(0) };
+    value.to_str().ok().and_then(|text| u128::from_str_radix(text, 16).ok()).ok_or_else(|| {
+        Error::invalid_argument(format!(
+            "Vlake-Load-Hash is not 1 to 32 hexadecimal digits: {value:?}"
+        ))
+    })
 }
 
 /// A JSON body, whatever its `Content-Type`: `curl -d` calls it a form.

@@ -1,0 +1,156 @@
+"""Loads of the command line through a proxy that fails some of their batches."""
+
+import http.client
+import re
+import subprocess
+import threading
+from contextlib import closing, contextmanager
+from datetime import datetime
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import urlsplit
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import BINARY
+
+
+@pytest.fixture(autouse=True)
+def use_state_directory(monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+
+
+def write_row(path, row_id, **columns):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(pa.table({"id": [row_id], "vector": [[1.0]]} | columns), path)
+
+
+def run_command(url, *arguments):
+    command = [BINARY, *arguments, "--url", url, "--retry-seconds=0"]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def list_ids(table):
+    return sorted(table.search([1.0], k=100, exact=True)["id"].to_pylist())
+
+
+def send_request(url, request):
+    """Return the status and the body of the response."""
+    with closing(http.client.HTTPConnection(urlsplit(url).netloc)) as connection:
+        connection.request(*request)
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+@contextmanager
+def run_proxy(url, failing_index, *, awaited_index=None, omitted_header=None):
+    """Yield the proxy's URL, and the requests of the batch `failing_index`, which it withholds.
+
+    It answers them with 502 once the batch `awaited_index` has committed.
+    """
+    withheld_requests, has_committed = [], threading.Event()
+
+    class Handler(BaseHTTPRequestHandler):
+        def forward_request(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            headers = {name: it for name, it in self.headers.items() if name != omitted_header}
+            request = (self.command, self.path, body, headers)
+            key = self.headers.get("Idempotency-Key", "")
+            if key.endswith(f"/{failing_index}"):
+                withheld_requests.append(request)
+                assert awaited_index is None or has_committed.wait(120)
+                status, body = 502, b""
+            else:
+                status, body = send_request(url, request)
+            if key.endswith(f"/{awaited_index}"):
+                has_committed.set()
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_GET = do_POST = forward_request  # noqa: N815
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{proxy.server_port}", withheld_requests
+        proxy.shutdown()
+
+
+def stop_ingest(url, table, directory, failing_index, **options):
+    """Return the flag with the key of the load, and the withheld requests."""
+    with run_proxy(url, failing_index, **options) as (proxy_url, requests):
+        message = run_command(proxy_url, "ingest", table.name, directory).stderr
+    return "--idempotency-key=" + re.search(r"add --idempotency-key (\w+)", message)[1], requests
+
+
+@pytest.mark.parametrize("change", ["add a file", "remove a file"])
+@pytest.mark.parametrize("has_record", [True, False])
+def test_keyed_ingest_with_other_files_commits_nothing(
+    create_table, url, tmp_path, monkeypatch, change, has_record
+):
+    table, directory = create_table(1), tmp_path / "in"
+    for row_id in [0, 2, 4]:
+        write_row(directory / f"{row_id}.parquet", row_id)
+    key_flag, _ = stop_ingest(url, table, directory, 1, awaited_index=2)
+    assert list_ids(table) == [0, 4]
+    if not has_record:
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other_machine"))
+    write_row(new_path := tmp_path / "1.parquet", 1)
+    paths = [directory / "0.parquet", *[new_path] * (change == "add a file")]
+    paths.append(directory / ("2.parquet" if change == "add a file" else "4.parquet"))
+    result = run_command(url, "ingest", table.name, *paths, key_flag, "--concurrency=1")
+    assert list_ids(table) == [0, 4]
+    assert (result.returncode, "the key belongs to other rows" in result.stderr) == (1, True)
+    run_command(url, "ingest", table.name, directory, key_flag).check_returncode()
+    run_command(url, "ingest", table.name, new_path).check_returncode()
+    assert list_ids(table) == [0, 1, 2, 4]
+
+
+def test_ingest_resumes_a_load_whose_key_is_bound_only_to_each_batch(create_table, url, tmp_path):
+    """Releases before format version 3 have left such loads."""
+    table = create_table(1)
+    for row_id in range(2):
+        write_row(tmp_path / f"in/{row_id}.parquet", row_id)
+    key_flag, _ = stop_ingest(url, table, tmp_path / "in", 1, omitted_header="vlake-load-hash")
+    run_command(url, "ingest", table.name, tmp_path / "in", key_flag).check_returncode()
+    assert list_ids(table) == [0, 1]
+
+
+def test_late_request_of_a_stopped_ingest_duplicates_no_row(create_table, url, tmp_path):
+    table = create_table(1)
+    write_row(tmp_path / "in/1.parquet", 1)
+    _, [late_request] = stop_ingest(url, table, tmp_path / "in", 0)
+    write_row(tmp_path / "in/0.parquet", 0)
+    run_command(url, "ingest", table.name, tmp_path / "in").check_returncode()
+    status, _ = send_request(url, late_request)
+    assert (list_ids(table), status) == ([0, 1], 409)
+
+
+@pytest.mark.parametrize(
+    ("stored_value", "partition"), [(0.5, "1"), (datetime(2024, 1, 1, 5), "2024-01-02")]
+)
+def test_ingest_resumes_after_it_has_inferred_the_type_of_a_partition(
+    create_table, url, tmp_path, stored_value, partition
+):
+    table = create_table(1, attributes=["value"])
+    write_row(tmp_path / "in/old.parquet", 0, value=[stored_value])
+    write_row(tmp_path / f"in/value={partition}/a.parquet", 1)
+    stop_ingest(url, table, tmp_path / "in", 1)
+    run_command(url, "ingest", table.name, tmp_path / "in").check_returncode()
+    assert list_ids(table) == [0, 1]
+
+
+MIXED_TYPES = pytest.mark.xfail(strict=True, reason="a node infers no type from integers and dates")
+
+
+@pytest.mark.parametrize("last_value", ["unknown", pytest.param("7", marks=MIXED_TYPES)])
+def test_add_files_infers_a_string_from_dates_and_other_partitions(
+    create_table, url, store, last_value
+):
+    table = create_table(1, attributes=["day"])
+    for row_id, day in enumerate(["2024-01-01", "2024-01-02", last_value]):
+        write_row(store / f"{table.name}_raw/day={day}/a.parquet", row_id)
+    flags = ["--batch-size=1", "--concurrency=1"]
+    result = run_command(url, "add-files", table.name, f"{table.name}_raw", *flags)
+    assert list_ids(table) == [0, 1, 2], result.stderr
+    assert table.get_status().attribute_types == {"day": "string"}
