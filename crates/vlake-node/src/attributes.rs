@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_catalog::{AttributeDefinition, Column, ColumnSet, Operation, Snapshot};
 use vlake_core::{Error, ErrorKind, FileId, Result};
+use vlake_table::SurveyBudget;
 
 use crate::{Node, run_call};
 
@@ -73,8 +74,9 @@ impl Node {
         for file_ids in void_files.list_gaps(start..head.get_next_file_id()) {
             ranges.extend(head.get_removed_files().list_gaps(file_ids));
         }
+        let budget = &SurveyBudget::new(self.shared.write_budget.clone(), 0);
         let survey = |file_id| async move {
-            reader.survey_columns(&head.get_file(file_id).await?, head.get_settings()).await
+            reader.survey_columns(&head.get_file(file_id).await?, head.get_settings(), budget).await
         };
         let surveys = stream::iter(ranges.into_iter().flatten()).map(survey);
         let mut surveys = surveys.buffered(CONCURRENT_READ_COUNT).boxed();

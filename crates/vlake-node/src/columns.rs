@@ -10,9 +10,11 @@ use tokio::time::sleep;
 use vlake_catalog::{Catalog, Operation};
 use vlake_core::{Environment, ErrorKind, FileId, Priority, Result};
 use vlake_storage::Store;
-use vlake_table::Reader;
+use vlake_table::{Reader, SurveyBudget};
 
 const COMMIT_FILE_COUNT: FileId = 4096;
+/// The record of a large file is large too.
+const PAGE_FILE_COUNT: FileId = 128;
 const CONCURRENT_READ_COUNT: usize = 16;
 /// Also after a conflict, which shows that another node is doing the work.
 const RETRY_DELAY: Duration = Duration::from_secs(60);
@@ -22,12 +24,16 @@ pub(crate) async fn record_all_columns(
     environment: Environment,
     store: Arc<dyn Store>,
     catalog: Catalog,
+    budget: SurveyBudget,
 ) {
     loop {
         for name in catalog.list_known_tables().await.unwrap_or_default() {
-            match record_columns(&environment, &store, &catalog, &name).await {
+            match record_columns(&environment, &store, &catalog, &budget, &name).await {
                 Err(error) if error.is_damage() => {
                     tracing::warn!(table = name, %error, "recording the columns of old files waits for a repair");
+                }
+                Err(error) if error.kind() == ErrorKind::TooLarge => {
+                    tracing::warn!(table = name, %error, "recording the columns of old files waits for a larger index node");
                 }
                 Err(error) if error.kind() != ErrorKind::TableNotFound => {
                     tracing::info!(table = name, %error, "recording the columns of old files will resume");
@@ -43,6 +49,7 @@ async fn record_columns(
     environment: &Environment,
     store: &Arc<dyn Store>,
     catalog: &Catalog,
+    budget: &SurveyBudget,
     name: &str,
 ) -> Result<()> {
     let table = catalog.open_table(name).await?;
@@ -55,11 +62,19 @@ async fn record_columns(
         }
         let reader = &Reader::new(environment.clone(), store.clone(), head.get_settings())
             .with_priority(Priority::Background);
-        let files = file_ids.clone().zip(head.get_files(file_ids.clone()).await?);
-        let lists = stream::iter(files).map(|(file_id, file)| async move {
-            match reader.survey_columns(&file, head.get_settings()).await {
+        let read_page = |start: FileId| async move {
+            let files = head.get_files(start..end.min(start + PAGE_FILE_COUNT)).await?;
+            Result::Ok(stream::iter((start..).zip(files).map(Result::Ok)))
+        };
+        let pages =
+            stream::iter(file_ids.clone().step_by(PAGE_FILE_COUNT as usize)).then(read_page);
+        let lists = pages.try_flatten().map_ok(|(file_id, file)| async move {
+            match reader.survey_columns(&file, head.get_settings(), budget).await {
                 // Any other file may be restored, and its columns would then be missing for good.
-                Err(error) if error.is_damage() && head.get_removed_files().contains(file_id) => {
+                Err(error)
+                    if (error.is_damage() || error.kind() == ErrorKind::TooLarge)
+                        && head.get_removed_files().contains(file_id) =>
+                {
                     Ok(Vec::new())
                 }
                 list => list,
@@ -70,7 +85,7 @@ async fn record_columns(
             columns.extend(list);
             future::ok(())
         };
-        lists.buffer_unordered(CONCURRENT_READ_COUNT).try_for_each(add_columns).await?;
+        lists.try_buffer_unordered(CONCURRENT_READ_COUNT).boxed().try_for_each(add_columns).await?;
         let columns = columns.into_iter().collect();
         table.commit_with_key(head, Operation::RecordColumns { file_ids, columns }, None).await?;
     }

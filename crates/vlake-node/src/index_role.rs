@@ -7,12 +7,16 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use vlake_catalog::Catalog;
 use vlake_cluster::{Cluster, ClusterOptions, has_live_nodes};
-use vlake_core::Environment;
+use vlake_core::{Environment, MemoryBudget};
 use vlake_indexer::{Indexer, IndexerOptions};
 use vlake_storage::Store;
+use vlake_table::SurveyBudget;
 
 use crate::columns::record_all_columns;
 use crate::hints::CacheWarmer;
+
+/// A survey may take this fraction of the indexer's memory from the part of the limit that has no budget.
+const SURVEY_EXCESS_DIVISOR: usize = 8;
 
 pub(crate) struct IndexServices {
     pub environment: Environment,
@@ -20,6 +24,7 @@ pub(crate) struct IndexServices {
     pub catalog: Catalog,
     pub cluster: Cluster,
     pub warmer: Arc<CacheWarmer>,
+    pub write_budget: MemoryBudget,
     pub options: IndexerOptions,
 }
 
@@ -72,11 +77,13 @@ impl IndexRole {
 
 impl IndexServices {
     fn start_tasks(&self) -> Tasks {
-        let Self { environment, store, catalog, cluster, warmer, options } = self;
+        let Self { environment, store, catalog, cluster, warmer, write_budget, options } = self;
         let collected_catalog = catalog.clone();
         let collect_garbage = async move { collected_catalog.run_garbage_collection().await };
+        let budget =
+            SurveyBudget::new(write_budget.clone(), options.memory_bytes / SURVEY_EXCESS_DIVISOR);
         let record_columns =
-            record_all_columns(environment.clone(), store.clone(), catalog.clone());
+            record_all_columns(environment.clone(), store.clone(), catalog.clone(), budget);
         Tasks {
             _garbage_collection: environment.spawn_scoped(collect_garbage),
             _column_recording: environment.spawn_scoped(record_columns),

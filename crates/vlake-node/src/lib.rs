@@ -140,6 +140,7 @@ impl Node {
             catalog: catalog.clone(),
             cluster: cluster.clone(),
             warmer,
+            write_budget: write_budget.clone(),
             options: options.indexer,
         };
         let index_role = roles.contains(&Role::Index).then(|| match options.is_standalone {

@@ -287,3 +287,19 @@ async fn build_of_an_earlier_release_is_replaced() {
     let status = node.get_table_status(&table.name).await.unwrap();
     assert_eq!((status.generation, status.rebuild_error), (Some(generation + 1), None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn columns_of_old_files_are_read_within_the_memory_for_writes() {
+    let node = start_node(copy_store().await, &Role::ALL).await;
+    let (_, budget) = node.get_write_resources();
+    // Also the share for small requests.
+    let reservations = Vec::from_iter(std::iter::from_fn(|| budget.try_reserve(1024)));
+    let table = node.get_catalog().open_table(&read_expected_tables()[0].name).await.unwrap();
+    let is_recorded =
+        || table.get_cached_head().unwrap().get_columns().get_unrecorded_file_ids().is_empty();
+    sleep(Duration::from_secs(70)).await;
+    assert!(!is_recorded());
+    drop(reservations);
+    sleep(Duration::from_secs(70)).await;
+    assert!(is_recorded());
+}

@@ -45,7 +45,8 @@ pub use lake_table::{
 pub use options::TableOptions;
 pub use positions::RowPositions;
 pub use read::{
-    ColumnBudgets, ColumnRead, EncodedBatch, FileSearch, Reader, RowFilter, RowStream, VectorBatch,
+    ColumnBudgets, ColumnRead, EncodedBatch, FileSearch, Reader, RowFilter, RowStream,
+    SurveyBudget, VectorBatch,
 };
 pub use scan::{
     DistanceFunction, ExactResult, ExactSearch, LoadedFile, Residency, Selection, merge_neighbors,

@@ -33,6 +33,7 @@ pub(crate) use columns::LeafDecoder;
 pub use columns::{ColumnBudgets, ColumnRead};
 pub(crate) use file::{FetchedRange, OpenFile, Source};
 pub use stream::{EncodedBatch, RowStream, VectorBatch};
+pub use survey::SurveyBudget;
 
 /// The `f32` size of a block of a loaded file.
 const CODE_BLOCK_SIZE_BYTES: usize = 4 << 20;

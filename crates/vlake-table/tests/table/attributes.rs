@@ -8,9 +8,11 @@ use arrow_array::*;
 use parquet::basic::Compression;
 use parquet::file::properties::{WriterProperties, WriterVersion};
 use vlake_catalog::TableSettings;
-use vlake_core::RowIdRef;
+use vlake_core::{ErrorKind, MemoryBudget, RowIdRef};
 use vlake_filter::{Attribute, AttributeBatch, AttributeType, Value};
-use vlake_table::{InputRules, Reader, RowFormat, Write, WriteOptions, validate_rows};
+use vlake_table::{
+    InputRules, Reader, RowFormat, SurveyBudget, Write, WriteOptions, validate_rows,
+};
 
 use crate::fixture::*;
 
@@ -154,11 +156,38 @@ async fn survey_of_a_committed_file_finds_the_types_that_its_validation_has_foun
     let fixture = Fixture::new(TableSettings::new(3)).await;
     let content = encode_parquet(&rows.unwrap(), create_small_page_properties());
     let file = fixture.append(RowFormat::Parquet, content).await.unwrap();
-    let columns = fixture.reader.survey_columns(&file, &TableSettings::new(3)).await.unwrap();
+    let budget = SurveyBudget::new(MemoryBudget::new(8 << 20), 0);
+    let columns =
+        fixture.reader.survey_columns(&file, &TableSettings::new(3), &budget).await.unwrap();
     assert_eq!(Some(&columns), file.new_columns.as_ref());
     assert!(columns[2].convertible_types.contains(AttributeType::Date));
     assert!(!columns[3].convertible_types.contains(AttributeType::String));
     assert!(columns[4].convertible_types.contains(AttributeType::Integer));
+}
+
+#[tokio::test]
+async fn survey_reserves_the_memory_of_a_large_page_or_refuses_the_file() {
+    let (settings, page_size_bytes) = (TableSettings::new(3), 10 << 20);
+    let rows = create_float32_batch(&generate_values(3 * 1024, 1), 3);
+    let texts = (0..1024).map(|it| format!("{it:010}").repeat(1024));
+    let rows = RecordBatch::try_from_iter([
+        ("id", rows.column(0).clone()),
+        ("vector", rows.column(1).clone()),
+        ("text", Arc::new(StringArray::from_iter_values(texts))),
+    ]);
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::SNAPPY)
+        .set_dictionary_enabled(false)
+        .set_data_page_size_limit(2 * page_size_bytes);
+    let fixture = Fixture::new(settings.clone()).await;
+    let file = fixture.register(encode_parquet(&rows.unwrap(), properties)).await.unwrap();
+
+    let budget = SurveyBudget::new(MemoryBudget::new(page_size_bytes), 0);
+    let error = fixture.reader.survey_columns(&file, &settings, &budget).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::TooLarge, "{error}");
+    let budget = SurveyBudget::new(MemoryBudget::new(page_size_bytes), page_size_bytes);
+    let columns = fixture.reader.survey_columns(&file, &settings, &budget).await.unwrap();
+    assert_eq!(Some(&columns), file.new_columns.as_ref());
 }
 
 #[test]
