@@ -1,12 +1,16 @@
-# A purge ends before a standalone node has evicted its rows (open)
+# A purge ended before a standalone node had evicted its rows
 
 **Found by** an independent tester of the operator's tools (a model).
 
 **Symptom.** `purge --wait` returned, and the disk cache of a running `--standalone` node kept the erased value for a further 47 s.
 
-**Cause.** The purge asks the members of the cluster. A standalone node writes no heartbeat, and reads the log of an idle table once a minute.
+**Cause.** The purge asked the members of its node's cluster. A standalone node wrote no heartbeat, and reads the log of an idle table once a minute. A purge through a
+standalone node did not ask the cluster either.
 
-**Not fixed.** The cluster cannot know that such a node exists. Waiting for a minute in every purge would still miss a paused one. A fix needs standalone
-nodes to register in the store and to confirm there, which is a new protocol, and none was tried.
+**Fix.** A standalone node rewrites a record in the store every 5 s, with the purges whose rows it has evicted. One index node writes such a record for the cluster.
+The phase `caches` lasts until the record of every live node has the purge. As with a member, a node that is silent for 20 s is not waited for.
 
-**Test.** `purge_waits_for_a_standalone_node` in `vlake-node` is expected to fail.
+**Cost.** A purge beside a standalone node takes up to a minute longer. Each such node puts one object every 5 s, and follows the logs of all tables. One that
+cannot write to the store, or that runs 081f52b, is still not waited for. The status of a purge takes one more listing.
+
+**Tests.** `purge_waits_for_a_standalone_node` and `purge_waits_for_each_live_node_on_either_side_and_not_for_a_dead_one` in `vlake-node`.

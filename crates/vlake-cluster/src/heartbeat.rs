@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use vlake_core::Result;
 use vlake_core::envelope::Format;
-use vlake_storage::Store;
+use vlake_storage::{ObjectMetadata, Store};
 
+use crate::evictions::STANDALONE_PREFIX;
 use crate::{Address, proof};
 
 const CLUSTER_DIRECTORY: &str = "_cluster";
@@ -31,18 +32,46 @@ pub async fn exchange_heartbeats(
     let objects = store.list_all(CLUSTER_DIRECTORY).await?;
     let own_heartbeat = objects.iter().find(|object| object.path == own_path);
     let now = own_heartbeat.map_or(Duration::ZERO, |heartbeat| heartbeat.modified_at);
-    let mut addresses = Vec::new();
-    for object in objects.iter().filter(|object| object.path != own_path) {
+    let (mut addresses, _) = select_live_nodes(store, &objects, now, timeout).await?;
+    addresses.retain(|other| **other != *address);
+    Ok(addresses)
+}
+
+/// Returns the addresses of the live members, and the paths of the live standalone nodes' records. The
+/// caller is one of them, so the newest object tells the store's time.
+pub async fn list_live_nodes(
+    store: &dyn Store,
+    timeout: Duration,
+) -> Result<(Vec<Address>, Vec<String>)> {
+    let objects = store.list_all(CLUSTER_DIRECTORY).await?;
+    let now = objects.iter().map(|object| object.modified_at).max().unwrap_or_default();
+    select_live_nodes(store, &objects, now, timeout).await
+}
+
+/// Also deletes what dead nodes have left.
+async fn select_live_nodes(
+    store: &dyn Store,
+    objects: &[ObjectMetadata],
+    now: Duration,
+    timeout: Duration,
+) -> Result<(Vec<Address>, Vec<String>)> {
+    let (mut addresses, mut standalone_paths) = (Vec::new(), Vec::new());
+    for object in objects {
         let age = now.saturating_sub(object.modified_at);
         match object.path.rsplit_once('/') {
             Some((PREFIX, address)) if age <= timeout => addresses.push(address.into()),
-            Some((PREFIX | proof::PREFIX, _)) if age > timeout * DELETION_AGE_FACTOR => {
+            Some((STANDALONE_PREFIX, _)) if age <= timeout => {
+                standalone_paths.push(object.path.clone());
+            }
+            Some((PREFIX | STANDALONE_PREFIX | proof::PREFIX, _))
+                if age > timeout * DELETION_AGE_FACTOR =>
+            {
                 store.delete(&object.path).await?;
             }
             _ => {}
         }
     }
-    Ok(addresses)
+    Ok((addresses, standalone_paths))
 }
 
 /// Whether any heartbeat is younger than `timeout`. It writes nothing, so `now` is the caller's time.

@@ -7,6 +7,7 @@
 
 mod address;
 mod cluster;
+mod evictions;
 mod heartbeat;
 mod local;
 mod membership;
@@ -21,7 +22,8 @@ mod zones;
 
 pub use address::{Address, PEER_PORT_OFFSET, get_api_address, join_addresses};
 pub use cluster::{Cluster, ClusterOptions, Partition};
-pub use heartbeat::has_live_nodes;
+pub use evictions::{EvictionOwner, EvictionRecord};
+pub use heartbeat::{has_live_nodes, list_live_nodes};
 pub use local::LocalNetwork;
 pub use service::Service;
 pub use tcp::TcpTransport;

@@ -6,6 +6,7 @@
 mod attributes;
 mod backup;
 mod columns;
+mod evictions;
 mod files;
 mod hints;
 mod index_role;
@@ -28,7 +29,9 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 use vlake_api::{ClusterStatus, NodeStatus};
 use vlake_catalog::{Catalog, Snapshot, Table};
-use vlake_cluster::{Cluster, Member, MemberState, Role, Transport, get_api_address};
+use vlake_cluster::{
+    Cluster, EvictionOwner, Member, MemberState, Role, Transport, get_api_address,
+};
 use vlake_core::{
     CallTimer, Deadline, Environment, Error, ErrorKind, MemoryBudget, Result, SnapshotId,
 };
@@ -37,6 +40,7 @@ use vlake_query::{QueryEngine, QueryOptions};
 use vlake_storage::{LimitedStore, MemoryStore, Store, StoreClass};
 use vlake_table::{ColumnBudgets, Reader, Writer};
 
+use crate::evictions::Evictions;
 use crate::hints::CacheWarmer;
 use crate::index_role::{IndexRole, IndexServices};
 pub use crate::options::{MemoryPlan, NodeOptions, create_request_budget};
@@ -59,6 +63,7 @@ struct Shared {
     writer: Writer,
     index_gate: IndexGate,
     query_engine: QueryEngine,
+    evictions: Evictions,
     search_counters: SearchCounters,
     write_budget: MemoryBudget,
     backup_lock: tokio::sync::Mutex<()>,
@@ -72,6 +77,7 @@ struct Shared {
 /// Dropping these ends them.
 struct Tasks {
     _warm_up: RemoteHandle<()>,
+    _eviction_records: RemoteHandle<()>,
     index_role: Option<IndexRole>,
 }
 
@@ -134,6 +140,18 @@ impl Node {
         let is_ready = watch::Sender::new(false);
         let warm_up = warm_up(query_engine.clone(), cluster.clone(), is_ready.clone());
         let _warm_up = environment.spawn_scoped(warm_up);
+        let evictions = Evictions {
+            store: store.clone(),
+            catalog: catalog.clone(),
+            cluster: cluster.clone(),
+            query_engine: query_engine.clone(),
+            owner: match options.is_standalone {
+                true => EvictionOwner::Standalone(environment.generate_u64()),
+                false => EvictionOwner::Cluster,
+            },
+            options: options.cluster.clone(),
+        };
+        let _eviction_records = environment.spawn_scoped(evictions.clone().publish_records());
         let services = IndexServices {
             environment: environment.clone(),
             store: write_store,
@@ -147,7 +165,7 @@ impl Node {
             true => IndexRole::start_standalone(services, options.cluster),
             false => IndexRole::start(services),
         });
-        let tasks = Tasks { _warm_up, index_role };
+        let tasks = Tasks { _warm_up, _eviction_records, index_role };
         let tasks = Mutex::new(Some(tasks));
         let thread_count = environment.get_compute().get_thread_count();
         let shared = Shared {
@@ -159,6 +177,7 @@ impl Node {
             writer,
             index_gate,
             query_engine,
+            evictions,
             search_counters: SearchCounters::register(),
             write_budget,
             backup_lock: Default::default(),
@@ -196,6 +215,7 @@ impl Node {
     pub async fn stop(&self) {
         self.end_tasks();
         self.shared.cluster.leave().await;
+        self.shared.evictions.delete_standalone_record().await;
     }
 
     pub fn get_cluster_status(&self) -> ClusterStatus {

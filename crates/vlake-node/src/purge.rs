@@ -120,7 +120,7 @@ impl Node {
         let (_, head) = self.open_snapshot(name, None).await?;
         let (mut addresses, mut completed_snapshot) = (Vec::new(), None);
         if let Some(purge) = head.get_collected_purge() {
-            addresses = self.shared.query_engine.evict_purged_rows(&head).await;
+            addresses = self.shared.evictions.list_waiting_nodes(&head, purge.snapshot).await?;
             completed_snapshot = addresses.is_empty().then_some(purge.snapshot);
         }
         let phase = match head.get_purge() {

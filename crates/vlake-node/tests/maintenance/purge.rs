@@ -7,6 +7,7 @@ use tokio::time::{sleep, timeout};
 use vlake_api::{PurgePhase, PurgeRequest, RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::RowId;
+use vlake_storage::Fault;
 use vlake_table::WriteOptions;
 
 use crate::support::*;
@@ -108,7 +109,6 @@ async fn purge_deletes_the_file_index_of_a_released_write() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "has not read of the purge")]
 async fn purge_waits_for_a_standalone_node() {
     let node = TestNode::start(&Role::ALL).await;
     node.append_rows(0..200).await;
@@ -122,5 +122,48 @@ async fn purge_waits_for_a_standalone_node() {
         // A node evicts the rows only after it has read that.
         let purge = table.get_cached_head().unwrap().get_collected_purge();
         assert_eq!(purge.map(|it| it.snapshot), Some(snapshot), "it has not read of the purge");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_waits_for_each_live_node_on_either_side_and_not_for_a_dead_one() {
+    for is_reader_standalone in [true, false] {
+        let store = TestStore::new();
+        let reader_store = store.create_handle();
+        let (node, reader) = match is_reader_standalone {
+            true => {
+                let node = store.start_node(&Role::ALL, 2).await;
+                (node, reader_store.start_node_with(&[Role::Query], 3, true).await)
+            }
+            false => {
+                let node = store.start_node_with(&Role::ALL, 2, true).await;
+                (node, reader_store.start_node(&Role::ALL, 3).await)
+            }
+        };
+        node.create_table(TABLE).await;
+        node.append_rows(0..10).await;
+        node.delete_rows(7..8).await;
+        // The reader stays live, and cannot tell what it has evicted.
+        reader_store.0.set_fault_hook(move |request| {
+            let is_frozen = request.path.contains("_cluster/evictions")
+                || is_reader_standalone && request.path.contains("/log/");
+            is_frozen.then_some(Fault::Fail)
+        });
+        node.node.purge_table(TABLE, PurgeRequest::default()).await.unwrap();
+        sleep(3 * RETENTION).await;
+        let status = node.node.get_purge_status(TABLE).await.unwrap();
+        assert_eq!(status.phase, PurgePhase::Caches);
+        assert_eq!(status.waiting_nodes, ["node-3:1"]);
+        reader_store.0.clear_fault_hook();
+        wait_for_phase(&node, PurgePhase::Done).await;
+
+        match is_reader_standalone {
+            true => reader_store.0.set_outage(true),
+            false => reader.node.stop().await,
+        }
+        node.delete_rows(8..9).await;
+        timeout(2 * RETENTION, node.node.purge_table(TABLE, WAIT)).await.unwrap().unwrap();
+        reader.node.stop().await;
+        node.node.stop().await;
     }
 }

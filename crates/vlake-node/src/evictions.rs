@@ -1,0 +1,124 @@
+//! Makes a purge wait for the caches of the nodes that its node cannot call: the standalone nodes and,
+//! from one of those, the cluster.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use vlake_catalog::{Catalog, Snapshot};
+use vlake_cluster::{
+    Address, Cluster, ClusterOptions, EvictionOwner, EvictionRecord, Role, list_live_nodes,
+};
+use vlake_core::{Result, SnapshotId};
+use vlake_query::QueryEngine;
+use vlake_storage::Store;
+
+#[derive(Clone)]
+pub(crate) struct Evictions {
+    pub store: Arc<dyn Store>,
+    pub catalog: Catalog,
+    pub cluster: Cluster,
+    pub query_engine: QueryEngine,
+    pub owner: EvictionOwner,
+    pub options: ClusterOptions,
+}
+
+/// As in [`EvictionRecord::purges`].
+type Purges = Mutex<BTreeMap<u128, SnapshotId>>;
+
+impl Evictions {
+    /// Asks for the eviction of the purge with `snapshot`. Returns the nodes that have not completed it.
+    pub async fn list_waiting_nodes(
+        &self,
+        head: &Snapshot,
+        snapshot: SnapshotId,
+    ) -> Result<Vec<Address>> {
+        let (store, timeout) = (&*self.store, self.options.heartbeat_timeout);
+        let others = self.owner.list_waiting_nodes(store, timeout, head.get_uuid(), snapshot);
+        let (members, others) =
+            future::join(self.query_engine.evict_purged_rows(head), others).await;
+        Ok([members, others?].concat())
+    }
+
+    /// Never returns. A table that is slow to open must not make the node look dead.
+    pub async fn publish_records(self) {
+        let purges = Purges::default();
+        let evict = async {
+            let mut heads = BTreeMap::new();
+            loop {
+                if self.is_publisher()
+                    && let Err(error) = self.evict_tables(&mut heads, &purges).await
+                {
+                    tracing::debug!(%error, "cannot list the tables for evictions");
+                }
+                sleep(self.options.heartbeat_interval).await;
+            }
+        };
+        future::join(evict, self.write_records(&purges)).await;
+    }
+
+    pub async fn delete_standalone_record(&self) {
+        if self.owner != EvictionOwner::Cluster {
+            // A record that stays behind expires.
+            let deletion = self.owner.delete_record(&*self.store);
+            timeout(self.options.heartbeat_interval, deletion).await.ok();
+        }
+    }
+
+    /// One index node speaks for the cluster.
+    fn is_publisher(&self) -> bool {
+        let view = self.cluster.get_view();
+        let leader = view.select_leader(Role::Index, 0);
+        self.owner != EvictionOwner::Cluster
+            || leader.is_some_and(|it| it.address == *self.cluster.get_address())
+    }
+
+    /// The receivers in `heads` make the tables poll their logs.
+    async fn evict_tables(
+        &self,
+        heads: &mut BTreeMap<String, watch::Receiver<Option<Snapshot>>>,
+        purges: &Purges,
+    ) -> Result<()> {
+        for name in self.catalog.list_known_tables().await? {
+            if !heads.contains_key(&name)
+                && let Ok(table) = self.catalog.open_log(&name).await
+            {
+                heads.insert(name, table.watch_head());
+            }
+        }
+        let mut table_uuids = Vec::new();
+        for receiver in heads.values() {
+            let Some(head) = receiver.borrow().clone() else { continue };
+            let Some(purge) = head.get_collected_purge() else { continue };
+            table_uuids.push(head.get_uuid());
+            let is_evicted = purges.lock().get(&head.get_uuid()) >= Some(&purge.snapshot);
+            if !is_evicted && self.query_engine.evict_purged_rows(&head).await.is_empty() {
+                purges.lock().insert(head.get_uuid(), purge.snapshot);
+            }
+        }
+        table_uuids.sort_unstable();
+        purges.lock().retain(|uuid, _| table_uuids.binary_search(uuid).is_ok());
+        Ok(())
+    }
+
+    async fn write_records(&self, purges: &Purges) {
+        let is_standalone = self.owner != EvictionOwner::Cluster;
+        if is_standalone {
+            // This deletes the records of killed nodes from a store that has no cluster.
+            list_live_nodes(&*self.store, self.options.heartbeat_timeout).await.ok();
+        }
+        loop {
+            let address = self.cluster.get_address().clone();
+            let record = EvictionRecord { address, purges: purges.lock().clone() };
+            if (is_standalone || !record.purges.is_empty() && self.is_publisher())
+                && let Err(error) = self.owner.write_record(&*self.store, &record).await
+            {
+                tracing::debug!(%error, "cannot write the eviction record");
+            }
+            sleep(self.options.heartbeat_interval).await;
+        }
+    }
+}
