@@ -46,3 +46,13 @@ fn operations_examples_run() {
 fn erasure_examples_run() {
     run_examples(include_str!("../../../../docs/erasure.md"));
 }
+
+/// The upgrade procedure tells the nodes of two releases apart by their versions.
+#[test]
+fn version_is_not_that_of_an_earlier_release() {
+    let headings = include_str!("../../../../CHANGELOG.md").lines();
+    let versions = headings.filter_map(|line| line.strip_prefix("## ")?.split(' ').next());
+    let earlier_versions = Vec::from_iter(versions.skip(1));
+    assert!(earlier_versions.contains(&"0.1.0"));
+    assert!(!earlier_versions.contains(&env!("CARGO_PKG_VERSION")), "{earlier_versions:?}");
+}
