@@ -6,5 +6,6 @@
 - **Fix.** A write within the scan budget waits for such work for half of its timeout, and then commits. Only a full queue for deltas still refuses it.
 - **Cost.** Such a write takes 0.35 s longer, and 0.5 s for each million components. That delay is all that slows a client down, so clusters can grow
   beyond four times their size during a long rebuild, and a table without a generation is scanned exactly. Searches are then slower.
+  [A later fix](bug-first-build-admits-unbounded-rows.md) bounds the rows of a table without a generation.
 - **Unchanged.** A write above the scan budget still waits for the index, and is not refused.
 - **Test.** `slow_first_build_refuses_no_append` and `slow_rebuild_of_an_outgrown_model_refuses_no_append`.

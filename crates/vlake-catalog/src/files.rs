@@ -15,7 +15,7 @@ use crate::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject}
 use crate::path_table::PathTable;
 use crate::paths::Scope;
 use crate::state::{ObjectUse, State};
-use crate::{DataFile, ObjectRef, format_v1};
+use crate::{DataFile, ObjectRef, Snapshot, Table, format_v1};
 
 /// The deleted positions of each file that has any.
 pub type DeletionVectors = BTreeMap<FileId, RoaringBitmap>;
@@ -215,13 +215,33 @@ pub(crate) async fn get_deletion_vectors(
 ) -> Result<DeletionVectors> {
     // The tombstones of later files are all live, so `is_hidden` reports their deleted rows.
     let retired_ids = file_ids.start..file_ids.end.min(state.retired_file_id_end);
-    if retired_ids.is_empty() {
+    load_deletion_vectors(objects, state, retired_ids).await
+}
+
+impl Table {
+    /// The rows of `file_ids` that the folds and builds of `snapshot` have dropped, also where their
+    /// tombstones are live.
+    pub async fn get_dropped_rows(
+        &self,
+        snapshot: &Snapshot,
+        file_ids: Range<FileId>,
+    ) -> Result<DeletionVectors> {
+        load_deletion_vectors(&self.inner.log.objects, snapshot.get_state(), file_ids).await
+    }
+}
+
+async fn load_deletion_vectors(
+    objects: &Objects,
+    state: &State,
+    file_ids: Range<FileId>,
+) -> Result<DeletionVectors> {
+    if file_ids.is_empty() {
         return Ok(DeletionVectors::new());
     }
-    let chunks = select_chunks(state, &retired_ids).iter();
+    let chunks = select_chunks(state, &file_ids).iter();
     let mut paths: Vec<_> = chunks.filter_map(|chunk| chunk.deletion_vectors.clone()).collect();
     paths.extend(state.deletion_vectors.iter().map(|object| object.path.clone()));
-    load_union(objects, paths, retired_ids).await
+    load_union(objects, paths, file_ids).await
 }
 
 /// The latest file at each of `paths` that the table has or had, unless it is void.

@@ -13,6 +13,9 @@ use crate::IndexerOptions;
 /// An upper bound on what an entry holds besides its code, with its sort key.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 
+/// During a first build, the gate admits rows until the uncovered ones exceed this many scan budgets.
+const MAX_FIRST_BUILD_BUDGET_COUNT: u64 = 8;
+
 /// An upper bound on the size of an entry with an int64 id in a delta or spill.
 pub fn estimate_entry_size_bytes(settings: &TableSettings) -> u64 {
     let point_dimension = settings.dimension.next_multiple_of(DIMENSION_ALIGNMENT);
@@ -85,7 +88,21 @@ pub fn has_bulk_backlog(options: &IndexerOptions, head: &Snapshot) -> bool {
         > compute_max_delta_rows(options, head.get_settings(), base_row_count)
 }
 
-/// Whether the table's leader has a delta to build. A write gets `Overloaded` for the index only then.
+/// Whether the table's first build is running, and searches can scan no further rows until it ends.
+pub fn is_first_build_full(options: &IndexerOptions, head: &Snapshot) -> bool {
+    let row_count =
+        head.get_uncovered_row_count() + head.get_pending_writes().get_queued_row_count();
+    head.get_generation().is_none()
+        && head.get_build().is_some()
+        && row_count > compute_first_build_capacity(options, head)
+}
+
+pub fn compute_first_build_capacity(options: &IndexerOptions, head: &Snapshot) -> u64 {
+    compute_scan_budget(options, head).saturating_mul(MAX_FIRST_BUILD_BUDGET_COUNT)
+}
+
+/// Whether the table's leader has a delta to build. A write gets `Overloaded` for the index only then,
+/// or while [`is_first_build_full`] holds.
 pub fn is_delta_due(options: &IndexerOptions, head: &Snapshot) -> bool {
     let skipped_files = head.get_pending_writes().list_files_without_deltas();
     head.get_generation().is_some()

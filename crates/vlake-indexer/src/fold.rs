@@ -60,15 +60,8 @@ async fn advance_fold(
     let tombstone_age = tombstone_clock.measure_age(&head);
     let Some(generation) = head.get_generation() else { return Ok(false) };
     let Some(round) = generation.fold_round else {
-        // Merges first reduce a backlog of deltas to what one task can read at once.
-        let is_ready = is_fold_due(&context.node, &head, generation, tombstone_age)
-            && context.is_leader()
-            && (generation.deltas.len() <= context.node.get_max_fan_in()
-                || plan_merge(context, generation, &[]).is_none());
-        if is_ready {
-            context.commit(Operation::BeginFold { generation: generation.number }).await?;
-        }
-        return Ok(is_ready);
+        let is_due = is_fold_due(&context.node, &head, generation, tombstone_age);
+        return Ok(is_due && begin_fold(context, generation).await?);
     };
 
     let shards: Vec<usize> = (0..generation.bases.len())
@@ -89,6 +82,18 @@ async fn advance_fold(
         .try_collect::<()>()
         .await?;
     Ok(has_work)
+}
+
+/// Returns false if this node is not the leader, or if merges must first reduce a backlog of deltas
+/// to what one task can read at once.
+pub async fn begin_fold(context: &Context, generation: &Generation) -> Result<bool> {
+    let is_ready = context.is_leader()
+        && (generation.deltas.len() <= context.node.get_max_fan_in()
+            || plan_merge(context, generation, &[]).is_none());
+    if is_ready {
+        context.commit(Operation::BeginFold { generation: generation.number }).await?;
+    }
+    Ok(is_ready)
 }
 
 /// The shards that one index node may have announced to the query nodes and not yet committed.

@@ -3,7 +3,7 @@
 //! | Write | While the index is full | While its rows are pending |
 //! | --- | --- | --- |
 //! | Within the reserved rate | Commits at once | Never pending |
-//! | Within the scan's budget | Waits briefly. Then it commits, or gets `Overloaded` if the queue for deltas is full | Waits briefly, then is released |
+//! | Within the scan's budget | Waits briefly. Then it commits, or gets `Overloaded` if the queue for deltas is full, or a first build is far behind | Waits briefly, then is released |
 //! | Bulk | Waits | Waits |
 //!
 //! So a fold or a rebuild only slows such a write down. No write waits for indexing that makes no
@@ -22,7 +22,9 @@ use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Resource, Result, Sna
 use vlake_table::{CommitPermit, WriteGate};
 
 use crate::IndexerOptions;
-use crate::backlog::{compute_backlog_limits, compute_model_capacity, is_delta_due};
+use crate::backlog::{
+    compute_backlog_limits, compute_model_capacity, is_delta_due, is_first_build_full,
+};
 use crate::context::select_leader;
 use crate::health::wait_for_stall;
 use crate::resources::REQUEST_CONCURRENCY;
@@ -272,7 +274,9 @@ impl IndexGate {
                 self.committing_values.reserve(count_values(seen, row_count) as usize).await;
             let head = get_head(table, seen)?;
             let limits = self.select_limits(&head, row_count, is_overdue);
-            if limits.is_some() || is_overdue && !is_delta_due(&self.options, &head) {
+            let must_wait =
+                || is_delta_due(&self.options, &head) || is_first_build_full(&self.options, &head);
+            if limits.is_some() || is_overdue && !must_wait() {
                 return Ok(CommitPermit { limits, reservation: Some(reservation) });
             }
             drop(reservation);

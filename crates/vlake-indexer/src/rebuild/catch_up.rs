@@ -12,7 +12,9 @@ use vlake_index::Model;
 
 use super::tasks::Step;
 use super::{Phase, Rebuild};
-use crate::backlog::{FilePrefix, compute_backlog_limits, compute_max_delta_rows};
+use crate::backlog::{
+    FilePrefix, compute_backlog_limits, compute_first_build_capacity, compute_max_delta_rows,
+};
 use crate::delta::{CreatePath, announce_delta, build_delta, build_deltas};
 use crate::rows::{Boundary, estimate_cost, split_rows};
 
@@ -47,12 +49,16 @@ impl Rebuild {
             .filter(|it| it.is_deferred && it.file_ids.start >= base_files.file_id_end);
         let mut files = FilePrefix::from_all_files(head);
         files.row_count -= skipped.map(|write| write.row_count).sum::<u64>();
-        let max_row_count = compute_max_delta_rows(
-            &self.context.node.options,
-            head.get_settings(),
-            base_files.row_count,
-        );
-        if files.row_count.saturating_sub(covered.row_count) <= max_row_count {
+        let options = &self.context.node.options;
+        let max_row_count =
+            compute_max_delta_rows(options, head.get_settings(), base_files.row_count);
+        let row_count = files.row_count.saturating_sub(covered.row_count);
+        // What the gate has admitted beyond the scan budget must not become a bulk backlog, which would stop
+        // the deltas until the next build. The factor allows for the last write and for the reserved rate.
+        let is_admitted_excess = head.get_generation().is_none()
+            && row_count > compute_backlog_limits(options, head).max_uncovered_row_count
+            && row_count <= compute_first_build_capacity(options, head).saturating_mul(2);
+        if row_count <= max_row_count || is_admitted_excess {
             return files;
         }
         let row_count = files

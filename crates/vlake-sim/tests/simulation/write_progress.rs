@@ -6,8 +6,9 @@ use anyhow::{Result, ensure};
 use tokio::time::sleep;
 use vlake_api::{CreateTableRequest, GetRequest, RowFormat};
 use vlake_catalog::Snapshot;
-use vlake_core::RowId;
+use vlake_core::{ErrorKind, RowId};
 use vlake_sim::{Config, Simulation, TABLE, Write, simulate};
+use vlake_storage::Store;
 use vlake_table::WriteOptions;
 
 use crate::support::*;
@@ -62,6 +63,34 @@ fn slow_first_build_refuses_no_append() {
 }
 
 #[test]
+fn slow_first_build_bounds_the_uncovered_rows_and_covers_them_all() {
+    let mut config = Config::new(0);
+    limit_scan_budget(&mut config);
+    config.options.indexer.max_rebuild_row_rate = Some(2.5);
+    config.options.indexer.stall_timeout = 600 * SECOND;
+    config.client_timeout = 200 * SECOND;
+    run_on_empty_table(config, async |simulation| {
+        let (trap, hold) = hold_request(simulation, match_put("/builds/", ".base"));
+        append_without_refusal(simulation, 0..20).await?;
+        trap.wait_for_hit().await?;
+        for start in (20..400).step_by(10) {
+            let write = Write::Append(simulation.generate_rows(start..start + 10));
+            if let Err(error) = simulation.get_machine(0).write_once(write).await {
+                ensure!(error.kind() == ErrorKind::Overloaded, "{error}");
+            }
+        }
+        let row_count = simulation.read_head().await?.get_uncovered_row_count();
+        ensure!(row_count <= 9 * SCAN_BUDGET_ROW_COUNT, "{row_count} rows are uncovered");
+        drop(hold);
+        wait_for_generation(simulation, 1).await?;
+        append_without_refusal(simulation, 1000..1200).await?;
+        let head = wait_until_covered(simulation).await?;
+        ensure!(get_generation_number(&head) == 1, "the rows had to wait for a rebuild");
+        Ok(())
+    });
+}
+
+#[test]
 fn slow_rebuild_of_an_outgrown_model_refuses_no_append() {
     let mut config = Config::new(0);
     limit_scan_budget(&mut config);
@@ -101,7 +130,7 @@ fn tombstones_of_tables_without_an_index_retire_before_their_limit() {
 }
 
 /// Sends deletes and upserts of four times the limit on tombstones, each only once.
-async fn exceed_tombstone_limit(simulation: &Simulation) -> Result<()> {
+async fn send_many_deletes(simulation: &Simulation) -> Result<()> {
     for step in 0..40 {
         let ids = (10_000 + 100 * step..).take(100).chain([step, 1000 + step]);
         let rows = simulation.generate_rows([100 + step % 7]);
@@ -110,6 +139,11 @@ async fn exceed_tombstone_limit(simulation: &Simulation) -> Result<()> {
         }
         sleep(SECOND / 2).await;
     }
+    Ok(())
+}
+
+async fn exceed_tombstone_limit(simulation: &Simulation) -> Result<()> {
+    send_many_deletes(simulation).await?;
     simulation.search_every_machine().await
 }
 
@@ -140,6 +174,37 @@ fn long_rebuild_refuses_no_delete_and_publishes_no_deleted_row() {
             simulation.wait_for_head("the deletes are folded", is_folded).await?;
             exceed_tombstone_limit(simulation).await?;
             ensure!(simulation.read_head().await?.get_build().is_some(), "no long rebuild");
+            drop(hold);
+            wait_for_generation(simulation, 2).await?;
+            simulation.search_every_machine().await
+        });
+    }
+}
+
+#[test]
+fn tombstones_retire_during_a_rebuild_although_a_registered_file_is_lost_or_rewritten() {
+    for is_lost in [true, false] {
+        run_scenario(limit_tombstones, async |simulation| {
+            simulation.write(Write::Register(simulation.generate_rows(1000..1060))).await;
+            let (head, store) = (simulation.wait_until_settled().await?, simulation.get_store());
+            let path = head.get_file(head.get_next_file_id() - 1).await?.path;
+            let content = store.get(&path).await?;
+            // The build has read the file, so its runs have the rows that are deleted below.
+            let (trap, hold) = hold_request(simulation, match_put("/builds/", ".base"));
+            simulation.request_rebuild().await;
+            trap.wait_for_hit().await?;
+            sleep(2 * SECOND).await;
+            match is_lost {
+                true => store.delete(&path).await?,
+                false => store.replace_content(&path, vec![0; content.len()].into()),
+            }
+            send_many_deletes(simulation).await?;
+            ensure!(simulation.read_head().await?.get_build().is_some(), "no long rebuild");
+            match is_lost {
+                true => store.put(&path, content).await?,
+                false => store.replace_content(&path, content),
+            }
+            simulation.search_every_machine().await?;
             drop(hold);
             wait_for_generation(simulation, 2).await?;
             simulation.search_every_machine().await
