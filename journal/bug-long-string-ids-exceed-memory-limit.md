@@ -16,6 +16,4 @@ high, so fewer files with string ids are cached, and an upsert whose ids alone h
 **Tests.** `build_with_long_ids_stays_within_the_limit` in `crates/vlake/tests/end_to_end/memory.rs`, and
 `long_ids_are_not_copied_and_their_deletes_are_recognized` in `crates/vlake-table/tests/table/ground_truth.rs`.
 
-**Limits.** Still open: a search reserves 1 KiB for each result, whatever its id, so a batch with many results and ids of kilobytes exceeds the limit.
-The node does not know the size of the ids before it has found them, so the candidates would have to be charged as the values of columns are.
-`batch_of_searches_with_long_ids_stays_within_the_limit` is expected to fail.
+The ids of [search results](bug-long-ids-of-results-exceed-memory-limit.md) were a separate bug.

@@ -1,14 +1,12 @@
 //! The handle of one table name, and its reads.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
-use quick_cache::UnitWeighter;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use rustc_hash::FxBuildHasher;
 use serde::Serialize;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -28,7 +26,7 @@ use crate::polling::PollSchedule;
 use crate::probe::Prober;
 use crate::{CatalogOptions, Snapshot};
 
-/// The number of replayed snapshots that stay in memory for pinned queries.
+/// The most replayed snapshots that stay in memory for pinned queries.
 const OLD_SNAPSHOT_COUNT: usize = 16;
 
 /// Longer than the calls in flight, which may name a snapshot that has just been superseded.
@@ -51,7 +49,10 @@ pub(crate) struct TableInner {
     pub collector: tokio::sync::Mutex<Collector>,
     pub dropped_keys: tokio::sync::Mutex<DroppedKeys>,
     pub expiry_reading: tokio::sync::Mutex<Option<ExpiryReading>>,
-    old_snapshots: Cache<SnapshotId, Snapshot, UnitWeighter, FxBuildHasher>,
+    /// The least recently used is first.
+    old_snapshots: Mutex<VecDeque<Snapshot>>,
+    /// A replay holds all tombstones of its snapshot, whose size is unknown before, so one runs at a time.
+    replay_lock: tokio::sync::Mutex<()>,
     old_snapshot_read_at: Mutex<Instant>,
     pub is_polling: AtomicBool,
     pub poll_schedule: PollSchedule,
@@ -74,7 +75,6 @@ impl Table {
             backup_record: Arc::default(),
             copy_progress: Arc::default(),
         };
-        let (count, lifecycle) = (OLD_SNAPSHOT_COUNT, DefaultLifecycle::default());
         let inner = TableInner {
             peers: cluster.map(|cluster| Peers::new(cluster, name)),
             head: HeadCache::new(log.clone()),
@@ -85,7 +85,8 @@ impl Table {
             collector: Collector::default().into(),
             dropped_keys: DroppedKeys::default().into(),
             expiry_reading: None.into(),
-            old_snapshots: Cache::with(count, count as u64, UnitWeighter, FxBuildHasher, lifecycle),
+            old_snapshots: Mutex::default(),
+            replay_lock: Default::default(),
             old_snapshot_read_at: Instant::now().into(),
             is_polling: false.into(),
             poll_schedule: PollSchedule::default(),
@@ -125,13 +126,17 @@ impl Table {
     /// Frees the snapshots other than the head that exceed this table's share of the memory and have
     /// not been needed lately.
     pub(crate) fn release_history(&self) {
-        let (objects, old_snapshots) = (&self.inner.log.objects, &self.inner.old_snapshots);
+        let objects = &self.inner.log.objects;
         let kept_count = objects.compute_snapshot_share();
         self.inner.head.release_snapshots(kept_count, HISTORY_RELEASE_DELAY);
-        if kept_count < objects.options.recent_snapshot_count
-            && self.inner.old_snapshot_read_at.lock().elapsed() > HISTORY_RELEASE_DELAY
+        let table_count = objects.table_count.load(Ordering::Relaxed).max(1);
+        let mut old_snapshots = self.inner.old_snapshots.lock();
+        let exceeds_share = kept_count < objects.options.recent_snapshot_count
+            || sum_tombstone_bytes(&old_snapshots) > objects.options.cache_size_bytes / table_count;
+        if exceeds_share && self.inner.old_snapshot_read_at.lock().elapsed() > HISTORY_RELEASE_DELAY
         {
-            old_snapshots.clear();
+            let evicted = std::mem::take(&mut *old_snapshots);
+            drop((old_snapshots, evicted));
         }
     }
 
@@ -165,27 +170,53 @@ impl Table {
             return Ok(snapshot);
         }
         *self.inner.old_snapshot_read_at.lock() = Instant::now();
-        if let Some(snapshot) = self.inner.old_snapshots.get(&id) {
+        if let Some(snapshot) = self.find_old_snapshot(id) {
             return Ok(snapshot);
         }
-        // The replay outlives a caller whose deadline passes, so that a later one finds its result.
+        // A replay that has begun outlives a caller whose deadline passes, so that a later one finds its result.
         let (table, (sender, snapshot)) = (self.clone(), oneshot::channel());
         self.get_environment().spawn(async move {
-            let replay = table.replay_snapshot(id);
-            sender.send(table.inner.old_snapshots.get_or_insert_async(&id, replay).await).ok();
+            let _guard = table.inner.replay_lock.lock().await;
+            if !sender.is_closed() {
+                sender.send(table.replay_snapshot(id).await).ok();
+            }
         });
         snapshot.await.unwrap_or_else(|_| Err(Error::unavailable("node is shutting down")))
     }
 
+    fn find_old_snapshot(&self, id: SnapshotId) -> Option<Snapshot> {
+        let mut snapshots = self.inner.old_snapshots.lock();
+        let index = snapshots.iter().position(|snapshot| snapshot.get_id() == id)?;
+        let snapshot = snapshots.remove(index)?;
+        snapshots.push_back(snapshot.clone());
+        Some(snapshot)
+    }
+
     async fn replay_snapshot(&self, id: SnapshotId) -> Result<Snapshot> {
-        let (log, cached) = (&self.inner.log, self.inner.old_snapshots.iter());
-        // A replay from a cached snapshot also shares its tombstones' memory.
-        let nearest = cached.filter(|(other, _)| *other < id).max_by_key(|(other, _)| *other);
-        let nearest = nearest.map(|(_, snapshot)| snapshot.get_state().clone());
-        match log.load_state(id, nearest).await {
-            Ok(state) => Ok(Snapshot::new(state, log.objects.clone())),
-            Err(error) => Err(self.explain_missing_object(id, error).await),
+        if let Some(snapshot) = self.find_old_snapshot(id) {
+            return Ok(snapshot);
         }
+        let TableInner { log, old_snapshots, .. } = &*self.inner;
+        // A replay from a cached snapshot also shares its tombstones' memory.
+        let nearest = (old_snapshots.lock().iter())
+            .filter(|snapshot| snapshot.get_id() < id)
+            .max_by_key(|snapshot| snapshot.get_id())
+            .map(|snapshot| snapshot.get_state().clone());
+        let snapshot = match log.load_state(id, nearest).await {
+            Ok(state) => Snapshot::new(state, log.objects.clone()),
+            Err(error) => return Err(self.explain_missing_object(id, error).await),
+        };
+        let (mut snapshots, mut evicted) = (old_snapshots.lock(), Vec::new());
+        snapshots.push_back(snapshot.clone());
+        while snapshots.len() > OLD_SNAPSHOT_COUNT
+            || snapshots.len() > 1
+                && sum_tombstone_bytes(&snapshots) > log.objects.options.cache_size_bytes
+        {
+            evicted.extend(snapshots.pop_front());
+        }
+        // Freeing a snapshot can take long, so it happens outside the lock.
+        drop((snapshots, evicted));
+        Ok(snapshot)
     }
 
     /// Turns an `ObjectNotFound` from a read on `snapshot` into `SnapshotExpired` or
@@ -227,6 +258,11 @@ impl Table {
         };
         Ok(SnapshotSummary { snapshot: id, written_at, operations })
     }
+}
+
+/// Counts shared tombstones once for each snapshot.
+fn sum_tombstone_bytes(snapshots: &VecDeque<Snapshot>) -> usize {
+    snapshots.iter().map(Snapshot::get_tombstone_size_bytes).sum()
 }
 
 fn check_retained(head: &Snapshot, id: SnapshotId) -> Result<()> {

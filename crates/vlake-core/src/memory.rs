@@ -1,6 +1,7 @@
 //! A byte budget that large buffers draw on.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -14,6 +15,7 @@ pub struct MemoryBudget {
     semaphore: Arc<Semaphore>,
     capacity_bytes: usize,
     small_share: Option<Arc<MemoryBudget>>,
+    waiter_count: Arc<AtomicUsize>,
 }
 
 /// Returns its bytes to the budget when dropped.
@@ -25,7 +27,7 @@ pub struct Reservation {
 impl MemoryBudget {
     pub fn new(capacity_bytes: usize) -> Self {
         let semaphore = Arc::new(Semaphore::new(count_permits(capacity_bytes) as usize));
-        Self { semaphore, capacity_bytes, small_share: None }
+        Self { semaphore, capacity_bytes, small_share: None, waiter_count: Arc::default() }
     }
 
     /// Adds `size_bytes` that only requests of up to half that size can use. They then do not wait
@@ -38,6 +40,11 @@ impl MemoryBudget {
     /// The most that one request can reserve.
     pub fn get_capacity_bytes(&self) -> usize {
         self.capacity_bytes
+    }
+
+    /// Whether a request waits for memory. The holder of a reservation can then give it up.
+    pub fn has_waiter(&self) -> bool {
+        self.waiter_count.load(Ordering::Relaxed) > 0
     }
 
     /// Waits, first come first served, until `size_bytes` are free. A request above the capacity
@@ -83,8 +90,25 @@ impl MemoryBudget {
 
     async fn acquire_permits(&self, size_bytes: usize) -> Reservation {
         let permit_count = count_permits(size_bytes.min(self.capacity_bytes));
+        let _waiter = Waiter::new(&self.waiter_count);
         let permit = self.semaphore.clone().acquire_many_owned(permit_count).await;
         Reservation { _permit: permit.expect("the semaphore is never closed") }
+    }
+}
+
+/// Is counted until it is dropped, which also happens when its wait is cancelled.
+struct Waiter<'a>(&'a AtomicUsize);
+
+impl<'a> Waiter<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Ordering::Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
     }
 }
 

@@ -10,6 +10,7 @@ use vlake_api::{
 };
 use vlake_core::{Deadline, Error, ErrorKind, Reservation, Result};
 use vlake_filter::MAX_FILTER_SIZE_BYTES;
+use vlake_query::{FoundRows, GetOutput};
 
 use crate::{Node, Shared, run_call};
 
@@ -74,21 +75,29 @@ impl Node {
         Ok(self.get_reserved_rows(table, request).await?.0)
     }
 
-    /// Also returns the memory of the rows, for a caller that holds them while it waits.
+    /// Also returns the memory of the rows, for a caller that holds them while it waits, and their positions.
     pub async fn get_reserved_rows(
         &self,
         table: &str,
         request: GetRequest,
-    ) -> Result<(GetResponse, Vec<Reservation>)> {
+    ) -> Result<(GetResponse, Vec<Reservation>, FoundRows)> {
         let handle = run_call("opening the table", self.shared.catalog.open_table(table)).await?;
         // The query engine reports a table that is dropped.
         let dimension = handle.get_cached_head().map_or(0, |head| head.get_settings().dimension);
         let size_bytes =
             request.ids.len().min(MAX_GET_ROW_COUNT) * request.estimate_row_size_bytes(dimension);
         let deadline = self.shared.query_engine.start_call();
-        let reservations =
+        let mut reservations =
             self.reserve_rows(size_bytes, deadline.limit_to(MAX_MEMORY_WAIT)).await?;
-        Ok((self.shared.query_engine.get_rows(table, request, deadline).await?, reservations))
+        let GetOutput { response, reservation, found_rows } =
+            self.shared.query_engine.get_rows(table, request, deadline).await?;
+        reservations.extend(reservation);
+        Ok((response, reservations, found_rows))
+    }
+
+    /// Whether a request waits for a budget that holds the rows of a `get` or a sample.
+    pub fn has_waiter_for_row_memory(&self) -> bool {
+        self.shared.result_budget.has_waiter() || self.shared.write_budget.has_waiter()
     }
 
     /// What exceeds the budget of results comes from that of decoding, which keeps a quarter.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio_util::sync::DropGuard;
 use vlake_api::{
-    BatchSearchRequest, BatchSearchResponse, GetRequest, GetResponse, SearchRequest, SearchResponse,
+    BatchSearchRequest, BatchSearchResponse, GetRequest, SearchRequest, SearchResponse,
 };
 use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, MeasuredRecall, Snapshot};
 use vlake_cluster::{Address, Cluster};
@@ -19,7 +19,7 @@ use crate::cache::hints::{self, Change};
 use crate::cache::{Cache, MemoryUsage, Need, measure_memory};
 use crate::fan_out::Peers;
 use crate::recall::{RecallMonitor, request_calibration, request_eviction, request_live_queries};
-use crate::search::{self, Searcher};
+use crate::search::{self, GetOutput, Searcher};
 
 /// Cheap to clone. Its background tasks end when the last clone is dropped.
 #[derive(Clone)]
@@ -85,7 +85,7 @@ impl QueryEngine {
         table: &str,
         request: GetRequest,
         deadline: Deadline,
-    ) -> Result<GetResponse> {
+    ) -> Result<GetOutput> {
         Box::pin(search::get_rows(&self.searcher, table, request, deadline)).await
     }
 

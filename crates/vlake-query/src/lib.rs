@@ -22,3 +22,4 @@ mod search;
 pub use cache::MemoryUsage;
 pub use engine::QueryEngine;
 pub use options::QueryOptions;
+pub use search::{FoundRows, GetOutput};

@@ -3,7 +3,7 @@
 //! Cached objects belong to views. The head's view, recently used views and the views of pending
 //! changes are retained here; whatever none of them refers to is freed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -31,6 +31,10 @@ const HANDOVER_DELAY: Duration = Duration::from_millis(250);
 /// A superseded view may keep one part in this many of the limit for tombstones.
 const RETIRED_TOMBSTONE_DIVISOR: usize = 8;
 
+/// The most views that are retained of snapshots that were never this node's head. Together they may
+/// keep as many tombstones as one superseded view.
+const MAX_EARLIER_VIEW_COUNT: usize = 8;
+
 /// A snapshot with the cached objects that its queries need.
 #[derive(Clone)]
 pub(crate) struct View {
@@ -40,6 +44,8 @@ pub(crate) struct View {
     pub index: Option<Arc<IndexView>>,
     /// The first `max_cached_file_count` uncovered files.
     pub uncovered_files: OnceCell<Vec<UncoveredFile>>,
+    /// An estimate of the mean text of an id, for the memory of results.
+    pub id_size_bytes: OnceCell<usize>,
 }
 
 pub(crate) struct TableState {
@@ -58,12 +64,34 @@ pub(crate) struct TableState {
 struct Retained {
     /// With the time of their last use.
     views: BTreeMap<SnapshotId, (Arc<View>, Instant)>,
+    /// Those of `views` that were created after a later head, in the order of their creation.
+    earlier_ids: VecDeque<SnapshotId>,
     /// Unpublished folds by shard, and under `None` the generation of the registered build.
     pending: BTreeMap<Option<usize>, Arc<IndexView>>,
     /// Files that a writer sent before their commit, with the time of their arrival.
     pushed_files: Vec<(Arc<FileSlot>, Instant)>,
     /// The first plan after the last search.
     used_at: Option<Instant>,
+}
+
+impl Retained {
+    /// Records the new view `id`, and returns the earlier views that no longer fit beside it.
+    fn add_earlier_view(&mut self, id: SnapshotId, max_size_bytes: usize) -> Vec<Arc<View>> {
+        let Self { views, earlier_ids, .. } = self;
+        earlier_ids.retain(|other| *other != id && views.contains_key(other));
+        let measure_view = |view: &View| view.snapshot.get_tombstone_size_bytes();
+        let mut size_bytes: usize =
+            earlier_ids.iter().chain([&id]).map(|id| measure_view(&views[id].0)).sum();
+        let mut evicted = Vec::new();
+        while (earlier_ids.len() >= MAX_EARLIER_VIEW_COUNT || size_bytes > max_size_bytes)
+            && let Some((view, _)) = earlier_ids.pop_front().and_then(|id| views.remove(&id))
+        {
+            size_bytes = size_bytes.saturating_sub(measure_view(&view));
+            evicted.push(view);
+        }
+        earlier_ids.push_back(id);
+        evicted
+    }
 }
 
 impl TableState {
@@ -104,6 +132,7 @@ impl TableState {
         }
         let now = Instant::now();
         let mut retained = self.retained.lock();
+        let is_new = !retained.views.contains_key(&id);
         let (view, used_at) = retained.views.entry(id).or_insert_with(|| {
             let store = cache.loader.get_store().clone();
             let view = View {
@@ -118,15 +147,20 @@ impl TableState {
                 }),
                 loader: cache.loader.clone(),
                 uncovered_files: OnceCell::new(),
+                id_size_bytes: OnceCell::new(),
             };
             (Arc::new(view), now)
         });
         *used_at = now;
         let view = view.clone();
-        if self.head.load().as_ref().is_none_or(|head| head.snapshot.get_id() < id)
+        let head_id = self.head.load().as_ref().map_or(0, |head| head.snapshot.get_id());
+        if head_id < id
             && let Some(previous) = self.head.swap(Some(view.clone()))
         {
             retained.views.insert(previous.snapshot.get_id(), (previous, now));
+        } else if is_new && id < head_id {
+            let evicted = retained.add_earlier_view(id, compute_max_retired_bytes(cache));
+            drop((retained, evicted));
         }
         view
     }
@@ -208,8 +242,7 @@ impl TableState {
         let Some(head) = self.head.load_full() else { return };
         let head = &head.snapshot;
         // Tombstones that the head has retired count against no budget, so many of them go at once.
-        let limit_bytes = cache.peers.cluster.get_view().get_tombstone_limit_bytes();
-        let max_retired_bytes = limit_bytes / RETIRED_TOMBSTONE_DIVISOR;
+        let max_retired_bytes = compute_max_retired_bytes(cache);
         let is_unused = |id: &SnapshotId, (view, used_at): &mut (Arc<View>, Instant)| {
             let is_large = view.snapshot.measure_unshared_tombstone_bytes(head) > max_retired_bytes;
             *id != head.get_id() && (is_large || used_at.elapsed() >= delay)
@@ -311,6 +344,10 @@ impl TableState {
         }
         Ok(())
     }
+}
+
+fn compute_max_retired_bytes(cache: &Cache) -> usize {
+    cache.peers.cluster.get_view().get_tombstone_limit_bytes() / RETIRED_TOMBSTONE_DIVISOR
 }
 
 /// Runs until the table is dropped.

@@ -19,6 +19,7 @@ use super::attempts::Attempts;
 use super::criteria::{Criteria, Goal};
 use super::data_files::{locate_neighbors, read_columns, rescore_neighbors};
 use super::get::read_query_row;
+use super::id_memory::IdMemory;
 use super::index_search::Answer;
 use super::shared_scan::search_file_range;
 use super::speculation::search_fresh_head;
@@ -100,11 +101,20 @@ async fn search_newest_snapshot(
     let value_count =
         table.handle.get_cached_head().map_or(0, |head| count_uncovered_values(&head));
     let _cost_permit = context.admit_scans(value_count, 1)?;
+    let (k, mut id_memory) = (parameters.criteria.k, None);
+    if IdMemory::is_needed(k)
+        && let Some(view) = table.get_head_view(&searcher.cache)
+    {
+        id_memory = Some(Box::pin(IdMemory::reserve(context, &view, 1, k)).await?);
+    }
     searcher.sampler.sample_query(table, &[vector], &parameters.criteria, false);
     let (view, answer) =
         search_fresh_head(searcher, context, table, vector, &parameters.criteria).await?;
     let outcome = async {
         let mut outcomes = [complete_answer(context, &view, vector, parameters, answer?).await?];
+        if let Some(memory) = &mut id_memory {
+            memory.add_results(&outcomes[0].results).await?;
+        }
         let column_types = add_columns(context, &view, parameters, &mut outcomes).await?;
         Ok((outcomes, column_types))
     };
@@ -220,6 +230,7 @@ async fn search_vectors(
         true => None,
         false => context.admit_scans(value_count, vectors.len().min(task_count))?,
     };
+    let mut id_memory = IdMemory::reserve(context, view, vectors.len(), plan.goal.k).await?;
     let mut exact_results = Vec::new().into_iter();
     if parameters.criteria.is_exact && !vectors.is_empty() {
         let file_ids = 0..snapshot.get_next_file_id();
@@ -263,7 +274,11 @@ async fn search_vectors(
             context.run_until_deadline(Box::pin(search)).await
         })
     });
-    let mut outcomes: Vec<Outcome> = tasks.buffered(task_count).try_collect().await?;
+    let (mut tasks, mut outcomes) = (tasks.buffered(task_count), Vec::<Outcome>::new());
+    while let Some(outcome) = tasks.try_next().await? {
+        id_memory.add_results(&outcome.results).await?;
+        outcomes.push(outcome);
+    }
     let column_context =
         Context::for_search(&searcher.resources, searcher.resources.start_call(), false);
     let column_types = column_context

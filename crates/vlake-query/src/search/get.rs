@@ -1,26 +1,63 @@
 //! Returns the rows with given ids, on exactly one snapshot.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future;
-use vlake_api::{GetRequest, GetResponse, MAX_GET_ROW_COUNT, Row};
+use vlake_api::{ColumnValues, GetRequest, GetResponse, MAX_GET_ROW_COUNT, Row};
 use vlake_catalog::{DataFile, RowPosition};
-use vlake_core::{Deadline, Error, ErrorKind, FileId, Result, RowId, RowIdRef};
+use vlake_core::{Deadline, Error, ErrorKind, FileId, Reservation, Result, RowId, RowIdRef};
 use vlake_table::{Reader, RowPositions, check_id_types};
 
 use super::Searcher;
 use super::attempts::Attempts;
 use super::data_files::{read_columns, read_rows, reserve_read};
-use super::id_lookup::find_rows;
+use super::id_lookup::{find_rows, map_ids};
+use super::id_memory::measure_long_id;
 use crate::admission::Context;
 use crate::cache::{TableState, View};
+
+pub struct GetOutput {
+    pub response: GetResponse,
+    /// The memory of repeated ids and of long ones, which the request does not tell.
+    pub reservation: Option<Reservation>,
+    pub found_rows: FoundRows,
+}
+
+/// The positions of the rows of a response. With them, a caller can free the rows and read them again.
+pub struct FoundRows {
+    searcher: Arc<Searcher>,
+    table_name: String,
+    /// Has the snapshot of the response, and no ids.
+    request: GetRequest,
+    positions: Vec<(FileId, u32)>,
+}
+
+impl FoundRows {
+    /// The rows `indexes` of the response. The caller accounts for their memory.
+    pub async fn read_rows(&self, indexes: Range<usize>) -> Result<Vec<Row>> {
+        let Self { searcher, table_name, request, positions } = self;
+        let _permit = searcher.resources.admission.admit_query()?;
+        let deadline = searcher.resources.start_call();
+        let attempts = Attempts::new(searcher, table_name, request.snapshot, deadline);
+        let (context, _, view) = &attempts.open_view().await?;
+        let read_ids = |_, file: DataFile, rows: Vec<u32>| async move {
+            map_ids(context, view, &file, &rows, |id| id).await
+        };
+        let read = async {
+            let ids = read_rows(view, positions[indexes.clone()].to_vec(), read_ids).await?;
+            Ok(create_rows(context, view, request, &positions[indexes], ids).await?.0)
+        };
+        context.run_until_deadline(read).await
+    }
+}
 
 pub(crate) async fn get_rows(
     searcher: &Arc<Searcher>,
     table_name: &str,
     request: GetRequest,
     deadline: Deadline,
-) -> Result<GetResponse> {
+) -> Result<GetOutput> {
     if request.ids.len() > MAX_GET_ROW_COUNT {
         let message = format!("ids has more than {MAX_GET_ROW_COUNT} values");
         return Err(Error::new(ErrorKind::TooLarge, message));
@@ -30,7 +67,13 @@ pub(crate) async fn get_rows(
     loop {
         let (context, table, view) = attempts.open_view().await?;
         match context.run_until_deadline(read_response(&context, &table, &view, &request)).await {
-            Ok(response) => return Ok(response),
+            Ok((response, reservation, positions)) => {
+                let snapshot = Some(response.snapshot);
+                let request = GetRequest { ids: Vec::new(), snapshot, ..request };
+                let (searcher, table_name) = (searcher.clone(), table_name.to_owned());
+                let found_rows = FoundRows { searcher, table_name, request, positions };
+                return Ok(GetOutput { response, reservation, found_rows });
+            }
             Err(error) => {
                 attempts.prepare_retry(&table, &view, error, context.get_deadline()).await?
             }
@@ -43,26 +86,43 @@ async fn read_response(
     table: &TableState,
     view: &View,
     request: &GetRequest,
-) -> Result<GetResponse> {
-    let GetRequest { ids, columns, include_vectors, .. } = request;
-    check_id_types(view.snapshot.get_settings().id_type, ids, "ids")?;
+) -> Result<(GetResponse, Option<Reservation>, Vec<(FileId, u32)>)> {
+    let (ids, settings) = (&request.ids, view.snapshot.get_settings());
+    check_id_types(settings.id_type, ids, "ids")?;
     let found = find_rows(context, table, view, ids).await?;
     // The caller has reserved the memory of one row for each id.
-    let duplicate_count = found.len().saturating_sub(ids.len());
-    let size_bytes =
-        duplicate_count * request.estimate_row_size_bytes(view.snapshot.get_settings().dimension);
+    let size_bytes = found.len().saturating_sub(ids.len())
+        * request.estimate_row_size_bytes(settings.dimension)
+        + found.iter().map(|&(index, _)| measure_long_id(&ids[index])).sum::<usize>();
     let budget = &context.resources.options.column_budgets.overflow;
     if size_bytes > budget.get_capacity_bytes() {
         let message = format!(
-            "the {duplicate_count} rows with repeated ids need {size_bytes} bytes of memory, and \
-             this node's --memory-limit leaves {} for them: request fewer ids",
+            "the {} rows with repeated or long ids need {size_bytes} bytes of memory, and this \
+             node's --memory-limit leaves {} for them: request fewer ids",
+            found.len(),
             budget.get_capacity_bytes()
         );
         return Err(Error::new(ErrorKind::TooLarge, message));
     }
-    let _duplicates = budget.reserve_until(context.get_deadline(), size_bytes, "the rows").await?;
-
+    let reservation = match size_bytes {
+        0 => None,
+        _ => Some(budget.reserve_until(context.get_deadline(), size_bytes, "the rows").await?),
+    };
     let positions: Vec<_> = found.iter().map(|(_, it)| (it.file_id, it.row)).collect();
+    let row_ids = found.iter().map(|&(index, _)| ids[index].clone()).collect();
+    let (rows, column_types) = create_rows(context, view, request, &positions, row_ids).await?;
+    let response = GetResponse { snapshot: view.snapshot.get_id(), rows, column_types };
+    Ok((response, reservation, positions))
+}
+
+/// The rows at `positions`, which have `ids`, and the description of their columns' types.
+async fn create_rows(
+    context: &Context<'_>,
+    view: &View,
+    GetRequest { columns, include_vectors, .. }: &GetRequest,
+    positions: &[(FileId, u32)],
+    ids: Vec<RowId>,
+) -> Result<(Vec<Row>, Option<ColumnValues>)> {
     let describe_rows = |_, file: DataFile, rows: Vec<u32>| async move {
         let vectors = if *include_vectors {
             read_vectors(context, view, &file, &rows).await?
@@ -76,23 +136,17 @@ async fn read_response(
     let read_values = async {
         match columns.is_empty() {
             true => Ok((Vec::new(), None)),
-            false => read_columns(context, view, &positions, None, columns)
+            false => read_columns(context, view, positions, None, columns)
                 .await
                 .map(|it| (it.0, Some(it.1))),
         }
     };
     let (descriptions, (values, column_types)) =
-        future::try_join(read_rows(view, positions.clone(), describe_rows), read_values).await?;
+        future::try_join(read_rows(view, positions.to_vec(), describe_rows), read_values).await?;
     let mut values = values.into_iter();
-    let create_row = |(&(index, _), (file, row, vector)): (&(usize, RowPosition), _)| Row {
-        id: ids[index].clone(),
-        file,
-        row,
-        vector,
-        columns: values.next(),
-    };
-    let rows = found.iter().zip(descriptions).map(create_row).collect();
-    Ok(GetResponse { snapshot: view.snapshot.get_id(), rows, column_types })
+    let create_row =
+        |(id, (file, row, vector))| Row { id, file, row, vector, columns: values.next() };
+    Ok((ids.into_iter().zip(descriptions).map(create_row).collect(), column_types))
 }
 
 /// The live row with `id` that was written last, and its vector.

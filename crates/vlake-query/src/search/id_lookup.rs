@@ -63,12 +63,19 @@ pub(super) async fn find_rows(
     let mut rows = remove_deleted_rows(snapshot, lookup.candidates.into_inner()).await?;
     check_count(rows.len())?;
     if snapshot.get_settings().id_type == IdType::String {
+        let indexed_keys = &lookup.indexed_keys;
+        let find_index = |id: RowId| {
+            let key = compute_id_key((&id).into());
+            let first = indexed_keys.partition_point(|&(other, _)| other < key);
+            let indexes = indexed_keys[first..].iter().take_while(|it| it.0 == key).map(|it| it.1);
+            indexes.into_iter().find(|&index| ids[index] == id)
+        };
         let read = |_, file: DataFile, rows: Vec<u32>| async move {
-            read_ids(context, view, &file, &rows).await
+            map_ids(context, view, &file, &rows, find_index).await
         };
         let positions = rows.iter().map(|(_, it)| (it.file_id, it.row)).collect();
-        let mut stored_ids = read_rows(view, positions, read).await?.into_iter();
-        rows.retain(|&(index, _)| stored_ids.next().as_ref() == Some(&ids[index]));
+        let mut stored_indexes = read_rows(view, positions, read).await?.into_iter();
+        rows.retain(|&(index, _)| stored_indexes.next() == Some(Some(index)));
     }
     sort_by_origin(view, &mut rows).await?;
     Ok(rows)
@@ -116,26 +123,31 @@ async fn remove_deleted_rows(
     Ok(rows)
 }
 
-/// Reads rows that are near each other together.
-async fn read_ids(
+/// What `map` returns for the id of each of `rows`. Reads rows that are near each other together.
+pub(super) async fn map_ids<T: Clone>(
     context: &Context<'_>,
     view: &View,
     file: &DataFile,
     rows: &[u32],
-) -> Result<Vec<RowId>> {
+    map: impl Fn(RowId) -> T + Copy,
+) -> Result<Vec<T>> {
     let mut sorted_rows = rows.to_vec();
     sorted_rows.sort_unstable();
-    let groups =
-        sorted_rows.chunk_by(|left, right| left / ID_GROUP_ROW_COUNT == right / ID_GROUP_ROW_COUNT);
+    let pieces = view.reader.split_id_rows(file)?;
+    let find_group =
+        |row: u32| (row / ID_GROUP_ROW_COUNT, pieces.partition_point(|piece| piece.end <= row));
+    let groups = sorted_rows.chunk_by(|left, right| find_group(*left) == find_group(*right));
     let read_group = |group: Vec<u32>| async move {
         let size_bytes =
             Reader::estimate_id_read_memory_bytes(file, &(group[0]..group[group.len() - 1] + 1));
         let _buffers = reserve_read(context, view, size_bytes).await?;
         context.count_reads(1);
-        view.reader.read_ids(file, group).await
+        Result::<_>::Ok(Vec::from_iter(
+            view.reader.read_ids(file, group).await?.into_iter().map(map),
+        ))
     };
     let reads = stream::iter(groups.map(<[_]>::to_vec).collect::<Vec<_>>()).map(read_group);
-    let ids: Vec<RowId> = reads.buffered(CONCURRENT_READ_COUNT).try_concat().await?;
+    let ids: Vec<T> = reads.buffered(CONCURRENT_READ_COUNT).try_concat().await?;
     Ok(rows.iter().map(|row| ids[sorted_rows.partition_point(|it| it < row)].clone()).collect())
 }
 

@@ -14,19 +14,24 @@ use crate::{IdEntry, compute_id_key};
 
 /// A piece is longer where its end would cut a compressed page.
 const PIECE_ROW_COUNT: u32 = 1 << 16;
+/// A piece is shorter where the text of its ids would exceed that of its first page by this size.
+const PIECE_TEXT_SIZE_BYTES: usize = 2 << 20;
 
 impl Reader {
     /// Divides the rows of `file` into pieces for [`Self::read_id_entries`], always in the same way.
     pub fn split_id_rows(&self, file: &DataFile) -> Result<Vec<Range<u32>>> {
-        let (mut pieces, mut start) = (Vec::new(), 0);
-        if file.row_count > PIECE_ROW_COUNT {
-            let ids = &self.open_file(file)?.layout.ids;
-            while file.row_count - start > PIECE_ROW_COUNT {
-                let end = ids.find_split_row(start + PIECE_ROW_COUNT).min(file.row_count);
-                pieces.push(std::mem::replace(&mut start, end)..end);
+        let (layout, mut pieces, mut start) = (&self.open_file(file)?.layout, Vec::new(), 0);
+        while start < file.row_count {
+            let mut end = start + PIECE_ROW_COUNT.min(file.row_count - start);
+            if end < file.row_count {
+                end = layout.ids.find_split_row(end).min(file.row_count);
             }
+            let estimate_text = |end| layout.estimate_id_size_bytes(&(start..end));
+            while estimate_text(end) > estimate_text(start + 1) + PIECE_TEXT_SIZE_BYTES {
+                end -= (end - start) / 2;
+            }
+            pieces.push(std::mem::replace(&mut start, end)..end);
         }
-        pieces.extend(Some(start..file.row_count).filter(|rows| !rows.is_empty()));
         Ok(pieces)
     }
 

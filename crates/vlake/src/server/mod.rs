@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use vlake_cluster::{TcpTransport, get_api_address};
@@ -33,7 +34,9 @@ use vlake_sync::{StoreLocation, Synchronizer};
 
 pub use self::arguments::{NodeArguments, ServeArguments};
 use self::backup::BackupDestinations;
-use self::http::{Api, BodyBudgets, Listener, Services, Tokens, load_tls_acceptor};
+use self::http::{
+    Api, BodyBudgets, Listener, MEMORY_PER_SLOW_READER_BYTES, Services, Tokens, load_tls_acceptor,
+};
 use self::injection::{Injector, SkewableHost, get_latency};
 use self::process::Limits;
 use self::process::StopRequest;
@@ -185,7 +188,16 @@ async fn start_services(
     let reserved_locations = arguments.sources.iter().chain([&arguments.store]).cloned().collect();
     let backup_destinations = BackupDestinations { reserved_locations, s3_options };
     let synchronizer = Synchronizer::new(node.clone(), StoreLocation::new(&arguments.store)?);
-    Ok(Services { node, backup_destinations, synchronizer, compute, injector, metrics })
+    let slow_readers = Arc::new(Semaphore::new(limits.memory_bytes / MEMORY_PER_SLOW_READER_BYTES));
+    Ok(Services {
+        node,
+        backup_destinations,
+        synchronizer,
+        compute,
+        injector,
+        metrics,
+        slow_readers,
+    })
 }
 
 async fn announce_readiness(node: Node, url: String) {

@@ -1,10 +1,13 @@
 //! Clients that would take a node above its `--memory-limit`.
 
+mod large_reads;
+mod slow_clients;
+
 use std::io::{Cursor, Read, Write};
 use std::net::TcpStream;
 
 use reqwest::Method;
-use reqwest::blocking::Body;
+use reqwest::blocking::{Body, RequestBuilder, Response};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
@@ -94,6 +97,16 @@ fn create_append_body(id: usize, size_bytes: usize) -> Vec<u8> {
 
 fn send_append(server: &Server, body: impl Into<Body>) -> Reply {
     send_request(server.create_request(Method::POST, "/v1/tables/t/append").body(body))
+}
+
+/// Repeats a request while it gets 429 or 503.
+fn send_until_admitted(create_request: impl Fn() -> RequestBuilder) -> Response {
+    let mut response = None;
+    wait_until("the request is admitted", || {
+        let status = response.insert(create_request().send().unwrap()).status();
+        !matches!(status.as_u16(), 429 | 503)
+    });
+    response.unwrap().error_for_status().unwrap()
 }
 
 fn read_status_line(stream: &mut TcpStream) -> String {
@@ -256,9 +269,7 @@ fn build_with_long_ids_stays_within_the_limit() {
     check_resident_set(&start_node_with_long_ids(512, 1000), 512);
 }
 
-/// See journal/bug-long-string-ids-exceed-memory-limit.md.
 #[test]
-#[should_panic(expected = "the batch exceeds the limit")]
 fn batch_of_searches_with_long_ids_stays_within_the_limit() {
     let server = start_node_with_long_ids(256, 100);
     let body = json!({"vectors": vec![[1, 2, 3, 4]; 120], "k": 100});

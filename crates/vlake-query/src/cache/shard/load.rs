@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{FutureExt, future};
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use vlake_catalog::DeltaRun;
 use vlake_core::Result;
 use vlake_index::{ClusterId, Model, OverlayAttributes, ScanSection, SegmentDirectory, ShardId};
@@ -20,6 +20,10 @@ use super::{Overlays, Shard, estimate_directory_bytes};
 use crate::admission::Context;
 use crate::cache::loader::{get_directory_range, get_range_size};
 use crate::cache::{IndexView, Item};
+
+/// The entries of one cluster that a search loads at once. Each load takes several KB and may hold a
+/// read, outside the budgets.
+const CONCURRENT_ENTRY_COUNT: usize = 64;
 
 impl IndexView {
     /// Whether `overlays` have the entries of the view's deltas.
@@ -189,15 +193,18 @@ impl IndexView {
         context: &Context<'_>,
         overlays: &Overlays,
         cluster: ClusterId,
-        rows: Vec<usize>,
+        mut rows: Vec<usize>,
     ) -> Result<Arc<Overlays>> {
         let overlay = overlays.get(cluster).expect("the cluster has these rows");
-        let load_entry = |&row: &usize| {
+        let load_entry = |row: usize| {
             let (deltas, file_id) = (&self.generation.deltas, overlay.get_file_id(row));
             let delta = &deltas[deltas.partition_point(|delta| delta.file_ids.end <= file_id)];
             self.load_entry(context, delta, cluster, row - overlay.count_rows(delta.file_ids.start))
         };
-        let entries = future::try_join_all(rows.iter().map(load_entry).collect::<Vec<_>>()).await?;
+        // Adjacent entries share a read if they are loaded at the same time.
+        rows.sort_unstable();
+        let loads = stream::iter(rows.clone()).map(load_entry).buffered(CONCURRENT_ENTRY_COUNT);
+        let entries: Vec<_> = loads.boxed().try_collect().await?;
         let mut overlays = overlays.clone();
         for (row, entry) in rows.into_iter().zip(entries) {
             overlays.entries.restore_entry(overlay.get_entry_number(row), entry);

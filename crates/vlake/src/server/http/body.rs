@@ -30,9 +30,14 @@ const MIN_RECEIVED_BYTES: usize = 4 << 10;
 /// A body keeps the memory of its missing bytes while they would arrive within this time, at the
 /// rate of the last [`RATE_INTERVAL`].
 const MAX_REMAINING_TIME: Duration = Duration::from_secs(10);
+/// It keeps the memory of what will be parsed from it while they would arrive within this time.
+const MAX_REMAINING_TIME_BEFORE_PARSING: Duration = Duration::from_secs(1);
 const RATE_INTERVAL: Duration = Duration::from_millis(250);
-/// A chunked body moves once from a buffer of this size to one of the largest size.
-const MEDIUM_BODY_SIZE_BYTES: usize = 4 << 20;
+/// Up to this size, the buffer of a slow or a chunked body grows with its reservation. Then it moves
+/// once to one of the final size, of which only the written pages become resident.
+const MEDIUM_BODY_SIZE_BYTES: usize = 8 << 20;
+/// A partly written page of this size can be resident.
+const HUGE_PAGE_SIZE_BYTES: usize = 2 << 20;
 /// The kernel takes a response up to this size at once.
 const MAX_UNRESERVED_RESPONSE_BYTES: u64 = 64 << 10;
 /// A deleted id is held as it was parsed, in its operation, and encoded.
@@ -158,6 +163,13 @@ pub async fn read_body<F: Future<Output = bool>>(
     let mut read_deadline = Instant::now() + READ_TIMEOUT;
     // When the rate is measured next, and the size at the start of that interval.
     let mut rate_check = None::<(Instant, usize)>;
+    // Whether the reservation includes the memory of parsing. Otherwise it gets that at the end.
+    let mut reserves_parsing = declared_size > 0;
+    let estimate_bytes = |reserved_size: usize, reserves_parsing: bool| {
+        let is_partial = reserved_size > MEDIUM_BODY_SIZE_BYTES && reserved_size != declared_size;
+        let kind = if reserves_parsing { kind } else { CallKind::Other };
+        kind.estimate_memory_bytes(reserved_size) + usize::from(is_partial) * HUGE_PAGE_SIZE_BYTES
+    };
     loop {
         let wake_time = rate_check.map_or(read_deadline, |(time, _)| time.min(read_deadline));
         let chunk = match timeout_at(wake_time, read_chunk(body)).await {
@@ -179,13 +191,19 @@ pub async fn read_body<F: Future<Output = bool>>(
             && received_at >= time
         {
             let interval = RATE_INTERVAL + (received_at - time);
-            let expected_bytes =
-                (size - start_size) as f64 * MAX_REMAINING_TIME.div_duration_f64(interval);
+            let arrives_within = |duration: Duration| {
+                (size - start_size) as f64 * duration.div_duration_f64(interval)
+                    >= (declared_size - size) as f64
+            };
             rate_check = Some((received_at + RATE_INTERVAL, size));
-            if expected_bytes < (declared_size - size) as f64 {
+            reserves_parsing &= arrives_within(MAX_REMAINING_TIME_BEFORE_PARSING);
+            if !arrives_within(MAX_REMAINING_TIME) {
                 (reserved_size, rate_check) = (size, None);
-                reservation.shrink_to(kind.estimate_memory_bytes(size));
+                if size <= MEDIUM_BODY_SIZE_BYTES {
+                    content = content.as_slice().to_vec();
+                }
             }
+            reservation.shrink_to(estimate_bytes(reserved_size, reserves_parsing));
         }
         if size > reserved_size {
             let is_first = reservation.is_none();
@@ -198,12 +216,13 @@ pub async fn read_body<F: Future<Output = bool>>(
             let budget = budgets.select_budget(declared_size.max(size), kind);
             let held = reservation.take().filter(|reservation| reservation.is_from(budget));
             let held = reservation.insert(held.unwrap_or_else(|| budget.create_reservation()));
-            reserve_memory(held, kind.estimate_memory_bytes(reserved_size), &is_committed).await?;
+            reserve_memory(held, estimate_bytes(reserved_size, reserves_parsing), &is_committed)
+                .await?;
             if is_first && declared_size > size {
                 rate_check = Some((Instant::now() + RATE_INTERVAL, size));
             }
         }
-        let capacity = budgets.select_capacity(size, reserved_size, declared_size);
+        let capacity = budgets.select_capacity(reserved_size, declared_size);
         let turn = (capacity > SMALL_BODY_SIZE_BYTES).then(|| budgets.upload_turns.acquire());
         let turn = OptionFuture::from(turn).await;
         // Only the pages that get written become resident.
@@ -220,10 +239,12 @@ pub async fn read_body<F: Future<Output = bool>>(
         };
         read_deadline = (read_deadline + (now - received_at) + allowance).min(now + READ_TIMEOUT);
     }
-    let reservation = reservation.map(|mut reservation| {
-        reservation.shrink_to(kind.estimate_memory_bytes(content.len()));
-        SharedReservation(Arc::new(Mutex::new(Some(reservation))))
-    });
+    if let Some(reservation) = &mut reservation {
+        let size_bytes = kind.estimate_memory_bytes(content.len());
+        reserve_memory(reservation, size_bytes, &is_committed).await?;
+        reservation.shrink_to(size_bytes);
+    }
+    let reservation = reservation.map(|it| SharedReservation(Arc::new(Mutex::new(Some(it)))));
     let content = match &reservation {
         // A write frees its body once the rows are saved, and may then wait for a rebuild.
         Some(reservation) if kind == CallKind::Rows => {
@@ -252,13 +273,12 @@ impl BodyBudgets {
         if is_small_search { &self.searches } else { &self.others }
     }
 
-    /// Returns the size to allocate for a body that has `size` bytes so far.
-    fn select_capacity(&self, size: usize, reserved_size: usize, declared_size: usize) -> usize {
+    /// Returns the size to allocate for a body that may grow to `reserved_size`.
+    fn select_capacity(&self, reserved_size: usize, declared_size: usize) -> usize {
         match declared_size {
-            0 if reserved_size <= SMALL_BODY_SIZE_BYTES => reserved_size,
-            0 if size <= MEDIUM_BODY_SIZE_BYTES => MEDIUM_BODY_SIZE_BYTES,
+            0 if reserved_size <= MEDIUM_BODY_SIZE_BYTES => reserved_size,
             0 => MAX_BODY_SIZE_BYTES.min(self.others.get_capacity_bytes()),
-            _ if reserved_size <= MIN_RECEIVED_BYTES => reserved_size,
+            _ if reserved_size <= MEDIUM_BODY_SIZE_BYTES => reserved_size.min(declared_size),
             _ => declared_size,
         }
     }

@@ -29,6 +29,7 @@ use hyper::body::Incoming;
 use metrics::{Counter, Histogram};
 use metrics_exporter_prometheus::PrometheusHandle;
 use percent_encoding::percent_decode_str;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tower::ServiceExt;
 use vlake_api::IDEMPOTENCY_KEY_HEADER;
@@ -45,6 +46,7 @@ use self::body::{
 use self::json_strings::{MAX_STRING_SIZE_BYTES, check_string_sizes};
 pub use self::listener::{Listener, load_tls_acceptor};
 use self::response::ApiError;
+pub use self::row_stream::MEMORY_PER_SLOW_READER_BYTES;
 use super::injection::Injector;
 
 /// Bounds the delay of a 429 for a write with an idempotency key.
@@ -58,6 +60,8 @@ pub struct Services {
     pub compute: Compute,
     pub injector: Injector,
     pub metrics: PrometheusHandle,
+    /// For the clients whose rows are read again page by page.
+    pub slow_readers: Arc<Semaphore>,
 }
 
 /// One for each [`Resource`].

@@ -1,5 +1,6 @@
 //! One handler for each call. Their attributes make the OpenAPI document.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::{MatchedPath, Request, State};
@@ -9,6 +10,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use futures::FutureExt;
 use serde_json::{Value, json};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoParams, IntoResponses, OpenApi};
@@ -18,6 +20,7 @@ use vlake_api::*;
 use vlake_core::Error;
 
 use super::Services;
+use super::body::SMALL_BODY_SIZE_BYTES;
 use super::extract::{EmptyBody, IdempotencyKey, JsonBody, Parameters, RowWrite, Rows, TableName};
 use super::response::{ApiError, ApiResult};
 use super::row_stream::stream_rows;
@@ -295,12 +298,20 @@ async fn get_rows(
     TableName(table): TableName,
     JsonBody(request): JsonBody<GetRequest>,
 ) -> ApiResult<Response> {
-    let (mut answer, reservations) = services.node.get_reserved_rows(&table, request).await?;
-    if reservations.is_empty() {
+    let (mut answer, reservations, found_rows) =
+        services.node.get_reserved_rows(&table, request).await?;
+    let values = answer.rows.iter().filter_map(|row| row.columns.as_ref());
+    let has_large_values =
+        values.map(|it| it.get_text().len()).sum::<usize>() > SMALL_BODY_SIZE_BYTES;
+    if reservations.is_empty() && !has_large_values {
         return Ok(encode_response(answer, |_| &[]));
     }
-    let rows = std::mem::take(&mut answer.rows);
-    Ok(stream_rows(&answer, rows, reservations))
+    let (rows, found_rows) = (std::mem::take(&mut answer.rows), Arc::new(found_rows));
+    let read_page = move |indexes| {
+        let found_rows = found_rows.clone();
+        async move { found_rows.read_rows(indexes).await }.boxed()
+    };
+    Ok(stream_rows(services.0, &answer, (rows, reservations), Box::new(read_page)))
 }
 
 /// Finds the nearest rows to a vector, or to the row with an id.
@@ -470,7 +481,14 @@ async fn sample_rows(
 ) -> ApiResult<Response> {
     let (mut sample, reservations) = services.node.sample_reserved_rows(&table, request).await?;
     let rows = std::mem::take(&mut sample.rows);
-    Ok(stream_rows(&sample, rows, reservations))
+    let (node, snapshot) = (services.node.clone(), Some(sample.snapshot));
+    // The rows are independent draws, so new ones can take the place of those that were freed.
+    let read_page = move |indexes: Range<usize>| {
+        let (node, table) = (node.clone(), table.clone());
+        let request = SampleRequest { snapshot, limit: Some(indexes.len()) };
+        async move { Ok(node.sample_rows(&table, request).await?.rows) }.boxed()
+    };
+    Ok(stream_rows(services.0, &sample, (rows, reservations), Box::new(read_page)))
 }
 
 /// Lists the Parquet files under a prefix of the store.

@@ -1,50 +1,153 @@
 //! Encodes a response with many vectors while it is sent, because their text is 3 to 4 times their size.
+//!
+//! If the client is slow and another request waits for the memory of the rows, they are freed. The rest
+//! of them is then read again from the same snapshot, one page at a time.
 
-use std::io;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
+use std::{io, vec};
 
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::channel::mpsc;
+use futures::future::BoxFuture;
 use futures::{SinkExt, StreamExt, stream};
 use serde::Serialize;
-use tokio::time::{Instant, timeout_at};
-use vlake_core::Reservation;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, sleep, timeout};
+use vlake_core::{ErrorKind, Reservation, Result};
+
+use super::Services;
 
 const CHUNK_SIZE_BYTES: usize = 32 << 10;
 const ROWS_KEY: &str = r#""rows":["#;
-/// A client gets this long, and the time of the bytes at the minimum rate. Then the rows are freed.
+/// A client gets this long, and the time of the bytes at the minimum rate. Then it is disconnected.
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_SECOND: f64 = 1e6;
+/// A client is slow once the node has waited this long for it. Other requests wait 1 s for memory.
+const MAX_HOLDING_WAIT: Duration = Duration::from_millis(200);
+const WAITER_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// The text of the rows that are read again at once.
+const PAGE_SIZE_BYTES: usize = 512 << 10;
+/// Pages are in no budget. One client that reads them is allowed for this much of `--memory-limit`.
+pub const MEMORY_PER_SLOW_READER_BYTES: usize = 8 << 20;
+/// For a page that the node refuses or fails to read.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_ATTEMPT_COUNT: usize = 10;
 
-/// Sends `envelope` with `rows` in its empty field `rows`, and holds `reservations` until then.
+/// Returns the rows of the response that have these indexes.
+type ReadPage<T> = Box<dyn Fn(Range<usize>) -> BoxFuture<'static, Result<Vec<T>>> + Send>;
+
+/// Sends `envelope` with `rows` in its empty field `rows`. `reservations` have their memory.
 pub fn stream_rows<T: Serialize + Send + 'static>(
+    services: Arc<Services>,
     envelope: &impl Serialize,
-    rows: Vec<T>,
-    reservations: Vec<Reservation>,
+    (rows, reservations): (Vec<T>, Vec<Reservation>),
+    read_page: ReadPage<T>,
 ) -> Response {
     let text = serde_json::to_string(envelope).expect("a response serializes");
     let (head, tail) = text.split_once(ROWS_KEY).expect("the response has rows");
-    let (mut chunk, tail) = ([head, ROWS_KEY].concat().into_bytes(), Bytes::from(tail.to_owned()));
-    let (mut sender, receiver) = mpsc::channel(0);
-    let task = tokio::spawn(async move {
-        let (_reservations, mut deadline) = (reservations, Instant::now() + SEND_TIMEOUT);
-        let row_count = rows.len();
-        for (index, row) in rows.into_iter().enumerate() {
-            serde_json::to_writer(&mut chunk, &row).expect("a row serializes");
-            chunk.extend((index + 1 < row_count).then_some(b','));
-            if chunk.len() >= CHUNK_SIZE_BYTES {
-                deadline += Duration::from_secs_f64(chunk.len() as f64 / MIN_BYTES_PER_SECOND);
-                let send = sender.send(Ok(Bytes::from(std::mem::take(&mut chunk))));
-                timeout_at(deadline, send).await?.map_err(io::Error::other)?;
-            }
-        }
-        chunk.extend_from_slice(&tail);
-        Ok::<_, io::Error>(Bytes::from(chunk))
-    });
+    let (head, tail) = ([head, ROWS_KEY].concat().into_bytes(), tail.to_owned());
+    let (sender, receiver) = mpsc::channel(0);
+    let row_sender = RowSender {
+        services,
+        sender,
+        rows: rows.into_iter(),
+        reservations,
+        slow_reader_permit: None,
+        sent_bytes: 0,
+        wait_duration: Duration::ZERO,
+    };
+    let task = tokio::spawn(row_sender.send_rows(head, tail, read_page));
     // An error closes the connection, so a client cannot take a part for the whole.
     let body = Body::from_stream(receiver.chain(stream::once(async { task.await? })));
     ([(CONTENT_TYPE, "application/json")], body).into_response()
+}
+
+struct RowSender<T> {
+    services: Arc<Services>,
+    sender: mpsc::Sender<io::Result<Bytes>>,
+    /// The next rows: all of them, or the rest of a page.
+    rows: vec::IntoIter<T>,
+    reservations: Vec<Reservation>,
+    /// Present once the rows are freed.
+    slow_reader_permit: Option<OwnedSemaphorePermit>,
+    sent_bytes: usize,
+    /// How long the node has waited for the client.
+    wait_duration: Duration,
+}
+
+impl<T: Serialize> RowSender<T> {
+    /// Returns the last chunk.
+    async fn send_rows(
+        mut self,
+        mut chunk: Vec<u8>,
+        tail: String,
+        read_page: ReadPage<T>,
+    ) -> io::Result<Bytes> {
+        let row_count = self.rows.len();
+        for index in 0..row_count {
+            if self.rows.len() == 0 {
+                let page_row_count = (PAGE_SIZE_BYTES * index / self.sent_bytes).max(1);
+                let indexes = index..row_count.min(index + page_row_count);
+                let mut attempt_count = 1;
+                self.rows = loop {
+                    match read_page(indexes.clone()).await {
+                        Ok(rows) => break rows.into_iter(),
+                        Err(error)
+                            if attempt_count < MAX_ATTEMPT_COUNT
+                                && matches!(
+                                    error.kind(),
+                                    ErrorKind::Overloaded | ErrorKind::Unavailable
+                                ) => {}
+                        Err(error) => return Err(io::Error::other(error)),
+                    }
+                    attempt_count += 1;
+                    sleep(RETRY_DELAY).await;
+                };
+            }
+            let row = self.rows.next().ok_or_else(|| io::Error::other("a page has no row"))?;
+            serde_json::to_writer(&mut chunk, &row).expect("a row serializes");
+            // The values of its columns hold the memory of those of all rows.
+            drop(row);
+            chunk.extend((index + 1 < row_count).then_some(b','));
+            if chunk.len() >= CHUNK_SIZE_BYTES {
+                self.send_chunk(std::mem::take(&mut chunk)).await?;
+            }
+        }
+        chunk.extend_from_slice(tail.as_bytes());
+        Ok(chunk.into())
+    }
+
+    async fn send_chunk(&mut self, chunk: Vec<u8>) -> io::Result<()> {
+        self.sent_bytes += chunk.len();
+        let max_wait_duration =
+            SEND_TIMEOUT + Duration::from_secs_f64(self.sent_bytes as f64 / MIN_BYTES_PER_SECOND);
+        let mut send = pin!(self.sender.send(Ok(chunk.into())));
+        loop {
+            let started_at = Instant::now();
+            let outcome = timeout(WAITER_CHECK_INTERVAL, &mut send).await;
+            self.wait_duration += started_at.elapsed();
+            if self.slow_reader_permit.is_none()
+                && self.wait_duration >= MAX_HOLDING_WAIT
+                && self.services.node.has_waiter_for_row_memory()
+            {
+                let permit = self.services.slow_readers.clone().try_acquire_owned();
+                self.slow_reader_permit = Some(permit.map_err(io::Error::other)?);
+                self.rows = Vec::new().into_iter();
+                self.reservations.clear();
+            }
+            match outcome {
+                Ok(result) => return result.map_err(io::Error::other),
+                Err(elapsed) if self.wait_duration > max_wait_duration => {
+                    return Err(elapsed.into());
+                }
+                Err(_) => {}
+            }
+        }
+    }
 }

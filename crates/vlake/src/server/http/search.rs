@@ -10,7 +10,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use serde::Serialize;
 use vlake_api::{SearchRequest, SearchResult};
-use vlake_core::Result;
+use vlake_core::{Result, RowId};
 use vlake_node::Node;
 
 use super::extract::parse_json;
@@ -49,13 +49,17 @@ pub fn encode_response<T: Serialize + Send + 'static>(
 
     let measure_result = |result: &SearchResult| {
         RESULT_SIZE_BYTES
+            + if let RowId::String(id) = &result.id { id.len() } else { 0 }
             + result.file.len()
             + result.columns.as_ref().map_or(0, |columns| columns.get_text().len())
     };
     let size_bytes: usize = list_results(&answer).iter().flatten().map(measure_result).sum();
     let mut content = Vec::with_capacity(size_bytes + 2 * RESULT_SIZE_BYTES);
     serde_json::to_writer(&mut content, &answer).expect("a response serializes");
-    let mut response = Response::new(Body::from(Bytes::from_owner(Content(content, answer))));
+    let lists = list_results(&answer);
+    let lacks_columns = lists.iter().flatten().next().is_some_and(|it| it.columns.is_none());
+    let content = Content(content, (!lacks_columns).then_some(answer));
+    let mut response = Response::new(Body::from(Bytes::from_owner(content)));
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     response
 }

@@ -1,0 +1,124 @@
+//! The memory of the long ids of a request's results. The caller has reserved that of short ones.
+//!
+//! The size of the ids is known only when they are found. So a request reserves an estimate from the
+//! layouts of a few files before it searches, and the rest as its results arrive.
+
+use std::time::Duration;
+
+use futures::future;
+use vlake_api::SearchResult;
+use vlake_catalog::Snapshot;
+use vlake_core::{
+    Deadline, Error, ErrorKind, FileId, IdType, MemoryBudget, Reservation, Result, RowId,
+};
+use vlake_table::{MAX_ID_SIZE_BYTES, Reader};
+
+use crate::admission::Context;
+use crate::cache::View;
+
+/// An id is held by a candidate, by a result and by the response.
+const COPY_COUNT: usize = 3;
+/// The caller's estimate of a result allows for an id of this size.
+const SHORT_ID_SIZE_BYTES: usize = 256;
+/// Up to this much text draws on no budget. The limit on the number of searches bounds it.
+const UNRESERVED_TEXT_BYTES: usize = 512 << 10;
+const SAMPLED_FILE_COUNT: FileId = 8;
+/// Leaves a search most of its time.
+const MAX_MEMORY_WAIT: Duration = Duration::from_secs(1);
+
+pub(super) struct IdMemory {
+    budget: MemoryBudget,
+    /// Of the results so far, without the first [`SHORT_ID_SIZE_BYTES`] of each id.
+    text_bytes: usize,
+    reserved_bytes: usize,
+    reservations: Vec<Reservation>,
+}
+
+impl IdMemory {
+    /// Whether the ids of `result_count` results can need a reservation.
+    pub fn is_needed(result_count: usize) -> bool {
+        result_count * MAX_ID_SIZE_BYTES > UNRESERVED_TEXT_BYTES
+    }
+
+    pub async fn reserve(
+        context: &Context<'_>,
+        view: &View,
+        search_count: usize,
+        k: usize,
+    ) -> Result<Self> {
+        let result_count = search_count * view.snapshot.get_row_count().min(k as u64) as usize;
+        let budget = context.resources.options.column_budgets.overflow.clone();
+        let mut memory =
+            Self { budget, text_bytes: 0, reserved_bytes: 0, reservations: Vec::new() };
+        if view.snapshot.get_settings().id_type != IdType::String || !Self::is_needed(result_count)
+        {
+            return Ok(memory);
+        }
+        let estimate = view.id_size_bytes.get_or_init(|| estimate_id_size_bytes(&view.snapshot));
+        let id_size_bytes =
+            *context.run_until_deadline(async { Ok(Box::pin(estimate).await) }).await?;
+        let text_bytes = result_count * id_size_bytes.saturating_sub(SHORT_ID_SIZE_BYTES);
+        // The estimate can be three times too high, so it refuses only what cannot fit even then.
+        memory.check_capacity(text_bytes)?;
+        memory.grow_to(text_bytes).await?;
+        Ok(memory)
+    }
+
+    pub async fn add_results(&mut self, results: &[SearchResult]) -> Result<()> {
+        self.text_bytes += results.iter().map(|it| measure_long_id(&it.id)).sum::<usize>();
+        self.check_capacity(COPY_COUNT * self.text_bytes)?;
+        self.grow_to(self.text_bytes).await
+    }
+
+    /// A quarter of the budget stays for the request's columns, and for writes.
+    fn get_capacity_bytes(&self) -> usize {
+        self.budget.get_capacity_bytes() / 4 * 3
+    }
+
+    fn check_capacity(&self, size_bytes: usize) -> Result<()> {
+        let capacity_bytes = self.get_capacity_bytes();
+        if size_bytes <= capacity_bytes.max(COPY_COUNT * UNRESERVED_TEXT_BYTES) {
+            return Ok(());
+        }
+        let message = format!(
+            "the ids of the results need at least {size_bytes} bytes of memory, and this node's \
+             --memory-limit leaves {capacity_bytes} for them: request fewer results"
+        );
+        Err(Error::new(ErrorKind::TooLarge, message))
+    }
+
+    async fn grow_to(&mut self, text_bytes: usize) -> Result<()> {
+        let size_bytes = (COPY_COUNT * text_bytes).min(self.get_capacity_bytes());
+        if text_bytes > UNRESERVED_TEXT_BYTES && size_bytes > self.reserved_bytes {
+            // The timeout also ends the deadlock of two requests that wait to grow.
+            let deadline = Deadline::expire_after(MAX_MEMORY_WAIT);
+            let missing_bytes = size_bytes - self.reserved_bytes;
+            let reservation = self.budget.reserve_until(deadline, missing_bytes, "the result");
+            self.reservations.push(Box::pin(reservation).await?);
+            self.reserved_bytes = size_bytes;
+        }
+        Ok(())
+    }
+}
+
+/// The text of `id` that exceeds [`SHORT_ID_SIZE_BYTES`].
+pub(super) fn measure_long_id(id: &RowId) -> usize {
+    match id {
+        RowId::Int64(_) => 0,
+        RowId::String(text) => text.len().saturating_sub(SHORT_ID_SIZE_BYTES),
+    }
+}
+
+/// The mean over evenly spaced files. A record that cannot be read must not fail a search.
+async fn estimate_id_size_bytes(snapshot: &Snapshot) -> usize {
+    let ranges = snapshot.list_visible_ranges(0..snapshot.get_next_file_id());
+    let file_count: usize = ranges.iter().map(ExactSizeIterator::len).sum();
+    let stride = file_count.div_ceil(SAMPLED_FILE_COUNT as usize).max(1);
+    let reads = ranges.into_iter().flatten().step_by(stride).map(|id| snapshot.get_file(id));
+    let (mut text_bytes, mut row_count) = (0, 0);
+    for file in future::join_all(reads).await.into_iter().flatten() {
+        text_bytes += Reader::estimate_id_text_bytes(&file);
+        row_count += file.row_count as usize;
+    }
+    (text_bytes / row_count.max(1)).min(MAX_ID_SIZE_BYTES)
+}

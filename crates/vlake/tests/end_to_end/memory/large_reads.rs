@@ -1,0 +1,149 @@
+//! Reads whose size follows from the table, and not from the request.
+
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+
+use super::*;
+
+const LONG_ID_SIZE_BYTES: usize = 16_000;
+
+fn replace_ids(rows: &RecordBatch, ids: ArrayRef) -> RecordBatch {
+    RecordBatch::try_from_iter([("id", ids), ("vector", rows.column(1).clone())]).unwrap()
+}
+
+fn create_string_table(server: &Server) {
+    let settings = json!({"name": "t", "dimension": 4, "metric": "l2", "id_type": "string"});
+    server.post("/v1/tables", settings).expect_status(201);
+}
+
+fn format_long_id(number: usize) -> String {
+    format!("{number:>LONG_ID_SIZE_BYTES$}")
+}
+
+fn create_rows_with_long_ids(numbers: impl ExactSizeIterator<Item = usize>) -> RecordBatch {
+    let rows = create_rows(0, &generate_vectors(0, numbers.len(), 4));
+    replace_ids(&rows, Arc::new(StringArray::from_iter_values(numbers.map(format_long_id))))
+}
+
+fn start_reader(writer: &Server) -> Server {
+    writer.start_peer(&["--memory-limit", &format!("{LIMIT_MIB}MiB"), "--standalone"])
+}
+
+#[test]
+fn gets_of_one_id_with_many_rows_stay_within_the_limit() {
+    let writer = Server::start(&["--roles", "ingest"]);
+    writer.create_table(WIDE_DIMENSION);
+    let rows = create_rows(0, &generate_vectors(0, 3000, WIDE_DIMENSION));
+    let ids = Arc::new(Int64Array::from_value(7, rows.num_rows()));
+    writer.append_parquet(&replace_ids(&rows, ids)).expect_status(200);
+    let server = start_reader(&writer);
+    let request = json!({"ids": [7, 7]});
+    let start_get = || server.create_request(Method::POST, "/v1/tables/t/get").json(&request);
+    let responses = [(); 4].map(|()| send_until_admitted(start_get));
+    check_resident_set(&server, LIMIT_MIB);
+    for response in responses {
+        assert_eq!(response.json::<vlake_api::GetResponse>().unwrap().rows.len(), 3000);
+    }
+}
+
+#[test]
+fn get_of_one_long_id_with_many_rows_is_refused_within_the_limit() {
+    let writer = Server::start(&["--roles", "ingest"]);
+    create_string_table(&writer);
+    for _ in 0..20 {
+        writer.append_parquet(&create_rows_with_long_ids([7; 300].into_iter())).expect_status(200);
+    }
+    let server = start_reader(&writer);
+    let mut reply = None;
+    wait_until("the lookup ends within its deadline", || {
+        let request = json!({"ids": [format_long_id(7)]});
+        !matches!(reply.insert(server.post("/v1/tables/t/get", request)).status, 429 | 503)
+    });
+    check_resident_set(&server, LIMIT_MIB);
+    reply.unwrap().expect_error(413, "too_large", "--memory-limit");
+}
+
+/// The file has twice the memory limit in ids.
+#[test]
+fn tombstone_resolution_with_long_ids_stays_within_the_limit() {
+    let writer = Server::start(&["--roles", "ingest"]);
+    create_string_table(&writer);
+    writer.write_file("store/long.parquet", encode_parquet(&create_rows_with_long_ids(0..17_000)));
+    let limit = format!("{LIMIT_MIB}MiB");
+    let server = writer.start_peer(&["--memory-limit", &limit, "--max-rebuild-row-rate", "1"]);
+    let files = json!({"paths": ["long.parquet"]});
+    writer.post("/v1/tables/t/files?defer=true", files).expect_status(200);
+    // The ids of one delete stay below the limit for tombstones.
+    for start in (0..1000).step_by(50) {
+        let request = json!({"ids": Vec::from_iter((start..start + 50).map(format_long_id))});
+        wait_until("the delete is accepted", || {
+            writer.post("/v1/tables/t/delete", request.clone()).status == 200
+        });
+    }
+    check_resident_set(&server, LIMIT_MIB);
+}
+
+#[test]
+fn searches_whose_long_ids_do_not_fit_are_refused_within_the_limit() {
+    let writer = Server::start(&["--roles", "ingest"]);
+    create_string_table(&writer);
+    writer.append_parquet(&create_rows_with_long_ids(0..100)).expect_status(200);
+    let server = start_reader(&writer);
+    for is_exact in [false, true] {
+        let send_batch = |count: usize| {
+            let body = json!({"vectors": vec![[1, 2, 3, 4]; count], "k": 100, "exact": is_exact});
+            server.post("/v1/tables/t/search-batch", body)
+        };
+        let reply = send_batch(120);
+        check_resident_set(&server, LIMIT_MIB);
+        reply.expect_error(413, "too_large", "--memory-limit");
+        let results = send_batch(2).expect_status(200)["results"].take();
+        assert_eq!(results[1].as_array().unwrap().len(), 100);
+    }
+}
+
+#[test]
+fn searches_of_many_earlier_snapshots_stay_within_the_limit() {
+    let writer = Server::start(&["--roles", "ingest"]);
+    writer.create_table(4);
+    writer.append_parquet(&create_rows(0, &generate_vectors(0, 100, 4))).expect_status(200);
+    let delete_ids = |ids: std::ops::Range<usize>| {
+        let request = json!({"ids": Vec::from_iter(ids)});
+        writer.post("/v1/tables/t/delete", request).expect_status(200)["snapshot"].take()
+    };
+    delete_ids(1000..501_000);
+    let snapshots = Vec::from_iter((0..24).map(|id| delete_ids(id..id + 1)));
+    let server = writer.start_peer(&["--memory-limit", "256MiB", "--standalone"]);
+    // In this order, no snapshot shares its tombstones with one that was loaded before.
+    for (index, snapshot) in snapshots.iter().enumerate().rev() {
+        let request = json!({"vector": [1, 2, 3, 4], "k": 100, "snapshot": snapshot});
+        let path = "/v1/tables/t/search";
+        let response =
+            send_until_admitted(|| server.create_request(Method::POST, path).json(&request));
+        assert_eq!(response.json::<vlake_api::SearchResponse>().unwrap().results.len(), 99 - index);
+    }
+    check_resident_set(&server, 256);
+}
+
+/// The first generation has three clusters, and a slow rebuild leaves all later rows in its deltas.
+#[test]
+fn search_of_clusters_with_many_delta_rows_stays_within_the_limit() {
+    const DIMENSION: usize = 128;
+    let writer = Server::start(&["--max-rebuild-row-rate", "2000"]);
+    writer.create_table(DIMENSION);
+    for start in (0..125_000).step_by(5000) {
+        let rows = create_rows(start, &generate_vectors(start as u64, 5000, DIMENSION));
+        writer.append_parquet(&rows).expect_status(200);
+        if start == 0 {
+            writer.build_index();
+        }
+    }
+    wait_until("deltas cover the rows", || writer.get_status()["uncovered_row_count"] == 0);
+    let server = start_reader(&writer);
+    drop(writer);
+    let request = json!({"vector": generate_vectors(1, 1, DIMENSION)[0], "k": 1000});
+    let path = "/v1/tables/t/search";
+    send_until_admitted(|| server.create_request(Method::POST, path).json(&request));
+    check_resident_set(&server, LIMIT_MIB);
+}
