@@ -134,7 +134,11 @@ impl IndexGate {
             let (started_at, timeout) =
                 (Instant::now(), extend_timeout(PENDING_TIMEOUT, &seen, write.row_count));
             // A commit that was slow, as after a lost forward, leaves less time to wait.
-            let release_at = started_at.min(arrived_at + ROOM_TIMEOUT) + timeout;
+            // Its release may be slow too, and then needs time for a direct commit.
+            let release_at = match started_at <= arrived_at + ROOM_TIMEOUT {
+                true => started_at + timeout,
+                false => arrived_at + ROOM_TIMEOUT + timeout - RELEASE_TIMEOUT,
+            };
             let deadline = match is_bulk {
                 true => Deadline::NONE,
                 false => Deadline::expire_after(release_at + RELEASE_TIMEOUT - started_at),

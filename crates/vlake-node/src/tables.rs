@@ -11,7 +11,7 @@ use vlake_catalog::{
     AttributeDefinition, Calibration, ClassRecall, Generation, IdempotencyKey, Operation, Receipt,
     Snapshot, SnapshotSummary, Table, TableSettings,
 };
-use vlake_core::{Error, ErrorKind, Result};
+use vlake_core::{Deadline, Error, ErrorKind, Result};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Node, Tasks, resolve_limit, run_call};
@@ -114,9 +114,11 @@ impl Node {
         operation: Operation,
         key: Option<IdempotencyKey>,
     ) -> Result<(Table, Receipt)> {
+        let deadline = Deadline::start_call();
         let commit = async {
             let (table, head) = self.open_snapshot(table, None).await?;
-            let receipt = table.commit_with_key(&head, operation, key.as_ref()).await?;
+            let receipt =
+                table.commit_with_deadline(&head, operation, key.as_ref(), deadline).await?;
             Ok((table, receipt))
         };
         run_call("the commit", commit).await
