@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use vlake_core::{Deadline, Error, ErrorKind, Result};
-use vlake_storage::{S3Options, Store, open_store, split_source_path};
+use vlake_core::{Deadline, Environment, Error, ErrorKind, Result};
+use vlake_storage::{LimitedStore, S3Options, Store, open_store, split_source_path};
 
 /// The directories of a table that hold its metadata.
 const METADATA_DIRECTORIES: [&str; 3] = ["_delta_log", ".hoodie", "metadata"];
@@ -18,8 +18,6 @@ const MAX_METADATA_NAME_COUNT: usize = 100;
 /// first names can all be Hadoop's checksum files `.NAME.crc`, or a writer's own.
 const MANIFEST_LIST_PREFIX: &str = "snap-";
 const CONCURRENT_LISTING_COUNT: usize = 32;
-/// The keys of a node need not allow a listing outside its prefixes, which then fails each time.
-const BUCKET_ATTEMPT_COUNT: usize = 3;
 
 /// Finds the tables that the store does not show: those whose root is above the store or above a source,
 /// and those behind a symbolic link.
@@ -43,7 +41,7 @@ impl fmt::Debug for Root {
 }
 
 impl Root {
-    fn open(location: &str, s3_options: &S3Options) -> Result<Self> {
+    fn open(location: &str, s3_options: &S3Options, environment: &Environment) -> Result<Self> {
         let Some(rest) = location.strip_prefix("s3://") else {
             let path = std::path::absolute(location.strip_prefix("file://").unwrap_or(location));
             return path.map(Self::Directory).map_err(|error| {
@@ -53,6 +51,7 @@ impl Root {
         let (bucket, key_prefix) = rest.split_once('/').unwrap_or((rest, ""));
         let bucket_url = format!("s3://{bucket}");
         let bucket = open_store(&bucket_url, s3_options)?;
+        let bucket = Arc::new(LimitedStore::new(bucket, environment.clone()));
         Ok(Self::Prefix { bucket_url, bucket, key_prefix: key_prefix.trim_matches('/').to_owned() })
     }
 
@@ -77,18 +76,15 @@ impl Root {
             Self::Prefix { key_prefix, .. } if key_prefix.is_empty() => Ok(()),
             Self::Prefix { bucket_url, bucket, key_prefix } => {
                 let probe = async {
-                    for _ in 0..BUCKET_ATTEMPT_COUNT {
-                        match reject_table_files(&**bucket, std::slice::from_ref(key_prefix)).await
-                        {
-                            Err(error) if error.kind() == ErrorKind::Unavailable => {
-                                tracing::debug!(bucket_url, %error, "cannot look for a lake table")
-                            }
-                            result => {
-                                return result.map_err(|error| error.with_context(bucket_url));
-                            }
+                    match reject_table_files(&**bucket, std::slice::from_ref(key_prefix)).await {
+                        // The keys of a node need not allow a listing outside its prefixes. A passing
+                        // failure does not get here, because the store repeats it beyond the deadline.
+                        Err(error) if error.kind() == ErrorKind::Unavailable => {
+                            tracing::debug!(bucket_url, %error, "cannot look for a lake table");
+                            Ok(())
                         }
+                        result => result.map_err(|error| error.with_context(bucket_url)),
                     }
-                    Ok(())
                 };
                 Deadline::start_call().run_operation("listing", probe).await
             }
@@ -98,11 +94,16 @@ impl Root {
 
 impl EnclosingTableProbe {
     /// `store` and `sources` are the node's `--store` and `--source`.
-    pub fn open(store: &str, sources: &[String], s3_options: &S3Options) -> Result<Self> {
-        let open_source =
-            |location: &String| Root::open(location, s3_options).map(|it| (it.get_location(), it));
+    pub fn open(
+        store: &str,
+        sources: &[String],
+        s3_options: &S3Options,
+        environment: &Environment,
+    ) -> Result<Self> {
+        let open_root = |location: &str| Root::open(location, s3_options, environment);
+        let open_source = |location: &String| open_root(location).map(|it| (it.get_location(), it));
         let sources = sources.iter().map(open_source).collect::<Result<_>>()?;
-        Ok(Self { store: Some(Root::open(store, s3_options)?), sources })
+        Ok(Self { store: Some(open_root(store)?), sources })
     }
 
     /// `paths` are canonical. One that is neither in the store nor in a source is not probed.

@@ -158,8 +158,12 @@ async fn start_services(
     if arguments.small_thresholds {
         options = options.with_small_thresholds();
     }
-    options.table.enclosing_table_probe =
-        vlake_table::EnclosingTableProbe::open(&arguments.store, &arguments.sources, &s3_options)?;
+    options.table.enclosing_table_probe = vlake_table::EnclosingTableProbe::open(
+        &arguments.store,
+        &arguments.sources,
+        &s3_options,
+        &environment,
+    )?;
     options.is_standalone = *standalone;
     options.cluster.zone = zone.as_deref().map(Into::into);
     options.indexer.max_rebuild_row_rate =
