@@ -13,9 +13,10 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 use vlake_core::envelope::Format;
-use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
 use vlake_storage::PutOutcome;
 
 use crate::apply::apply;
@@ -240,13 +241,48 @@ impl Log {
         Ok(LoadedEntry { entry, commands })
     }
 
-    /// Reads existing entries in parallel and yields them in order.
+    /// Reads existing entries in parallel and yields them in order. The side objects that it has loaded
+    /// ahead take about as much memory as the cache, unless those of one entry take more.
     pub fn stream_entries(
         &self,
         ids: RangeInclusive<SnapshotId>,
     ) -> BoxStream<'_, Result<LoadedEntry>> {
-        let load = move |id| async move { self.load_entry(self.read(id).await?).await };
-        stream::iter(ids).map(load).buffered(REQUEST_CONCURRENCY).boxed()
+        let budget = MemoryBudget::new(self.objects.options.cache_size_bytes);
+        // Entries reserve in order, so that none holds the memory that an earlier one waits for.
+        let (_, mut previous_reservation) = oneshot::channel::<()>();
+        let load = move |id| {
+            let (signal, receiver) = oneshot::channel();
+            let (turn, budget) =
+                (std::mem::replace(&mut previous_reservation, receiver), budget.clone());
+            async move {
+                let read = async {
+                    let entry = self.read(id).await?;
+                    Ok::<_, Error>((self.estimate_side_object_bytes(&entry).await?, entry))
+                };
+                // Also after an error, which must not let a later entry pass an earlier one.
+                let (result, _) = future::join(read, turn).await;
+                let (size_bytes, entry) = result?;
+                let reservation = budget.reserve(size_bytes).await;
+                drop(signal);
+                Ok::<_, Error>((reservation, self.load_entry(entry).await?))
+            }
+        };
+        stream::iter(ids).map(load).buffered(REQUEST_CONCURRENCY).map_ok(|(_, it)| it).boxed()
+    }
+
+    /// An entry does not record the sizes. A missing object counts as empty, and its load fails.
+    async fn estimate_side_object_bytes(&self, entry: &Entry) -> Result<usize> {
+        let Body::Commands { commands, .. } = &entry.body else { return Ok(0) };
+        let estimate = async |command: &StoredCommand| match &command.payload {
+            Payload::SideObject(path) if self.objects.find_cached::<Change>(path).is_none() => {
+                let metadata = self.objects.store.head(path).await?;
+                Ok::<_, Error>(
+                    metadata.map_or(0, |it| it.size_bytes * Change::MEMORY_FACTOR) as usize
+                )
+            }
+            _ => Ok(0),
+        };
+        Ok(future::try_join_all(commands.iter().map(estimate)).await?.into_iter().sum())
     }
 
     /// The state after `loaded`, given the state before it. `None` stands for no table.

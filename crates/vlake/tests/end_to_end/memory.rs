@@ -277,9 +277,7 @@ fn batch_of_searches_with_long_ids_stays_within_the_limit() {
     assert!(read_peak_kib(&server) < 256 << 10, "the batch exceeds the limit");
 }
 
-/// See journal/bug-log-replay-exceeds-memory-limit.md.
 #[test]
-#[should_panic(expected = "the replay exceeds the limit")]
 fn replay_of_large_deletes_stays_within_the_limit() {
     let writer = Server::start(&["--memory-limit", "256MiB"]);
     writer.create_table(4);
