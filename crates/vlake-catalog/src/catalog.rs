@@ -170,9 +170,15 @@ impl Catalog {
         let (objects, at_name) = future::try_join(managed, store.head(name)).await?;
         let Some(object) = at_name.or(objects.into_iter().flatten().next()) else { return Ok(()) };
         // Read last: a table's first object is its first entry, so a concurrent creation passes.
-        let first_entry = store.get_if_present(&paths::format_entry_path(name, 1)).await?;
-        if first_entry.is_some_and(|content| decode_entry(1, &content).is_ok()) {
-            return Ok(());
+        // An interrupted creation may have left a partial entry, which only `Store::get` repairs.
+        let entry_path = paths::format_entry_path(name, 1);
+        match store.get(&entry_path).await {
+            Ok(content) if decode_entry(1, &content).is_ok() => return Ok(()),
+            Err(error) if error.kind() != ErrorKind::ObjectNotFound => return Err(error),
+            Err(_) if object.path == entry_path => {
+                return Err(Error::unavailable(format!("{entry_path} is listed, but unreadable")));
+            }
+            _ => {}
         }
         Err(Error::invalid_argument(format!(
             "table {name:?} cannot be created: the store has the object {:?} at a path that the \

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use vlake_catalog::{Catalog, CatalogOptions, Operation, Table, TableSettings};
+use vlake_catalog::{Catalog, CatalogOptions, IdempotencyKey, Operation, Table, TableSettings};
 use vlake_core::{Environment, ErrorKind, Result, RowId, SnapshotId};
 use vlake_storage::{LimitedStore, S3Options, Store, check_put_if_absent, open_store};
 
@@ -125,6 +125,28 @@ async fn minio_entry_on_half_of_the_drives_is_repaired_by_the_next_writers() {
     assert_eq!(server.open_store().get(&path).await.unwrap(), content);
     let table = server.start_catalog().await.open_table("media").await.unwrap();
     assert_eq!(table.verify().await.unwrap().problems, [""; 0]);
+}
+
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
+async fn minio_first_entry_on_half_of_the_drives_is_repaired_by_the_next_creation() {
+    let server = Server::start(&["drive{1...4}"]);
+    let key = IdempotencyKey { key: "creation".into(), content_hash: 1 };
+    let create_table = async |name, key| {
+        let catalog = server.start_catalog().await;
+        let creation = catalog.commit_creation(name, TableSettings::new(8), &[], key).await;
+        creation.map(|snapshot| snapshot.get_uuid()).map_err(|error| error.kind())
+    };
+    for (name, repeated_key) in [("repeated", Some(&key)), ("other", None)] {
+        let uuid = create_table(name, Some(&key)).await.unwrap();
+        for number in [1, 3] {
+            let path = server.get_drive(number).join(format!("lake/{name}/log/0/000/1"));
+            std::fs::remove_dir_all(path).unwrap();
+        }
+        let expected = repeated_key.map(|_| uuid).ok_or(ErrorKind::TableExists);
+        assert_eq!(create_table(name, repeated_key).await, expected);
+        server.start_catalog().await.drop_table(name, None).await.unwrap();
+    }
 }
 
 #[tokio::test]
