@@ -46,7 +46,6 @@ def test_keyed_write_does_not_load_the_tombstones_of_a_dropped_table(tmp_path):
     assert peaks_kib[1] - peaks_kib[0] < 16_000
 
 
-@pytest.mark.xfail(strict=False, raises=vlake.VlakeError, reason="dropped tables are read in turn")
 def test_first_keyed_write_after_many_drops_needs_no_retry(tmp_path):
     with run_node(tmp_path) as (_, url):
         connection = vlake.connect(url)

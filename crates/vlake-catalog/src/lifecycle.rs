@@ -165,7 +165,10 @@ impl Table {
     }
 
     async fn read_pointer(&self, key: &CommitKey) -> Result<Option<SnapshotId>> {
-        let path = paths::format_key_pointer_path(self.get_name(), key.key);
+        self.read_pointer_at(paths::format_key_pointer_path(self.get_name(), key.key)).await
+    }
+
+    async fn read_pointer_at(&self, path: String) -> Result<Option<SnapshotId>> {
         let content = self.inner.log.objects.store.get_if_present(&path).await?;
         let decode = |content: bytes::Bytes| POINTER_FORMAT.decode(&content);
         content.map(decode).transpose().map_err(|error| error.with_context(&path))

@@ -8,16 +8,24 @@
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use rustc_hash::FxHashMap;
+use tokio::time::sleep;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
 use crate::keys::{self, CommitKey, Key};
 use crate::log::{Body, Log};
 use crate::objects::REQUEST_CONCURRENCY;
 use crate::state::State;
-use crate::{Snapshot, Table};
+use crate::{Snapshot, Table, paths};
+
+/// A longer chain of drops is read in parallel, which costs a listing.
+const MAX_SEQUENTIAL_READ_COUNT: usize = 2;
+const TABLE_CONCURRENCY: usize = 64;
+/// Key pointers are never deleted, so their listing has no bound.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A call that is cancelled leaves its progress here for the next one.
 #[derive(Default)]
@@ -26,6 +34,7 @@ pub(crate) struct DroppedKeys {
     horizon: Option<SnapshotId>,
     /// By the entry that dropped it.
     tables: BTreeMap<SnapshotId, DroppedTableKeys>,
+    is_prefetched: bool,
 }
 
 struct DroppedTableKeys {
@@ -39,18 +48,35 @@ struct DroppedTableKeys {
 
 impl DroppedTableKeys {
     async fn load(table: &Table, drop_id: SnapshotId) -> Result<Self> {
-        let (created_snapshot, key_index) = match table.read_lifecycle_entry(drop_id).await {
-            Ok((_, created_snapshot, _)) => match table.inner.log.read_key_index(drop_id - 1).await
-            {
-                Err(error) if error.is_damage() => (created_snapshot, None),
-                key_index => (created_snapshot, key_index?),
-            },
+        match table.read_lifecycle_entry(drop_id).await {
+            Ok((_, created_snapshot, _)) => {
+                Self::read_index(table, created_snapshot, drop_id).await
+            }
             // Without the drop's entry, all earlier entries count as one table.
-            Err(error) if error.is_damage() => (1, None),
-            Err(error) => return Err(error),
+            Err(error) if error.is_damage() => Ok(Self::new(1, drop_id, None)),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn read_index(
+        table: &Table,
+        created_snapshot: SnapshotId,
+        drop_id: SnapshotId,
+    ) -> Result<Self> {
+        let key_index = match table.inner.log.read_key_index(drop_id - 1).await {
+            Err(error) if error.is_damage() => None,
+            key_index => key_index?,
         };
+        Ok(Self::new(created_snapshot, drop_id, key_index))
+    }
+
+    fn new(
+        created_snapshot: SnapshotId,
+        drop_id: SnapshotId,
+        key_index: Option<Arc<State>>,
+    ) -> Self {
         let unread_ids = key_index.as_ref().map_or(created_snapshot, |state| state.id) + 1..drop_id;
-        Ok(Self { created_snapshot, key_index, unread_ids, logged_keys: FxHashMap::default() })
+        Self { created_snapshot, key_index, unread_ids, logged_keys: FxHashMap::default() }
     }
 
     /// The snapshot that committed `key`, unless it is before `horizon`.
@@ -118,27 +144,82 @@ impl Table {
             Some(horizon) => horizon,
             None => *dropped.horizon.insert(self.find_key_horizon(head).await?),
         };
-        let (log, mut drop_id) = (&self.inner.log, created_snapshot - 1);
+        self.load_dropped_tables(&mut dropped, horizon, created_snapshot).await?;
+        let mut searches = Vec::new();
+        for (_, keys) in dropped.tables.range_mut(..created_snapshot) {
+            searches.push(keys.find_commit(&self.inner.log, key.key, horizon));
+        }
+        let searches = stream::iter(searches).buffer_unordered(TABLE_CONCURRENCY).boxed();
+        let snapshots: Vec<_> = searches.try_collect().await?;
+        let Some(snapshot) = snapshots.into_iter().flatten().max() else { return Ok(()) };
+        let horizon = *dropped.horizon.insert(self.find_key_horizon(head).await?);
+        dropped.tables.retain(|drop_id, _| *drop_id > horizon);
+        if snapshot <= horizon {
+            return Ok(());
+        }
+        let message = format!(
+            "Idempotency-Key was already used in snapshot {snapshot}, of a table {:?} that has been \
+             dropped since. Use another key to write to the new table",
+            self.get_name()
+        );
+        Err(Error::new(ErrorKind::IdempotencyKeyReused, message))
+    }
+
+    /// Follows the chain of drops from the table that `created_snapshot` created back to `horizon`.
+    async fn load_dropped_tables(
+        &self,
+        dropped: &mut DroppedKeys,
+        horizon: SnapshotId,
+        created_snapshot: SnapshotId,
+    ) -> Result<()> {
+        let (mut drop_id, mut read_count) = (created_snapshot - 1, 0);
         while drop_id > horizon {
+            if read_count == MAX_SEQUENTIAL_READ_COUNT
+                && !std::mem::replace(&mut dropped.is_prefetched, true)
+            {
+                self.prefetch_dropped_tables(&mut dropped.tables, horizon + 1..drop_id + 1).await;
+            }
             let keys = match dropped.tables.entry(drop_id) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(DroppedTableKeys::load(self, drop_id).await?),
+                Entry::Vacant(entry) => {
+                    read_count += 1;
+                    entry.insert(DroppedTableKeys::load(self, drop_id).await?)
+                }
             };
             drop_id = keys.created_snapshot - 1;
-            let Some(snapshot) = keys.find_commit(log, key.key, horizon).await? else { continue };
-            let horizon = *dropped.horizon.insert(self.find_key_horizon(head).await?);
-            dropped.tables.retain(|drop_id, _| *drop_id > horizon);
-            if snapshot <= horizon {
-                break;
-            }
-            let message = format!(
-                "Idempotency-Key was already used in snapshot {snapshot}, of a table {:?} that has \
-                 been dropped since. Use another key to write to the new table",
-                self.get_name()
-            );
-            return Err(Error::new(ErrorKind::IdempotencyKeyReused, message));
         }
         Ok(())
+    }
+
+    /// Loads the drops in `ids` that recent key pointers name, in parallel. The pointers are only
+    /// hints: the chain supplies every table that this misses.
+    async fn prefetch_dropped_tables(
+        &self,
+        tables: &mut BTreeMap<SnapshotId, DroppedTableKeys>,
+        ids: Range<SnapshotId>,
+    ) {
+        let directory = format!("{}/keys", paths::format_log_directory(self.get_name()));
+        let listing =
+            self.inner.log.objects.store.list(&directory).take_until(sleep(LISTING_TIMEOUT));
+        let pointers: Vec<_> =
+            listing.filter_map(|it| future::ready(it.ok())).boxed().collect().await;
+        let newest_time = pointers.iter().map(|it| it.modified_at).max().unwrap_or_default();
+        let cutoff = newest_time.saturating_sub(self.get_options().key_retention);
+        let ids = &ids;
+        let load = |path: String| async move {
+            let id = self.read_pointer_at(path).await.ok()?.filter(|id| ids.contains(id))?;
+            let created_snapshot = self.read_lifecycle_entry(id).await.ok()?.2?.created_snapshot;
+            Some((id, DroppedTableKeys::read_index(self, created_snapshot, id).await.ok()?))
+        };
+        let loads: Vec<_> = pointers
+            .into_iter()
+            .filter(|it| it.modified_at >= cutoff)
+            .map(|it| load(it.path))
+            .collect();
+        let mut loads = stream::iter(loads).buffer_unordered(TABLE_CONCURRENCY).boxed();
+        while let Some(table) = loads.next().await {
+            tables.extend(table);
+        }
     }
 
     /// The newest snapshot whose keys have expired, or 0.

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use vlake_catalog::{CatalogOptions, Operation, TableSettings};
-use vlake_core::ErrorKind;
-use vlake_storage::{Fault, RequestKind, Store};
+use vlake_core::{Deadline, ErrorKind};
+use vlake_storage::{Fault, LatencyProfile, RequestKind, Store};
 
 use crate::harness::*;
 
@@ -118,6 +118,49 @@ async fn key_of_a_dropped_table_commits_nothing_until_it_expires() {
         assert_eq!(commit_key(&nodes[0], 0).await, None);
         assert_eq!(commit_key(&nodes[1], 59).await, None);
     }
+}
+
+/// Drops `table_count` tables of `commit_count` keyed commits each. A new node on a store with S3's
+/// latency must then commit a new key within one call, and refuse the first key of each table.
+async fn check_first_keyed_commit(table_count: usize, commit_count: usize, is_collected: bool) {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let node = fixture.start_node().await;
+    let commit_key = async |node: &Node, index: usize| {
+        let (head, key) = (node.get_head().await, create_key(&format!("key-{index}"), 1));
+        get_error_kind(
+            node.table.commit_with_key(&head, Operation::RequestRebuild, Some(&key)).await,
+        )
+    };
+    let key_count = table_count * commit_count;
+    for index in 0..key_count {
+        assert_eq!(commit_key(&node, index).await, None);
+        if (index + 1) % commit_count == 0 {
+            node.catalog.drop_table(TABLE, None).await.unwrap();
+            node.catalog.create_table(TABLE, create_settings(RETENTION), None).await.unwrap();
+        }
+    }
+    if is_collected {
+        node.expire_history().await;
+    }
+    let node = fixture.start_node().await;
+    node.store.set_latency(Some(LatencyProfile::S3));
+    let outcome = timeout(Deadline::CALL_TIMEOUT, commit_key(&node, key_count)).await;
+    assert_eq!(outcome.expect("the first keyed commit has timed out"), None);
+    for index in (0..key_count).step_by(commit_count) {
+        assert_eq!(commit_key(&node, index).await, Some(ErrorKind::IdempotencyKeyReused));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_keyed_commit_after_200_drops_ends_within_one_call() {
+    check_first_keyed_commit(200, 3, false).await;
+}
+
+/// An open bug: see journal/bug-dropped-table-blocks-keyed-writes.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the first keyed commit has timed out")]
+async fn first_keyed_commit_after_the_collection_of_a_long_table_ends_within_one_call() {
+    check_first_keyed_commit(1, 6000, true).await;
 }
 
 #[tokio::test(start_paused = true)]
