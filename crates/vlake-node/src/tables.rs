@@ -33,13 +33,14 @@ impl Node {
             retention_seconds: request.retention_seconds,
         };
         let attributes = define_attributes(request.attributes, request.attribute_types)?;
+        let deadline = Deadline::start_call();
         let commit =
             self.shared.catalog.commit_creation(&request.name, settings, &attributes, key.as_ref());
         let created = run_call("the creation", commit).await?;
         if let Some(Tasks { index_role: Some(index_role), .. }) = &*self.shared.tasks.lock() {
             index_role.discover_tables();
         }
-        Ok(self.describe_table(&created).await)
+        Ok(self.describe_table(&created, deadline).await)
     }
 
     /// Answers with the snapshot that made the change, as long as that is retained.
@@ -55,6 +56,7 @@ impl Node {
             return Err(Error::invalid_argument("retention_seconds or attributes is required"));
         }
         let UpdateTableRequest { retention_seconds, attributes, attribute_types } = request;
+        let deadline = Deadline::start_call();
         let has_attributes = attributes.is_some();
         let definitions = define_attributes(attributes.unwrap_or_default(), attribute_types)?;
         let attributes = has_attributes.then(|| definitions.clone());
@@ -73,7 +75,7 @@ impl Node {
             Err(error) if error.kind() == ErrorKind::SnapshotExpired => table.get_cached_head()?,
             snapshot => snapshot?,
         };
-        Ok(self.describe_table(&snapshot).await)
+        Ok(self.describe_table(&snapshot, deadline).await)
     }
 
     pub async fn list_tables(&self) -> Result<Vec<String>> {
@@ -86,8 +88,9 @@ impl Node {
     }
 
     pub async fn get_table_status(&self, table: &str) -> Result<TableStatus> {
+        let deadline = Deadline::start_call();
         let (_, head) = self.open_snapshot(table, None).await?;
-        Ok(self.describe_table(&head).await)
+        Ok(self.describe_table(&head, deadline).await)
     }
 
     pub async fn list_snapshots(
@@ -124,7 +127,7 @@ impl Node {
         run_call("the commit", commit).await
     }
 
-    async fn describe_table(&self, head: &Snapshot) -> TableStatus {
+    async fn describe_table(&self, head: &Snapshot, deadline: Deadline) -> TableStatus {
         let settings = head.get_settings().clone();
         let (generation, attributes) = (head.get_generation(), head.get_attributes().iter());
         TableStatus {
@@ -161,7 +164,7 @@ impl Node {
             index_size_bytes: generation.map_or(0, |generation| sum_object_sizes(generation)),
             recall: generation.and_then(|generation| describe_recall(&generation.calibration)),
             source: head.get_source().map(describe_source),
-            rebuild: self.describe_rebuild(head).await,
+            rebuild: self.describe_rebuild(head, deadline).await,
             rebuild_error: head.get_build_failure().map(|failure| RebuildError {
                 snapshot: failure.snapshot,
                 message: failure.message.to_string(),
@@ -169,8 +172,15 @@ impl Node {
         }
     }
 
-    async fn describe_rebuild(&self, head: &Snapshot) -> Option<RebuildProgress> {
-        let Some(progress) = vlake_indexer::read_progress(&*self.shared.store, head).await else {
+    /// A progress report that is not read by `deadline` counts as one that is not yet written.
+    async fn describe_rebuild(
+        &self,
+        head: &Snapshot,
+        deadline: Deadline,
+    ) -> Option<RebuildProgress> {
+        let read = vlake_indexer::read_progress(&*self.shared.store, head);
+        let progress = tokio::time::timeout(deadline.get_remaining_time(), read).await;
+        let Some(progress) = progress.unwrap_or_else(|_| Some(Default::default())) else {
             return head.is_rebuild_requested().then(|| RebuildProgress {
                 phase: "requested".to_owned(),
                 progress: 0.0,

@@ -1,0 +1,54 @@
+//! Calls that read the store several times end within the promised time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{FutureExt, future};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+use vlake_catalog::Operation;
+use vlake_cluster::{LocalNetwork, Role};
+use vlake_core::{Environment, RowId};
+use vlake_node::{Node, NodeOptions};
+use vlake_storage::{Fault, InstrumentedStore, Latency, LatencyProfile, MemoryStore};
+
+const TABLE: &str = "media";
+const MAX_RESPONSE_TIME: Duration = Duration::from_secs(3);
+
+async fn start_node() -> (Node, InstrumentedStore) {
+    let environment = Environment::for_test(1);
+    let store = InstrumentedStore::new(Arc::new(MemoryStore::new()), environment.clone());
+    let transport = LocalNetwork::new().create_transport(&environment, "node:1");
+    let options = NodeOptions::new("node:1", &[Role::Ingest], 1 << 30);
+    let node = Node::start(environment, Arc::new(store.clone()), transport, options).await.unwrap();
+    let request = serde_json::from_value(json!({"name": TABLE, "dimension": 4})).unwrap();
+    node.create_table(request, None).await.unwrap();
+    (node, store)
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_does_not_wait_for_a_stalled_progress_report() {
+    let (node, store) = start_node().await;
+    let table = node.get_catalog().open_table(TABLE).await.unwrap();
+    let operation = Operation::BeginBuild { replaced_generation: None, parameters: "".into() };
+    table.commit(&table.get_cached_head().unwrap(), operation).await.unwrap();
+    store.set_fault_hook(|request| {
+        request.path.ends_with("/progress").then(|| Fault::Hold(future::pending().boxed()))
+    });
+    let status = timeout(MAX_RESPONSE_TIME, node.get_table_status(TABLE)).await;
+    assert!(status.expect("the status has timed out").unwrap().rebuild.is_some());
+}
+
+/// An open bug: see journal/bug-status-and-writes-read-outside-the-deadline.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write has timed out")]
+async fn write_with_a_slow_body_ends_within_one_deadline() {
+    let (node, store) = start_node().await;
+    let miss = Latency::from_millis(1100, 1100);
+    store.set_latency(Some(LatencyProfile { miss, ..LatencyProfile::S3 }));
+    let write = async {
+        let body = sleep(Duration::from_millis(10)).map(|()| Ok(vec![RowId::Int64(1)]));
+        node.delete(TABLE, node.receive_write(TABLE, body).await?, None).await
+    };
+    timeout(MAX_RESPONSE_TIME, write).await.expect("the write has timed out").unwrap();
+}
