@@ -120,6 +120,21 @@ impl Change {
         }
     }
 
+    /// Whether it adds, deletes or replaces rows.
+    pub fn is_write(&self) -> bool {
+        matches!(
+            self,
+            Self::Operation(
+                Operation::Append { .. }
+                    | Operation::Upsert { .. }
+                    | Operation::RegisterFiles { .. }
+                    | Operation::Delete { .. }
+                    | Operation::GatedWrite { .. }
+                    | Operation::ReplaceFiles { .. }
+            )
+        )
+    }
+
     /// The data files that the change adds.
     pub fn get_files(&self) -> &[DataFile] {
         match self {

@@ -3,6 +3,7 @@
 //! A put that does not report success has an unknown outcome. The committer then reads the log and
 //! plans the batch again: if its entry was stored, every command finds its own key in the state.
 
+pub(crate) mod open_writes;
 pub(crate) mod turns;
 pub(crate) mod waiters;
 
@@ -10,13 +11,15 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
-use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{Deadline, Error, ErrorKind, FileId, Result, SnapshotId};
 
-use self::waiters::{WaiterId, Waiters};
+use self::open_writes::OpenWrites;
+use self::waiters::{CONFIRM_TIMEOUT, WaiterId, Waiters};
 use crate::apply::apply;
 use crate::checkpoint::Checkpoint;
 use crate::command::{Change, Command, StoredCommand};
@@ -52,14 +55,23 @@ pub(crate) struct Submission<C = Command> {
     pub first_snapshot: SnapshotId,
     /// The submitter has searched this snapshot for the command's key and registered paths.
     pub checked_snapshot: SnapshotId,
+    /// Whether it is the write of a [`crate::WriteCall`], which no abandoned write may follow.
+    pub is_client_write: bool,
     pub command: C,
 }
 
 impl<C> Submission<C> {
     pub fn replace_command<D>(&self, command: D) -> Submission<D> {
-        let Self { table_uuid, first_snapshot, checked_snapshot, .. } = *self;
+        let Self { table_uuid, first_snapshot, checked_snapshot, is_client_write, .. } = *self;
         let waiter = self.waiter.clone();
-        Submission { table_uuid, waiter, first_snapshot, checked_snapshot, command }
+        Submission {
+            table_uuid,
+            waiter,
+            first_snapshot,
+            checked_snapshot,
+            is_client_write,
+            command,
+        }
     }
 }
 
@@ -72,6 +84,8 @@ pub(crate) enum Outcome {
     Stale,
     /// The submitter did not confirm in time that it still waits.
     Unconfirmed,
+    /// The pending writes that begin at these files have no open call. Release them and submit again.
+    Blocked(BTreeSet<FileId>),
 }
 
 type Reply = oneshot::Sender<Result<Outcome>>;
@@ -101,6 +115,7 @@ pub(crate) struct Committer {
     is_checkpoint_running: AtomicBool,
     pub window: Mutex<WriteWindow>,
     pub waiters: Waiters,
+    pub open_writes: OpenWrites,
     /// The last entry whose key pointer this node has written, and when that put ended.
     pub last_pointer: tokio::sync::Mutex<(SnapshotId, Instant)>,
 }
@@ -116,6 +131,7 @@ impl Committer {
             is_checkpoint_running: false.into(),
             window: Mutex::new(WriteWindow::new()),
             waiters: Waiters::default(),
+            open_writes: OpenWrites::default(),
             last_pointer: (0, now).into(),
         }
     }
@@ -192,7 +208,12 @@ struct Plan {
     entry: Option<(Entry, State)>,
 }
 
-fn plan_batch(table: &Table, head: &Head, submissions: &[Submission]) -> Plan {
+fn plan_batch(
+    table: &Table,
+    head: &Head,
+    submissions: &[Submission],
+    abandoned_writes: &BTreeSet<FileId>,
+) -> Plan {
     let id = head.id + 1;
     let mut state = head.snapshot.as_ref().map(|it| State { id, ..it.get_state().clone() });
     let mut commands: Vec<StoredCommand> = Vec::new();
@@ -209,6 +230,11 @@ fn plan_batch(table: &Table, head: &Head, submissions: &[Submission]) -> Plan {
         }
         if submission.checked_snapshot < state.checkpoint.snapshot {
             return Ok(Outcome::Stale);
+        }
+        if submission.is_client_write
+            && abandoned_writes.iter().any(|id| state.pending.find_write(*id).is_some())
+        {
+            return Ok(Outcome::Blocked(abandoned_writes.clone()));
         }
         let receipt;
         (*state, receipt) = apply(state, command)?;
@@ -336,16 +362,20 @@ impl Table {
     }
 
     /// Plans on the cached head. Removes each submission that its submitter does not confirm for the
-    /// planned entry, and plans the rest again.
+    /// planned entry, and plans the rest again. So it does if the head has abandoned writes.
     async fn plan_confirmed_batch(&self, batch: &mut Vec<QueuedSubmission>) -> Plan {
         let (head, mut confirmed) = (self.inner.head.get(), BTreeSet::new());
+        let mut unchecked_head = (head.snapshot.as_ref())
+            .filter(|_| batch.iter().any(|queued| queued.submission.is_client_write));
+        let mut abandoned_writes = BTreeSet::new();
         loop {
             let submissions: Vec<_> = batch.iter().map(|it| it.submission.clone()).collect();
             let commands = submissions.iter().map(|submission| &submission.command);
             let is_large =
                 head.snapshot.as_ref().is_some_and(|it| is_large_batch(it.get_state(), commands));
-            let (table, job_head) = (self.clone(), head.clone());
-            let job = move || plan_batch(&table, &job_head, &submissions);
+            let (table, job_head, file_ids) =
+                (self.clone(), head.clone(), abandoned_writes.clone());
+            let job = move || plan_batch(&table, &job_head, &submissions, &file_ids);
             let plan = self.inner.log.objects.run_job(is_large, job).await;
             if plan.entry.is_none() {
                 return plan;
@@ -355,11 +385,18 @@ impl Table {
                 .map(|(queued, _)| queued.submission.waiter.clone())
                 .filter(|waiter| !confirmed.contains(waiter))
                 .collect();
-            confirmed.extend(self.request_confirmations(head.id + 1, &missing).await);
+            let check = (unchecked_head.take())
+                .map(|it| self.find_abandoned_writes(it.get_state(), CONFIRM_TIMEOUT));
+            let confirmations = self.request_confirmations(head.id + 1, &missing);
+            let (waiters, file_ids) =
+                future::join(confirmations, future::OptionFuture::from(check)).await;
+            let file_ids = file_ids.unwrap_or_default();
+            confirmed.extend(waiters);
             missing.retain(|waiter| !confirmed.contains(waiter));
-            if missing.is_empty() {
+            if missing.is_empty() && file_ids.is_empty() {
                 return plan;
             }
+            abandoned_writes.extend(file_ids);
             for queued in batch.extract_if(.., |it| missing.contains(&it.submission.waiter)) {
                 queued.reply.send(Ok(Outcome::Unconfirmed)).ok();
             }

@@ -70,6 +70,7 @@ pub use backup::{BackupDestination, BackupReport, ContentCheck, CreateFileCheck}
 pub use calibration::{Calibration, ClassRecall, MeasuredRecall, QueryClass};
 pub use catalog::{Catalog, TombstoneUsage};
 pub use columns::{ArrowType, Column, ColumnSet};
+pub use committer::open_writes::WriteCall;
 pub use files::DeletionVectors;
 pub use gc::GcReport;
 pub use id_runs::{IdRun, RowPosition};

@@ -67,6 +67,11 @@ impl NewRows {
         self.0.get(&file_id).filter(|(_, rows)| rows.contains(row)).map(|(snapshot, _)| *snapshot)
     }
 
+    /// Whether a file in `file_ids` has new rows that take effect when it becomes visible.
+    pub fn has_pending_rows(&self, file_ids: Range<FileId>) -> bool {
+        self.0.range(file_ids).any(|(_, (snapshot, _))| *snapshot == Self::PENDING)
+    }
+
     pub fn add_files(&mut self, file_ids: Range<FileId>, files: &[DataFile], snapshot: SnapshotId) {
         for (file_id, file) in file_ids.zip(files) {
             let origins = file.origins.iter().filter(|origins| !origins.new_rows.is_empty());

@@ -13,7 +13,7 @@ use vlake_cluster::{Address, Cluster, MemberState, Role, Service};
 use vlake_core::{Deadline, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::committer::waiters;
+use crate::committer::{open_writes, waiters};
 use crate::log::Entry;
 use crate::{Catalog, Table, entry_locks, forward, write_permit};
 
@@ -92,6 +92,7 @@ pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
     entry_locks::register_service(cluster, catalog);
     forward::register_service(cluster, catalog);
     waiters::register_service(cluster, catalog);
+    open_writes::register_service(cluster, catalog);
     write_permit::register_services(cluster, catalog);
     let get_catalog = catalog.create_weak_accessor();
     cluster.register(&ANNOUNCE, move |(name, update, (address, writer))| {

@@ -70,6 +70,7 @@ impl Table {
                 waiter: waiter.id.clone(),
                 first_snapshot,
                 checked_snapshot: first_snapshot,
+                is_client_write: self.inner.committer.open_writes.record_submission(&command),
                 command,
             };
             let mut result =
@@ -148,6 +149,9 @@ impl Table {
                     self.refresh_head().await?
                 }
                 Outcome::Stale | Outcome::Unconfirmed => {}
+                Outcome::Blocked(file_ids) => {
+                    self.release_abandoned_writes(seen, file_ids, deadline).await?;
+                }
                 Outcome::Rejected(error) => {
                     let is_side_object_fenced = error.kind() == ErrorKind::Fenced
                         && !is_inline
@@ -161,7 +165,7 @@ impl Table {
     }
 
     /// The cached head, if it is a snapshot of the same table as `seen` and not older.
-    async fn get_head_of(&self, seen: &Snapshot) -> Result<Snapshot> {
+    pub(crate) async fn get_head_of(&self, seen: &Snapshot) -> Result<Snapshot> {
         if self.inner.head.get_id() < seen.get_id() {
             self.refresh_head().await?;
         }

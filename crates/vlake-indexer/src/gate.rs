@@ -16,7 +16,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
-use vlake_catalog::{BacklogLimits, Operation, PendingWrite, Receipt, Snapshot, Table, WriteRoute};
+use vlake_catalog::{BacklogLimits, PendingWrite, Receipt, Snapshot, Table, WriteRoute};
 use vlake_cluster::Cluster;
 use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Resource, Result, SnapshotId};
 use vlake_table::{CommitPermit, WriteGate};
@@ -143,7 +143,7 @@ impl IndexGate {
                 true => Deadline::NONE,
                 false => Deadline::expire_after(release_at + RELEASE_TIMEOUT - started_at),
             };
-            let release = || release_write(table, &seen, write, deadline);
+            let release = || table.release_write(&seen, write.file_ids.start, deadline);
             tokio::select! {
                 biased;
                 head = wait_for_head(table, &seen, is_visible) => drop(head?),
@@ -175,8 +175,8 @@ impl IndexGate {
             () = self.wait_for_stall(seen, true) => {}
         }
         let writes = stream::iter(list_writes(&get_head(table, seen)?));
-        let releases = writes
-            .map(|write| async move { release_write(table, seen, &write, Deadline::NONE).await });
+        let releases =
+            writes.map(|write| table.release_write(seen, write.file_ids.start, Deadline::NONE));
         releases.buffer_unordered(REQUEST_CONCURRENCY).try_collect::<()>().await?;
         Ok(get_head(table, seen)?.get_id())
     }
@@ -385,33 +385,4 @@ async fn wait_for_head(
         }
         heads.changed().await.ok();
     }
-}
-
-/// Makes `write` visible without an index, unless it is visible already. `deadline` limits only the wait
-/// for a committer.
-async fn release_write(
-    table: &Table,
-    seen: &Snapshot,
-    write: &PendingWrite,
-    deadline: Deadline,
-) -> Result<()> {
-    // The write is saved, so no failure may look like a refusal.
-    let explain = |error: Error| match error.kind() {
-        ErrorKind::TableNotFound => error,
-        _ => Error::unavailable("cannot release a pending write").with_source(error),
-    };
-    while let head = get_head(table, seen)?
-        && head.get_pending_writes().find_write(write.file_ids.start).is_some()
-    {
-        let file_ids = if write.is_deferred { write.file_ids.clone() } else { 0..0 };
-        let files = head.get_files(file_ids).await.map_err(explain)?;
-        let operation = Operation::ReleaseWrite { first_file_id: write.file_ids.start, files };
-        match table.commit_with_deadline(&head, operation, None, deadline).await {
-            Ok(_) => metrics::counter!("vlake_released_rows_total").increment(write.row_count),
-            // It is visible already, or the same log entry has registered a build.
-            Err(error) if error.kind() == ErrorKind::Conflict => {}
-            Err(error) => return Err(explain(error)),
-        }
-    }
-    Ok(())
 }

@@ -135,7 +135,9 @@ impl Node {
         let Shared { catalog, writer, index_gate, .. } = &*self.shared;
         let table = run_call("opening the table", catalog.open_table(table)).await?;
         let gate: &dyn WriteGate = if is_deferred { &DeferringGate } else { index_gate };
-        let receipt = writer.write_through_gate(&table, write, options, gate).await?;
+        let call = table.begin_write_call();
+        let commit = Box::pin(writer.write_through_gate(&table, write, options, gate));
+        let receipt = call.run_commit(commit).await?;
         let receipt =
             index_gate.wait_for_acknowledgement(&table, receipt, is_deferred, arrived_at).await?;
         Ok(WriteResponse { snapshot: receipt.snapshot, row_count: receipt.row_count })

@@ -21,7 +21,7 @@ const CONFIRM: Service<(String, SnapshotId, Vec<u64>), Vec<u64>> =
     Service::new("catalog.confirm.v1");
 
 /// A sender that has stopped delays the others of its batch for this long.
-const CONFIRM_TIMEOUT: Duration = Duration::from_millis(200);
+pub(super) const CONFIRM_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct WaiterId {

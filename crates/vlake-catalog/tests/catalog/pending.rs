@@ -1,6 +1,9 @@
 //! Writes that are invisible until an index operation or a release.
 
-use vlake_catalog::{BacklogLimits, CatalogOptions, Operation, Receipt, Snapshot};
+use std::sync::Arc;
+
+use vlake_catalog::{BacklogLimits, CatalogOptions, Operation, Receipt, RowOrigins, Snapshot};
+use vlake_cluster::Role;
 use vlake_core::{ErrorKind, RowIdRef};
 
 use crate::harness::*;
@@ -49,6 +52,36 @@ async fn queued_write_takes_effect_with_the_delta_that_covers_all_of_it() {
     // The upsert replaces the rows of files 0 and 4, and the earlier delete does not hide its own.
     let rows = node.get_index().read_live_rows(&node.get_head().await).await.unwrap();
     assert_eq!(rows.iter().map(|row| row.file_id).collect::<Vec<_>>(), [1, 2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_rows_of_a_pending_replacement_follow_a_delete_only_while_their_call_is_open() {
+    for is_open in [true, false] {
+        let fixture = Fixture::new().await;
+        let writer = fixture.start_member(&[Role::Ingest]).await;
+        let other = fixture.start_member(&[Role::Ingest]).await;
+        tokio::time::sleep(RETENTION).await;
+        let mut file =
+            writer.get_index().stage_file(&writer.get_head().await, &[1, 2, 3]).await.unwrap();
+        let new_rows = Arc::new((0..3).collect());
+        file.origins = Some(Arc::new(RowOrigins { new_rows, ..RowOrigins::default() }));
+        let replacement = Operation::ReplaceFiles {
+            files: vec![file],
+            is_registration: false,
+            replacement: Arc::default(),
+            limits: Some(LIMITS),
+        };
+        let call = writer.table.begin_write_call();
+        call.run_commit(writer.commit(replacement)).await.unwrap();
+        let _open_call = is_open.then_some(call);
+
+        let delete = other.commit(Operation::Delete { ids: create_ids([2]) });
+        other.table.begin_write_call().run_commit(delete).await.unwrap();
+        let head = other.get_head().await;
+        assert_eq!(head.get_pending_writes().get_row_count(), if is_open { 3 } else { 0 });
+        // The release gives the deferred file the next id.
+        assert_eq!(head.is_hidden(RowIdRef::Int64(2), u32::from(!is_open), 1), !is_open);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,11 +1,12 @@
 //! Writes that are indexed before they are visible, against other writes, swaps and stalls.
 
 use std::ops::Range;
+use std::pin::pin;
 
 use anyhow::Result;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use vlake_api::RowFormat;
+use vlake_api::{GetRequest, RowFormat};
 use vlake_catalog::Snapshot;
 use vlake_core::{ErrorKind, RowId, SnapshotId};
 use vlake_sim::{Config, Machine, Query, Simulation, StoreCondition, TABLE, Write};
@@ -72,6 +73,70 @@ fn bulk_write_takes_effect_after_the_writes_that_commit_while_it_is_indexed() {
             assert_eq!(simulation.get_counter("vlake_released_rows_total"), 0);
             Ok(())
         });
+    }
+}
+
+#[test]
+fn pending_write_whose_call_has_failed_takes_effect_before_later_writes() {
+    for (ids, extension) in [(QUEUED_IDS, ".delta"), (DEFERRED_IDS, ".base")] {
+        for (is_upsert, is_killed) in [(true, true), (true, false), (false, true), (false, false)] {
+            run_scenario(limit_backlog, async |simulation| {
+                let (trap, hold) = hold_request(simulation, match_put("/objects/", extension));
+                let machines = [0, 1].map(|index| simulation.get_machine(index));
+                let [writer, other] = machines.each_ref().map(|it| it.get_node().expect("it runs"));
+                let set_store_condition =
+                    |condition| machines.iter().for_each(|it| it.set_store_condition(condition));
+                let vector = vec![1.0; simulation.get_config().table.dimension];
+                let encode_rows = |ids: Range<i64>| {
+                    let rows: Vec<_> =
+                        ids.map(|id| format!(r#"{{"id": {id}, "vector": {vector:?}}}"#)).collect();
+                    format!(r#"{{"rows": [{}]}}"#, rows.join(",")).into()
+                };
+                // The model of the table cannot order a failed write, so this calls the nodes directly.
+                let mut write = pin!(async {
+                    let (content, options) = (encode_rows(ids.clone()), WriteOptions::default());
+                    match is_upsert {
+                        true => writer.upsert(TABLE, RowFormat::Json, content, options).await,
+                        false => writer.append(TABLE, RowFormat::Json, content, options).await,
+                    }
+                });
+                tokio::select! {
+                    biased;
+                    outcome = &mut write => panic!("the write has ended with {outcome:?}"),
+                    hit = trap.wait_for_hit() => drop(hit?),
+                }
+                for index in [2, 3] {
+                    simulation.get_machine(index).pause();
+                }
+                if is_killed {
+                    machines[0].crash();
+                } else {
+                    set_store_condition(StoreCondition::Unreachable);
+                    assert_eq!(write.await.unwrap_err().kind(), ErrorKind::Unavailable);
+                    set_store_condition(StoreCondition::Healthy);
+                }
+                sleep(5 * SECOND).await;
+                wait_until_pending(simulation).await?;
+
+                let options = WriteOptions::default();
+                other.append(TABLE, RowFormat::Json, encode_rows(1000..1001), options).await?;
+                other.delete(TABLE, vec![RowId::Int64(1001)], None).await?;
+                drop(hold);
+                simulation.clear_faults();
+                other.flush_writes(TABLE).await?;
+                let request = GetRequest {
+                    ids: (1000..1003).map(RowId::Int64).collect(),
+                    snapshot: None,
+                    columns: Vec::new(),
+                    include_vectors: false,
+                };
+                let rows = other.get_rows(TABLE, request).await?.rows;
+                let live_ids: Vec<_> = rows.into_iter().map(|row| row.id).collect();
+                assert_eq!(live_ids, [1000, 1000, 1002].map(RowId::Int64));
+                other.delete(TABLE, ids.clone().map(RowId::Int64).collect(), None).await?;
+                Ok(())
+            });
+        }
     }
 }
 
