@@ -104,8 +104,15 @@ impl Table {
         if let Some(reading) = last_reading.filter(is_valid) {
             return Ok(reading.oldest_snapshot);
         }
-        let ages = self.read_ages(head.get_id()).await?;
-        let oldest_snapshot = self.find_snapshot_older_than(&ages, retention, floor).await?;
+        let oldest_snapshot = match self.read_ages(head.get_id()).await {
+            Ok(ages) => self.find_snapshot_older_than(&ages, retention, floor).await?,
+            // Only a write tells the store's time. Without it, no further snapshot expires, as in a GC round.
+            Err(error) => {
+                tracing::warn!(table = self.get_name(), %error, "cannot read the age of snapshots");
+                let previous = last_reading.filter(|it| it.retention == retention);
+                previous.map_or(floor, |it| it.oldest_snapshot.max(floor))
+            }
+        };
         *last_reading = Some(ExpiryReading { read_at: Instant::now(), retention, oldest_snapshot });
         Ok(oldest_snapshot)
     }

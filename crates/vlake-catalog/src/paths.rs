@@ -40,6 +40,8 @@ pub enum ObjectKind {
     DeletionVectors,
     GroundTruth,
     IdRun,
+    /// Temporary: no operation adds it.
+    RowHashes,
 }
 
 impl ObjectKind {
@@ -53,6 +55,7 @@ impl ObjectKind {
             Self::DeletionVectors => "deletions",
             Self::GroundTruth => "ground-truth",
             Self::IdRun => "ids",
+            Self::RowHashes => "row-hashes",
         }
     }
 }
@@ -73,6 +76,14 @@ pub(crate) enum Scope {
     Build(SnapshotId),
     /// The registration of this build. No operation can add the object.
     Scratch(SnapshotId),
+}
+
+impl Scope {
+    /// The entry that the object's writer had read.
+    pub fn get_snapshot(self) -> SnapshotId {
+        let (Self::Staged(id) | Self::Build(id) | Self::Scratch(id)) = self;
+        id
+    }
 }
 
 /// The object names of one table, from its creation to its drop.

@@ -95,6 +95,8 @@ impl Node {
                 },
             }
         }
+        // The purge moves the fence past all other objects that no snapshot has.
+        Box::pin(self.open_snapshot(name, None).await?.0.delete_orphans()).await?;
         response.snapshot =
             self.commit_operation(name, Operation::RequestPurge, None).await?.1.snapshot;
         if request.wait {

@@ -49,7 +49,11 @@ fn read_expected_tables() -> Vec<ExpectedTable> {
 }
 
 async fn copy_store() -> Arc<MemoryStore> {
-    let (root, store) = (get_fixture_directory().join("store"), MemoryStore::new());
+    copy_directory(get_fixture_directory().join("store")).await
+}
+
+async fn copy_directory(root: PathBuf) -> Arc<MemoryStore> {
+    let store = MemoryStore::new();
     let mut paths = vec![root.clone()];
     while let Some(path) = paths.pop() {
         if path.is_dir() {
@@ -302,4 +306,19 @@ async fn columns_of_old_files_are_read_within_the_memory_for_writes() {
     drop(reservations);
     sleep(Duration::from_secs(70)).await;
     assert!(is_recorded());
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_node_commits_nothing_to_a_table_of_an_earlier_release() {
+    // An index of format version 1 has no ground truth, so no node would measure it again.
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../python/tests/fixtures/format-2");
+    let store = copy_directory(root.join("store")).await;
+    let list_entries = async || {
+        let paths = store.list_all("").await.unwrap().into_iter().map(|object| object.path);
+        Vec::from_iter(paths.filter(|path| path.contains("/log/")))
+    };
+    let expected = list_entries().await;
+    let _node = start_node(store.clone(), &[Role::Query]).await;
+    sleep(Duration::from_secs(700)).await;
+    assert_eq!(list_entries().await, expected);
 }

@@ -12,6 +12,7 @@ mod content;
 mod entries;
 mod import;
 mod losses;
+mod orphans;
 mod registered;
 mod verify;
 
@@ -175,6 +176,9 @@ impl Backup {
         round.check_registered_files().await?;
 
         round.repair_entries(damaged_entries).await?;
+        if (1..head.get_id()).contains(&copied_id) {
+            destination.write_orphan_record(copied_id, head.get_id()).await?;
+        }
         round.copy_objects().await?;
         let mut losses = std::mem::take(&mut *round.losses.lock());
         let (snapshot, oldest_snapshot) =

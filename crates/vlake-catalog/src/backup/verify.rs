@@ -11,6 +11,7 @@ use vlake_cluster::Role;
 use vlake_core::{Error, ErrorKind, Result};
 
 use super::content::{CreateFileCheck, RetainedObject, stream_retained_objects};
+use crate::objects::FORMAT_VERSION;
 use crate::reachability::{Extent, Reachability};
 use crate::{Snapshot, Table};
 
@@ -26,12 +27,26 @@ impl Table {
     /// Whether a backup has written `head`, and no index node runs on the copy. A node then requests
     /// no repair: nothing would do it, and the commit would refuse the backup that can.
     pub async fn is_standby_copy(&self, head: &Snapshot) -> Result<bool> {
-        let view = self.inner.peers.as_ref().map(|peers| peers.cluster.get_view());
-        if view.is_some_and(|view| view.filter_members(Role::Index).next().is_some()) {
+        if self.has_index_node() {
             return Ok(false);
         }
         let record = self.inner.log.read_backup_record().await?;
         Ok(record.is_some_and(|it| it.snapshot >= head.get_id()))
+    }
+
+    /// Whether a commit that no client has requested would harm another writer of the store: it refuses
+    /// the next backup to a standby copy, and the nodes of the release that wrote `head` cannot read it.
+    pub async fn should_defer_commits(&self, head: &Snapshot) -> Result<bool> {
+        if self.has_index_node() {
+            return Ok(false);
+        }
+        let entry = self.inner.log.read(head.get_id()).await?;
+        Ok(entry.rules_version < FORMAT_VERSION || self.is_standby_copy(head).await?)
+    }
+
+    fn has_index_node(&self) -> bool {
+        let view = self.inner.peers.as_ref().map(|peers| peers.cluster.get_view());
+        view.is_some_and(|view| view.filter_members(Role::Index).next().is_some())
     }
 
     /// Checks those objects from the one with index `start` on, until they reach `max_size_bytes`.

@@ -5,4 +5,5 @@ mod backup_damage;
 mod log_damage;
 mod purge;
 mod repair;
+mod standby;
 mod support;

@@ -1,0 +1,114 @@
+//! Nodes on a backup, on a restored copy with objects above its head, and on a store that rejects writes.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use vlake_api::{PurgeRequest, RowFormat, SearchRequest};
+use vlake_cluster::Role;
+use vlake_core::ErrorKind;
+use vlake_storage::{Fault, RequestKind, Store};
+
+use crate::support::*;
+
+const WRITER_ROLES: [Role; 2] = [Role::Query, Role::Ingest];
+
+/// A table with an index and the deleted id 7.
+async fn create_indexed_table() -> TestNode {
+    let source = TestNode::start(&Role::ALL).await;
+    source.append_rows(0..200).await;
+    source.rebuild_index().await;
+    source.delete_rows(7..8).await;
+    source
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_node_on_a_backup_does_not_block_the_next_backup() {
+    let (source, copy) = (create_indexed_table().await, TestStore::new());
+    let snapshot = source.back_up(&copy).await.unwrap().snapshot;
+    let standby = copy.start_node(&[Role::Query], 4).await;
+    standby.read_history().await.unwrap();
+    sleep(Duration::from_secs(700)).await;
+    assert_eq!(standby.get_status().await.snapshot, snapshot);
+    source.back_up(&copy).await.unwrap();
+}
+
+/// The second of two backups has copied its objects, and stops before its entries.
+async fn create_interrupted_backup() -> (TestNode, TestStore) {
+    let (source, copy) = (create_indexed_table().await, TestStore::new());
+    source.back_up(&copy).await.unwrap();
+    for id in 200..300 {
+        source.append_rows(id..id + 1).await;
+    }
+    source.rebuild_index().await;
+    let destination = copy.create_handle();
+    destination.0.set_fault_hook(|request| {
+        (request.content.is_some() && request.path.contains("/log/")).then_some(Fault::Fail)
+    });
+    source.back_up(&destination).await.unwrap_err();
+    (source, copy)
+}
+
+/// Nothing tells its objects above the head from those of a copy in progress.
+async fn create_copy_without_orphan_record() -> (TestNode, TestStore) {
+    let (source, copy) = create_interrupted_backup().await;
+    copy.0.delete(&format!("{TABLE}/data/orphan-record")).await.unwrap();
+    (source, copy)
+}
+
+async fn try_append(node: &TestNode, id: i64) -> Result<(), ErrorKind> {
+    let result = node.node.append(TABLE, RowFormat::Json, encode_rows(id..id + 1), None).await;
+    result.map(drop).map_err(|error| error.kind())
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_of_a_restored_table_erases_the_objects_above_its_head() {
+    let (_, copy) = create_interrupted_backup().await;
+    let restored = copy.start_node(&Role::ALL, 4).await;
+    restored.delete_rows(8..9).await;
+    restored.node.purge_table(TABLE, PurgeRequest { cursor: None, wait: true }).await.unwrap();
+    assert_eq!(copy.find_value(format_email(8).as_bytes()).await, [""; 0]);
+    assert_eq!(restored.node.verify_table(TABLE).await.unwrap().problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_of_a_copy_in_progress_are_not_deleted_as_orphans() {
+    let (source, copy) = create_copy_without_orphan_record().await;
+    let paths = copy.list_paths(TABLE).await;
+    let standby = copy.start_node(&WRITER_ROLES, 4).await;
+    let table = standby.node.get_catalog().open_table(TABLE).await.unwrap();
+    assert_eq!(table.delete_orphans().await.unwrap_err().kind(), ErrorKind::Unavailable);
+    for path in paths {
+        assert!(copy.0.head(&path).await.unwrap().is_some(), "{path}");
+    }
+    source.back_up(&copy).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn restored_table_with_objects_above_its_head_waits_only_once() {
+    let (_, copy) = create_copy_without_orphan_record().await;
+    let nodes = [copy.start_node(&WRITER_ROLES, 4).await, copy.start_node(&WRITER_ROLES, 5).await];
+    for node in &nodes {
+        assert_eq!(try_append(node, 1000).await, Err(ErrorKind::Unavailable));
+    }
+    sleep(Duration::from_secs(60)).await;
+    for node in &nodes {
+        assert_eq!(try_append(node, 1000).await, Ok(()));
+    }
+    for node in &nodes {
+        node.node.stop().await;
+    }
+    assert_eq!(try_append(&copy.start_node(&WRITER_ROLES, 6).await, 1001).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_snapshot_is_read_without_an_index_node_on_a_store_that_rejects_writes() {
+    let node = TestNode::start(&WRITER_ROLES).await;
+    node.append_rows(0..1).await;
+    let snapshot = Some(node.get_status().await.snapshot);
+    node.append_rows(1..2).await;
+    node.store.0.set_fault_hook(|request| {
+        matches!(request.kind, RequestKind::Put | RequestKind::PutIfAbsent).then_some(Fault::Fail)
+    });
+    let request = SearchRequest { snapshot, ..SearchRequest::new(create_vector(1), 10) };
+    assert_eq!(node.node.search(TABLE, request).await.unwrap().results.len(), 1);
+}
