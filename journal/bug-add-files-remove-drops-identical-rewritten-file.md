@@ -11,7 +11,7 @@ the partition that had not changed, with exit code 0.
 partition. Otherwise the call gets 400, which says how to keep the file and how to drop it. An
 export need not rewrite an unchanged file, so times cannot decide it.
 
-**Cost.** Such a replacement reads the ids of its files, and holds 12 bytes for each added row. A compaction that drops rows and leaves
+**Cost.** Such a replacement reads the ids of its files. A compaction that drops rows and leaves
 its input in the added directory must name its new files. If another removed file is lost or loses rows, the vectors are
 compared too, because the added rows with the same ids may be that file's. So a file that is rewritten in place with new vectors for the ids of
 an unchanged one is refused. `replacement_registers_a_rewritten_file_under_every_spelling` had expected that guess, and now has both cases.

@@ -11,7 +11,7 @@ to the snapshot in which the replacement takes effect do not hide them. Rejectin
 would not help a pending one. A list of the new ids would be as large as the files, so they are a bitmap of rows.
 
 **Cost.** A replacement now always reads all ids of both sides. If their hashes, 48 bytes a row, exceed a quarter of the memory for writes,
-it reads them in several passes. That replaces the refusal of too many deleted ids. For a lost file, see
+it compares them in [partitions](bug-replacement-time-is-quadratic.md). That replaces the refusal of too many deleted ids. For a lost file, see
 [the follow-up](bug-rewritten-file-loses-new-row-after-earlier-delete.md).
 
 **Tests.** `delete_before_a_replacement_takes_effect_hides_its_copies_and_none_of_its_new_rows` in the simulator, for a planned, a

@@ -99,6 +99,38 @@ def test_rollback_to_a_directory_does_not_empty_the_table(
     assert table.search([0, 0])["id"].to_pylist() == [1, 2]
 
 
+@pytest.mark.parametrize("has_registered_file", [False, True])
+def test_rollback_of_an_export_without_rows_is_refused(
+    create_table: CreateTable, store: Path, has_registered_file: bool
+) -> None:
+    table = create_table(2, metric="l2")
+    directory = f"empty-export-{has_registered_file}"
+    first = write_export(store, f"{directory}/v1/a.parquet", [1, 2])
+    if has_registered_file:
+        write_export(store, f"{directory}/v1/b.parquet", [3])
+    second = write_export(store, f"{directory}/v2/a.parquet", [1])
+    pq.write_table(pq.read_table(store / second).slice(0, 0), store / second)
+    table.add_files(f"{directory}/v1")
+    table.add_files(f"{directory}/v2", remove=first)
+    with pytest.raises(vlake.InvalidArgumentError, match=f"{first}.*unchanged"):
+        table.add_files(f"{directory}/v1", remove=second)
+    assert table.add_files(first, remove=second).row_count == 2
+
+
+def test_rollback_does_not_skip_a_file_whose_ids_the_export_lacked(
+    create_table: CreateTable, store: Path
+) -> None:
+    table = create_table(2, metric="l2")
+    paths = [write_export(store, f"subset/v1/{id}.parquet", [id]) for id in (1, 2)]
+    second = write_export(store, "subset/v2/1.parquet", [1])
+    table.add_files("subset/v1")
+    table.add_files("subset/v2", remove=paths)
+    write_export(store, paths[0], [1, 3])
+    with pytest.raises(vlake.InvalidArgumentError, match=f"{paths[1]}.*unchanged"):
+        table.add_files("subset/v1", remove=second)
+    assert table.add_files(["subset/v1", paths[1]], remove=second).row_count == 3
+
+
 def test_directory_is_compacted_repeatedly_beside_its_old_files(
     create_table: CreateTable, store: Path
 ) -> None:

@@ -68,9 +68,9 @@ impl Node {
         }
         let (mut add, mut paths): (Vec<AddedFile>, BTreeSet<String>) =
             files.into_iter().map(|(file, path, _)| (file, path)).unzip();
-        let removed_paths =
+        let removed_paths: BTreeSet<String> =
             change.remove.iter().flat_map(|path| canonicalize_registered_path(path)).collect();
-        let mut skipped_paths = BTreeSet::new();
+        let (mut skipped_paths, mut unused_directory_file) = (BTreeSet::new(), None);
         for (AddedFile { path, .. }, prefix, _) in directories {
             let (objects, next_after) = self.list_directory(&prefix, None).await?;
             if next_after.is_some() {
@@ -83,6 +83,9 @@ impl Node {
             }
             let (_, head) = self.open_snapshot(table, None).await?;
             let files = self.find_registrations(&head, objects, false, &removed_paths).await?;
+            let directory = format!("{prefix}/");
+            let is_used = files.iter().any(|it| it.registration == Some(Registration::Registered))
+                || removed_paths.iter().any(|it| prefix.is_empty() || it.starts_with(&directory));
             for StoreFile { path, registration, .. } in files {
                 match registration {
                     Some(Registration::Changed) => {
@@ -95,13 +98,16 @@ impl Node {
                         add.push(AddedFile { path, ..AddedFile::default() })
                     }
                     Some(Registration::Removed) if !paths.contains(&path) => {
+                        if !is_used {
+                            unused_directory_file.get_or_insert_with(|| path.clone());
+                        }
                         skipped_paths.insert(path);
                     }
                     _ => {}
                 }
             }
         }
-        Ok(Some(FileChange { add, skipped_paths, ..change }))
+        Ok(Some(FileChange { add, skipped_paths, unused_directory_file, ..change }))
     }
 
     async fn resolve_prefix(&self, prefix: &str) -> Result<String> {

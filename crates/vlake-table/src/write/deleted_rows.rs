@@ -1,55 +1,34 @@
 //! Relates the rows of a replacement's added files to those of its removed files: which are copies of
 //! deleted rows, which are new, and in which order the copies with one id were committed.
 //!
-//! The added files come from another program, in any order, so all ids of both sides are read. If they do
-//! not fit in memory, each of several passes takes one partition of their hashes.
+//! The added files come from another program, in any order, so all ids of both sides are read. They are
+//! compared in [partitions](super::hashed_rows) of their hashes that fit in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use futures::stream::BoxStream;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashSet;
 use vlake_catalog::{
     DataFile, DeletionVectors, IdFilter, IdHash, RowOrigins, RowPosition, Snapshot, hash_id,
 };
-use vlake_core::{Error, ErrorKind, FileId, Priority, Result, RowIdRef};
+use vlake_core::{Error, ErrorKind, FileId, Priority, Result, RowId, RowIdRef};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::Writer;
-use super::file_change::MIN_CONCURRENT_FILE_COUNT;
 use super::fingerprints::{Compared, Fingerprint};
+use super::hashed_rows::{Files, HashedRow, PartitionedRows, RowSelector};
 use super::replacement::{ReplacementPlan, explain_lost_file};
 use super::row_matching::{Group, Location, Match, Matcher, Side};
-use crate::Reader;
 
-/// The rows of one pass may take one part in this many of the memory for writes.
-const MEMORY_DIVISOR: usize = 4;
-/// A row's hash and location, with its match or the spare capacity of their vector.
-const ROW_SIZE_BYTES: usize = 48;
 /// The fingerprints of this many groups are in memory at a time.
 const COMPARED_GROUP_COUNT: usize = 4096;
 const FILE_PAGE_SIZE: FileId = 1024;
 
-type Files = BTreeMap<FileId, DataFile>;
-
-/// The hash of a row's id, its location, and whether it is deleted.
-type RemovedRows = Vec<(IdHash, Location, bool)>;
-
-type RowSelector<T> = Arc<dyn Fn(Location, RowIdRef<'_>) -> Option<T> + Send + Sync>;
-
-#[derive(Clone, Copy)]
-struct Partition {
-    index: u64,
-    count: u64,
-}
-
-impl Partition {
-    fn select_hash(self, id: RowIdRef<'_>) -> Option<IdHash> {
-        Some(hash_id(id)).filter(|hash| hash[1] % self.count == self.index)
-    }
-}
+/// The rows of the removed files, of the added ones, and of those outside the replacement.
+type Sides<'a> = [PartitionedRows<'a>; 3];
 
 struct Comparison<'a> {
     writer: &'a Writer,
@@ -62,9 +41,10 @@ struct Comparison<'a> {
     lost_files: BTreeMap<FileId, Arc<str>>,
     /// The added ids that only `lost_files` may have.
     ambiguous_ids: IdFilter,
-    /// Of `removed_files`. The passes add the rows that tombstones hide.
+    /// Of `removed_files`. The partitions add the rows that tombstones hide.
     deleted_rows: DeletionVectors,
     origin_files: RangeInclusive<FileId>,
+    partition_count: u64,
 }
 
 impl Writer {
@@ -82,11 +62,9 @@ impl Writer {
         let start = RowPosition { file_id: *origin_files.end(), row: u32::MAX };
         let mut origins = vec![RowOrigins::from_start(start); plan.files.len()];
 
-        let max_row_count =
-            self.memory_budget.get_capacity_bytes() / MEMORY_DIVISOR / ROW_SIZE_BYTES;
-        let files = plan.files.iter().chain(plan.removed_files.values());
-        let row_count: u64 = files.map(|file| u64::from(file.row_count)).sum();
-        let count = row_count.div_ceil(max_row_count.max(1) as u64);
+        let max_row_count = self.get_max_hashed_row_count();
+        let partition_count =
+            self.count_partitions(plan.files.iter().chain(plan.removed_files.values()));
         let mut comparison = Comparison {
             writer: self,
             head,
@@ -96,11 +74,11 @@ impl Writer {
             lost_files: BTreeMap::new(),
             ambiguous_ids: IdFilter::default(),
             origin_files,
+            partition_count,
         };
-        for index in 0..count {
-            for ((file_index, row), found) in
-                comparison.match_rows(Partition { index, count }).await?
-            {
+        let mut sides = comparison.read_sides().await?;
+        for _ in 0..partition_count {
+            for ((file_index, row), found) in comparison.match_rows(&mut sides).await? {
                 let origins = &mut origins[file_index as usize];
                 match found {
                     Match::Deleted => {
@@ -139,49 +117,28 @@ impl Writer {
         }
         Ok(())
     }
-
-    fn stream_rows<'a, T: Send + 'static>(
-        &'a self,
-        head: &'a Snapshot,
-        files: Files,
-        select: RowSelector<T>,
-    ) -> BoxStream<'a, (FileId, Result<Vec<T>>)> {
-        let reads = stream::iter(files).map(move |(file_id, file)| {
-            let select = select.clone();
-            async move { (file_id, self.read_rows(head, file_id, &file, select).await) }
-        });
-        reads.buffered(MIN_CONCURRENT_FILE_COUNT).boxed()
-    }
-
-    async fn read_rows<T: Send + 'static>(
-        &self,
-        head: &Snapshot,
-        file_id: FileId,
-        file: &DataFile,
-        select: RowSelector<T>,
-    ) -> Result<Vec<T>> {
-        let _buffers = self.memory_budget.reserve(Reader::estimate_read_memory_bytes(file)).await;
-        self.create_reader(head).select_ids(file, move |row, id| select((file_id, row), id)).await
-    }
 }
 
-impl Comparison<'_> {
+impl<'a> Comparison<'a> {
     fn find_origin(&self, (file_id, row): Location) -> RowPosition {
         self.removed_files[&file_id].find_origin(RowPosition { file_id, row })
     }
 
-    async fn match_rows(&mut self, partition: Partition) -> Result<Vec<(Location, Match)>> {
-        let compute = self.writer.environment.get_compute();
-        let mut removed = self.read_removed_rows(partition).await?;
-        let sort_rows = move || {
-            removed.sort_unstable();
-            Arc::new(removed)
-        };
-        let removed = compute.run(Priority::Background, sort_rows).await;
-        let added = self.read_added_rows(partition, removed.clone()).await?;
-        let shared_ids = self.find_shared_ids(partition, removed.clone()).await?;
+    /// Matches the next partition of `sides`.
+    async fn match_rows(&mut self, sides: &mut Sides<'_>) -> Result<Vec<(Location, Match)>> {
+        let (compute, [removed, added, others]) = (self.writer.environment.get_compute(), sides);
+        let removed = removed.read_partition(|row| !self.lost_files.contains_key(&row.1.0)).await?;
+        for (_, (file_id, row), _) in removed.iter().filter(|(_, _, is_deleted)| *is_deleted) {
+            self.deleted_rows.entry(*file_id).or_default().insert(*row);
+        }
+        let added = added.read_partition(|_| true).await?;
+        self.check_lost_rows(&removed, &added).await?;
+        let added = Vec::from_iter(added.into_iter().map(|(hash, location, _)| (hash, location)));
+        let shared =
+            others.read_partition(|row| find_rows(&removed, row.0).next().is_some()).await?;
+        let shared_ids: FxHashSet<IdHash> = shared.into_iter().map(|row| row.0).collect();
         let has_lost_files = !self.lost_files.is_empty();
-        let mut ambiguous_ids = std::mem::take(&mut self.ambiguous_ids);
+        let mut ambiguous_ids = take(&mut self.ambiguous_ids);
         let match_ids = move || {
             for (hash, _) in added.iter().filter(|_| has_lost_files) {
                 if find_rows(&removed, *hash).next().is_none() {
@@ -197,7 +154,7 @@ impl Comparison<'_> {
             group.live.sort_by_key(|row| self.find_origin(*row));
         }
         for compared in [Compared::Vector, Compared::OtherColumns] {
-            let mut groups = std::mem::take(&mut matcher.undecided_groups);
+            let mut groups = take(&mut matcher.undecided_groups);
             // Neighboring rows share reads.
             groups.sort_unstable_by_key(|group| group.added[0]);
             while !groups.is_empty() {
@@ -205,99 +162,141 @@ impl Comparison<'_> {
                 self.split_groups(&mut matcher, groups, compared).await?;
             }
         }
-        for group in std::mem::take(&mut matcher.undecided_groups) {
+        for group in take(&mut matcher.undecided_groups) {
             matcher.match_in_order(&group);
         }
         Ok(matcher.matches)
     }
 
-    async fn read_removed_rows(&mut self, partition: Partition) -> Result<RemovedRows> {
+    async fn read_sides(&mut self) -> Result<Sides<'a>> {
+        let mut sides =
+            [(); 3].map(|()| PartitionedRows::new(self.writer, self.head, self.partition_count));
+        let [removed, added, others] = &mut sides;
+        let (first, last) = self.origin_files.clone().into_inner();
+        let are_originals = self.removed_files.values().all(|file| file.origins.is_none());
+        let is_contiguous = self.removed_files.len() == (last - first) as usize + 1;
+        let mut removed_ids = (!are_originals || !is_contiguous).then(IdFilter::default);
+        self.read_removed_rows(removed, &mut removed_ids).await?;
+        removed.finish_input().await?;
+        self.read_added_rows(added).await?;
+        added.finish_input().await?;
+        if let Some(removed_ids) = removed_ids {
+            self.read_other_rows(others, removed_ids).await?;
+        }
+        others.finish_input().await?;
+        Ok(sides)
+    }
+
+    /// `output` also gets the readable first pieces of `lost_files`.
+    async fn read_removed_rows(
+        &mut self,
+        output: &mut PartitionedRows<'_>,
+        removed_ids: &mut Option<IdFilter>,
+    ) -> Result<()> {
         let (writer, head) = (self.writer, self.head);
         let (vectors, snapshot) = (self.deleted_rows.clone(), head.clone());
-        let select: RowSelector<_> = Arc::new(move |(file_id, row), id| {
-            let hash = partition.select_hash(id)?;
+        let select: RowSelector = Arc::new(move |(file_id, row), id| {
             let is_deleted = vectors.get(&file_id).is_some_and(|rows| rows.contains(row))
-                || snapshot.is_hidden(id, file_id, row);
-            Some((hash, (file_id, row), is_deleted))
+                || snapshot.is_hidden(id.into(), file_id, row);
+            Some((hash_id(id.into()), (file_id, row), is_deleted))
         });
         let mut files = self.removed_files.clone();
-        files.retain(|file_id, _| !self.lost_files.contains_key(file_id));
-        let (mut files, mut removed) =
-            (writer.stream_rows(head, files, select.clone()), Vec::new());
-        while let Some((file_id, mut rows)) = files.next().await {
-            let file = self.removed_files.get_mut(&file_id).expect("it was listed");
-            // A restored copy passes the checksums of the lost file.
-            for copy in self.added_files.values() {
-                if copy.size_bytes == file.size_bytes && rows.as_ref().is_err_and(Error::is_damage)
-                {
-                    let copy = DataFile { path: copy.path.clone(), ..file.clone() };
-                    match writer.read_rows(head, file_id, &copy, select.clone()).await {
-                        Err(error) if error.is_damage() => {}
-                        copy_rows => (*file, rows) = (copy, copy_rows),
+        // The first row of each file that `output` lacks.
+        let mut next_rows = BTreeMap::<FileId, u32>::new();
+        while !files.is_empty() {
+            let mut pieces = writer.stream_hashed_rows(head, take(&mut files), select.clone());
+            let mut errors = BTreeMap::new();
+            while let Some(((file_id, first_row), rows)) = pieces.next().await {
+                let next_row = next_rows.entry(file_id).or_default();
+                match rows {
+                    _ if first_row != *next_row || errors.contains_key(&file_id) => {}
+                    Err(error) if error.is_damage() => drop(errors.insert(file_id, error)),
+                    rows => {
+                        let rows = rows?;
+                        *next_row += rows.len() as u32;
+                        if let Some(ids) = removed_ids {
+                            rows.iter().for_each(|row| ids.insert_hash(row.0));
+                        }
+                        output.add_rows(rows).await?;
                     }
                 }
             }
-            match rows {
-                Err(error) if error.is_damage() && !self.deleted_rows.contains_key(&file_id) => {
+            for (file_id, error) in errors {
+                let file = &self.removed_files[&file_id];
+                if let Some(copy) = self.find_restored_copy(file).await? {
+                    self.removed_files.insert(file_id, copy.clone());
+                    files.insert(file_id, copy);
+                } else if self.deleted_rows.contains_key(&file_id) {
+                    return Err(explain_lost_file(error, file));
+                } else {
                     self.lost_files.insert(file_id, file.path.clone());
                 }
-                rows => removed.extend(rows.map_err(|error| explain_lost_file(error, file))?),
             }
         }
-        for (_, (file_id, row), _) in removed.iter().filter(|(_, _, is_deleted)| *is_deleted) {
-            self.deleted_rows.entry(*file_id).or_default().insert(*row);
-        }
-        Ok(removed)
+        Ok(())
     }
 
-    /// Fails if only a lost file could tell whether one of the rows is deleted.
-    async fn read_added_rows(
-        &self,
-        partition: Partition,
-        removed: Arc<RemovedRows>,
-    ) -> Result<Vec<(IdHash, Location)>> {
+    /// `file` with the path of an added file that passes the checksums of its ids.
+    async fn find_restored_copy(&self, file: &DataFile) -> Result<Option<DataFile>> {
+        for added in self.added_files.values() {
+            if added.size_bytes != file.size_bytes {
+                continue;
+            }
+            let copy = DataFile { path: added.path.clone(), ..file.clone() };
+            let files = Files::from([(0, copy.clone())]);
+            let pieces = self.writer.stream_hashed_rows(self.head, files, Arc::new(|_, _| None));
+            match pieces.map(|(_, rows)| rows).try_concat().await {
+                Err(error) if error.is_damage() => {}
+                result => return result.map(|_| Some(copy)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// A row counts as hidden if a tombstone hides its id in a lost file.
+    async fn read_added_rows(&self, output: &mut PartitionedRows<'_>) -> Result<()> {
         let (head, lost_files) = (self.head.clone(), self.lost_files.clone());
-        let select: RowSelector<_> = Arc::new(move |location, id| {
-            let hash = partition.select_hash(id)?;
-            // A tombstone hides its id in all older files, whether or not they have it.
-            let is_hidden = |(file_id, _): &(&FileId, _)| head.is_hidden(id, **file_id, u32::MAX);
-            let lost_file = lost_files.first_key_value().and_then(|first| {
-                match find_rows(&removed, hash).any(|(_, _, is_deleted)| *is_deleted) {
-                    true => Some(first),
-                    false => head.has_tombstone(id).then(|| lost_files.iter().find(is_hidden))?,
-                }
-            });
-            Some(lost_file.map_or(Ok((hash, location)), |(_, path)| {
-                Err(Error::invalid_argument(format!(
-                    "id {id} was deleted or upserted, and the earlier content of {path:?} cannot be read \
-                     to tell whether the added row with that id is the deleted one. Restore that content \
-                     and add the new rows at another path, or remove the file in a request without \
-                     paths, add the new files, and repeat the deletes of their rows"
-                )))
-            }))
+        let select: RowSelector = Arc::new(move |location, id| {
+            let is_hidden = find_hiding_file(&head, &lost_files, id).is_some();
+            Some((hash_id(id.into()), location, is_hidden))
         });
-        let mut files = self.writer.stream_rows(self.head, self.added_files.clone(), select);
-        let mut added = Vec::new();
-        while let Some((_, rows)) = files.next().await {
-            added.extend(rows?.into_iter().collect::<Result<Vec<_>>>()?);
+        let mut pieces =
+            self.writer.stream_hashed_rows(self.head, self.added_files.clone(), select);
+        while let Some((_, rows)) = pieces.next().await {
+            output.add_rows(rows?).await?;
         }
-        Ok(added)
+        Ok(())
     }
 
-    /// The ids of `removed` that the other files with origins in `origin_files` have too.
-    async fn find_shared_ids(
+    /// Fails if only a lost file could tell whether one of the `added` rows is deleted.
+    async fn check_lost_rows(&self, removed: &[HashedRow], added: &[HashedRow]) -> Result<()> {
+        let Some(first_path) = self.lost_files.values().next() else { return Ok(()) };
+        let is_ambiguous = |row: &&HashedRow| row.2 || find_rows(removed, row.0).any(|it| it.2);
+        let Some((index, row)) = added.iter().filter(is_ambiguous).map(|row| row.1).min() else {
+            return Ok(());
+        };
+        let reader = self.writer.create_reader(self.head);
+        let id = reader.read_ids(&self.added_files[&index], vec![row]).await?.remove(0);
+        let path = find_hiding_file(self.head, &self.lost_files, &id).unwrap_or(first_path);
+        Err(Error::invalid_argument(format!(
+            "id {} was deleted or upserted, and the earlier content of {path:?} cannot be read \
+             to tell whether the added row with that id is the deleted one. Restore that content \
+             and add the new rows at another path, or remove the file in a request without \
+             paths, add the new files, and repeat the deletes of their rows",
+            RowIdRef::from(&id)
+        )))
+    }
+
+    /// Reads the rows that may have one of `removed_ids`, of the other files with origins in `origin_files`.
+    async fn read_other_rows(
         &self,
-        partition: Partition,
-        removed: Arc<RemovedRows>,
-    ) -> Result<FxHashSet<IdHash>> {
-        let (head, mut shared_ids) = (self.head, FxHashSet::default());
-        let (first, last) = self.origin_files.clone().into_inner();
-        let are_originals = self.removed_files.values().all(|file| file.origins.is_none());
-        if are_originals && self.removed_files.len() == (last - first) as usize + 1 {
-            return Ok(shared_ids);
-        }
-        let select: RowSelector<_> = Arc::new(move |_, id| {
-            partition.select_hash(id).filter(|hash| find_rows(&removed, *hash).next().is_some())
+        output: &mut PartitionedRows<'_>,
+        removed_ids: IdFilter,
+    ) -> Result<()> {
+        let (head, (first, last)) = (self.head, self.origin_files.clone().into_inner());
+        let select: RowSelector = Arc::new(move |location, id| {
+            let is_selected = removed_ids.may_contain_any(std::iter::once(id));
+            is_selected.then(|| (hash_id(id.into()), location, false))
         });
         // No row's origin is after its own position.
         let end = head.get_next_file_id();
@@ -311,16 +310,16 @@ impl Comparison<'_> {
                     && !self.removed_files.contains_key(file_id)
                     && (*origin_files.start() <= last && first <= *origin_files.end())
             });
-            let mut files = self.writer.stream_rows(head, files, select.clone());
-            while let Some((_, ids)) = files.next().await {
-                match ids {
+            let mut pieces = self.writer.stream_hashed_rows(head, files, select.clone());
+            while let Some((_, rows)) = pieces.next().await {
+                match rows {
                     // The order of rows that cannot be read does not matter.
                     Err(error) if error.is_damage() => {}
-                    ids => shared_ids.extend(ids?),
+                    rows => output.add_rows(rows?).await?,
                 }
             }
         }
-        Ok(shared_ids)
+        Ok(())
     }
 
     async fn split_groups(
@@ -384,7 +383,20 @@ impl Comparison<'_> {
     }
 }
 
+/// The first of `lost_files` in which a tombstone hides `id`, whether or not the file has that id.
+fn find_hiding_file<'a>(
+    head: &Snapshot,
+    lost_files: &'a BTreeMap<FileId, Arc<str>>,
+    id: &RowId,
+) -> Option<&'a Arc<str>> {
+    if lost_files.is_empty() || !head.has_tombstone(id.into()) {
+        return None;
+    }
+    let is_hidden = |(file_id, _): &(&FileId, _)| head.is_hidden(id.into(), **file_id, u32::MAX);
+    lost_files.iter().find(is_hidden).map(|(_, path)| path)
+}
+
 /// `rows` are sorted.
-fn find_rows(rows: &RemovedRows, hash: IdHash) -> impl Iterator<Item = &(IdHash, Location, bool)> {
+fn find_rows(rows: &[HashedRow], hash: IdHash) -> impl Iterator<Item = &HashedRow> {
     rows[rows.partition_point(|row| row.0 < hash)..].iter().take_while(move |row| row.0 == hash)
 }

@@ -37,6 +37,9 @@ pub struct FileChange {
     /// The unchanged removed files that the expansion of a directory has left out of `add`.
     #[serde(skip)]
     pub skipped_paths: BTreeSet<String>,
+    /// One of `skipped_paths` whose directory has no file of the table, and so is no compaction's output.
+    #[serde(skip)]
+    pub unused_directory_file: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -128,7 +131,7 @@ impl Writer {
         }
         let mut plan = ReplacementPlan::new(files, true, removed, replacement);
         if change.source.is_none() {
-            Box::pin(self.check_skipped_files(head, &plan, &change.skipped_paths)).await?;
+            Box::pin(self.check_skipped_files(head, &plan, &change)).await?;
             Box::pin(self.carry_deletes(head, &mut plan)).await?;
         }
         Ok(PreparedWrite::Replacement(plan))

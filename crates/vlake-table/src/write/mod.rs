@@ -11,6 +11,7 @@ mod delta_pages;
 mod file_change;
 mod fingerprints;
 mod gate;
+mod hashed_rows;
 mod input;
 mod json;
 mod leaf_buffer;

@@ -191,7 +191,7 @@ async fn file_that_is_replaced_during_validation_is_refused() {
 #[tokio::test(start_paused = true)]
 async fn replacement_whose_ids_exceed_its_memory_matches_all_rows() {
     const FILE_ROW_COUNT: i64 = 20_000;
-    // A quarter of it holds the hashes of 43,690 rows, so they take five passes.
+    // A quarter of it holds the hashes of 43,690 rows, so they take five partitions.
     let fixture =
         Fixture::with_options(TableSettings::new(1), TableOptions::default(), 8 << 20).await;
     let put_file = async |path: &str, ids: Vec<i64>| {
@@ -225,4 +225,63 @@ async fn replacement_whose_ids_exceed_its_memory_matches_all_rows() {
         assert_eq!(is_hidden, id % 7 == 0 && !is_new, "{id}");
         assert_eq!(files[index as usize].origins.as_ref().unwrap().new_rows.contains(row), is_new);
     }
+}
+
+/// Replaces files of 2,000 rows on a writer whose partitions hold 256 rows. With `skips_inputs`, the old
+/// files are in an added directory. Returns the bytes that the replacement has read.
+async fn replace_with_small_memory(file_count: i64, skips_inputs: bool) -> u64 {
+    const FILE_ROW_COUNT: i64 = 2000;
+    let fixture =
+        Fixture::with_options(TableSettings::new(1), TableOptions::default(), 48 << 10).await;
+    let (mut old_paths, mut new_paths) = (Vec::new(), Vec::new());
+    for index in 0..file_count {
+        let ids =
+            Int64Array::from_iter_values(index * FILE_ROW_COUNT..(index + 1) * FILE_ROW_COUNT);
+        let vectors = create_list(Arc::new(Float32Array::from(vec![1.0; ids.len()])), 1);
+        let content =
+            encode_parquet(&create_batch(Arc::new(ids), vectors), create_small_page_properties());
+        for (paths, name) in [(&mut old_paths, "old"), (&mut new_paths, "new")] {
+            paths.push(format!("export/{name}-{index}.parquet"));
+            fixture.store.put(paths.last().unwrap(), content.clone()).await.unwrap();
+        }
+    }
+    fixture.write(Write::add_files(old_paths.clone())).await.unwrap();
+    let ids = (0..file_count * FILE_ROW_COUNT).step_by(7).map(RowId::Int64).collect();
+    fixture.write(Write::Delete { ids }).await.unwrap();
+    let skipped_paths = old_paths.iter().filter(|_| skips_inputs).cloned().collect();
+    let change = FileChange { skipped_paths, ..FileChange::from_paths(new_paths, old_paths) };
+    if skips_inputs {
+        let incomplete = FileChange { add: change.add[1..].to_vec(), ..change.clone() };
+        let error = fixture.write(Write::ChangeFiles(incomplete)).await.unwrap_err();
+        assert!(error.to_string().contains("may lack rows of \"export/old-0.parquet\""), "{error}");
+        // The refusal precedes the comparison of deleted rows, so only its own keys are in the store.
+        let size_bytes = fixture.store.get_totals(RequestKind::Put).size_bytes;
+        assert!(size_bytes > 3 * 25 * (file_count * FILE_ROW_COUNT) as u64, "{size_bytes}");
+    }
+    let start_bytes = fixture.store.get_totals(RequestKind::Get).size_bytes;
+    fixture.write(Write::ChangeFiles(change)).await.unwrap();
+    let size_bytes = fixture.store.get_totals(RequestKind::Get).size_bytes - start_bytes;
+
+    let head = fixture.table.get_fresh_head().await.unwrap();
+    for id in 0..file_count * FILE_ROW_COUNT {
+        let (file_id, row) = (file_count + id / FILE_ROW_COUNT, id % FILE_ROW_COUNT);
+        assert_eq!(head.is_hidden(RowIdRef::Int64(id), file_id as u32, row as u32), id % 7 == 0);
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let objects = fixture.store.list_all("media").await.unwrap();
+    assert!(objects.iter().all(|object| !object.path.ends_with(".row-hashes")));
+    size_bytes
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_a_replacement_are_not_quadratic_in_its_rows() {
+    // 282 and 844 partitions, so ranges of them are divided again.
+    let small_bytes = replace_with_small_memory(18, false).await;
+    let large_bytes = replace_with_small_memory(54, false).await;
+    assert!(large_bytes < 4 * small_bytes, "{small_bytes} {large_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_of_skipped_files_that_exceed_the_memory_go_to_the_store() {
+    replace_with_small_memory(4, true).await;
 }
