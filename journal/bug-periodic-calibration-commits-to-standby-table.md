@@ -8,7 +8,7 @@ backup, the same commit made every later backup to that location fail.
 **Cause.** A query node measures an index again if rows have changed or another release has measured it, and always committed the result.
 
 **Fix.** Without an index node, a query node skips the periodic calibration while a backup or an earlier release has written the head. A
-calibration that the recall monitor starts commits there only if searches then scan more.
+calibration that the recall monitor starts commits there only if searches then scan more. Searches and lookups request no repair there.
 
 **Cost.** Such a table keeps its old measurement until it has a commit or an index node. A recall that is really low still causes a commit,
 because a right answer comes first.

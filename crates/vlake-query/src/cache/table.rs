@@ -336,7 +336,7 @@ impl TableState {
         if error.is_damage()
             && is_current
             && !is_rebuilding
-            && !self.handle.is_standby_copy(&head).await?
+            && !self.handle.should_defer_commits(&head).await?
         {
             tracing::error!(table = head.get_table_name(), %error, "rebuilding a damaged index");
             metrics::counter!("vlake_query_index_repairs_total").increment(1);

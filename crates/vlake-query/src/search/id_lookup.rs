@@ -208,9 +208,13 @@ impl<'a> Lookup<'a> {
         }
         tracing::error!(table = table.get_name(), %error, "rebuilding a damaged id index");
         let operation = Operation::TruncateIdRuns { path: run.object.path.clone() };
-        // It conflicts if another lookup was first.
-        (self.context.resources)
-            .spawn_background(async move { drop(table.commit(&snapshot, operation).await) });
+        self.context.resources.spawn_background(async move {
+            let Ok(head) = table.get_cached_head() else { return };
+            if table.should_defer_commits(&head).await.is_ok_and(|should_defer| !should_defer) {
+                // It conflicts if another lookup was first.
+                drop(table.commit(&snapshot, operation).await);
+            }
+        });
         self.search_files(run.positions.clone()).await
     }
 
