@@ -1,5 +1,6 @@
 //! Backups and purges of real tables, on in-memory stores with a simulated clock.
 
+mod admission;
 mod backup;
 mod backup_damage;
 mod log_damage;
