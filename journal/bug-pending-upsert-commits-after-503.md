@@ -15,7 +15,7 @@ Ordering every pending write by its commit would change what the call's snapshot
 write would break the resumption with its key.
 
 **Cost.** While another node has a pending write, each log entry with a write needs one more call to each peer, in parallel with the
-confirmation. The first write after a failed call waits for the release, and up to 0.9 s for a silent node. The released rows are scanned until they
+confirmation. The first write after a failed call waits for the release, and up to 0.7 s for a silent node. The released rows are scanned until they
 are indexed, and the release of a write that waited for a build abandons that build. That also happens to a live call whose node does not answer,
 or has no link to the committer.
 

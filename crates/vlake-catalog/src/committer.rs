@@ -332,6 +332,8 @@ impl Table {
         let mut backoff = Backoff::default();
         // Whether the cached head was probed after the last submission joined the batch.
         let mut is_fresh = false;
+        // A silent peer costs the batch one timeout, not one in each plan.
+        let mut abandoned_writes = BTreeSet::new();
         loop {
             if !is_fresh {
                 let waiting = &mut self.inner.committer.queue.lock().waiting;
@@ -339,7 +341,8 @@ impl Table {
                 batch.extend(waiting.drain(..count));
             }
             batch.retain(|it| !it.reply.is_closed());
-            let Plan { outcomes, entry } = self.plan_confirmed_batch(batch).await;
+            let Plan { outcomes, entry } =
+                self.plan_confirmed_batch(batch, &mut abandoned_writes).await;
             match entry {
                 Some((entry, state)) => {
                     if self.put_entry(entry, Some(state), streak, &mut backoff).await? {
@@ -363,11 +366,13 @@ impl Table {
 
     /// Plans on the cached head. Removes each submission that its submitter does not confirm for the
     /// planned entry, and plans the rest again. So it does if the head has abandoned writes.
-    async fn plan_confirmed_batch(&self, batch: &mut Vec<QueuedSubmission>) -> Plan {
+    async fn plan_confirmed_batch(
+        &self,
+        batch: &mut Vec<QueuedSubmission>,
+        abandoned_writes: &mut BTreeSet<FileId>,
+    ) -> Plan {
         let (head, mut confirmed) = (self.inner.head.get(), BTreeSet::new());
-        let mut unchecked_head = (head.snapshot.as_ref())
-            .filter(|_| batch.iter().any(|queued| queued.submission.is_client_write));
-        let mut abandoned_writes = BTreeSet::new();
+        let mut unchecked_head = head.snapshot.as_ref();
         loop {
             let submissions: Vec<_> = batch.iter().map(|it| it.submission.clone()).collect();
             let commands = submissions.iter().map(|submission| &submission.command);
@@ -385,7 +390,10 @@ impl Table {
                 .map(|(queued, _)| queued.submission.waiter.clone())
                 .filter(|waiter| !confirmed.contains(waiter))
                 .collect();
-            let check = (unchecked_head.take())
+            let has_client_write = batch.iter().zip(&plan.outcomes).any(|(queued, outcome)| {
+                queued.submission.is_client_write && matches!(outcome, Outcome::Committed(_))
+            });
+            let check = (unchecked_head.take_if(|_| has_client_write))
                 .map(|it| self.find_abandoned_writes(it.get_state(), CONFIRM_TIMEOUT));
             let confirmations = self.request_confirmations(head.id + 1, &missing);
             let (waiters, file_ids) =

@@ -57,6 +57,18 @@ impl Table {
         key: Option<&IdempotencyKey>,
         deadline: Deadline,
     ) -> Result<Receipt> {
+        self.submit_with_schedule(seen, change, key, deadline, None).await
+    }
+
+    /// With the `schedule` of another commit, it waits no longer for a committer than that one does.
+    pub(crate) async fn submit_with_schedule(
+        &self,
+        seen: &Snapshot,
+        change: Change,
+        key: Option<&IdempotencyKey>,
+        deadline: Deadline,
+        schedule: Option<Schedule>,
+    ) -> Result<Receipt> {
         let (name, started_at) = (change.get_name(), Instant::now());
         let timeout = Deadline::expire_after(self.get_options().operation_timeout);
         let commit_key = CommitKey::new(self.get_environment(), key);
@@ -74,7 +86,7 @@ impl Table {
                 command,
             };
             let mut result =
-                self.submit_until_decided(seen, submission, keys_after, deadline).await;
+                self.submit_until_decided(seen, submission, keys_after, deadline, schedule).await;
             let last_entry = waiter.end_confirmations();
             if let Err(error) = &result
                 && last_entry > 0
@@ -117,6 +129,7 @@ impl Table {
         mut submission: Submission,
         keys_after: SnapshotId,
         deadline: Deadline,
+        mut schedule: Option<Schedule>,
     ) -> Result<Receipt> {
         let (objects, change) = (&self.inner.log.objects, submission.command.change.clone());
         let is_inline = !change.has_column_values()
@@ -126,8 +139,6 @@ impl Table {
         let mut new_files = Vec::from_iter(change.get_registered_files());
         new_files.retain(|file| !removed_paths.contains(&file.path));
         let mut side_object_snapshot = 0;
-        // A committer that does not answer costs one timeout, not one in each attempt.
-        let mut schedule = None;
         loop {
             let command = &mut submission.command;
             let (head, receipt) =
@@ -142,6 +153,7 @@ impl Table {
                 (command.side_object, side_object_snapshot) = (Some(path), state.id);
             }
             submission.checked_snapshot = state.id;
+            // A committer that does not answer costs one timeout, not one in each attempt.
             let schedule = *schedule.get_or_insert_with(|| Schedule::start(deadline, state.id));
             match self.commit_through_any_node(&submission, schedule).await? {
                 Outcome::Committed(receipt) => return Ok(receipt),
@@ -150,7 +162,7 @@ impl Table {
                 }
                 Outcome::Stale | Outcome::Unconfirmed => {}
                 Outcome::Blocked(file_ids) => {
-                    self.release_abandoned_writes(seen, file_ids, deadline).await?;
+                    self.release_abandoned_writes(seen, file_ids, deadline, schedule).await?;
                 }
                 Outcome::Rejected(error) => {
                     let is_side_object_fenced = error.kind() == ErrorKind::Fenced

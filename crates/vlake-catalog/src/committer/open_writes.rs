@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 use vlake_cluster::{Cluster, Service};
 use vlake_core::{Deadline, Error, ErrorKind, FileId, Result};
 
-use crate::command::Command;
+use crate::command::{Change, Command};
+use crate::forward::Schedule;
 use crate::keys::CommitKey;
 use crate::objects::REQUEST_CONCURRENCY;
 use crate::state::State;
@@ -28,6 +29,8 @@ const LIST_OPEN_WRITES: Service<String, Vec<OpenWrite>> = Service::new("catalog.
 
 /// The release of a deferred write abandons a build, so the submitter first asks again with this timeout.
 const DEFERRED_WRITE_TIMEOUT: Duration = Duration::from_millis(500);
+/// That timeout leaves the call this long for the release and its own commit.
+const RESERVED_COMMIT_TIME: Duration = Duration::from_secs(2);
 
 tokio::task_local! {
     /// The number of the [`WriteCall`] that the task is running.
@@ -156,16 +159,24 @@ impl Table {
         seen: &'a Snapshot,
         mut file_ids: BTreeSet<FileId>,
         deadline: Deadline,
+        schedule: Schedule,
     ) -> BoxFuture<'a, Result<()>> {
         async move {
             let head = self.get_fresh_head().await?;
             let pending = head.get_pending_writes();
-            if file_ids.iter().any(|id| pending.find_write(*id).is_some_and(|it| it.is_deferred)) {
-                file_ids = &file_ids
-                    & &self.find_abandoned_writes(head.get_state(), DEFERRED_WRITE_TIMEOUT).await;
+            let spare_time = deadline.get_remaining_time().saturating_sub(RESERVED_COMMIT_TIME);
+            let timeout = spare_time.min(DEFERRED_WRITE_TIMEOUT);
+            if !timeout.is_zero()
+                && file_ids
+                    .iter()
+                    .any(|id| pending.find_write(*id).is_some_and(|it| it.is_deferred))
+            {
+                file_ids = &file_ids & &self.find_abandoned_writes(head.get_state(), timeout).await;
             }
-            let releases: Vec<_> =
-                file_ids.into_iter().map(|id| self.release_write(seen, id, deadline)).collect();
+            let releases: Vec<_> = file_ids
+                .into_iter()
+                .map(|id| self.commit_release(seen, id, deadline, Some(schedule)))
+                .collect();
             stream::iter(releases).buffer_unordered(REQUEST_CONCURRENCY).boxed().try_collect().await
         }
         .boxed()
@@ -179,6 +190,16 @@ impl Table {
         first_file_id: FileId,
         deadline: Deadline,
     ) -> Result<()> {
+        self.commit_release(seen, first_file_id, deadline, None).await
+    }
+
+    async fn commit_release(
+        &self,
+        seen: &Snapshot,
+        first_file_id: FileId,
+        deadline: Deadline,
+        schedule: Option<Schedule>,
+    ) -> Result<()> {
         // The write is saved, so no failure may look like a refusal.
         let explain = |error: Error| match error.kind() {
             ErrorKind::TableNotFound => error,
@@ -189,8 +210,8 @@ impl Table {
         {
             let file_ids = if write.is_deferred { write.file_ids.clone() } else { 0..0 };
             let files = head.get_files(file_ids).await.map_err(explain)?;
-            let operation = Operation::ReleaseWrite { first_file_id, files };
-            match self.commit_with_deadline(&head, operation, None, deadline).await {
+            let change = Change::Operation(Operation::ReleaseWrite { first_file_id, files });
+            match self.submit_with_schedule(&head, change, None, deadline, schedule).await {
                 Ok(_) => metrics::counter!("vlake_released_rows_total").increment(write.row_count),
                 // It is visible already, or the same log entry has registered a build.
                 Err(error) if error.kind() == ErrorKind::Conflict => {}
