@@ -17,7 +17,9 @@ write would break the resumption with its key.
 **Cost.** While another node has a pending write, each log entry with a write needs one more call to each peer, in parallel with the
 confirmation. The first write after a failed call waits for the release, and up to 0.7 s for a silent node. The released rows are scanned until they
 are indexed, and the release of a write that waited for a build abandons that build. That also happens to a live call whose node does not answer,
-or has no link to the committer.
+or has no link to the committer. On a lossy or partitioned network, these waits can take a write past its deadline. Of 750 simulated runs
+with `--small-scan-budget`, such a write got 503 in 4 with the first version of the fix and in 1 without it. The release now shares its write's wait for
+the committer, and a batch asks only once about a write. After that, 2 of 750 runs had such a write.
 
 **Limit.** A pending replacement without new rows is not released. Later deletes hide its copies, and their origins keep their order.
 
