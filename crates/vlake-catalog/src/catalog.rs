@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::{sleep, timeout};
 use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, Resource, Result};
-use vlake_storage::Store;
+use vlake_storage::{Store, StoreClass};
 
 use crate::attributes::validate_definitions;
 use crate::head::create_table_not_found_error;
@@ -281,7 +281,9 @@ impl Catalog {
 
     /// After a failure, the next listing of the tables records it.
     async fn record_name(&self, name: &str) {
-        let (store, path) = (&self.inner.objects.store, format!("{NAME_DIRECTORY}/{name}"));
+        // Outside the class of commits, a conditional put is hedged.
+        let store = self.inner.objects.store.clone().with_class(StoreClass::Write);
+        let path = format!("{NAME_DIRECTORY}/{name}");
         if store.has_blocking_reads()
             && let Err(error) = store.put_if_absent(&path, Bytes::new()).await
         {

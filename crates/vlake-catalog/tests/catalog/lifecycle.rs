@@ -1,13 +1,14 @@
 //! Creating, listing and dropping tables, and the paths that may be registered.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join;
+use futures::future::{join, pending};
 use tokio::time::{sleep, timeout};
-use vlake_catalog::{CatalogOptions, Operation, TableSettings};
-use vlake_core::{Deadline, ErrorKind};
-use vlake_storage::{Fault, LatencyProfile, RequestKind, Store};
+use vlake_catalog::{Catalog, CatalogOptions, Operation, TableSettings};
+use vlake_core::{Deadline, Environment, ErrorKind};
+use vlake_storage::{Fault, LatencyProfile, LimitedStore, Request, RequestKind, Store};
 
 use crate::harness::*;
 
@@ -331,4 +332,18 @@ async fn registered_paths_are_canonical_and_outside_managed_directories() {
     {
         assert_eq!(get_error_kind(resolve(path).await), Some(ErrorKind::InvalidArgument), "{path}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_put_of_the_name_record_costs_a_creation_a_fraction_of_the_deadline() {
+    let (node, environment) = (Fixture::new().await.start_node().await, Environment::for_test(0));
+    node.store.declare_blocking_reads();
+    let is_record = |request: &Request<'_>| request.path == "_tables/new";
+    let injection = node.inject_once(is_record, Fault::PauseBefore(pending().boxed()));
+    let store = Arc::new(LimitedStore::new(node.store.clone(), environment.clone()));
+    let catalog = Catalog::new(environment, store, None, CatalogOptions::default());
+    let creation = catalog.create_table("new", TableSettings::new(4), None);
+    timeout(Duration::from_secs(1), creation).await.expect("the put is hedged").unwrap();
+    assert!(injection.is_triggered());
+    assert_eq!(node.store.list_all("_tables").await.unwrap().len(), 1);
 }
