@@ -11,6 +11,7 @@ import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import vlake
@@ -178,6 +179,23 @@ def test_masks_of_the_arrays_in_a_series_are_kept(create_table):
         table.append(ROWS | {"vector": arrays})
     table.append(ROWS | {"value": arrays})
     assert read_values(table).to_pylist() == [[1.0, None], [1.0, 1.0]]
+
+
+@pytest.mark.parametrize("container", [list, pd.Series])
+@pytest.mark.parametrize("is_masked", [False, True])
+@pytest.mark.parametrize(
+    "dtype", ["datetime64[ns]", "datetime64[D]", "timedelta64[ns]", "uint64", "float32"]
+)
+def test_masked_arrays_keep_their_type(create_table, store, container, is_masked, dtype):
+    values = np.array([2**63 + 1 if dtype == "uint64" else 1, 2], dtype)
+    arrays = [np.ma.array(values, mask=[False, is_masked]), np.ma.array(values)]
+    vectors = [np.ma.array([1, 2], np.float32)] * 2
+    table = create_table(2)
+    table.append(ROWS | {"vector": container(vectors), "value": container(arrays)})
+    [path] = store.glob(f"{table.name}/**/*.parquet")
+    rows = pq.read_table(path)
+    assert rows["vector"].type.value_type == pa.float32()
+    assert rows["value"].combine_chunks().flatten() == pa.array(np.ma.concatenate(arrays))
 
 
 @pytest.mark.parametrize("order", [1, -1])

@@ -130,7 +130,19 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
 
 def _replace_masked_arrays(values: Iterable[Any]) -> list[Any]:
     """PyArrow ignores the mask of an array in a list."""
-    return [it.tolist() if isinstance(it, np.ma.MaskedArray) else it for it in values]
+    return [_remove_mask(it) if isinstance(it, np.ma.MaskedArray) else it for it in values]
+
+
+def _remove_mask(array: Any) -> Any:
+    """Return the elements with their NumPy type, and `None` for each masked one."""
+    # PyArrow reads no NumPy scalar of a date.
+    if array.dtype.kind in "OSUV" or array.dtype == "datetime64[D]":
+        return array.tolist()
+    if array.ndim > 1:
+        return [_remove_mask(row) for row in array]
+    if not np.ma.is_masked(array):
+        return array.data[()]
+    return None if array.ndim == 0 else [None if it is np.ma.masked else it for it in array]
 
 
 def _is_array_like(values: Any) -> bool:
