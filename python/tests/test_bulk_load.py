@@ -33,9 +33,20 @@ def test_failing_rebuild_ends_the_wait(create_table: CreateTable, store: Path) -
     path.write_bytes(content)
 
 
-@pytest.mark.parametrize("months", [["11", "12", "01"], ["2023-11-01", "2023-12-01", "unknown"]])
-def test_partition_attribute_is_inferred_over_all_commits(create_table, store, monkeypatch, months):
-    monkeypatch.setattr("vlake._writes._REGISTRATION_FILE_COUNT", 1)
+@pytest.mark.parametrize("file_count", [1, 3])
+@pytest.mark.parametrize(
+    "months",
+    [
+        ["11", "12", "01"],
+        ["2023-11-01", "2023-12-01", "unknown"],
+        ["0", "2023-12-01", "unknown"],
+        ["0000-11-01", "2023-12-01", "unknown"],
+    ],
+)
+def test_partition_attribute_is_inferred_over_all_commits(
+    create_table, store, monkeypatch, months, file_count
+):
+    monkeypatch.setattr("vlake._writes._REGISTRATION_FILE_COUNT", file_count)
     table = create_table(1, attributes=["month"])
     rows = {"id": [0, 1, 2], "vector": [[1.0]] * 3, "year": [1, 1, 2], "month": months}
     pq.write_to_dataset(pa.table(rows), store / f"{table.name}_raw", ["year", "month"])

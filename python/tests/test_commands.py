@@ -126,6 +126,31 @@ def test_late_request_of_a_stopped_ingest_duplicates_no_row(create_table, url, t
     assert (list_ids(table), status) == ([0, 1], 409)
 
 
+@pytest.mark.parametrize("late_index", [0, 1, 2])
+def test_late_request_duplicates_no_row_of_an_upsert(create_table, url, tmp_path, late_index):
+    table = create_table(1)
+    for row_id in range(3):
+        write_row(tmp_path / f"in/{row_id}.parquet", row_id)
+    _, [late_request] = stop_ingest(url, table, tmp_path / "in", late_index)
+    write_row(tmp_path / "in/3.parquet", 3)
+    run_command(url, "ingest", table.name, tmp_path / "in", "--upsert").check_returncode()
+    status, _ = send_request(url, late_request)
+    assert (list_ids(table), status) == ([0, 1, 2, 3], 409)
+
+
+def test_ingest_replaces_a_recorded_key_that_was_revoked(create_table, url, tmp_path):
+    table = create_table(1)
+    write_row(tmp_path / "in/1.parquet", 1)
+    stop_ingest(url, table, tmp_path / "in", 0)
+    write_row(other_path := tmp_path / "0.parquet", 0)
+    with run_proxy(url, 0) as (proxy_url, requests):
+        run_command(proxy_url, "ingest", table.name, tmp_path / "in", other_path)
+    [revocation] = requests
+    assert ("/delete" in revocation[1], send_request(url, revocation)[0]) == (True, 200)
+    result = run_command(url, "ingest", table.name, tmp_path / "in")
+    assert (result.returncode, list_ids(table)) == (0, [1]), result.stderr
+
+
 @pytest.mark.parametrize(
     ("stored_value", "partition"), [(0.5, "1"), (datetime(2024, 1, 1, 5), "2024-01-02")]
 )
@@ -143,12 +168,17 @@ def test_ingest_resumes_after_it_has_inferred_the_type_of_a_partition(
 MIXED_TYPES = pytest.mark.xfail(strict=True, reason="a node infers no type from integers and dates")
 
 
-@pytest.mark.parametrize("last_value", ["unknown", pytest.param("7", marks=MIXED_TYPES)])
-def test_add_files_infers_a_string_from_dates_and_other_partitions(
-    create_table, url, store, last_value
-):
+@pytest.mark.parametrize(
+    "days",
+    [
+        ["2024-01-01", "2024-01-02", "unknown"],
+        ["0", "2024-01-01", "unknown"],
+        pytest.param(["2024-01-01", "2024-01-02", "7"], marks=MIXED_TYPES),
+    ],
+)
+def test_add_files_infers_a_string_from_dates_and_other_partitions(create_table, url, store, days):
     table = create_table(1, attributes=["day"])
-    for row_id, day in enumerate(["2024-01-01", "2024-01-02", last_value]):
+    for row_id, day in enumerate(days):
         write_row(store / f"{table.name}_raw/day={day}/a.parquet", row_id)
     flags = ["--batch-size=1", "--concurrency=1"]
     result = run_command(url, "add-files", table.name, f"{table.name}_raw", *flags)

@@ -84,13 +84,13 @@ class TableWriter:
             if file["registration"] == "new":
                 sizes[file["path"]] = file["size_bytes"]
         batches = list(_group_files(sizes))
-        if len(batches) > 1:
+        if len(sizes) > 1 and any("=" in path for path in sizes):
             # The first commit fixes the type of an attribute that has none.
             status = self._transport.read(self._path)
             names = set(status["attributes"]) - set(status["attribute_types"])
-            if first_batch := _select_mixed_partitions(sorted(sizes), names):
-                sizes = {path: sizes[path] for path in sizes.keys() - first_batch}
-                batches = [sorted(first_batch), *_group_files(sizes)]
+            if examples := _select_mixed_partitions(sorted(sizes), names):
+                rest = _group_files({path: sizes[path] for path in sizes.keys() - examples})
+                batches = [examples + next(rest, [])] if len(batches) == 1 else [examples, *rest]
         for batch in batches:
             responses.append(self._send_json("files", {"paths": batch}, None))
         return _combine_responses(responses)
@@ -171,7 +171,7 @@ def _explain_resumption(
         raise create_error(error.code, f"{prefix}: {error}") from error
 
 
-def _select_mixed_partitions(paths: list[str], names: set[str]) -> set[str]:
+def _select_mixed_partitions(paths: list[str], names: set[str]) -> list[str]:
     """Return a path of each type for each partition of `names` whose values have several types."""
     examples: dict[str, dict[str, str]] = {name: {} for name in names}
     for path in paths:
@@ -179,14 +179,19 @@ def _select_mixed_partitions(paths: list[str], names: set[str]) -> set[str]:
         for name, value in {unquote(name): unquote(value) for name, value in pairs}.items():
             if name in names and value != "__HIVE_DEFAULT_PARTITION__":
                 examples[name].setdefault(_infer_partition_type(value), path)
-    return {path for by_type in examples.values() if len(by_type) > 1 for path in by_type.values()}
+    pairs_by_name = (by_type.items() for by_type in examples.values() if len(by_type) > 1)
+    # The node checks the types after each file, and infers none from only integers and dates.
+    keys = sorted((kind != "string", path) for items in pairs_by_name for kind, path in items)
+    return list(dict.fromkeys(path for _, path in keys))
 
 
 def _infer_partition_type(value: str) -> str:
     if re.fullmatch("0|-?[1-9][0-9]*", value) and -(2**63) <= int(value) < 2**63:
         return "integer"
     with contextlib.suppress(ValueError):
-        if datetime.date.fromisoformat(value).isoformat() == value:
+        # The node has the year 0, which is a leap year too.
+        text = re.sub("^0000", "2000", value)
+        if datetime.date.fromisoformat(text).isoformat() == text:
             return "date"
     return "string"
 

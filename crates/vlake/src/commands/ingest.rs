@@ -19,7 +19,8 @@ use vlake_table::{InputRules, RowCounts};
 use super::Command;
 use super::bulk::{BulkArguments, get_error_code, retry_refusals};
 use super::load_record::{
-    Load, LoadInput, LoadRecord, append_first_batch, compute_content_hash, format_batch_key,
+    KeyState, Load, LoadInput, LoadRecord, append_first_batch, compute_content_hash,
+    format_batch_key,
 };
 use super::output::{Output, create_progress_bar};
 use crate::input::{
@@ -222,7 +223,10 @@ impl Ingest {
         recorded_key: Option<&str>,
     ) -> Result<()> {
         self.check_default_ids(table, &input.files)?;
-        if self.upsert || self.idempotency_key.is_some() {
+        if self.upsert {
+            return self.revoke_stopped_loads(client, table, load_input).await;
+        }
+        if self.idempotency_key.is_some() {
             return Ok(());
         }
         for record in LoadRecord::list_overlapping(table, load_input) {
@@ -233,7 +237,7 @@ impl Ingest {
             }
             let has_commit = match record.is_expired()? {
                 true => table.snapshot != load.snapshot,
-                false => !load.revoke_key(client, &table.name).await?,
+                false => !load.revoke_batch(client, &table.name, 0).await?,
             };
             ensure!(
                 !has_commit,
@@ -243,6 +247,26 @@ impl Ingest {
                  to append all rows"
             );
             record.remove()?;
+        }
+        Ok(())
+    }
+
+    /// A late append of a stopped load would repeat the ids of an upsert that commits before it.
+    async fn revoke_stopped_loads(
+        &self,
+        client: &Client,
+        table: &TableStatus,
+        load_input: &LoadInput,
+    ) -> Result<()> {
+        for record in LoadRecord::list_overlapping(table, load_input) {
+            if let Some(load) = &record.unfinished_load
+                // Of two loads with one key, the node accepts only one.
+                && self.idempotency_key.as_ref() != Some(&load.key)
+                && !record.is_expired()?
+                && load.revoke_missing_batches(client, &table.name).await?
+            {
+                record.remove()?;
+            }
         }
         Ok(())
     }
@@ -266,11 +290,15 @@ impl Ingest {
         // keeps its key for a request that is still in progress.
         if let Some(key) = recorded_key {
             let load = Load { key: key.to_owned(), snapshot: 0, input: load_input.clone() };
-            if !load.has_commit(client, &table.name).await? {
+            let key_state = load.get_key_state(client, &table.name).await?;
+            if key_state == KeyState::Unused {
                 self.check_new_load(client, table, input, load_input, Some(key)).await?;
             }
-            eprintln!("resuming an earlier run with these rows, which has stopped");
-            return Ok((key.to_owned(), record?));
+            // A run that has revoked the key may have stopped before it removed the record.
+            if key_state != KeyState::Revoked {
+                eprintln!("resuming an earlier run with these rows, which has stopped");
+                return Ok((key.to_owned(), record?));
+            }
         }
         self.check_new_load(client, table, input, load_input, None).await?;
         let generate_key = || format!("{:032x}", rand::random::<u128>());

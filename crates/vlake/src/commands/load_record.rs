@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use vlake_client::{Client, ErrorCode, RowFormat, TableStatus, WriteResponse};
 
@@ -18,6 +19,7 @@ use super::bulk::{get_error_code, retry_refusals};
 
 /// How long the nodes keep an idempotency key.
 const KEY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+const REVOCATION_CONCURRENCY: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub struct Load {
@@ -28,26 +30,57 @@ pub struct Load {
     pub input: LoadInput,
 }
 
+#[derive(PartialEq, Eq)]
+pub enum KeyState {
+    Unused,
+    /// The table has the load's first batch, visible or pending.
+    Committed,
+    /// The load has no commit, and can get none.
+    Revoked,
+}
+
 impl Load {
-    /// Whether the table has the load's first batch, visible or pending. A node looks up the key of an
-    /// append before it reads the body, so an empty one tells whether the key is in use.
-    pub async fn has_commit(&self, client: &Client, table: &str) -> Result<bool> {
+    /// A node looks up the key of an append before it reads the body, so an empty one tells whether the
+    /// key is in use. The repeat of a revocation succeeds, and changes nothing.
+    pub async fn get_key_state(&self, client: &Client, table: &str) -> Result<KeyState> {
         let key = format_batch_key(&self.key, 0);
         let send_probe = || client.append(table, RowFormat::Parquet, Bytes::new(), Some(&key));
         let Err(error) = retry_refusals(send_probe).await else {
             bail!("the node has accepted an empty Parquet file");
         };
         match get_error_code(&error) {
-            Some(ErrorCode::IdempotencyKeyReused) => Ok(true),
-            Some(ErrorCode::InvalidArgument) => Ok(false),
+            Some(ErrorCode::IdempotencyKeyReused) => {
+                let is_revoked = self.revoke_batch(client, table, 0).await?;
+                Ok(if is_revoked { KeyState::Revoked } else { KeyState::Committed })
+            }
+            Some(ErrorCode::InvalidArgument) => Ok(KeyState::Unused),
             _ => Err(error),
         }
     }
 
-    /// Commits an empty delete with the key of the first batch, so that a request that is still in
-    /// progress fails. Returns false if the load has a commit.
-    pub async fn revoke_key(&self, client: &Client, table: &str) -> Result<bool> {
-        let key = format_batch_key(&self.key, 0);
+    /// No request of the load commits after this. Returns false if the load has a commit.
+    pub async fn revoke_missing_batches(&self, client: &Client, table: &str) -> Result<bool> {
+        // The other batches are sent only after the first has committed.
+        if self.revoke_batch(client, table, 0).await? {
+            return Ok(true);
+        }
+        stream::iter(1..self.input.batch_hashes.len())
+            .map(|batch_index| self.revoke_batch(client, table, batch_index))
+            .buffer_unordered(REVOCATION_CONCURRENCY)
+            .try_for_each(async |_| Ok(()))
+            .await?;
+        Ok(false)
+    }
+
+    /// Commits an empty delete with the key of a batch, so that a request that is still in progress
+    /// fails. Returns false if the batch has committed.
+    pub async fn revoke_batch(
+        &self,
+        client: &Client,
+        table: &str,
+        batch_index: usize,
+    ) -> Result<bool> {
+        let key = format_batch_key(&self.key, batch_index);
         match retry_refusals(|| client.delete(table, Vec::new(), Some(&key))).await {
             Err(error) if get_error_code(&error) == Some(ErrorCode::IdempotencyKeyReused) => {
                 Ok(false)
