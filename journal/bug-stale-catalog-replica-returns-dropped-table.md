@@ -9,6 +9,7 @@
 **Fix.** It also applies to equal locations.
 
 **Cost.** If the new table's writer has a clock that is behind the old one's last commit, the sync needs a later commit, or the metadata file by name.
+So does [an older table that is renamed to the source's name](bug-iceberg-table-renamed-back-is-refused.md).
 
 **Limit.** If the catalog gives the new table another location, the stale answer looks like a switch to another source, and is applied.
 

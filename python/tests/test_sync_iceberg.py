@@ -255,6 +255,21 @@ def test_stale_replica_of_a_catalog_brings_no_dropped_table_back(lake, catalog):
     assert_equal_rows(table, create_rows([1, 2]))
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=vlake.StaleMetadataError,
+    reason="a stale replica that names a dropped table gives the same answer",
+)
+def test_table_that_is_renamed_back_is_followed(lake, catalog):
+    table = lake.create_table("returned")
+    create_source(catalog, "returned", create_rows([1]))
+    catalog.rename_table("media.returned", "media.returned_backup")
+    table.sync(iceberg=create_source(catalog, "returned", create_rows([2])))
+    catalog.drop_table("media.returned")
+    table.sync(iceberg=catalog.rename_table("media.returned_backup", "media.returned"))
+    assert_equal_rows(table, create_rows([1]))
+
+
 def test_command_follower_waits_for_a_stale_replica(lake, catalog, tmp_path):
     table = lake.create_table("lag")
     source = create_source(catalog, "lag", create_rows([0, 1]))
@@ -563,6 +578,18 @@ def test_imported_file_has_the_escaped_names_of_its_columns(lake, catalog):
     table.sync(iceberg=source)
     assert search_rows(table, ["_3d"], filter="a_x2Db = 2") == [{"id": 2, "_3d": -2}]
     assert_equal_rows(table, create_rows([1, 2], **columns))
+
+
+def test_each_file_has_the_escaped_names_of_pyiceberg_and_java(lake, catalog):
+    columns = dict.fromkeys(["नाम", "½", "²a", "m² x", "𠮷"], lambda id: id)
+    source = create_source(catalog, "vowel_signs", create_rows([1], **columns))
+    stored_names = pq.read_schema(next(iter(source.scan().plan_files())).file.file_path).names
+    pq.write_table(create_rows([2], **columns), path := lake.warehouse / "vowel_signs.parquet")
+    source.add_files([path.as_uri()])
+    table = lake.create_table("vowel_signs")
+    table.sync(iceberg=source)
+    for name in [*stored_names[-len(columns) :], "_xB2a", "m_xB2_x20x", "_xD842_xDFB7"]:
+        assert table.get([1, 2], columns=[name])[name].to_pylist() == [1, 2], name
 
 
 @pytest.mark.parametrize("name", ["dataset", "v2-final", "2027-01-09", "20270109-export"])

@@ -266,8 +266,8 @@ fn format_stale_metadata_message(table: &str, location: &str) -> String {
     format!(
         "Iceberg metadata file {location:?} is older than the one that table {table:?} has synced, so \
          nothing changed. Either a stale replica of the catalog has answered, or the source was \
-         restored from that file and has had no commit since. To apply a restore, sync that metadata \
-         file by name: vlake sync {table} --iceberg {location:?}"
+         restored from that file or replaced by another table at its location, and has had no commit \
+         since. To apply that, sync the metadata file by name: vlake sync {table} --iceberg {location:?}"
     )
 }
 

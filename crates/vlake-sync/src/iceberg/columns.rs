@@ -13,6 +13,7 @@ use parquet::schema::types::{Type as StoredType, TypePtr};
 use vlake_core::{Error, Result};
 use vlake_table::FieldNames;
 
+use super::escaped_names::{is_stored_name, list_escaped_names};
 use crate::listing::SourceFile;
 use crate::parquet_file::ParquetFile;
 use crate::reader::{CONCURRENT_READ_COUNT, LakeReader, convert_damage};
@@ -107,23 +108,26 @@ impl ColumnNames {
                  support that; rewrite the table's files (rewrite_data_files with rewrite-all)"
             ))
         })?;
-        names.extend(self.list_escaped_aliases(columns));
+        names.extend(self.list_escaped_aliases(columns, &names));
         let texts = names.iter().flat_map(|(path, name)| path.iter().chain([name]));
         let size_bytes: usize = texts.map(|text| NAME_OVERHEAD_BYTES + text.len()).sum();
         file.field_names = Some(names);
         reader.keep_memory(NAME_COPY_COUNT * size_bytes)
     }
 
-    /// The escaped name of each top-level column that the file stores unescaped, as an imported file
-    /// does. The table has that name through the files of other writers.
-    fn list_escaped_aliases(&self, columns: &[TypePtr]) -> FieldNames {
+    /// The escaped names of each top-level column that the file does not use, as an imported file does
+    /// not. The table has those names through the files of other writers.
+    fn list_escaped_aliases(&self, columns: &[TypePtr], names: &FieldNames) -> FieldNames {
         let fields = self.schema.as_struct();
         let is_unused = |alias: &str| {
             fields.field_by_name(alias).is_none() && columns.iter().all(|it| it.name() != alias)
         };
-        (columns.iter().map(|column| column.name()))
+        let source_names: BTreeMap<_, _> = (names.iter().filter(|(path, _)| path.len() == 1))
+            .map(|(path, name)| (&*path[0], &**name))
+            .collect();
+        (columns.iter().map(|it| source_names.get(it.name()).copied().unwrap_or(it.name())))
             .filter(|name| fields.field_by_name(name).is_some())
-            .map(|name| (vec![escape_name(name)], name.to_owned()))
+            .flat_map(|name| list_escaped_names(name).map(|alias| (vec![alias], name.to_owned())))
             .filter(|(path, _)| is_unused(&path[0]))
             .collect()
     }
@@ -245,38 +249,8 @@ fn find_element(list: &StoredType) -> &StoredType {
 }
 
 pub(super) fn has_escaped_names(schema: &Schema) -> bool {
-    schema.field_id_to_fields().values().any(|field| escape_name(&field.name) != field.name)
-}
-
-fn escape_name(name: &str) -> String {
-    let prefix = if name.starts_with(char::is_numeric) { "_" } else { "" };
-    name.chars().fold(prefix.to_owned(), |mut text, character| {
-        match character.is_alphanumeric() || character == '_' {
-            true => text.push(character),
-            false => text.push_str(&format!("_x{:X}", u32::from(character))),
-        }
-        text
-    })
-}
-
-/// Writers escape a name that is not an identifier, as `a_x20b` for `a b` and `_3d` for `3d`. They
-/// disagree on which characters outside ASCII are letters, so each of those may have either form.
-fn is_stored_name(name: &str, stored_name: &str) -> bool {
-    let stored_name = match stored_name.strip_prefix('_') {
-        Some(rest) if name.starts_with(char::is_numeric) && !rest.starts_with('x') => rest,
-        _ => stored_name,
-    };
-    name.chars().try_fold(stored_name, strip_character) == Some("")
-}
-
-/// Removes `character` or its escape sequence from the start of `text`. Java escapes UTF-16 code units.
-fn strip_character(text: &str, character: char) -> Option<&str> {
-    fn strip_escape(text: &str, code: u32) -> Option<&str> {
-        text.strip_prefix(&format!("_x{code:X}"))
-    }
-    text.strip_prefix(character).or_else(|| strip_escape(text, character.into())).or_else(|| {
-        let mut buffer = [0; 2];
-        let code_units = character.encode_utf16(&mut buffer);
-        code_units.iter().try_fold(text, |text, unit| strip_escape(text, (*unit).into()))
-    })
+    schema
+        .field_id_to_fields()
+        .values()
+        .any(|field| list_escaped_names(&field.name).next().is_some())
 }

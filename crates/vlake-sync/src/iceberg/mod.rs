@@ -5,6 +5,7 @@
 
 mod columns;
 mod deletes;
+mod escaped_names;
 mod manifests;
 mod metadata;
 
