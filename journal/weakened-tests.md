@@ -69,8 +69,8 @@ In one, a pending write took 3.4 s in place of 3 s. The only ingest node was dow
 | The peak memory of a replay, an expected failure | It cannot pass by chance: eight starts peaked at 243 to 255 MiB, and the limit is 128 MiB. |
 | A pool that is added to MinIO, an expected failure | A retried put could be refused by chance, so it runs up to three times. |
 | `cold_reads_grow_with_the_number_of_pieces` | Unchanged. Eight runs each made 25 and 1 reads for a cluster, where the limits are 20 and 2. |
-| The purge beside searches | The test was wrong: a retention of 0 allows 503. It repeats a search only after the 503 that names `retention_seconds`. The objects that it expects are retained for an hour. |
-| The example with a downloaded model | The download is tried three times before the example runs offline. If the hub fails each time, the test is reported as skipped. |
+| The purge beside searches | The test was wrong: a retention of 0 allows 503. It repeats a search only after the 503 that names `retention_seconds`, and searches must succeed before the purge is done. The objects that it expects are retained for an hour. |
+| The example with a downloaded model | The download is tried three times before the example runs offline. If the hub fails each time, the test fails. |
 | Searches beside a followed source | Each wait has a timeout, and each step waits until the searches have seen its version. |
 | The Python client's freed ports | The test of a killed interpreter watches the node's process, and that of the failover keeps the ports bound. |
 | Linters and MinIO | Pinned. |

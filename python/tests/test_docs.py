@@ -19,7 +19,7 @@ def test_python_blocks_run_in_order(tmp_path: Path) -> None:
 
 
 def download_example_model() -> None:
-    """Fill the hub's local cache. Skip the test if the hub fails three times."""
+    """Fill the hub's local cache. Fail the test if the hub fails three times."""
     from huggingface_hub import hf_hub_download
 
     for delay_seconds in [0, 5, 20]:
@@ -31,7 +31,7 @@ def download_example_model() -> None:
         # The exception types differ between the hub's HTTP and storage backends.
         except Exception as error:
             cause = repr(error)
-    pytest.skip(f"cannot download the model: {cause}")
+    pytest.fail(f"cannot download the model: {cause}")
 
 
 @pytest.mark.downloads_model

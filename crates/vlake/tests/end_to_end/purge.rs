@@ -114,7 +114,8 @@ fn no_object_and_no_cache_holds_a_purged_row() {
     server.run_json_command("update-table t --retention-seconds 0");
     let is_done = AtomicBool::new(false);
     let report = std::thread::scope(|scope| {
-        scope.spawn(|| {
+        let searches = scope.spawn(|| {
+            let mut concurrent_search_count = 0;
             for row in purged.iter().cycle().take_while(|_| !is_done.load(Ordering::Relaxed)) {
                 let request = json!({"vector": row.vector, "rescore": true});
                 wait_until("a search ends within the retention of 0", || {
@@ -127,12 +128,17 @@ fn no_object_and_no_cache_holds_a_purged_row() {
                     assert!(results.as_array().unwrap().iter().all(|it| it["id"] != row.id));
                     true
                 });
+                concurrent_search_count += usize::from(!is_done.load(Ordering::Relaxed));
                 std::thread::sleep(std::time::Duration::from_millis(20));
             }
+            concurrent_search_count
         });
         let output = server.run_command("purge t --wait --json");
         is_done.store(true, Ordering::Relaxed);
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        // The first search may have ended before the purge began.
+        let search_count = searches.join().unwrap();
+        assert!(search_count > 1, "only {search_count} searches succeeded during the purge");
         serde_json::from_slice::<Value>(&output.stdout).unwrap()
     });
     assert_eq!(find_values(server.get_directory(), &purged), BTreeSet::new());
