@@ -77,12 +77,14 @@ impl LockState {
         Some((put.id, put.pause_end))
     }
 
-    /// Only a node that probes often can starve a put.
+    /// Only a node that probes often can starve a put. On a slow store, reads that start further apart
+    /// still overlap.
     fn start_signal_read(&mut self) -> bool {
-        let is_recent =
-            |time: Option<Instant>| time.is_some_and(|it| it.elapsed() < SIGNAL_READ_INTERVAL);
-        let is_due =
-            is_recent(self.probed_at.replace(Instant::now())) && !is_recent(self.signal_read_at);
+        let is_within =
+            |time: Option<Instant>, duration| time.is_some_and(|it| it.elapsed() < duration);
+        let max_probe_interval = SIGNAL_READ_INTERVAL + self.read_duration;
+        let is_due = is_within(self.probed_at.replace(Instant::now()), max_probe_interval)
+            && !is_within(self.signal_read_at, SIGNAL_READ_INTERVAL);
         if is_due {
             self.signal_read_at = self.probed_at;
         }
