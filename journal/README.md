@@ -98,6 +98,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 
 ## Tests and measurements
 
+- [Tests that were weakened, and their state](weakened-tests.md)
 - [Deterministic simulation](simulation.md)
 - [The black-box history check](history-check.md)
 - [The main job, and how it is measured](main-job.md)
