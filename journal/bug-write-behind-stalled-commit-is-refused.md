@@ -1,4 +1,4 @@
-# Open: a write behind a stalled commit gets 429 although the index is idle
+# A write behind a stalled commit got 429 although the index was idle
 
 **Found by** the simulator, with seed 2038 and `--mixed-sizes`, after an unrelated change had shifted its timing. A later change shifted it again.
 
@@ -7,7 +7,9 @@
 **Cause.** The gate bounds the values that a node is committing. An earlier write held that reservation for 2 s, until its direct commit, and the
 next one waits for only 0.7 s.
 
-**Open.** No fix was tried. One candidate admits the write without the reservation if the head shows no unindexed row. Until then, the
-simulator's rule on refusals can fail for any seed that reaches this case.
+**Fix.** If the index has no work when that wait ends, the write commits without the reservation. It carries its limits, so the catalog still
+queues the rows that exceed the scan budget.
 
-**Test.** `write_behind_a_stalled_commit_is_not_refused_while_the_index_is_idle` in `vlake-node` is expected to fail.
+**Cost.** Behind a stalled commit, the writes in flight are bounded only by the memory for uploads.
+
+**Test.** `write_behind_a_stalled_commit_is_not_refused_while_the_index_is_idle` in `vlake-node`, which was an expected failure.

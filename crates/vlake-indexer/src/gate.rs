@@ -337,6 +337,12 @@ impl WriteGate for IndexGate {
             permit = wait_for_room => permit,
             () = self.wait_for_stall(seen, is_bulk) => Ok(CommitPermit::default()),
             () = sleep(room_timeout), if !is_bulk => {
+                let head = get_head(table, seen)?;
+                if is_index_idle(&head) {
+                    // The write has waited only for earlier commits. Its limits still route it.
+                    let limits = self.select_limits(&head, row_count, true);
+                    return Ok(CommitPermit { limits, reservation: None });
+                }
                 let message = format!("the index has no room yet for {row_count} more rows");
                 Err(Error::overloaded(Resource::Index, message))
             }
@@ -361,6 +367,13 @@ impl WriteGate for DeferringGate {
 fn extend_timeout(timeout: Duration, seen: &Snapshot, row_count: u64) -> Duration {
     timeout
         + Duration::from_secs_f64(count_values(seen, row_count) as f64 / TIMEOUT_VALUES_PER_SECOND)
+}
+
+/// Whether no build is running, and no row awaits a delta.
+fn is_index_idle(head: &Snapshot) -> bool {
+    let queued_row_count = head.get_pending_writes().get_queued_row_count();
+    let awaits_delta = head.get_uncovered_row_count() + queued_row_count > 0;
+    head.get_build().is_none() && !(head.get_generation().is_some() && awaits_delta)
 }
 
 fn count_values(seen: &Snapshot, row_count: u64) -> u64 {

@@ -12,9 +12,7 @@ use vlake_storage::{Fault, RequestKind};
 
 use crate::support::*;
 
-/// An open bug: see journal/bug-write-behind-stalled-commit-is-refused.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the index has no room yet")]
 async fn write_behind_a_stalled_commit_is_not_refused_while_the_index_is_idle() {
     const SCAN_BUDGET_ROW_COUNT: i64 = 300;
     let (store, environment) = (TestStore::new(), Environment::for_test(2));
