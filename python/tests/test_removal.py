@@ -2,12 +2,13 @@
 
 import os
 from pathlib import Path
+from urllib.request import urlopen
 
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import CreateTable
+from conftest import CreateTable, run_node
 
 import vlake
 
@@ -190,3 +191,59 @@ def test_directory_with_a_touched_file_adds_only_the_new_ones(
     os.utime(path, (0, 0))
     write_export(store, "touched/1.parquet", [3])
     assert table.add_files("touched").row_count == 1
+
+
+def write_region(store: Path, path: str, region: str, value: float = 1.0) -> str:
+    (store / path).parent.mkdir(parents=True, exist_ok=True)
+    rows = pa.table({"id": [0, 1], "vector": [[value, 0.0]] * 2, "region": [region] * 2})
+    pq.write_table(rows, store / path)
+    return path
+
+
+def test_replacement_does_not_drop_an_unchanged_file_whose_ids_and_vectors_another_has(
+    create_table: CreateTable, store: Path
+) -> None:
+    table = create_table(2, metric="l2")
+    paths = [write_region(store, f"regions/{name}.parquet", name) for name in ("eu", "us")]
+    table.add_files("regions")
+    write_region(store, paths[1], "america")
+    with pytest.raises(vlake.InvalidArgumentError, match=f"{paths[0]}.*unchanged"):
+        table.add_files("regions", remove=paths)
+    assert table.add_files(paths, remove=paths).row_count == 4
+
+
+def test_ids_that_repeat_across_files_do_not_identify_the_rows_of_a_compaction(
+    create_table: CreateTable, store: Path
+) -> None:
+    table = create_table(2, metric="l2")
+    paths = [write_region(store, f"row-numbers/{name}.parquet", name) for name in "ab"]
+    table.add_files("row-numbers")
+    new_paths = [write_region(store, f"row-numbers/{name}.parquet", name, 2) for name in "cd"]
+    with pytest.raises(vlake.InvalidArgumentError, match=f"{paths[0]}.*unchanged"):
+        table.add_files("row-numbers", remove=paths)
+    for path in new_paths:
+        (store / path).unlink()
+    rows = pa.concat_tables([pq.read_table(store / path) for path in paths])
+    pq.write_table(rows, store / "row-numbers/compacted.parquet")
+    assert table.add_files("row-numbers", remove=paths).row_count == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a comparison is not recorded")
+def test_file_with_another_timestamp_is_compared_only_once(tmp_path: Path) -> None:
+    def count_reads() -> float:
+        with urlopen(f"{url}/metrics") as response:
+            lines = response.read().decode().splitlines()
+        prefix = 'vlake_store_requests_total{kind="get"'
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(prefix))
+
+    with run_node(tmp_path) as (_, url):
+        table = vlake.connect(url).create_table("media", 2, metric="l2")
+        paths = [write_export(tmp_path, f"in/{id}.parquet", [id]) for id in range(200)]
+        table.add_files("in")
+        for path in paths:
+            os.utime(tmp_path / path, (0, 0))
+        for id in (200, 201):
+            write_export(tmp_path, f"in/{id}.parquet", [id])
+            read_count = count_reads()
+            table.add_files("in")
+        assert count_reads() - read_count < len(paths)

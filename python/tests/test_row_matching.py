@@ -3,10 +3,11 @@
 import contextlib
 import math
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from decimal import Decimal
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -105,3 +106,59 @@ def test_rewritten_file_above_the_scan_budget_loses_no_new_row_to_an_earlier_del
             return status.pending_row_count > 0 or status.row_count > 4
 
         delete_during_replacement(table, paths, 99, lambda: wait_until(is_committed))
+
+
+def append_and_upsert(table, store, old_columns, new_columns):
+    """Return the paths of the two files, and their rows as one data frame."""
+    paths = []
+    for write, columns in [(table.append, old_columns), (table.upsert, new_columns)]:
+        write(create_rows([1], **columns))
+        paths += table.get([1])["file"].to_pylist()
+    return paths, pd.concat([pd.read_parquet(store / path) for path in paths], ignore_index=True)
+
+
+@pytest.mark.parametrize(
+    ("old_columns", "new_columns"),
+    [
+        ({"score": [math.nan]}, {}),
+        ({"score": [math.nan], "title": ["old"]}, {"score": [math.nan], "title": ["new"]}),
+        (
+            {"score": [{"a": math.nan, "b": [math.nan, 1.0]}], "title": ["old"]},
+            {"score": [{"a": math.nan, "b": [math.nan, 1.0]}], "title": ["new"]},
+        ),
+    ],
+    ids=["omitted", "both", "nested"],
+)
+def test_compaction_that_writes_nan_as_null_keeps_only_the_upserted_row(
+    create_table, store, old_columns, new_columns
+):
+    table = create_table(2)
+    paths, frame = append_and_upsert(table, store, old_columns, new_columns)
+    frame.to_parquet(store / f"{table.name}.parquet")
+    table.add_files([f"{table.name}.parquet"], remove=paths)
+    assert table.search([1, 2], exact=True)["row"].to_pylist() == [1]
+
+
+def test_compaction_that_makes_a_deleted_row_equal_to_the_live_one_is_refused(create_table, store):
+    table = create_table(2)
+    paths, frame = append_and_upsert(table, store, {}, {"score": [0.0]})
+    frame.fillna({"score": 0.0}).to_parquet(store / f"{table.name}.parquet")
+    with pytest.raises(vlake.InvalidArgumentError, match="changed copy of a deleted row"):
+        table.add_files([f"{table.name}.parquet"], remove=paths)
+
+
+def test_rewritten_file_is_replaced_during_upserts_of_other_ids(tmp_path):
+    def write_export(value):
+        vectors = pa.FixedSizeListArray.from_arrays(np.full(10**6, value, np.float32), 2)
+        return write_file(
+            tmp_path, "a.parquet", pa.table({"id": range(500_000), "vector": vectors})
+        )
+
+    with run_node(tmp_path) as (_, url), ThreadPoolExecutor(1) as pool:
+        table = vlake.connect(url).create_table("media", 2)
+        table.add_files([write_export(1)])
+        call = pool.submit(table.add_files, [write_export(2)], remove=["a.parquet"])
+        first_id = 10**9
+        while not wait([call], timeout=0.05).done:
+            table.upsert(create_rows(range(first_id, first_id := first_id + 200)))
+        assert call.result().row_count == 500_000

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 use vlake_api::{ListStoreFilesRequest, MAX_PATH_COUNT, Registration, StoreFile, StoreFileList};
 use vlake_catalog::{DataFile, Snapshot, canonicalize_registered_path, is_managed_path};
 use vlake_core::{Error, ErrorKind, Result};
@@ -22,6 +23,10 @@ const LOOKUP_CONCURRENCY: usize = 32;
 /// One listing reads this many bytes of registered files with another timestamp whole, and then only
 /// their footers. In a copy of a store, all files have another timestamp.
 const MAX_COMPARED_SIZE_BYTES: u64 = 1 << 30;
+/// The comparisons of one listing share this many permits. One takes a permit for each started
+/// `PERMIT_SIZE_BYTES` that it reads, but `READ_CONCURRENCY` large files always fit.
+const COMPARISON_PERMIT_COUNT: usize = 64;
+const PERMIT_SIZE_BYTES: u64 = 1 << 20;
 
 impl Node {
     /// Lists `prefix` if it is a file, and otherwise the `*.parquet` files below it that no table
@@ -156,6 +161,16 @@ impl Node {
         let paths: Vec<String> = objects.iter().map(|object| object.path.clone()).collect();
         let file_ids = head.find_latest_file_ids(&paths).await?;
         let (reader, compared_size_bytes) = (self.create_reader(head), AtomicU64::new(0));
+        let permits = Semaphore::new(COMPARISON_PERMIT_COUNT);
+        let compare_content = async |record: &DataFile, is_whole: bool| {
+            let max_count = (COMPARISON_PERMIT_COUNT / READ_CONCURRENCY) as u64;
+            let count = if is_whole { record.size_bytes.div_ceil(PERMIT_SIZE_BYTES) } else { 1 };
+            let _permits = permits.acquire_many(count.min(max_count) as u32).await;
+            is_unchanged(match is_whole {
+                true => reader.verify_file(record).await,
+                false => reader.verify_footer(record).await,
+            })
+        };
         let select_registration = async |index: usize| {
             let Some(file_id) = file_ids[index] else { return Ok(Registration::New) };
             let record = DataFile { index: None, ..head.get_file(file_id).await? };
@@ -163,7 +178,7 @@ impl Node {
             let has_same_size = record.size_bytes == size_bytes;
             if head.get_removed_files().contains(file_id) || removed_paths.contains(path) {
                 let is_removed =
-                    !is_named && has_same_size && is_unchanged(reader.verify_file(&record).await)?;
+                    !is_named && has_same_size && compare_content(&record, true).await?;
                 return Ok(if is_removed { Registration::Removed } else { Registration::New });
             }
             let reserve_bytes = || {
@@ -175,10 +190,7 @@ impl Node {
             };
             let is_registered = has_same_size
                 && (record.modified_at == Some(modified_at)
-                    || is_unchanged(match reserve_bytes() {
-                        true => reader.verify_file(&record).await,
-                        false => reader.verify_footer(&record).await,
-                    })?);
+                    || compare_content(&record, reserve_bytes()).await?);
             Ok::<_, Error>(if is_registered {
                 Registration::Registered
             } else {
@@ -186,7 +198,8 @@ impl Node {
             })
         };
         let registrations = stream::iter(0..objects.len()).map(select_registration);
-        let registrations: Vec<_> = registrations.buffered(READ_CONCURRENCY).try_collect().await?;
+        let registrations: Vec<_> =
+            registrations.buffered(COMPARISON_PERMIT_COUNT).try_collect().await?;
         let files = objects.into_iter().zip(registrations);
         Ok(files
             .map(|(object, registration)| describe_object(object, Some(registration)))

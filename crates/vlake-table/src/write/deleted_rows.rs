@@ -15,16 +15,17 @@ use vlake_catalog::{
     DataFile, DeletionVectors, IdFilter, IdHash, RowOrigins, RowPosition, Snapshot, hash_id,
 };
 use vlake_core::{Error, ErrorKind, FileId, Priority, Result, RowId, RowIdRef};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::Writer;
-use super::fingerprints::{Compared, Fingerprint};
+use super::fingerprints::{Compared, Fingerprint, combine_hashes};
 use super::hashed_rows::{Files, HashedRow, PartitionedRows, RowSelector};
 use super::replacement::{ReplacementPlan, explain_lost_file};
 use super::row_matching::{Group, Location, Match, Matcher, Side};
 
 /// The fingerprints of this many groups are in memory at a time.
 const COMPARED_GROUP_COUNT: usize = 4096;
+/// `ambiguous_hashes` may take half as much memory as a partition.
+const AMBIGUOUS_HASHES_PER_ROW: usize = 3;
 const FILE_PAGE_SIZE: FileId = 1024;
 
 /// The rows of the removed files, of the added ones, and of those outside the replacement.
@@ -41,6 +42,8 @@ struct Comparison<'a> {
     lost_files: BTreeMap<FileId, Arc<str>>,
     /// The added ids that only `lost_files` may have.
     ambiguous_ids: IdFilter,
+    /// See [`ReplacementPlan::ambiguous_hashes`].
+    ambiguous_hashes: Option<Vec<u64>>,
     /// Of `removed_files`. The partitions add the rows that tombstones hide.
     deleted_rows: DeletionVectors,
     origin_files: RangeInclusive<FileId>,
@@ -73,6 +76,7 @@ impl Writer {
             removed_files: &mut plan.removed_files,
             lost_files: BTreeMap::new(),
             ambiguous_ids: IdFilter::default(),
+            ambiguous_hashes: Some(Vec::new()),
             origin_files,
             partition_count,
         };
@@ -105,7 +109,8 @@ impl Writer {
                 return Err(Error::new(ErrorKind::TooLarge, message));
             }
         }
-        let Comparison { deleted_rows, ambiguous_ids, .. } = comparison;
+        let Comparison { deleted_rows, ambiguous_ids, ambiguous_hashes, .. } = comparison;
+        plan.ambiguous_hashes = ambiguous_hashes;
         plan.set_checked_snapshot(head, deleted_rows);
         if let Some(carried) = &mut plan.replacement.carried_deletes {
             carried.ambiguous_ids = ambiguous_ids;
@@ -140,15 +145,24 @@ impl<'a> Comparison<'a> {
         let has_lost_files = !self.lost_files.is_empty();
         let mut ambiguous_ids = take(&mut self.ambiguous_ids);
         let match_ids = move || {
+            let mut hashes = Vec::new();
             for (hash, _) in added.iter().filter(|_| has_lost_files) {
                 if find_rows(&removed, *hash).next().is_none() {
                     ambiguous_ids.insert_hash(*hash);
+                    hashes.push(hash[1]);
                 }
             }
-            (Matcher::match_ids(&removed, added, &shared_ids), ambiguous_ids)
+            hashes.sort_unstable();
+            (Matcher::match_ids(&removed, added, &shared_ids), ambiguous_ids, hashes)
         };
-        let mut matcher;
-        (matcher, self.ambiguous_ids) = compute.run(Priority::Background, match_ids).await;
+        let (mut matcher, hashes);
+        (matcher, self.ambiguous_ids, hashes) = compute.run(Priority::Background, match_ids).await;
+        let max_hash_count = self.writer.get_max_hashed_row_count() * AMBIGUOUS_HASHES_PER_ROW;
+        self.ambiguous_hashes.take_if(|all| all.len() + hashes.len() > max_hash_count);
+        if let Some(all) = &mut self.ambiguous_hashes {
+            // The partitions are in ascending order of `hash[1]`.
+            all.extend(hashes);
+        }
 
         for group in &mut matcher.undecided_groups {
             group.live.sort_by_key(|row| self.find_origin(*row));
@@ -351,19 +365,24 @@ impl<'a> Comparison<'a> {
             // The other program may have added or dropped columns, so those of one side do not count.
             let list_names = |side| {
                 let rows = group.iterate_rows().filter(|row| row.0 == side);
-                BTreeSet::from_iter(rows.flat_map(|row| fingerprints[&row].keys()))
+                BTreeSet::from_iter(rows.flat_map(|row| fingerprints[&row].keys().cloned()))
             };
             let names = &list_names(Side::Added) & &list_names(Side::Removed);
-            // A column that a row's file lacks is null.
-            let null_hash = xxh3_64(b"null");
-            let hash_values = |side, location| {
-                let (fingerprint, mut hasher) = (&fingerprints[&(side, location)], Xxh3::new());
-                for name in &names {
-                    hasher.update(&fingerprint.get(*name).unwrap_or(&null_hash).to_le_bytes());
+            let hash_normalized =
+                |side, row| combine_hashes(&fingerprints[&(side, row)], &names, |it| it.normalized);
+            let hash_exact =
+                |side, row| combine_hashes(&fingerprints[&(side, row)], &names, |it| it.exact);
+            let first_part_index = matcher.undecided_groups.len();
+            let mut result = matcher.split_group(group, hash_normalized);
+            // NaN differs from null only among added rows that have kept that difference.
+            for part in matcher.undecided_groups.split_off(first_part_index) {
+                let hashes = part.added.iter().map(|row| hash_exact(Side::Added, *row));
+                match BTreeSet::from_iter(hashes).len() {
+                    1 => matcher.undecided_groups.push(part),
+                    _ => result = result.and(matcher.split_group(part, hash_exact)),
                 }
-                hasher.digest()
-            };
-            if let Err(location) = matcher.split_group(group, hash_values) {
+            }
+            if let Err(location) = result {
                 return Err(self.create_ambiguity_error(location).await?);
             }
         }
@@ -374,9 +393,9 @@ impl<'a> Comparison<'a> {
         let file = &self.added_files[&index];
         let ids = self.writer.create_reader(self.head).read_ids(file, vec![row]).await?;
         Ok(Error::invalid_argument(format!(
-            "a row of {:?} has id {} and equals no row of remove, so it may be a new row or a changed \
-             copy of a deleted row with that id. First replace the files by copies without their \
-             deleted_rows, or add that row in a request of its own",
+            "a row of {:?} has id {} and equals no row of remove that lacks a copy, so it may be a \
+             new row or a changed copy of a deleted row with that id. First replace the files by \
+             copies without their deleted_rows, or add that row in a request of its own",
             file.path,
             RowIdRef::from(&ids[0])
         )))

@@ -1,19 +1,72 @@
 //! Hashes the vectors and the other columns of single rows, which tell rows with one id apart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use serde_json::value::RawValue;
 use vlake_api::MAX_COLUMN_COUNT;
 use vlake_catalog::{DataFile, Snapshot};
 use vlake_core::{Deadline, Error, Result};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::Writer;
 use super::file_change::MIN_CONCURRENT_FILE_COUNT;
 use crate::{ColumnBudgets, ColumnRead, Reader};
 
 /// The hash of each of a row's values, by the name of its column.
-pub(super) type Fingerprint = BTreeMap<Arc<str>, u64>;
+pub(super) type Fingerprint = BTreeMap<Arc<str>, ValueHash>;
+
+#[derive(Clone, Copy)]
+pub(super) struct ValueHash {
+    pub exact: u64,
+    /// With null for each NaN, as pandas writes it.
+    pub normalized: u64,
+}
+
+impl ValueHash {
+    fn from_bytes(bytes: &[u8]) -> Self {
+        let hash = xxh3_64(bytes);
+        Self { exact: hash, normalized: hash }
+    }
+
+    fn from_json(text: &str) -> Self {
+        let hash = Self::from_bytes(text.as_bytes());
+        match text.contains(NAN_TEXT) {
+            true => Self { normalized: xxh3_64(replace_nan(text).as_bytes()), ..hash },
+            false => hash,
+        }
+    }
+}
+
+const NAN_TEXT: &str = "\"NaN\"";
+
+/// Returns the canonical `text` of a value with null for each NaN.
+fn replace_nan(text: &str) -> String {
+    if let Ok(items) = serde_json::from_str::<Vec<&RawValue>>(text) {
+        let items = Vec::from_iter(items.iter().map(|item| replace_nan(item.get())));
+        return format!("[{}]", items.join(","));
+    }
+    if let Ok(fields) = serde_json::from_str::<BTreeMap<String, &RawValue>>(text) {
+        let fields = (fields.into_iter().map(|(name, value)| (name, replace_nan(value.get()))))
+            .filter(|(_, value)| value != "null")
+            .map(|(name, value)| format!("{}:{value}", serde_json::Value::from(name)));
+        return format!("{{{}}}", Vec::from_iter(fields).join(","));
+    }
+    if text == NAN_TEXT { "null" } else { text }.to_owned()
+}
+
+/// Combines the hashes of the columns in `names`. A column that the row's file lacks is null.
+pub(super) fn combine_hashes(
+    fingerprint: &Fingerprint,
+    names: &BTreeSet<Arc<str>>,
+    select_hash: fn(ValueHash) -> u64,
+) -> u64 {
+    let (null_hash, mut hasher) = (ValueHash::from_bytes(b"null"), Xxh3::new());
+    for name in names {
+        hasher.update(&select_hash(*fingerprint.get(name).unwrap_or(&null_hash)).to_le_bytes());
+    }
+    hasher.digest()
+}
 
 #[derive(Clone, Copy)]
 pub(super) enum Compared {
@@ -62,7 +115,8 @@ impl Writer {
                 let (name, vectors) =
                     (Arc::<str>::from(&**vector_column), reader.read_vectors(file, rows).await?);
                 for (fingerprint, vector) in fingerprints.iter_mut().zip(vectors) {
-                    fingerprint.insert(name.clone(), xxh3_64(bytemuck::cast_slice(&vector)));
+                    fingerprint
+                        .insert(name.clone(), ValueHash::from_bytes(bytemuck::cast_slice(&vector)));
                 }
             }
             for names in names.chunks(MAX_COLUMN_COUNT) {
@@ -94,12 +148,12 @@ impl Writer {
         let names = Vec::from_iter(names.iter().map(|name| Arc::<str>::from(&**name)));
         for (fingerprint, row) in fingerprints.iter_mut().zip(rows) {
             // As text, because a parsed number may be rounded.
-            let values: BTreeMap<String, &serde_json::value::RawValue> =
-                serde_json::from_str(row.get_text()).map_err(|error| {
+            let values: BTreeMap<String, &RawValue> = serde_json::from_str(row.get_text())
+                .map_err(|error| {
                     Error::internal("column values are not JSON").with_source(error)
                 })?;
             let hash_value =
-                |name: &Arc<str>| (name.clone(), xxh3_64(values[&**name].get().as_bytes()));
+                |name: &Arc<str>| (name.clone(), ValueHash::from_json(values[&**name].get()));
             fingerprint.extend(names.iter().map(hash_value));
         }
         Ok(())

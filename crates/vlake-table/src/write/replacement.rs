@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
 use vlake_catalog::{
     CarriedDeletes, DataFile, DeletionVectors, FileSet, IdFilter, Operation, RemovedFile,
-    Replacement, Snapshot,
+    Replacement, Snapshot, hash_id,
 };
 use vlake_core::{Error, FileId, Result, RowId};
 
@@ -30,6 +30,9 @@ pub(super) struct ReplacementPlan {
     pub replacement: Replacement,
     /// The rows of `removed_files` whose deletes the replacement carries over.
     carried_rows: DeletionVectors,
+    /// The second half of the hash of each id in `ambiguous_ids`, sorted. It rules out that filter's false
+    /// positives without a read. `None` if it exceeds the memory limit.
+    pub ambiguous_hashes: Option<Vec<u64>>,
     repeated_comparison_count: usize,
 }
 
@@ -52,6 +55,7 @@ impl ReplacementPlan {
             removed_files,
             replacement,
             carried_rows: DeletionVectors::new(),
+            ambiguous_hashes: None,
             repeated_comparison_count: 0,
         }
     }
@@ -119,7 +123,11 @@ impl Writer {
         if let Some(file_id) = plan.removed_files.keys().next() {
             carried.ids.extend(head.list_deleted_ids(carried.checked_snapshot, *file_id));
         }
-        if carried.ambiguous_ids.may_contain_any(carried.ids.iter()) {
+        let may_be_ambiguous = |id: &&RowId| {
+            let hashes = plan.ambiguous_hashes.as_ref();
+            hashes.is_none_or(|hashes| hashes.binary_search(&hash_id((*id).into())[1]).is_ok())
+        };
+        if carried.ambiguous_ids.may_contain_any(carried.ids.iter().filter(may_be_ambiguous)) {
             plan.repeated_comparison_count += 1;
             if plan.repeated_comparison_count > MAX_REPEATED_COMPARISON_COUNT {
                 return Err(Error::unavailable(

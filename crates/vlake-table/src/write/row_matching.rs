@@ -104,8 +104,8 @@ impl Matcher {
         self.matches.extend(group.added.iter().copied().zip(matches));
     }
 
-    /// Divides `group` into those with equal fingerprints. Fails with an added row that equals no removed
-    /// one, if it may be a changed copy of a deleted row.
+    /// Divides `group` into those with equal fingerprints. If a deleted row has no copy, it fails with
+    /// an added row that may be a changed one: it equals no removed row, or is a surplus copy of one.
     pub fn split_group(
         &mut self,
         group: Group,
@@ -128,7 +128,9 @@ impl Matcher {
         }
         let lacks_deleted_row =
             |part: &Group| !part.deleted.is_empty() && part.added.len() < part.count_removed_rows();
-        if let Some(row) = changed.added.first().filter(|_| parts.values().any(lacks_deleted_row)) {
+        let surplus_row = (std::iter::once(&changed).chain(parts.values()))
+            .find_map(|part| part.added.get(part.count_removed_rows()));
+        if let Some(row) = surplus_row.filter(|_| parts.values().any(lacks_deleted_row)) {
             return Err(*row);
         }
         let has_no_copy =
@@ -194,5 +196,7 @@ mod tests {
         assert_eq!(match_rows(&[20, 30], &[20], &[10]), None);
         assert_eq!(match_rows(&[30, 40], &[], &[10]), None);
         assert_eq!(match_rows(&[13], &[12], &[11]), None);
+        assert_eq!(match_rows(&[12, 12], &[12], &[11]), None);
+        assert_eq!(match_rows(&[20, 20], &[20], &[10]), None);
     }
 }

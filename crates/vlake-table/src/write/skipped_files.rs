@@ -1,21 +1,38 @@
 //! A replacement leaves out the unchanged removed files of an added directory, as the inputs of a
 //! compaction. An export or a rollback leaves the same directory, so the rows must confirm it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use futures::StreamExt;
+use roaring::RoaringBitmap;
 use vlake_catalog::{DataFile, DeletionVectors, Snapshot};
 use vlake_core::{Error, FileId, Result, RowIdRef};
 
 use super::Writer;
 use super::file_change::FileChange;
-use super::fingerprints::Compared;
+use super::fingerprints::{Compared, combine_hashes};
 use super::hashed_rows::{Files, HashedRow, PartitionedRows, RowSelector};
 use super::replacement::ReplacementPlan;
 
 const FINGERPRINT_ROW_COUNT: usize = 4096;
+
+/// What the key of a row covers besides its id and its Hive partitions.
+#[derive(Clone, Default)]
+struct KeyScope {
+    /// With these columns, it covers the vector too.
+    column_names: Option<BTreeSet<Arc<str>>>,
+    /// Leaves out the rows whose truncated id key it lacks.
+    selected_ids: Option<Arc<RoaringBitmap>>,
+}
+
+struct KeyComparison {
+    /// The first removed file that is lost, or has a live row that the added files lack.
+    unmatched_path: Option<Arc<str>>,
+    /// The truncated keys that several removed files have.
+    repeated_keys: RoaringBitmap,
+}
 
 impl Writer {
     /// Fails unless the added files hold the live rows of the removed files in `skipped_paths`. If an
@@ -37,71 +54,100 @@ impl Writer {
             let reason = "no file of the table, as after the rollback of an export";
             return Err(create_skipped_file_error(path, reason));
         }
-        // Ids suffice only if every removed row has a successor. Otherwise an added id may be another file's.
-        if self.find_unmatched_file(head, plan, false, |_| true).await?.is_none() {
-            let adds_no_row = plan.files.iter().all(|file| file.row_count == 0);
-            return match earlier_paths.first().filter(|_| adds_no_row) {
-                Some(path) => Err(create_skipped_file_error(path, "the call adds no other row")),
-                None => Ok(()),
-            };
+        // An id suffices only if every removed row has a successor, and no other removed file has that id.
+        // Otherwise the added row may succeed another file's.
+        let ids = self.compare_keys(head, plan, &plan.removed_files, &KeyScope::default()).await?;
+        let has_all_ids = ids.unmatched_path.is_none();
+        if let Some(path) = earlier_paths.first()
+            && has_all_ids
+            && plan.files.iter().all(|file| file.row_count == 0)
+        {
+            return Err(create_skipped_file_error(path, "the call adds no other row"));
         }
-        let is_skipped = |path: &str| skipped_paths.contains(path) || !earlier_paths.is_empty();
-        let Some(path) = self.find_unmatched_file(head, plan, true, is_skipped).await? else {
+        if has_all_ids && ids.repeated_keys.is_empty() {
+            return Ok(());
+        }
+        let mut files = plan.removed_files.clone();
+        files.retain(|_, file| skipped_paths.contains(&*file.path) || !earlier_paths.is_empty());
+        let scope = KeyScope {
+            column_names: Some(self.list_column_names(head, &files).await?),
+            selected_ids: has_all_ids.then(|| Arc::new(ids.repeated_keys)),
+        };
+        let Some(path) = self.compare_keys(head, plan, &files, &scope).await?.unmatched_path else {
             return Ok(());
         };
         let skipped_path = skipped_paths.get(&*path).or(earlier_paths.first());
-        let skipped_path = skipped_path.expect("is_skipped has selected the file");
+        let skipped_path = skipped_path.expect("files has only skipped ones otherwise");
         let reason = format!("the other added files may lack rows of {path:?}");
         Err(create_skipped_file_error(skipped_path, &reason))
     }
 
-    /// The path of the first selected removed file that is lost, or has a live row that the added files lack.
-    async fn find_unmatched_file(
+    async fn list_column_names(
+        &self,
+        head: &Snapshot,
+        files: &Files,
+    ) -> Result<BTreeSet<Arc<str>>> {
+        let (reader, mut names) = (self.create_reader(head), BTreeSet::new());
+        for file in files.values() {
+            match reader.list_columns(file).await {
+                // `compare_keys` reports the file.
+                Err(error) if error.is_damage() => {}
+                columns => names.extend(columns?.iter().map(|it| Arc::<str>::from(&*it.name))),
+            }
+        }
+        Ok(names)
+    }
+
+    /// Looks for the live rows of `removed_files` in the added files of `plan`.
+    async fn compare_keys(
         &self,
         head: &Snapshot,
         plan: &ReplacementPlan,
-        compares_vectors: bool,
-        is_selected: impl Fn(&str) -> bool,
-    ) -> Result<Option<Arc<str>>> {
+        removed_files: &Files,
+        scope: &KeyScope,
+    ) -> Result<KeyComparison> {
         let added_files: Files = (0..).zip(plan.files.clone()).collect();
-        let mut removed_files = plan.removed_files.clone();
-        removed_files.retain(|_, file| is_selected(&file.path));
         let count = self.count_partitions(added_files.values().chain(removed_files.values()));
         let [mut added, mut removed] = [(); 2].map(|()| PartitionedRows::new(self, head, count));
-        let damage = self.read_row_keys(head, &added_files, None, compares_vectors, &mut added);
+        let damage = self.read_row_keys(head, &added_files, None, scope, &mut added);
         if let Some((_, error)) = damage.await? {
             return Err(error);
         }
         let vectors = Some(plan.read_deletion_vectors(head).await?);
-        let damage =
-            self.read_row_keys(head, &removed_files, vectors, compares_vectors, &mut removed);
+        let damage = self.read_row_keys(head, removed_files, vectors, scope, &mut removed);
         let mut first_file_id = damage.await?.map(|(file_id, _)| file_id);
+        let (mut repeated_keys, mut previous) = (RoaringBitmap::new(), None);
         for _ in 0..count {
             let mut added = added.read_partition(|_| true).await?.into_iter().peekable();
             for (key, (file_id, _), _) in removed.read_partition(|_| true).await? {
+                if previous.replace((key, file_id)).is_some_and(|it| it.0 == key && it.1 != file_id)
+                {
+                    repeated_keys.insert(truncate_key(key[1]));
+                }
                 while added.next_if(|row| row.0 < key).is_some() {}
                 if added.next_if(|row| row.0 == key).is_none() {
                     first_file_id = Some(first_file_id.map_or(file_id, |first| first.min(file_id)));
                 }
             }
         }
-        Ok(first_file_id.map(|file_id| removed_files[&file_id].path.clone()))
+        let unmatched_path = first_file_id.map(|file_id| removed_files[&file_id].path.clone());
+        Ok(KeyComparison { unmatched_path, repeated_keys })
     }
 
     /// Hashes the id of each row with the Hive partitions of its file, because ids may repeat across
-    /// partitions, and with its vector if `includes_vectors`. With `deletion_vectors`, it takes only the
+    /// partitions, and with the values in `scope`. With `deletion_vectors`, it takes only the
     /// live rows. It stops at the first damaged file, and returns that with its error.
     async fn read_row_keys(
         &self,
         head: &Snapshot,
         files: &Files,
         deletion_vectors: Option<DeletionVectors>,
-        includes_vectors: bool,
+        scope: &KeyScope,
         output: &mut PartitionedRows<'_>,
     ) -> Result<Option<(FileId, Error)>> {
         let hashers: BTreeMap<FileId, DefaultHasher> =
             files.iter().map(|(file_id, file)| (*file_id, hash_partitions(&file.path))).collect();
-        let snapshot = head.clone();
+        let (snapshot, selected_ids) = (head.clone(), scope.selected_ids.clone());
         let select: RowSelector = Arc::new(move |(file_id, row), id| {
             let (id, mut hasher) = (RowIdRef::from(id), hashers[&file_id].clone());
             let is_deleted = deletion_vectors.as_ref().is_some_and(|vectors| {
@@ -109,15 +155,18 @@ impl Writer {
                     || snapshot.is_hidden(id, file_id, row)
             });
             id.hash(&mut hasher);
-            (!is_deleted).then(|| ([0, hasher.finish()], (file_id, row), false))
+            let key = hasher.finish();
+            let is_selected =
+                selected_ids.as_ref().is_none_or(|ids| ids.contains(truncate_key(key)));
+            (is_selected && !is_deleted).then_some(([0, key], (file_id, row), false))
         });
         let (mut pieces, mut damage) = (self.stream_hashed_rows(head, files.clone(), select), None);
         while let Some(((file_id, _), keys)) = pieces.next().await {
-            let keys = match keys {
-                Ok(keys) if includes_vectors => {
-                    self.hash_vectors(head, &files[&file_id], keys).await
+            let keys = match (keys, &scope.column_names) {
+                (Ok(keys), Some(names)) => {
+                    self.hash_values(head, &files[&file_id], names, keys).await
                 }
-                keys => keys,
+                (keys, _) => keys,
             };
             match keys {
                 Err(error) if error.is_damage() => {
@@ -131,22 +180,30 @@ impl Writer {
         Ok(damage)
     }
 
-    /// Adds each row's vector to its key.
-    async fn hash_vectors(
+    /// Adds each row's vector and its columns in `names` to its key.
+    async fn hash_values(
         &self,
         head: &Snapshot,
         file: &DataFile,
+        names: &BTreeSet<Arc<str>>,
         mut keys: Vec<HashedRow>,
     ) -> Result<Vec<HashedRow>> {
         for keys in keys.chunks_mut(FINGERPRINT_ROW_COUNT) {
             let rows = Vec::from_iter(keys.iter().map(|(_, (_, row), _)| *row));
-            let fingerprints = self.read_fingerprints(head, file, &rows, Compared::Vector).await?;
-            for ((key, _, _), fingerprint) in keys.iter_mut().zip(fingerprints) {
-                fingerprint.into_values().for_each(|hash| key[1] ^= hash);
+            let vectors = self.read_fingerprints(head, file, &rows, Compared::Vector).await?;
+            let columns = self.read_fingerprints(head, file, &rows, Compared::OtherColumns).await?;
+            for (((key, _, _), vector), columns) in keys.iter_mut().zip(vectors).zip(columns) {
+                vector.into_values().for_each(|hash| key[1] ^= hash.exact);
+                key[1] ^= combine_hashes(&columns, names, |hash| hash.normalized);
             }
         }
         Ok(keys)
     }
+}
+
+/// Keeps 24 bits, so a set of them takes at most 2 MiB.
+fn truncate_key(key: u64) -> u32 {
+    (key >> 40) as u32
 }
 
 fn hash_partitions(path: &str) -> DefaultHasher {
