@@ -7,7 +7,7 @@
 **Cause.** The purge asked the members of its node's cluster. A standalone node wrote no heartbeat, and reads the log of an idle table once a minute. A purge through a
 standalone node did not ask the cluster either.
 
-**Fix.** A standalone node rewrites a record in the store every 5 s, with the purges whose rows it has evicted. One index node writes such a record for the cluster.
+**Fix.** A standalone node rewrites a record in the store every 5 s, with the purges whose rows it has evicted. One member writes such a record for the cluster.
 The phase `caches` lasts until the record of every live node has the purge. As with a member, a node that is silent for 20 s is not waited for.
 
 **Cost.** A purge beside a standalone node takes up to a minute longer. Each such node puts one object every 5 s, and follows the logs of all tables. One that

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use futures::future;
 use parking_lot::Mutex;
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_catalog::{Catalog, Snapshot};
 use vlake_cluster::{
     Address, Cluster, ClusterOptions, EvictionOwner, EvictionRecord, Role, list_live_nodes,
@@ -25,6 +25,9 @@ pub(crate) struct Evictions {
     pub owner: EvictionOwner,
     pub options: ClusterOptions,
 }
+
+/// Attempts per `heartbeat_interval` at the evictions that are due when a node starts.
+const INITIAL_ATTEMPT_COUNT: u32 = 20;
 
 /// As in [`EvictionRecord::purges`].
 type Purges = Mutex<BTreeMap<u128, SnapshotId>>;
@@ -45,19 +48,39 @@ impl Evictions {
 
     /// Never returns. A table that is slow to open must not make the node look dead.
     pub async fn publish_records(self) {
-        let purges = Purges::default();
-        let evict = async {
-            let mut heads = BTreeMap::new();
-            loop {
-                if self.is_publisher()
-                    && let Err(error) = self.evict_tables(&mut heads, &purges).await
-                {
-                    tracing::debug!(%error, "cannot list the tables for evictions");
-                }
-                sleep(self.options.heartbeat_interval).await;
+        let (purges, update) = (Purges::default(), Notify::new());
+        future::join(self.run_evictions(&purges, &update), self.write_records(&purges, &update))
+            .await;
+    }
+
+    /// Notifies `update` after the first complete round or one interval, and then when `purges` change.
+    async fn run_evictions(&self, purges: &Purges, update: &Notify) {
+        let interval = self.options.heartbeat_interval;
+        let (mut heads, mut notified_purges) = (BTreeMap::new(), None);
+        let initial_deadline = Instant::now() + interval;
+        loop {
+            let result = if self.is_publisher() {
+                self.evict_tables(&mut heads, purges).await
+            } else {
+                heads.clear();
+                purges.lock().clear();
+                Ok(false)
+            };
+            if let Err(error) = &result {
+                tracing::debug!(%error, "cannot list the tables for evictions");
             }
-        };
-        future::join(evict, self.write_records(&purges)).await;
+            let is_initial = notified_purges.is_none() && Instant::now() < initial_deadline;
+            if is_initial && !result.unwrap_or(false) {
+                sleep(interval / INITIAL_ATTEMPT_COUNT).await;
+                continue;
+            }
+            let current_purges = Some(purges.lock().clone());
+            if notified_purges != current_purges {
+                notified_purges = current_purges;
+                update.notify_one();
+            }
+            sleep(interval).await;
+        }
     }
 
     pub async fn delete_standalone_record(&self) {
@@ -68,20 +91,21 @@ impl Evictions {
         }
     }
 
-    /// One index node speaks for the cluster.
+    /// One member speaks for the cluster: an index node if there is one.
     fn is_publisher(&self) -> bool {
         let view = self.cluster.get_view();
-        let leader = view.select_leader(Role::Index, 0);
+        let roles = [Role::Index, Role::Query, Role::Ingest];
+        let leader = roles.into_iter().find_map(|role| view.select_leader(role, 0));
         self.owner != EvictionOwner::Cluster
             || leader.is_some_and(|it| it.address == *self.cluster.get_address())
     }
 
-    /// The receivers in `heads` make the tables poll their logs.
+    /// The receivers in `heads` make the tables poll their logs. Returns whether all evictions are complete.
     async fn evict_tables(
         &self,
         heads: &mut BTreeMap<String, watch::Receiver<Option<Snapshot>>>,
         purges: &Purges,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         for name in self.catalog.list_known_tables().await? {
             if !heads.contains_key(&name)
                 && let Ok(table) = self.catalog.open_log(&name).await
@@ -89,28 +113,35 @@ impl Evictions {
                 heads.insert(name, table.watch_head());
             }
         }
-        let mut table_uuids = Vec::new();
+        let (mut table_uuids, mut is_complete) = (Vec::new(), true);
         for receiver in heads.values() {
             let Some(head) = receiver.borrow().clone() else { continue };
             let Some(purge) = head.get_collected_purge() else { continue };
             table_uuids.push(head.get_uuid());
-            let is_evicted = purges.lock().get(&head.get_uuid()) >= Some(&purge.snapshot);
-            if !is_evicted && self.query_engine.evict_purged_rows(&head).await.is_empty() {
+            if purges.lock().get(&head.get_uuid()) >= Some(&purge.snapshot) {
+                continue;
+            }
+            if self.query_engine.evict_purged_rows(&head).await.is_empty() {
                 purges.lock().insert(head.get_uuid(), purge.snapshot);
+            } else {
+                is_complete = false;
             }
         }
         table_uuids.sort_unstable();
         purges.lock().retain(|uuid, _| table_uuids.binary_search(uuid).is_ok());
-        Ok(())
+        Ok(is_complete)
     }
 
-    async fn write_records(&self, purges: &Purges) {
+    /// Even the first record waits for `update`. Without the purges from before the node's start, it
+    /// would reopen them, for `heartbeat_timeout` if the node is killed.
+    async fn write_records(&self, purges: &Purges, update: &Notify) {
         let is_standalone = self.owner != EvictionOwner::Cluster;
         if is_standalone {
             // This deletes the records of killed nodes from a store that has no cluster.
             list_live_nodes(&*self.store, self.options.heartbeat_timeout).await.ok();
         }
         loop {
+            timeout(self.options.heartbeat_interval, update.notified()).await.ok();
             let address = self.cluster.get_address().clone();
             let record = EvictionRecord { address, purges: purges.lock().clone() };
             if (is_standalone || !record.purges.is_empty() && self.is_publisher())
@@ -118,7 +149,6 @@ impl Evictions {
             {
                 tracing::debug!(%error, "cannot write the eviction record");
             }
-            sleep(self.options.heartbeat_interval).await;
         }
     }
 }

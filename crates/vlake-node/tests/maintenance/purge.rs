@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{PurgePhase, PurgeRequest, RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::RowId;
@@ -165,5 +165,49 @@ async fn purge_waits_for_each_live_node_on_either_side_and_not_for_a_dead_one() 
         timeout(2 * RETENTION, node.node.purge_table(TABLE, WAIT)).await.unwrap().unwrap();
         reader.node.stop().await;
         node.node.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_ends_and_stays_done_while_short_lived_standalone_nodes_start() {
+    for is_killed in [false, true] {
+        let node = TestNode::start(&Role::ALL).await;
+        node.append_rows(0..10).await;
+        node.delete_rows(7..8).await;
+        node.node.purge_table(TABLE, PurgeRequest::default()).await.unwrap();
+        sleep(RETENTION - Duration::from_secs(10)).await;
+        let (deadline, mut done_count) = (Instant::now() + RETENTION, 0);
+        for seed in 10.. {
+            let job_store = node.store.create_handle();
+            let job = job_store.start_node_with(&Role::ALL, seed, true).await;
+            for _ in 0..8 {
+                sleep(Duration::from_millis(500)).await;
+                let status = node.node.get_purge_status(TABLE).await.unwrap();
+                assert!(done_count == 0 || status.phase == PurgePhase::Done, "{status:?}");
+                done_count += u32::from(status.phase == PurgePhase::Done);
+            }
+            // The record of a killed node stays in the store.
+            job_store.0.set_outage(is_killed);
+            job.node.stop().await;
+            if done_count > 50 {
+                break;
+            }
+            assert!(Instant::now() < deadline, "the purge does not end, is_killed={is_killed}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_is_done_on_a_standalone_node_beside_a_cluster_without_an_index_node() {
+    for role in [Role::Query, Role::Ingest] {
+        let store = TestStore::new();
+        let node = store.start_node_with(&Role::ALL, 2, true).await;
+        node.create_table(TABLE).await;
+        node.append_rows(0..10).await;
+        node.delete_rows(7..8).await;
+        node.node.purge_table(TABLE, WAIT).await.unwrap();
+        let _member = store.start_node(&[role], 3).await;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(node.node.get_purge_status(TABLE).await.unwrap().phase, PurgePhase::Done);
     }
 }
