@@ -54,6 +54,16 @@ five to ten times more runnable threads than cores, so only their ratios mean so
 With a fifth of the searches cross-modal, that is 1.7 times the CPU time. Wide tables pay more. On 200,000 x 768, a search like the rows scans 46,000 rows instead of 25,000. A cross-modal one scans all instead of 84,000, and
 refines 26,000 instead of 2,300 until a rebuild has learned its offset.
 
+A node whose index does not fit in its memory also pays with store reads and refusals. An independent tester (a model) measured that on a query node of 512 MiB without a disk cache, with S3's latency:
+
+| Cross-modal searches | `081f52b` | With the fix |
+| --- | --- | --- |
+| 200,000 x 768: scanned rows; awaited store reads | 16,000; 1 | 177,000 to 198,000; 18 to 20 |
+| 500,000 x 768, one client: median | 0.34 s | 1.4 to 1.6 s |
+| The same, four clients: searches that miss the deadline and get 429 | None | 29 of 40, and 18 of 24 |
+
+The fix stays, because a refusal is better than a wrong answer.
+
 **What remains.** A search still opens only 4,096 clusters unless its results come from the later ones. With 25,000 small clusters, which stand for 50 million rows, the reported queries have 0.953.
 Opening all would make each cross-modal search scan about half of a table of any size. A cheaper fix needs a description of each cluster's unusual rows, and so a new index format.
 

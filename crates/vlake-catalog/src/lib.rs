@@ -51,6 +51,7 @@ mod purges;
 mod reachability;
 mod removals;
 mod replacement;
+mod replay_queue;
 mod restore;
 mod snapshot;
 mod state;

@@ -24,6 +24,8 @@ use crate::objects::{Objects, REQUEST_CONCURRENCY};
 use crate::peers::Peers;
 use crate::polling::PollSchedule;
 use crate::probe::Prober;
+use crate::replay_queue::ReplayQueue;
+use crate::tombstones::Tombstones;
 use crate::{CatalogOptions, Snapshot};
 
 /// The most replayed snapshots that stay in memory for pinned queries.
@@ -51,8 +53,7 @@ pub(crate) struct TableInner {
     pub expiry_reading: tokio::sync::Mutex<Option<ExpiryReading>>,
     /// The least recently used is first.
     old_snapshots: Mutex<VecDeque<Snapshot>>,
-    /// A replay holds all tombstones of its snapshot, whose size is unknown before, so one runs at a time.
-    replay_lock: tokio::sync::Mutex<()>,
+    replay_queue: ReplayQueue,
     old_snapshot_read_at: Mutex<Instant>,
     pub is_polling: AtomicBool,
     pub poll_schedule: PollSchedule,
@@ -75,6 +76,7 @@ impl Table {
             backup_record: Arc::default(),
             copy_progress: Arc::default(),
         };
+        let replay_queue = ReplayQueue::new(log.objects.options.cache_size_bytes);
         let inner = TableInner {
             peers: cluster.map(|cluster| Peers::new(cluster, name)),
             head: HeadCache::new(log.clone()),
@@ -86,7 +88,7 @@ impl Table {
             dropped_keys: DroppedKeys::default().into(),
             expiry_reading: None.into(),
             old_snapshots: Mutex::default(),
-            replay_lock: Default::default(),
+            replay_queue,
             old_snapshot_read_at: Instant::now().into(),
             is_polling: false.into(),
             poll_schedule: PollSchedule::default(),
@@ -132,7 +134,7 @@ impl Table {
         let table_count = objects.table_count.load(Ordering::Relaxed).max(1);
         let mut old_snapshots = self.inner.old_snapshots.lock();
         let exceeds_share = kept_count < objects.options.recent_snapshot_count
-            || sum_tombstone_bytes(&old_snapshots) > objects.options.cache_size_bytes / table_count;
+            || exceeds_size(&old_snapshots, objects.options.cache_size_bytes / table_count);
         if exceeds_share && self.inner.old_snapshot_read_at.lock().elapsed() > HISTORY_RELEASE_DELAY
         {
             let evicted = std::mem::take(&mut *old_snapshots);
@@ -175,10 +177,20 @@ impl Table {
         }
         // A replay that has begun outlives a caller whose deadline passes, so that a later one finds its result.
         let (table, (sender, snapshot)) = (self.clone(), oneshot::channel());
+        let head_size_bytes = head.get_tombstone_size_bytes();
         self.get_environment().spawn(async move {
-            let _guard = table.inner.replay_lock.lock().await;
-            if !sender.is_closed() {
-                sender.send(table.replay_snapshot(id).await).ok();
+            let queue = &table.inner.replay_queue;
+            let _guard = queue.lock_snapshot(id).await;
+            let replay = async || match sender.is_closed() {
+                true => None,
+                false => Some(table.replay_snapshot(id).await),
+            };
+            let result = match table.find_old_snapshot(id) {
+                Some(snapshot) => Some(Ok(snapshot)),
+                None => queue.run_replay(head_size_bytes, replay()).await,
+            };
+            if let Some(result) = result {
+                sender.send(result).ok();
             }
         });
         snapshot.await.unwrap_or_else(|_| Err(Error::unavailable("node is shutting down")))
@@ -193,9 +205,6 @@ impl Table {
     }
 
     async fn replay_snapshot(&self, id: SnapshotId) -> Result<Snapshot> {
-        if let Some(snapshot) = self.find_old_snapshot(id) {
-            return Ok(snapshot);
-        }
         let TableInner { log, old_snapshots, .. } = &*self.inner;
         // A replay from a cached snapshot also shares its tombstones' memory.
         let nearest = (old_snapshots.lock().iter())
@@ -209,8 +218,7 @@ impl Table {
         let (mut snapshots, mut evicted) = (old_snapshots.lock(), Vec::new());
         snapshots.push_back(snapshot.clone());
         while snapshots.len() > OLD_SNAPSHOT_COUNT
-            || snapshots.len() > 1
-                && sum_tombstone_bytes(&snapshots) > log.objects.options.cache_size_bytes
+            || snapshots.len() > 1 && exceeds_size(&snapshots, log.objects.options.cache_size_bytes)
         {
             evicted.extend(snapshots.pop_front());
         }
@@ -260,9 +268,11 @@ impl Table {
     }
 }
 
-/// Counts shared tombstones once for each snapshot.
-fn sum_tombstone_bytes(snapshots: &VecDeque<Snapshot>) -> usize {
-    snapshots.iter().map(Snapshot::get_tombstone_size_bytes).sum()
+/// Whether the tombstones of `snapshots` exceed `max_size_bytes`. The first sum is a cheap upper bound.
+fn exceeds_size(snapshots: &VecDeque<Snapshot>, max_size_bytes: usize) -> bool {
+    let sets = || snapshots.iter().map(|snapshot| &snapshot.get_state().tombstones);
+    sets().map(Tombstones::get_size_bytes).sum::<usize>() > max_size_bytes
+        && Tombstones::measure_distinct_bytes(sets()) > max_size_bytes
 }
 
 fn check_retained(head: &Snapshot, id: SnapshotId) -> Result<()> {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use hashbrown::HashTable;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId, RowIdRef, SnapshotId};
 
@@ -166,6 +166,23 @@ impl Tombstones {
 
     pub fn get_size_bytes(&self) -> usize {
         self.layers.iter().map(|layer| layer.batch_size_bytes + layer.get_table_size_bytes()).sum()
+    }
+
+    /// The memory of all `sets`, in which shared ids and hash tables count once.
+    pub fn measure_distinct_bytes<'a>(sets: impl Iterator<Item = &'a Self>) -> usize {
+        let (mut seen_layers, mut seen_ids) = (FxHashSet::default(), FxHashSet::default());
+        let mut size_bytes = 0;
+        for layer in sets.flat_map(|set| &set.layers) {
+            if seen_layers.insert(Arc::as_ptr(layer)) {
+                let measure = |batch: &TombstoneBatch| match seen_ids.insert(batch.ids.as_ptr()) {
+                    true => measure_batch(batch),
+                    false => size_of_val(batch),
+                };
+                size_bytes += layer.batches.iter().map(measure).sum::<usize>();
+                size_bytes += layer.get_table_size_bytes();
+            }
+        }
+        size_bytes
     }
 
     /// The memory that `self` holds and `next`, the tombstones of a later snapshot, does not share.

@@ -21,7 +21,7 @@ pub struct MemoryBudget {
 /// Returns its bytes to the budget when dropped.
 #[derive(Debug)]
 pub struct Reservation {
-    _permit: OwnedSemaphorePermit,
+    permit: OwnedSemaphorePermit,
 }
 
 impl MemoryBudget {
@@ -40,6 +40,16 @@ impl MemoryBudget {
     /// The most that one request can reserve.
     pub fn get_capacity_bytes(&self) -> usize {
         self.capacity_bytes
+    }
+
+    /// The same budget for a request that holds `reservations`, which may be of any budgets. Its
+    /// capacity excludes them, so that the request never waits for its own memory.
+    #[must_use]
+    pub fn exclude_reservations(&self, reservations: &[Reservation]) -> Self {
+        let permits = reservations.iter().map(|reservation| &reservation.permit);
+        let permits = permits.filter(|permit| Arc::ptr_eq(permit.semaphore(), &self.semaphore));
+        let held_bytes = permits.map(|permit| permit.num_permits() * BYTES_PER_PERMIT).sum();
+        Self { capacity_bytes: self.capacity_bytes.saturating_sub(held_bytes), ..self.clone() }
     }
 
     /// Whether a request waits for memory. The holder of a reservation can then give it up.
@@ -65,7 +75,7 @@ impl MemoryBudget {
             self.find_small_share(size_bytes).and_then(|share| share.try_reserve(size_bytes));
         small_reservation.or_else(|| {
             let permit = self.semaphore.clone().try_acquire_many_owned(count_permits(size_bytes));
-            Some(Reservation { _permit: permit.ok()? })
+            Some(Reservation { permit: permit.ok()? })
         })
     }
 
@@ -92,7 +102,7 @@ impl MemoryBudget {
         let permit_count = count_permits(size_bytes.min(self.capacity_bytes));
         let _waiter = Waiter::new(&self.waiter_count);
         let permit = self.semaphore.clone().acquire_many_owned(permit_count).await;
-        Reservation { _permit: permit.expect("the semaphore is never closed") }
+        Reservation { permit: permit.expect("the semaphore is never closed") }
     }
 }
 
@@ -123,6 +133,15 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn capacity_without_held_reservations_is_available_at_once() {
+        let [budget, other_budget] = [(); 2].map(|()| MemoryBudget::new(64 << 10));
+        let held = [budget.reserve((40 << 10) - 1).await, other_budget.reserve(8 << 10).await];
+        let remainder = budget.exclude_reservations(&held);
+        assert_eq!(remainder.get_capacity_bytes(), 24 << 10);
+        assert!(remainder.reserve(64 << 10).now_or_never().is_some());
+    }
 
     #[tokio::test]
     async fn small_request_waits_neither_for_a_large_holder_nor_for_a_large_waiter() {

@@ -90,7 +90,7 @@ impl Node {
         let mut reservations =
             self.reserve_rows(size_bytes, deadline.limit_to(MAX_MEMORY_WAIT)).await?;
         let GetOutput { response, reservation, found_rows } =
-            self.shared.query_engine.get_rows(table, request, deadline).await?;
+            self.shared.query_engine.get_rows(table, request, deadline, &reservations).await?;
         reservations.extend(reservation);
         Ok((response, reservations, found_rows))
     }

@@ -10,7 +10,7 @@ use vlake_api::{
 };
 use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, MeasuredRecall, Snapshot};
 use vlake_cluster::{Address, Cluster};
-use vlake_core::{Deadline, Environment, Result};
+use vlake_core::{Deadline, Environment, Reservation, Result};
 use vlake_storage::{DiskCache, Store};
 
 use crate::QueryOptions;
@@ -80,13 +80,15 @@ impl QueryEngine {
         search::search_batch(&self.searcher, table, request, deadline).await
     }
 
+    /// `reservations` are those that the caller holds for the rows.
     pub async fn get_rows(
         &self,
         table: &str,
         request: GetRequest,
         deadline: Deadline,
+        reservations: &[Reservation],
     ) -> Result<GetOutput> {
-        Box::pin(search::get_rows(&self.searcher, table, request, deadline)).await
+        Box::pin(search::get_rows(&self.searcher, table, request, deadline, reservations)).await
     }
 
     /// Returns when this node has loaded its share of every table, as far as its memory allows.

@@ -77,3 +77,22 @@ async fn replay_keeps_its_progress_after_a_failed_read() {
     });
     assert_eq!(wait_for_fresh_head(&catalog).await, 201);
 }
+
+#[tokio::test(start_paused = true)]
+async fn replays_of_small_snapshots_overlap() {
+    const READ_LATENCY: Duration = Duration::from_millis(100);
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let (writer, mut ids) = (fixture.start_node().await, Vec::new());
+    for id in 0..24 {
+        ids.push(writer.delete(&[id]).await.snapshot);
+    }
+    writer.force_checkpoint(&fixture.options).await;
+    let (catalog, store) = create_cold_catalog(&fixture);
+    let table = catalog.open_table(TABLE).await.unwrap();
+    table.get_fresh_head().await.unwrap();
+    store.set_fault_hook(|_| Some(Fault::Hold(sleep(READ_LATENCY).boxed())));
+    ids.reverse();
+    let loads = futures::future::try_join_all(ids.iter().map(|&id| table.get_snapshot(id)));
+    let snapshots = timeout(20 * READ_LATENCY, loads).await.expect("the replays do not overlap");
+    assert_eq!(Vec::from_iter(snapshots.unwrap().iter().map(|it| it.get_id())), ids);
+}

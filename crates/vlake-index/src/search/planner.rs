@@ -65,6 +65,12 @@ const SEED_HIDDEN_SHARE: f32 = 0.3;
 const MAX_LAST_DOT_SCORE: f64 = MAX_RELIABLE_NORM / 100.0;
 /// The score of such a row at a cosine of 0.000001.
 const MIN_CLAMPED_DOT_SCORE: f64 = MAX_LAST_DOT_SCORE / 1000.0;
+/// Under dot, rows of the typical norm score up to about this.
+const MAX_TYPICAL_DOT_SCORE: f64 = 1.0;
+/// Only a row that is many times longer than those has an error with this deviation in its score.
+const MIN_LONG_ROW_DEVIATION: f32 = 0.05;
+/// Such a row's true score may be a typical one if its estimate is within this many deviations of them.
+const LONG_ROW_DEVIATION_COUNT: f32 = 6.0;
 
 /// The coordinator's state of one search:
 /// `while let Some(round) = search.plan_round(&mut query) { search.add_result(result of the round) }`.
@@ -254,10 +260,22 @@ impl<'a> Search<'a> {
             || results.any(|row| row.score.abs() > max_score)
     }
 
-    /// The number of the first results whose norms may have been clamped, so that their distances must come from the
-    /// data files. [`Self::finish`] returns them all, even beyond `k`. Only scores under dot are positive.
-    pub fn count_clamped_results(&self) -> usize {
-        self.candidates.iter().filter(|row| row.score > MIN_CLAMPED_DOT_SCORE).count()
+    /// Under dot, the long candidates whose distances must come from the data files: their norms may have been
+    /// clamped, or their scores may be mostly the error of their codes. They need not be among the results.
+    pub fn list_imprecise_rows(&self, query: &Query<'_>) -> Vec<Neighbor> {
+        let is_imprecise = |row: &&Candidate| {
+            let max_error = f64::from(LONG_ROW_DEVIATION_COUNT * row.deviation);
+            row.score > MIN_CLAMPED_DOT_SCORE
+                || row.deviation > MIN_LONG_ROW_DEVIATION
+                    && row.score.abs() < MAX_TYPICAL_DOT_SCORE + max_error
+        };
+        let rows = self.candidates.iter().filter(|row| query.is_dot() && is_imprecise(row));
+        rows.map(|row| self.create_neighbor(row.clone())).collect()
+    }
+
+    fn create_neighbor(&self, candidate: Candidate) -> Neighbor {
+        let Candidate { score, id, file_id, row, attributes, .. } = candidate;
+        Neighbor { attributes, id, file_id, row, distance: self.distance_scale.get_distance(score) }
     }
 
     /// The nearest `k` live rows, or all if the index has fewer, with estimated distances.
@@ -273,18 +291,11 @@ impl<'a> Search<'a> {
         if is_ambiguous {
             retain_ambiguous(&mut self.candidates, self.rule.k);
         }
-        let result_count = self.k.max(self.count_clamped_results());
-        let create_neighbor = |Candidate { score, id, file_id, row, attributes, .. }| Neighbor {
-            attributes,
-            id,
-            file_id,
-            row,
-            distance: self.distance_scale.get_distance(score),
-        };
+        let candidates = std::mem::take(&mut self.candidates).into_iter();
         let mut neighbors: Vec<Neighbor> =
-            self.candidates.into_iter().map(create_neighbor).collect();
+            candidates.map(|row| self.create_neighbor(row)).collect();
         neighbors.sort_by(Neighbor::compare_distance);
-        neighbors.truncate(if is_ambiguous { usize::MAX } else { result_count });
+        neighbors.truncate(if is_ambiguous { usize::MAX } else { self.k });
         neighbors
     }
 

@@ -286,6 +286,28 @@ async fn few_rows_beyond_the_range_of_the_coordinates_are_ordered_by_their_true_
     }
 }
 
+/// The errors of these rows' codes exceed the true scores of all rows.
+#[tokio::test(start_paused = true)]
+async fn long_rows_that_are_orthogonal_to_the_queries_displace_no_result() {
+    let mut data = Data::generate(32, ROW_COUNT);
+    let mut table = TestTable::build_once(Metric::Dot, data.rows.clone()).await;
+    let mut long_rows = data.rows.slice(s![..12, ..]).to_owned();
+    for (index, value) in [1e5, 1e6, 1e7, 1e13].repeat(3).into_iter().enumerate() {
+        long_rows[[index, index]] = value;
+    }
+    data.queries.slice_mut(s![.., ..12]).fill(0.0);
+    table.append(&long_rows).await;
+    table.wait_until(|status| status.uncovered_row_count == 0).await;
+    for label in ["long rows in a delta", "long rows in a base run"] {
+        for k in [1, 10] {
+            let measurement =
+                table.measure_recall(&format!("{label}, k {k}"), &data.queries, k).await;
+            assert!(measurement.recall >= 0.96, "{measurement}");
+        }
+        table.rebuild().await;
+    }
+}
+
 async fn check_bursts(spreads: &[f32]) {
     let data = Data::generate(16, ROW_COUNT / 2);
     let centers = data.rows.slice(s![..20, ..]).to_owned();

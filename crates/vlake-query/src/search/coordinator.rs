@@ -10,7 +10,7 @@ use vlake_api::{
 };
 use vlake_catalog::Snapshot;
 use vlake_core::{
-    Deadline, Error, ErrorKind, FileId, Neighbor, Priority, Result, RowId, SnapshotId,
+    Deadline, Error, ErrorKind, FileId, Neighbor, Priority, Reservation, Result, RowId, SnapshotId,
 };
 use vlake_table::validate_vector;
 
@@ -115,7 +115,9 @@ async fn search_newest_snapshot(
         if let Some(memory) = &mut id_memory {
             memory.add_results(&outcomes[0].results).await?;
         }
-        let column_types = add_columns(context, &view, parameters, &mut outcomes).await?;
+        let reservations = id_memory.as_ref().map_or(&[][..], IdMemory::get_reservations);
+        let column_types =
+            add_columns(context, &view, parameters, &mut outcomes, reservations).await?;
         Ok((outcomes, column_types))
     };
     match outcome.await {
@@ -281,8 +283,15 @@ async fn search_vectors(
     }
     let column_context =
         Context::for_search(&searcher.resources, searcher.resources.start_call(), false);
+    let reservations = id_memory.get_reservations();
     let column_types = column_context
-        .run_until_deadline(add_columns(&column_context, view, parameters, &mut outcomes))
+        .run_until_deadline(add_columns(
+            &column_context,
+            view,
+            parameters,
+            &mut outcomes,
+            reservations,
+        ))
         .await?;
     context.count_reads(column_context.get_read_count());
 
@@ -348,6 +357,7 @@ async fn add_columns(
     view: &View,
     parameters: &Parameters,
     outcomes: &mut [Outcome],
+    reservations: &[Reservation],
 ) -> Result<Option<ColumnValues>> {
     let columns = &parameters.criteria.columns;
     if columns.is_empty() {
@@ -360,8 +370,11 @@ async fn add_columns(
         Some((result.id.clone(), attributes.clone().or(is_id_alone.then(Bytes::new))?))
     };
     let known_rows: Option<Vec<_>> = rows.map(get_known_row).collect();
+    let budget =
+        context.resources.options.column_budgets.overflow.exclude_reservations(reservations);
     let (values, types) =
-        Box::pin(read_columns(context, view, &positions, known_rows.as_deref(), columns)).await?;
+        Box::pin(read_columns(context, view, &positions, known_rows.as_deref(), columns, budget))
+            .await?;
     let results = outcomes.iter_mut().flat_map(|outcome| &mut outcome.results);
     results.zip(values).for_each(|(result, values)| result.columns = Some(values));
     Ok(Some(types))

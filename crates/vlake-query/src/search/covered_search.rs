@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use vlake_catalog::{Generation, QueryClass};
 use vlake_core::{Neighbor, Result};
 use vlake_index::{MIN_EFFORT, PROMISED_K, RowOptions, StopParameters};
@@ -21,6 +21,8 @@ const UNMEASURED_EFFORT: f32 = 2.0;
 /// For a generation that has missed the target at every calibrated effort. It scans a few million rows, and
 /// rescores every near tie.
 const MISSED_TARGET_EFFORT: f32 = 256.0;
+/// If imprecise rows displace more results than this, a search scans exactly.
+const MAX_EXTRA_ROW_COUNT: usize = 1000;
 
 /// The generation's `search_effort`, or a higher one unless a calibration has shown that it meets the target.
 pub(crate) fn select_effort(generation: &Generation) -> f32 {
@@ -49,30 +51,70 @@ pub(super) async fn search_covered_files(
         returns_attributes: goal.selection.returns_attributes(),
         keeps_equal_codes: false,
     };
+    // The results beyond `goal.k` replace imprecise rows that turn out to be none.
+    let mut extra_count = 0;
     loop {
         let effort = (select_effort(&index.generation), &StopParameters::FITTED, options.clone());
+        let k = goal.k + extra_count;
         let mut answer =
-            search_index(&searcher.peers, context, table, index, vector, goal.k, effort).await?;
+            search_index(&searcher.peers, context, table, index, vector, k, effort).await?;
+        if !answer.is_inconclusive && !answer.imprecise_rows.is_empty() {
+            context.stages.start_stage(Stage::Rescoring);
+            let rescore = rescore_imprecise(context, view, vector, k, &mut answer);
+            if Box::pin(rescore).await? > extra_count {
+                extra_count = answer.imprecise_rows.len().max(2 * extra_count);
+                answer.is_inconclusive = extra_count > MAX_EXTRA_ROW_COUNT;
+                if !answer.is_inconclusive {
+                    context.stages.start_stage(Stage::Local);
+                    continue;
+                }
+            }
+        }
         if answer.is_inconclusive {
             context.stages.start_stage(Stage::Rescoring);
             answer.neighbors =
                 Box::pin(scan_exactly(searcher, context, view, vector, goal)).await?;
-        } else if answer.is_ambiguous {
-            context.stages.start_stage(Stage::Rescoring);
-            let rescore = rescore_ambiguous(context, view, vector, goal.k, &mut answer.neighbors);
-            if !Box::pin(rescore).await? && !options.keeps_equal_codes {
-                options.keeps_equal_codes = true;
-                continue;
+        } else {
+            if answer.is_ambiguous {
+                context.stages.start_stage(Stage::Rescoring);
+                let rescore = rescore_ambiguous(context, view, vector, k, &mut answer.neighbors);
+                if !Box::pin(rescore).await? && !options.keeps_equal_codes {
+                    options.keeps_equal_codes = true;
+                    continue;
+                }
             }
+            merge_rescored(&mut answer.neighbors, std::mem::take(&mut answer.imprecise_rows));
             answer.neighbors.truncate(goal.k);
-        } else if answer.clamped_row_count > 0 {
-            context.stages.start_stage(Stage::Rescoring);
-            let clamped_rows = &mut answer.neighbors[..answer.clamped_row_count];
-            Box::pin(rescore_neighbors(context, view, vector, clamped_rows)).await?;
-            answer.neighbors.sort_by(Neighbor::compare_distance);
         }
         context.stages.start_stage(Stage::UncoveredFiles);
         return Ok(answer);
+    }
+}
+
+/// Gives `answer.imprecise_rows` their exact distances. Returns by how many that reduces the rows up to the
+/// estimated distance of the `k`-th result. Beyond it, the search may have pruned nearer rows.
+async fn rescore_imprecise(
+    context: &Context<'_>,
+    view: &View,
+    vector: &[f32],
+    k: usize,
+    answer: &mut Answer,
+) -> Result<usize> {
+    let max_distance = answer.neighbors.get(k - 1).map_or(f64::INFINITY, |last| last.distance);
+    let count_results =
+        |rows: &[Neighbor]| rows.iter().filter(|row| row.distance <= max_distance).count();
+    let estimated_count = count_results(&answer.imprecise_rows);
+    rescore_neighbors(context, view, vector, &mut answer.imprecise_rows).await?;
+    Ok(estimated_count.saturating_sub(count_results(&answer.imprecise_rows)))
+}
+
+/// Adds `rescored_rows` to the sorted `neighbors`, where they replace their estimates.
+fn merge_rescored(neighbors: &mut Vec<Neighbor>, rescored_rows: Vec<Neighbor>) {
+    if !rescored_rows.is_empty() {
+        let positions: FxHashSet<_> = rescored_rows.iter().map(|it| (it.file_id, it.row)).collect();
+        neighbors.retain(|it| !positions.contains(&(it.file_id, it.row)));
+        neighbors.extend(rescored_rows);
+        neighbors.sort_by(Neighbor::compare_distance);
     }
 }
 

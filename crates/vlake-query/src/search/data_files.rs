@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use vlake_api::ColumnValues;
 use vlake_catalog::DataFile;
-use vlake_core::{FileId, Neighbor, Result, RowId};
-use vlake_table::{ColumnRead, DistanceFunction, Reader, RowPositions};
+use vlake_core::{FileId, MemoryBudget, Neighbor, Result, RowId};
+use vlake_table::{ColumnBudgets, ColumnRead, DistanceFunction, Reader, RowPositions};
 
 use crate::admission::Context;
 use crate::cache::{Item, ObjectKey, View};
@@ -121,14 +121,16 @@ async fn compute_distances<'a>(
 
 /// Returns `columns` for each file id and row of `positions`, and the description of their types. If
 /// all are attributes, `known_rows` may have the id and the encoded attributes of each row.
+/// `overflow` excludes what the request holds of [`ColumnBudgets::overflow`].
 pub(crate) async fn read_columns(
     context: &Context<'_>,
     view: &View,
     positions: &[(FileId, u32)],
     known_rows: Option<&[(RowId, Bytes)]>,
     columns: &[String],
+    overflow: MemoryBudget,
 ) -> Result<(Vec<ColumnValues>, ColumnValues)> {
-    let budgets = context.resources.options.column_budgets.clone();
+    let budgets = ColumnBudgets { overflow, ..context.resources.options.column_budgets.clone() };
     let max_buffer_bytes = context.resources.read_budget.get_capacity_bytes() / 2;
     let mut column_read = ColumnRead::new(&view.snapshot, columns, budgets, max_buffer_bytes)?;
     let reserve_buffers = |size_bytes: usize| async move {

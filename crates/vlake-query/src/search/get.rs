@@ -6,7 +6,9 @@ use std::sync::Arc;
 use futures::future;
 use vlake_api::{ColumnValues, GetRequest, GetResponse, MAX_GET_ROW_COUNT, Row};
 use vlake_catalog::{DataFile, RowPosition};
-use vlake_core::{Deadline, Error, ErrorKind, FileId, Reservation, Result, RowId, RowIdRef};
+use vlake_core::{
+    Deadline, Error, ErrorKind, FileId, MemoryBudget, Reservation, Result, RowId, RowIdRef,
+};
 use vlake_table::{Reader, RowPositions, check_id_types};
 
 use super::Searcher;
@@ -46,7 +48,8 @@ impl FoundRows {
         };
         let read = async {
             let ids = read_rows(view, positions[indexes.clone()].to_vec(), read_ids).await?;
-            Ok(create_rows(context, view, request, &positions[indexes], ids).await?.0)
+            let budget = searcher.resources.options.column_budgets.overflow.clone();
+            Ok(create_rows(context, view, request, &positions[indexes], ids, budget).await?.0)
         };
         context.run_until_deadline(read).await
     }
@@ -57,6 +60,7 @@ pub(crate) async fn get_rows(
     table_name: &str,
     request: GetRequest,
     deadline: Deadline,
+    reservations: &[Reservation],
 ) -> Result<GetOutput> {
     if request.ids.len() > MAX_GET_ROW_COUNT {
         let message = format!("ids has more than {MAX_GET_ROW_COUNT} values");
@@ -64,9 +68,12 @@ pub(crate) async fn get_rows(
     }
     let _permit = searcher.resources.admission.admit_query()?;
     let mut attempts = Attempts::new(searcher, table_name, request.snapshot, deadline);
+    let budget =
+        searcher.resources.options.column_budgets.overflow.exclude_reservations(reservations);
     loop {
         let (context, table, view) = attempts.open_view().await?;
-        match context.run_until_deadline(read_response(&context, &table, &view, &request)).await {
+        let read = read_response(&context, &table, &view, &request, &budget);
+        match context.run_until_deadline(read).await {
             Ok((response, reservation, positions)) => {
                 let snapshot = Some(response.snapshot);
                 let request = GetRequest { ids: Vec::new(), snapshot, ..request };
@@ -86,6 +93,7 @@ async fn read_response(
     table: &TableState,
     view: &View,
     request: &GetRequest,
+    budget: &MemoryBudget,
 ) -> Result<(GetResponse, Option<Reservation>, Vec<(FileId, u32)>)> {
     let (ids, settings) = (&request.ids, view.snapshot.get_settings());
     check_id_types(settings.id_type, ids, "ids")?;
@@ -94,7 +102,6 @@ async fn read_response(
     let size_bytes = found.len().saturating_sub(ids.len())
         * request.estimate_row_size_bytes(settings.dimension)
         + found.iter().map(|&(index, _)| measure_long_id(&ids[index])).sum::<usize>();
-    let budget = &context.resources.options.column_budgets.overflow;
     if size_bytes > budget.get_capacity_bytes() {
         let message = format!(
             "the {} rows with repeated or long ids need {size_bytes} bytes of memory, and this \
@@ -110,7 +117,9 @@ async fn read_response(
     };
     let positions: Vec<_> = found.iter().map(|(_, it)| (it.file_id, it.row)).collect();
     let row_ids = found.iter().map(|&(index, _)| ids[index].clone()).collect();
-    let (rows, column_types) = create_rows(context, view, request, &positions, row_ids).await?;
+    let budget = budget.exclude_reservations(reservation.as_slice());
+    let (rows, column_types) =
+        create_rows(context, view, request, &positions, row_ids, budget).await?;
     let response = GetResponse { snapshot: view.snapshot.get_id(), rows, column_types };
     Ok((response, reservation, positions))
 }
@@ -122,6 +131,7 @@ async fn create_rows(
     GetRequest { columns, include_vectors, .. }: &GetRequest,
     positions: &[(FileId, u32)],
     ids: Vec<RowId>,
+    overflow_budget: MemoryBudget,
 ) -> Result<(Vec<Row>, Option<ColumnValues>)> {
     let describe_rows = |_, file: DataFile, rows: Vec<u32>| async move {
         let vectors = if *include_vectors {
@@ -136,7 +146,7 @@ async fn create_rows(
     let read_values = async {
         match columns.is_empty() {
             true => Ok((Vec::new(), None)),
-            false => read_columns(context, view, positions, None, columns)
+            false => read_columns(context, view, positions, None, columns, overflow_budget)
                 .await
                 .map(|it| (it.0, Some(it.1))),
         }

@@ -70,6 +70,10 @@ impl IdMemory {
         self.grow_to(self.text_bytes).await
     }
 
+    pub fn get_reservations(&self) -> &[Reservation] {
+        &self.reservations
+    }
+
     /// A quarter of the budget stays for the request's columns, and for writes.
     fn get_capacity_bytes(&self) -> usize {
         self.budget.get_capacity_bytes() / 4 * 3

@@ -22,8 +22,8 @@ pub(crate) struct Answer {
     pub is_ambiguous: bool,
     /// If so, even a rescoring of `neighbors` may miss the nearest rows.
     pub is_inconclusive: bool,
-    /// See [`Search::count_clamped_results`].
-    pub clamped_row_count: usize,
+    /// See [`Search::list_imprecise_rows`].
+    pub imprecise_rows: Vec<Neighbor>,
 }
 
 pub(crate) async fn search_index(
@@ -68,16 +68,17 @@ pub(crate) async fn search_index(
     let probed_cluster_count = search.get_probed_cluster_count() as u64;
     let scanned_row_count = search.get_work().scanned_row_count;
     let is_out_of_range = search.is_out_of_range(&query);
-    let clamped_row_count = search.count_clamped_results();
+    let imprecise_rows = search.list_imprecise_rows(&query);
     let neighbors = search.finish(&mut query);
     let is_ambiguous = neighbors.len() > k;
-    let is_inconclusive = is_out_of_range || neighbors.len() > MAX_AMBIGUOUS_ROW_COUNT;
+    let is_inconclusive =
+        is_out_of_range || neighbors.len().max(imprecise_rows.len()) > MAX_AMBIGUOUS_ROW_COUNT;
     Ok(Answer {
         neighbors,
         probed_cluster_count,
         scanned_row_count,
         is_ambiguous,
         is_inconclusive,
-        clamped_row_count,
+        imprecise_rows,
     })
 }

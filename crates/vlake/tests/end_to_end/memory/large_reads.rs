@@ -47,6 +47,26 @@ fn gets_of_one_id_with_many_rows_stay_within_the_limit() {
     }
 }
 
+/// The first row of each id fits, and so does the second, but both together do not.
+#[test]
+fn get_of_repeated_ids_does_not_wait_for_its_own_memory() {
+    const DIMENSION: usize = 1536;
+    let writer = Server::start(&["--roles", "ingest"]);
+    writer.create_table(DIMENSION);
+    let vectors = generate_vectors(0, 500, DIMENSION);
+    for start in (0..4000).step_by(500).flat_map(|start| [start; 2]) {
+        writer.append_parquet(&create_rows(start, &vectors)).expect_status(200);
+    }
+    let arguments = ["--memory-limit", "256MiB", "--standalone", "--max-rebuild-row-rate", "1"];
+    let server = writer.start_peer(&arguments);
+    let mut reply = None;
+    wait_until("the get is neither delayed nor refused as an overload", || {
+        let request = json!({"ids": Vec::from_iter(0..4000)});
+        !matches!(reply.insert(server.post("/v1/tables/t/get", request)).status, 429 | 503)
+    });
+    reply.unwrap().expect_error(413, "too_large", "repeated or long ids");
+}
+
 #[test]
 fn get_of_one_long_id_with_many_rows_is_refused_within_the_limit() {
     let writer = Server::start(&["--roles", "ingest"]);

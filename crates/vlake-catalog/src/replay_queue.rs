@@ -1,0 +1,62 @@
+//! Admits the replays of one table's earlier snapshots, as many at once as their tombstones allow.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
+use vlake_core::{MemoryBudget, Result, SnapshotId};
+
+use crate::Snapshot;
+
+const MAX_CONCURRENT_REPLAY_COUNT: usize = 16;
+
+pub(crate) struct ReplayQueue {
+    budget: MemoryBudget,
+    /// Is held while a replay waits for the budget, and throughout the first one.
+    admission_lock: AsyncMutex<()>,
+    /// The largest tombstones that a replay has returned.
+    max_size_bytes: Mutex<Option<usize>>,
+    snapshot_locks: Mutex<BTreeMap<SnapshotId, Weak<AsyncMutex<()>>>>,
+}
+
+impl ReplayQueue {
+    pub fn new(capacity_bytes: usize) -> Self {
+        let (admission_lock, max_size_bytes, snapshot_locks) = Default::default();
+        let budget = MemoryBudget::new(capacity_bytes);
+        Self { budget, admission_lock, max_size_bytes, snapshot_locks }
+    }
+
+    /// Makes the callers for one snapshot wait for the first, whose result they then find in the cache.
+    pub async fn lock_snapshot(&self, id: SnapshotId) -> OwnedMutexGuard<()> {
+        let lock = {
+            let mut locks = self.snapshot_locks.lock();
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let lock = locks.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+            locks.insert(id, Arc::downgrade(&lock));
+            lock
+        };
+        lock.lock_owned().await
+    }
+
+    /// A snapshot's tombstones are unknown before its replay. So the first `replay` runs alone, and a
+    /// later one reserves the largest size so far, or `head_size_bytes` if that is more.
+    pub async fn run_replay(
+        &self,
+        head_size_bytes: usize,
+        replay: impl Future<Output = Option<Result<Snapshot>>>,
+    ) -> Option<Result<Snapshot>> {
+        let guard = self.admission_lock.lock().await;
+        let max_size_bytes = *self.max_size_bytes.lock();
+        let min_size_bytes = self.budget.get_capacity_bytes() / MAX_CONCURRENT_REPLAY_COUNT;
+        let size_bytes = max_size_bytes.unwrap_or(0).max(head_size_bytes).max(min_size_bytes);
+        let _reservation = self.budget.reserve(size_bytes).await;
+        let _guard = max_size_bytes.is_none().then_some(guard);
+        let result = replay.await;
+        if let Some(Ok(snapshot)) = &result {
+            let mut max_size_bytes = self.max_size_bytes.lock();
+            *max_size_bytes = max_size_bytes.max(Some(snapshot.get_tombstone_size_bytes()));
+        }
+        result
+    }
+}
