@@ -26,7 +26,8 @@ work. The monitor samples every position of a batch, and leaves out the row of a
 
 ## Cost
 
-**A search takes 1.6 times the CPU time at 2,000 searches a second and 2.0 times at the peak, and the peak rate is half.** Recall@10 rose from 0.979 to 0.995.
+**At `bd0b443`, a search took 1.6 times the CPU time at 2,000 searches a second and 2.0 times at the peak, and the peak rate was half.** Recall@10 rose from 0.979 to 0.995.
+[A later fix](bug-rare-concept-queries-lose-recall-on-embeddings.md) costs more.
 This compares `081f52b` with `bd0b443`, so it includes all fixes of recall and every other change between them. The table has 3 million generated rows of 64 dimensions, with an
 append and a delete each second and rebuilds back to back. The commits ran alternately, three times, on an idle virtual machine of 32 AMD EPYC cores (CPU family 25). The tables have every run.
 
