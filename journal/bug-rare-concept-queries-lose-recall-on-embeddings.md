@@ -64,6 +64,29 @@ A node whose index does not fit in its memory also pays with store reads and ref
 
 The fix stays, because a refusal is better than a wrong answer.
 
+On an idle virtual machine of 32 AMD EPYC cores (CPU family 25), `081f52b` and `c311453` ran [the live benchmark](../docs/performance.md#current-search-speed) alternately, three times.
+That includes every change between them. A search takes 2.3 times the CPU time at 2,000 searches a second and 5.1 times at the peak, and the peak rate is a fifth. At 2,000 searches a second:
+
+| Commit | Refused, % | Search p50, ms | Search p99, ms | Recall@10 | Cross-modal recall@10 | CPU ms a search | Append p50, ms | Slowest append, ms | Rebuilds |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `081f52b` | 0 | 1.6 | 4.2 | 0.9796 | 0.9791 | 0.68 | 3.7 | 13.2 | 6 |
+| | 0 | 1.6 | 4.2 | 0.9803 | 0.9834 | 0.85 | 3.8 | 9.6 | 5 |
+| | 0 | 1.6 | 4.0 | 0.9772 | 0.9817 | 0.84 | 4.0 | 11.8 | 6 |
+| `c311453` | 0.2 | 4.9 | 64 | 0.9943 | 0.9976 | 1.87 | 21.6 | 42.0 | 3 |
+| | 1.0 | 7.4 | 80 | 0.9961 | 0.9967 | 1.92 | 32.0 | 48.1 | 3 |
+| | 0.6 | 6.9 | 84 | 0.9963 | 0.9962 | 1.94 | 30.2 | 53.5 | 2 |
+
+The second command finds the peak of the 4 cores, and then offers it for 10 s. No search failed and no answer was wrong in any run.
+
+| Commit | Peak, searches/s | Then refused, % | Search p99, ms | Recall@10 | Cross-modal recall@10 | CPU ms a search | Append p50, ms | Slowest append, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `081f52b` | 11,500 | 11.1 | 85 | 0.9773 | 0.9809 | 0.39 | 30 | 41 |
+| | 10,000 | 0 | 52 | 0.9752 | 0.9790 | 0.39 | 26 | 43 |
+| | 9,500 | 0 | 41 | 0.9773 | 0.9831 | 0.40 | 20 | 37 |
+| `c311453` | 2,000 | 0.6 | 69 | 0.9960 | 0.9956 | 2.01 | 28 | 37 |
+| | 2,063 | 0 | 49 | 0.9958 | 0.9963 | 1.88 | 23 | 41 |
+| | 1,938 | 3.6 | 93 | 0.9954 | 0.9961 | 2.16 | 32 | 45 |
+
 **What remains.** A search still opens only 4,096 clusters unless its results come from the later ones. With 25,000 small clusters, which stand for 50 million rows, the reported queries have 0.953.
 Opening all would make each cross-modal search scan about half of a table of any size. A cheaper fix needs a description of each cluster's unusual rows, and so a new index format.
 
