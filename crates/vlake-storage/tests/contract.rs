@@ -62,7 +62,9 @@ async fn check_contract(shared_store: Arc<dyn Store>) {
 
 async fn list_paths(store: &dyn Store, prefix: &str) -> Vec<String> {
     let objects = store.list_all(prefix).await.unwrap();
-    objects.into_iter().map(|object| object.path).collect()
+    // On MinIO, a periodic trial of the pools, or one that a hedge has cancelled, leaves such an object.
+    let is_trial = |path: &str| store.has_blocking_reads() && path.starts_with("_checks/");
+    objects.into_iter().map(|object| object.path).filter(|path| !is_trial(path)).collect()
 }
 
 async fn check_listings(store: &dyn Store) {
@@ -75,6 +77,7 @@ async fn check_listings(store: &dyn Store) {
     assert_eq!(list_paths(store, "absent").await, [""; 0]);
     for (prefix, expected) in [("", &["a", "ab"][..]), ("a", &["b"]), ("f", &[]), ("absent", &[])] {
         let mut names = store.list_directories(prefix).await.unwrap();
+        names.retain(|name| !(store.has_blocking_reads() && name == "_checks"));
         names.sort();
         assert_eq!(names, expected, "prefix {prefix:?}");
     }

@@ -127,7 +127,9 @@ async fn minio_keeps_every_entry_that_is_probed_during_its_put() {
     let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").expect("VLAKE_TEST_S3_ENDPOINT is set");
     let location = format!("s3://lake/probes/{:x}", Environment::for_system(1).generate_id());
     let options = S3Options::for_endpoint(&endpoint, "testkey", "testsecret");
-    let (store, next_index) = (open_store(&location, &options).unwrap(), Cell::new(0));
+    // As in a node, a request is repeated if MinIO has closed its connection after a trial of its pools.
+    let store = open_store(&location, &options).unwrap();
+    let (store, next_index) = (LimitedStore::new(store, Environment::for_test(0)), Cell::new(0));
     let put_entries = async {
         for index in 0..ENTRY_COUNT {
             let path = format!("log/{index}");
