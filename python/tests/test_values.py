@@ -263,3 +263,36 @@ def test_columns_whose_result_names_collide_are_all_returned(create_table):
     table.append(ROWS | {"file": ["a", "a"], "columns.file": ["b", "b"]})
     row = table.get([0], columns=["columns.file", "file"]).to_pylist()[0]
     assert (row["columns.file"], row["columns.columns.file"]) == ("b", "a")
+
+
+@pytest.mark.parametrize("create_rows", [dict, pd.DataFrame])
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize("create_vector", [np.asarray, list])
+def test_float16_vectors_keep_their_values_beside_integers(
+    create_table, create_rows, step, create_vector
+):
+    table = create_table(2, metric="l2")
+    vectors = [create_vector(np.array([0.5, -1.25], np.float16)), [0, 3]][::step]
+    table.append(create_rows({"id": [0, 1, 2], "vector": [*vectors, None]}), skip_null_vectors=True)
+    assert table.get([0, 1, 2])["vector"].to_pylist() == [[0.5, -1.25], [0, 3]][::step]
+
+
+@pytest.mark.parametrize("create_rows", [dict, pd.DataFrame])
+@pytest.mark.parametrize("vector", [b"ab", {2.0, 1.0}])
+def test_vector_that_is_no_sequence_of_numbers_is_refused(create_table, create_rows, vector):
+    with pytest.raises(vlake.InvalidArgumentError, match="row 1 is a"):
+        create_table(2).append(create_rows(ROWS | {"vector": [[1.0, 2.0], vector]}))
+
+
+def test_polars_frame_is_a_matrix_with_one_vector_in_each_row(create_table):
+    table, vectors = create_table(2, metric="l2"), [[1.0, 2.0], [3.0, 4.0]]
+    table.append(ROWS | {"vector": pl.DataFrame(vectors, orient="row")})
+    assert table.get([0, 1])["vector"].to_pylist() == vectors
+
+
+@pytest.mark.parametrize("dtype", ["datetime64[10s]", "timedelta64[25ms]"])
+def test_time_unit_with_a_multiplier_is_refused(create_table, dtype):
+    table, array = create_table(2), np.array([1, 2], dtype)
+    for values in [array, list(array), [array, array], np.stack([array, array])]:
+        with pytest.raises(vlake.InvalidArgumentError, match="convert it to the unit"):
+            table.append(ROWS | {"value": values})

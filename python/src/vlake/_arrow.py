@@ -2,13 +2,14 @@
 
 import sys
 from collections.abc import Iterable, Mapping, MappingView, Sequence, Set
+from itertools import compress
 from typing import Any, Protocol
 
 import numpy as np
 import pyarrow as pa
 
 from vlake._errors import InvalidArgumentError
-from vlake._values import convert_values
+from vlake._values import convert_values, reject_time_multiplier
 
 _CONVERSION_ERRORS = (pa.ArrowException, ArithmeticError, TypeError, ValueError)
 
@@ -110,8 +111,11 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
             return pa.array(column, from_pandas=True)
         column = _replace_masked_arrays(column.tolist())
         if is_vector:
-            return pa.array(column, from_pandas=True)
+            return _convert_vectors(column, None, is_nan_null=True)
         return convert_values(column, is_nan_null=True)
+    elif polars is not None and isinstance(values, polars.DataFrame):
+        # It iterates over its columns.
+        return _convert_matrix(column.to_numpy(), is_vector)
     elif getattr(values, "ndim", 1) == 2:
         return _convert_matrix(np.asanyarray(values), is_vector)
     elif (
@@ -119,13 +123,33 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
         or hasattr(values, "__arrow_array__")
         or hasattr(values, "__arrow_c_array__")
     ):
+        reject_time_multiplier(getattr(column, "dtype", None))
         return pa.array(column)
     # PyArrow cuts a NumPy string at its first NUL.
     column = _replace_masked_arrays(column.tolist() if isinstance(column, np.ndarray) else column)
     if is_vector:
         # Searches compute with float32, so Python floats are not stored at twice that size.
-        return pa.array(column, None if _holds_arrays(column) else pa.list_(pa.float32()))
+        return _convert_vectors(column, None if _holds_arrays(column) else pa.list_(pa.float32()))
     return convert_values(column)
+
+
+def _convert_vectors(vectors: list[Any], data_type: Any, *, is_nan_null: bool = False) -> Any:
+    """Without `data_type`, the type is inferred."""
+    for kind in set(map(type, vectors)):
+        if issubclass(kind, bytes | bytearray | set | frozenset):
+            row = list(map(type, vectors)).index(kind)
+            raise ValueError(f"row {row} is a {kind.__name__}, but must be a sequence of numbers")
+    array = pa.array(vectors, data_type, from_pandas=is_nan_null)
+    if not (pa.types.is_list(array.type) and pa.types.is_integer(array.type.value_type)):
+        return array
+    # PyArrow truncates float16 values that are beside Python integers.
+    is_valid = array.is_valid().to_pylist()
+    if all(np.asarray(vector).dtype.kind != "f" for vector in compress(vectors, is_valid)):
+        return array
+    pairs = zip(vectors, is_valid, strict=True)
+    return pa.array(
+        [np.asarray(it, np.float32) if is_present else None for it, is_present in pairs]
+    )
 
 
 def _replace_masked_arrays(values: Iterable[Any]) -> list[Any]:

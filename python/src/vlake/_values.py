@@ -21,6 +21,9 @@ _EXACT_TYPES = (bool, int, float, str, bytes, datetime.date)
 def convert_values(values: Sequence[Any], *, is_nan_null: bool = False) -> Any:
     """Return an array that equals `values`, or raise `ValueError` with the first other row."""
     types = set(map(type, values)) - {type(None)}
+    if types & {np.ndarray, np.datetime64, np.timedelta64}:
+        for dtype in {getattr(value, "dtype", None) for value in values}:
+            reject_time_multiplier(dtype)
     if len(types) == 1 and (
         types <= set(_EXACT_TYPES) or issubclass(next(iter(types)), np.generic)
     ):
@@ -42,6 +45,14 @@ def convert_values(values: Sequence[Any], *, is_nan_null: bool = False) -> Any:
                 f"{array.type}; give all values one type that holds them"
             )
     return array
+
+
+def reject_time_multiplier(dtype: object) -> None:
+    """Raise `ValueError` for a type such as `datetime64[10s]`, which PyArrow reads as seconds."""
+    if isinstance(dtype, np.dtype) and dtype.kind in "mM":
+        unit, multiplier = np.datetime_data(dtype)
+        if multiplier != 1:
+            raise ValueError(f"Arrow has no type {dtype}; convert it to the unit {unit!r}")
 
 
 def is_same_value(value: Any, converted: Any, *, may_add_keys: bool = True) -> bool:
