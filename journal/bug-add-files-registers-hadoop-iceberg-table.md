@@ -6,9 +6,7 @@
 
 **Cause.** Only the first 100 names of `metadata` were read, and those were checksum files.
 
-**Fix.** A directory with more names is also listed from `snap-` on, which reaches the manifest lists and `vN.metadata.json`. The files of a table
-with a `write.data.path` outside its directory are still accepted: nothing beside them marks them, and a copy for export has the same field ids and
-footer.
+**Fix.** A directory with more names is also listed from `snap-` on, which reaches the manifest lists and `vN.metadata.json`.
 
 **Cost.** One more listing for a large directory named `metadata`.
 

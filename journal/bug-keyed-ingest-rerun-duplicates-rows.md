@@ -13,7 +13,10 @@ other batches gets 409 before it sends a second one. That needs no record.
 
 **Cost.** One header in the API, and the first commit of a load is not concurrent. A keyed rerun with more files at the end is now refused too.
 
-**Limit.** A load that an earlier release began has no such hash. It resumes, and only its batches are compared, each with its own key.
+**Loads of earlier releases** have no such hash, and may lack their first batch. Before its first commit, a rerun probes which of their keys are in use, and
+repeats those batches, which commits nothing and fails if one differs. That costs a second upload of them, and five probes for each `ingest` with
+`--idempotency-key`. A load without its first batch is found only with at least its own `--concurrency`. A rerun without the key cannot be told from a second
+load, because those releases recorded nothing.
 
-**Tests.** `test_keyed_ingest_with_other_files_commits_nothing` and `test_ingest_resumes_a_load_whose_key_is_bound_only_to_each_batch` in
-`python/tests/test_commands.py`.
+**Tests.** `test_keyed_ingest_with_other_files_commits_nothing`, `test_ingest_resumes_a_load_whose_key_is_bound_only_to_each_batch` and
+`test_keyed_ingest_checks_a_load_that_lacks_its_first_batch` in `python/tests/test_commands.py`.

@@ -9,10 +9,14 @@ from datetime import datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlsplit
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from conftest import BINARY
+
+import vlake
+from vlake._transport import Transport
 
 
 @pytest.fixture(autouse=True)
@@ -43,7 +47,7 @@ def send_request(url, request):
 
 
 @contextmanager
-def run_proxy(url, failing_index, *, awaited_index=None, omitted_header=None):
+def run_proxy(url, failing_index, *, awaited_index=None, omitted_header=None, forward=send_request):
     """Yield the proxy's URL, and the requests of the batch `failing_index`, which it withholds.
 
     It answers them with 502 once the batch `awaited_index` has committed.
@@ -61,7 +65,7 @@ def run_proxy(url, failing_index, *, awaited_index=None, omitted_header=None):
                 assert awaited_index is None or has_committed.wait(120)
                 status, body = 502, b""
             else:
-                status, body = send_request(url, request)
+                status, body = forward(url, request)
             if key.endswith(f"/{awaited_index}"):
                 has_committed.set()
             self.send_response(status)
@@ -84,14 +88,19 @@ def stop_ingest(url, table, directory, failing_index, **options):
 
 
 @pytest.mark.parametrize("change", ["add a file", "remove a file"])
-@pytest.mark.parametrize("has_record", [True, False])
+@pytest.mark.parametrize(
+    ("has_record", "omitted_header"), [(True, None), (False, None), (False, "vlake-load-hash")]
+)
 def test_keyed_ingest_with_other_files_commits_nothing(
-    create_table, url, tmp_path, monkeypatch, change, has_record
+    create_table, url, tmp_path, monkeypatch, change, has_record, omitted_header
 ):
+    """Releases before format version 3 have sent no `Vlake-Load-Hash`."""
     table, directory = create_table(1), tmp_path / "in"
     for row_id in [0, 2, 4]:
         write_row(directory / f"{row_id}.parquet", row_id)
-    key_flag, _ = stop_ingest(url, table, directory, 1, awaited_index=2)
+    key_flag, _ = stop_ingest(
+        url, table, directory, 1, awaited_index=2, omitted_header=omitted_header
+    )
     assert list_ids(table) == [0, 4]
     if not has_record:
         monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other_machine"))
@@ -114,6 +123,89 @@ def test_ingest_resumes_a_load_whose_key_is_bound_only_to_each_batch(create_tabl
     key_flag, _ = stop_ingest(url, table, tmp_path / "in", 1, omitted_header="vlake-load-hash")
     run_command(url, "ingest", table.name, tmp_path / "in", key_flag).check_returncode()
     assert list_ids(table) == [0, 1]
+
+
+def test_keyed_ingest_checks_a_load_that_lacks_its_first_batch(create_table, url, tmp_path):
+    """Releases before format version 3 have sent the first batches concurrently."""
+    table, paths = create_table(1), [tmp_path / f"{row_id}.parquet" for row_id in range(2)]
+    for row_id, path in enumerate(paths):
+        write_row(path, row_id)
+    headers = {"Content-Type": "application/vnd.apache.parquet", "Idempotency-Key": "job/1"}
+    send_request(url, ("POST", f"/v1/tables/{table.name}/append", paths[1].read_bytes(), headers))
+    result = run_command(url, "ingest", table.name, paths[1], "--idempotency-key=job")
+    assert (list_ids(table), "the key belongs to other rows" in result.stderr) == ([1], True)
+    run_command(url, "ingest", table.name, *paths, "--idempotency-key=job").check_returncode()
+    assert list_ids(table) == [0, 1]
+
+
+def test_keyed_ingest_of_a_matrix_can_be_repeated(create_table, url, tmp_path):
+    table, path = create_table(1), tmp_path / "rows.npy"
+    for row_count, key, exit_code in [(2, "job", 0), (2, "job", 0), (2, "other", 1), (3, "job", 1)]:
+        np.save(path, np.ones((row_count, 1), np.float32))
+        result = run_command(url, "ingest", table.name, path, "--idempotency-key", key)
+        assert (result.returncode, list_ids(table)) == (exit_code, [0, 1]), result.stderr
+
+
+def test_key_that_is_too_long_for_the_last_batch_commits_nothing(create_table, url, tmp_path):
+    table = create_table(1)
+    for row_id in range(11):
+        write_row(tmp_path / f"in/{row_id}.parquet", row_id)
+    for size_bytes, expected_ids in [(254, []), (253, list(range(11)))]:
+        run_command(
+            url, "ingest", table.name, tmp_path / "in", "--idempotency-key", "k" * size_bytes
+        )
+        assert list_ids(table) == expected_ids
+
+
+def recreate_table(url, name):
+    with vlake.connect(url) as connection:
+        connection.drop_table(name)
+        connection.create_table(name, 1)
+
+
+@pytest.mark.parametrize("command", ["ingest", "ingest --upsert", "add-files --batch-size=1"])
+def test_command_does_not_continue_in_a_recreated_table(
+    create_table, url, store, monkeypatch, command
+):
+    table, was_recreated = create_table(1), threading.Event()
+    for row_id in range(2):
+        write_row(store / f"{table.name}_raw/{row_id}.parquet", row_id)
+
+    def recreate_after_commit(url, request):
+        response = send_request(url, request)
+        if list_ids(table) and not was_recreated.is_set():
+            was_recreated.set()
+            recreate_table(url, table.name)
+        return response
+
+    monkeypatch.chdir(store)
+    with run_proxy(url, None, forward=recreate_after_commit) as (proxy_url, _):
+        arguments = [*command.split(), table.name, f"{table.name}_raw", "--concurrency=1"]
+        result = run_command(proxy_url, *arguments)
+    assert (list_ids(table), result.returncode, "was dropped" in result.stderr) == ([], 1, True)
+
+
+@pytest.mark.parametrize("call", ["append", "upsert", "add_files"])
+def test_python_does_not_continue_in_a_recreated_table(create_table, url, store, monkeypatch, call):
+    table, write, was_recreated = create_table(1), Transport.write, threading.Event()
+    for row_id in range(2):
+        write_row(store / f"{table.name}_raw/{row_id}.parquet", row_id, text=["x" * 6000])
+
+    def recreate_after_commit(*arguments, **options):
+        response = write(*arguments, **options)
+        if not was_recreated.is_set() and list_ids(table):
+            was_recreated.set()
+            recreate_table(url, table.name)
+        return response
+
+    monkeypatch.setattr(Transport, "write", recreate_after_commit)
+    monkeypatch.setattr("vlake._writes._REGISTRATION_FILE_COUNT", 1)
+    monkeypatch.setattr("vlake._writes._PART_SIZE_BYTES", 8000)
+    monkeypatch.setattr("vlake._transport.MAX_BODY_SIZE_BYTES", 10_000)
+    directory = f"{table.name}_raw"
+    with pytest.raises(vlake.TableNotFoundError):
+        getattr(table, call)(directory if call == "add_files" else pq.read_table(store / directory))
+    assert list_ids(table) == []
 
 
 def test_late_request_of_a_stopped_ingest_duplicates_no_row(create_table, url, tmp_path):
@@ -165,15 +257,12 @@ def test_ingest_resumes_after_it_has_inferred_the_type_of_a_partition(
     assert list_ids(table) == [0, 1]
 
 
-MIXED_TYPES = pytest.mark.xfail(strict=True, reason="a node infers no type from integers and dates")
-
-
 @pytest.mark.parametrize(
     "days",
     [
         ["2024-01-01", "2024-01-02", "unknown"],
         ["0", "2024-01-01", "unknown"],
-        pytest.param(["2024-01-01", "2024-01-02", "7"], marks=MIXED_TYPES),
+        ["2024-01-01", "2024-01-02", "7"],
     ],
 )
 def test_add_files_infers_a_string_from_dates_and_other_partitions(create_table, url, store, days):
@@ -184,3 +273,5 @@ def test_add_files_infers_a_string_from_dates_and_other_partitions(create_table,
     result = run_command(url, "add-files", table.name, f"{table.name}_raw", *flags)
     assert list_ids(table) == [0, 1, 2], result.stderr
     assert table.get_status().attribute_types == {"day": "string"}
+    assert table.get([0, 1, 2], columns=["day"])["day"].to_pylist() == days
+    assert table.search([1.0], filter=f"day = '{days[2]}'")["id"].to_pylist() == [2]

@@ -255,6 +255,53 @@ def test_stale_replica_of_a_catalog_brings_no_dropped_table_back(lake, catalog):
     assert_equal_rows(table, create_rows([1, 2]))
 
 
+@pytest.mark.parametrize("was_synced", [False, True])
+def test_stale_replica_brings_no_dropped_table_of_another_location_back(lake, catalog, was_synced):
+    name = f"relocated{int(was_synced)}"
+    table, dropped_source = lake.create_table(name), create_source(catalog, name, create_rows([1]))
+    if was_synced:
+        table.sync(iceberg=dropped_source)
+    dropped_source.refresh = lambda: None
+    catalog.drop_table(f"media.{name}")
+    location = (lake.warehouse / f"{name}-successor").as_uri()
+    source = create_source(catalog, name, create_rows([7]), location=location)
+    table.sync(iceberg=source)
+    source.append(create_rows([8]))
+    table.sync(iceberg=source.metadata_location)
+    with pytest.raises(vlake.StaleMetadataError, match="stale replica"):
+        table.sync(iceberg=dropped_source)
+    with serve_rest_catalog(Mock(load_table=lambda _: dropped_source)) as url:
+        arguments = ["--iceberg", f"{url}/tables/{name}", "--catalog-credential", "vlake:secret"]
+        assert "stale replica" in lake.run_command("sync", name, *arguments).stderr
+    assert_equal_rows(table, create_rows([7, 8]))
+
+
+UNSEEN_COMMIT = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a table that is renamed back and then gets a commit gives the same answer",
+)
+
+
+@pytest.mark.parametrize("is_last_commit_synced", [True, pytest.param(False, marks=UNSEEN_COMMIT)])
+def test_stale_replica_does_not_undo_the_rename_of_a_staged_table(
+    lake, catalog, is_last_commit_synced
+):
+    name = f"swap{int(is_last_commit_synced)}"
+    table, old_source = lake.create_table(name), create_source(catalog, name, create_rows([1]))
+    table.sync(iceberg=old_source)
+    create_source(catalog, f"{name}_staged", create_rows([7]))
+    old_source.append(create_rows([2]))
+    if is_last_commit_synced:
+        table.sync(iceberg=old_source)
+    old_source.refresh = lambda: None
+    catalog.drop_table(f"media.{name}")
+    table.sync(iceberg=catalog.rename_table(f"media.{name}_staged", f"media.{name}"))
+    with pytest.raises(vlake.StaleMetadataError):
+        table.sync(iceberg=old_source)
+    assert_equal_rows(table, create_rows([7]))
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=vlake.StaleMetadataError,
@@ -366,6 +413,20 @@ def test_follower_waits_for_a_catalog_that_is_unreachable_at_its_start(lake, cat
                 assert follower.poll() is None
             finally:
                 follower.terminate()
+
+
+def test_hint_of_a_catalog_supersedes_a_numbered_metadata_file(lake, catalog):
+    table, source = (
+        lake.create_table("hinted"),
+        create_source(catalog, "hinted", create_rows([0, 1])),
+    )
+    path = Path(source.metadata_location.removeprefix("file://"))
+    path.with_name("v1.metadata.json").write_bytes(path.read_bytes())
+    source.delete("id = 1")
+    for hint, ids in [("0", [0, 1]), ("", [0, 1]), (Path(source.metadata_location).name, [0])]:
+        path.with_name("version-hint.text").write_text(hint)
+        table.sync(iceberg=path.parents[1])
+        assert_equal_rows(table, create_rows(ids))
 
 
 def edit_metadata(source, edit, suffix=".metadata.json", encode=bytes):
@@ -484,13 +545,54 @@ def test_directory_is_followed_only_if_no_catalog_manages_it(lake, catalog):
         assert_equal_rows(table, source.scan().to_arrow())
 
 
-@pytest.mark.xfail(strict=True, reason="nothing beside these files marks them as a table's")
 def test_add_files_refuses_the_files_that_a_table_keeps_outside_its_directory(lake, catalog):
-    directory = lake.warehouse / "outside"
+    directory, table = lake.warehouse / "outside", lake.create_table("outside")
     properties = {"write.data.path": directory.as_uri()}
-    create_source(catalog, "outside", create_rows([0, 1]), properties=properties).delete("id = 1")
+    source = create_source(catalog, "outside", create_rows([0, 1]), properties=properties)
+    source.delete("id = 1")
     with pytest.raises(vlake.InvalidArgumentError, match="Iceberg"):
-        lake.create_table("outside").add_files(directory)
+        table.add_files(directory)
+    assert "Iceberg" in lake.run_command("ingest", table.name, directory).stderr
+    table.sync(iceberg=source)
+    assert_equal_rows(table, create_rows([0]))
+
+
+@pytest.mark.parametrize(
+    ("name", "has_field_ids", "is_refused"),
+    [
+        ("00012-345-{}-0-00001", True, True),
+        ("20270101_120000_00042_ab3de-{}", True, True),
+        ("00012-345-{}-0-00001", False, False),
+        ("export-00000-0-{}", True, False),
+        ("part-00000-{}-c000", True, False),
+        ("12345678-1234-4abc-8def-0123456789ab", True, False),
+        ("20270101-120000-{}", True, False),
+    ],
+)
+def test_iceberg_data_file_is_recognized_by_its_name_and_field_ids(
+    lake, name, has_field_ids, is_refused
+):
+    rows, table = create_rows([0]), lake.create_table(f"named_{uuid.uuid4().hex}")
+    if has_field_ids:
+        pairs = enumerate(rows.schema, 1)
+        fields = [field.with_metadata({"PARQUET:field_id": str(id)}) for id, field in pairs]
+        rows = pa.table(rows.columns, schema=pa.schema(fields))
+    pq.write_table(rows, path := lake.warehouse / f"{name.format(uuid.uuid4())}.parquet")
+    result = lake.run_command("add-files", table.name, path)
+    assert (result.returncode, "Iceberg" in result.stderr) == (int(is_refused), is_refused)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the import changes nothing in or beside it"
+)
+def test_add_files_refuses_a_file_that_a_table_has_imported_from_elsewhere(lake, catalog):
+    rows, path = create_rows([0, 1]), lake.warehouse / "adopted.parquet"
+    pq.write_table(rows, path)
+    source = catalog.create_table("media.adopted", rows.schema)
+    source.add_files([path.as_uri()])
+    source.delete("id = 1")
+    with pytest.raises(vlake.InvalidArgumentError, match="Iceberg"):
+        lake.create_table("adopted").add_files(path)
 
 
 def import_file(source, location, size_bytes, *partition):

@@ -44,6 +44,9 @@ pub use write::{
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// Binds the idempotency key of a write to the whole load that it belongs to, in addition to its body.
 pub const LOAD_HASH_HEADER: &str = "vlake-load-hash";
+/// A snapshot of the table that a write is meant for.
+pub const SEEN_SNAPSHOT_HEADER: &str = "vlake-seen-snapshot";
+pub const MAX_IDEMPOTENCY_KEY_SIZE_BYTES: usize = 256;
 
 pub const MAX_BODY_SIZE_BYTES: usize = 256 << 20;
 pub const MAX_K: usize = 1_000;

@@ -23,6 +23,10 @@ pub struct SyncRequest {
     /// catalog has named, since another client may have asked it later.
     #[serde(default, skip_serializing_if = "is_default")]
     pub ignore_older: bool,
+    /// The name of the `iceberg` table in its catalog, as `namespace.table`. With `ignore_older`, the
+    /// file is also compared with the synced one of another table that had this name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub catalog_identifier: Option<String>,
     /// A snapshot that the client has seen before it asked a catalog. The call fails if the table was
     /// detached or dropped after it. With `ignore_older`, every sync after it counts as later.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -250,7 +250,10 @@ fn select_type(
     let is_possible = |value_type: &AttributeType| {
         column.convertible_types.contains(*value_type) && !is_lossy(*value_type)
     };
-    let inferred_type = column.natural_types.iterate_widest_first().find(is_possible);
+    // The partitions `7` and `2024-01-01` have only their text in common.
+    let text_type = column.is_text_partition.then_some(AttributeType::String);
+    let inferred_type =
+        column.natural_types.iterate_widest_first().chain(text_type).find(is_possible);
     if let Some(value_type) = required_type.or(inferred_type).filter(is_possible) {
         return Ok(Some(value_type));
     }

@@ -192,3 +192,15 @@ impl Table {
         }
     }
 }
+
+impl Snapshot {
+    /// Fails if `seen_snapshot` belongs to an earlier table with this one's name.
+    pub fn check_not_recreated(&self, seen_snapshot: SnapshotId) -> Result<()> {
+        if self.get_created_snapshot() <= seen_snapshot {
+            return Ok(());
+        }
+        let message =
+            format!("table {:?} was dropped after snapshot {seen_snapshot}", self.get_table_name());
+        Err(Error::new(ErrorKind::TableNotFound, message))
+    }
+}

@@ -40,6 +40,8 @@ const MIN_DEFERRED_SHARE: f64 = 0.25;
 pub struct Client {
     connection: Connection,
     write_parameters: WriteParameters,
+    /// A snapshot of the table that a load began in.
+    seen_snapshot: Option<u64>,
 }
 
 impl Client {
@@ -52,6 +54,7 @@ impl Client {
         Ok(Self {
             connection: Connection::new(url, options)?,
             write_parameters: WriteParameters::default(),
+            seen_snapshot: None,
         })
     }
 
@@ -61,13 +64,15 @@ impl Client {
     }
 
     /// The client for a load of about `row_count` rows into `table`. For a large one, its writes
-    /// return before their rows are visible. End the load with [`Self::flush_writes`].
+    /// return before their rows are visible. End the load with [`Self::flush_writes`]. Its writes fail
+    /// once `table` is dropped, also if another table has its name.
     pub async fn start_load(&self, table: &TableStatus, row_count: u64) -> Result<Self> {
         let is_large = row_count * (table.dimension * size_of::<f32>()) as u64
             > MIN_DEFERRED_SIZE_BYTES
             && row_count as f64 > MIN_DEFERRED_SHARE * table.row_count as f64;
         let defer = is_large && self.has_index_node().await?;
-        Ok(self.with_write_parameters(WriteParameters { defer, ..self.write_parameters }))
+        let write_parameters = WriteParameters { defer, ..self.write_parameters };
+        Ok(Self { write_parameters, seen_snapshot: Some(table.snapshot), ..self.clone() })
     }
 
     pub fn defers_writes(&self) -> bool {
@@ -327,7 +332,11 @@ impl Client {
     }
 
     fn create_write(&self, table: &str, call: &str) -> RequestBuilder {
-        self.create_post(table, call).query(&self.write_parameters)
+        let request = self.create_post(table, call).query(&self.write_parameters);
+        match self.seen_snapshot {
+            Some(snapshot) => request.header(SEEN_SNAPSHOT_HEADER, snapshot),
+            None => request,
+        }
     }
 
     fn create_post(&self, table: &str, call: &str) -> RequestBuilder {

@@ -239,10 +239,7 @@ impl Synchronizer {
 /// Fails if the table was dropped or detached after `seen_snapshot`. A sync would undo the operator's act.
 fn check_attachment(head: &Snapshot, seen_snapshot: SnapshotId) -> Result<()> {
     let (table, detach_snapshot) = (head.get_table_name(), head.get_last_detach_snapshot());
-    if head.get_created_snapshot() > seen_snapshot {
-        let message = format!("table {table:?} was dropped after snapshot {seen_snapshot}");
-        return Err(Error::new(ErrorKind::TableNotFound, message));
-    }
+    head.check_not_recreated(seen_snapshot)?;
     if detach_snapshot > seen_snapshot {
         return Err(Error::invalid_argument(format!(
             "table {table:?} was detached from its source in snapshot {detach_snapshot}, after this \
@@ -266,8 +263,8 @@ fn format_stale_metadata_message(table: &str, location: &str) -> String {
     format!(
         "Iceberg metadata file {location:?} is older than the one that table {table:?} has synced, so \
          nothing changed. Either a stale replica of the catalog has answered, or the source was \
-         restored from that file or replaced by another table at its location, and has had no commit \
-         since. To apply that, sync the metadata file by name: vlake sync {table} --iceberg {location:?}"
+         restored from that file or replaced by another table, and has had no commit since. To \
+         apply that, sync the metadata file by name: vlake sync {table} --iceberg {location:?}"
     )
 }
 
@@ -284,7 +281,7 @@ async fn list_version(
             Ok(listing.map(Box::new).map_or(ListingOutcome::Unchanged, ListingOutcome::Changed))
         }
         (None, Some(location)) => {
-            iceberg::list_version(&reader, location, previous.as_ref(), request.ignore_older, base)
+            iceberg::list_version(&reader, location, previous.as_ref(), &request, base)
         }
         _ => Err(Error::invalid_argument("a sync needs either delta or iceberg")),
     };

@@ -79,6 +79,8 @@ def sync_table(
 
     if iceberg is None or isinstance(iceberg, str | os.PathLike):
         return send_request(iceberg=_format_location(iceberg))
+    if callable(get_name := getattr(iceberg, "name", None)):
+        request["catalog_identifier"] = ".".join(get_name())
     response = send_current_version(iceberg)
     if not response.get("is_superseded"):
         return response

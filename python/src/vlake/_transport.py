@@ -101,15 +101,17 @@ class Transport:
         idempotency_key: str | None = None,
         method: str = "POST",
         content_type: str = "application/json",
+        seen_snapshot: int | None = None,
     ) -> Any:
         """Send a write. All attempts carry one idempotency key, so it is applied at most once."""
         check_body_size(0 if body is None else len(body))
         key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
         if not (isinstance(key, str) and key.isascii() and key.isprintable()):
             raise InvalidArgumentError(f"idempotency_key {key!r} is not printable ASCII text")
-        return self._call(
-            method, path, body, {"Content-Type": content_type, "Idempotency-Key": key}
-        )
+        headers = {"Content-Type": content_type, "Idempotency-Key": key}
+        if seen_snapshot is not None:
+            headers["Vlake-Seen-Snapshot"] = str(seen_snapshot)
+        return self._call(method, path, body, headers)
 
     def run_job(self, path: str, body: bytes) -> Any:
         """Send a call that goes on in the node after a timeout, and for which a repeat waits."""

@@ -36,6 +36,8 @@ class TableWriter:
         self._transport = transport
         self._path = path
         self._flags = flags
+        # Binds the later commits of a write to the table of its first one.
+        self._seen_snapshot: int | None = None
 
     def write_rows(self, call: str, rows: pa.Table, id_column: str, key: str | None) -> Response:
         """Send `rows` in one commit if the node takes them, and otherwise in parts."""
@@ -58,6 +60,7 @@ class TableWriter:
             with _explain_resumption(f"stopped after {index} of {len(parts)} parts", key):
                 # The first part has the key itself, so the parts and the whole never both commit.
                 responses.append(self._send_rows(call, part, f"{key}/{index}" if index else key))
+            self._seen_snapshot = responses[0]["snapshot"]
         return _combine_responses(responses)
 
     def add_files(self, paths: list[str], remove: list[str], key: str | None) -> Response:
@@ -74,6 +77,7 @@ class TableWriter:
                 raise
         # The call returns when the pending files of an interrupted one are visible too.
         responses = [self.flush()]
+        self._seen_snapshot = responses[0]["snapshot"]
         sizes = {}
         for file in (file for path in paths for file in self._list_store(path)):
             if file["registration"] == "changed":
@@ -120,6 +124,7 @@ class TableWriter:
             encode_table(rows),
             idempotency_key=key,
             content_type=ARROW_STREAM_TYPE,
+            seen_snapshot=self._seen_snapshot,
         )
         return response
 
@@ -130,7 +135,10 @@ class TableWriter:
         while True:
             try:
                 response: Response = self._transport.write(
-                    self._format_path(call), body, idempotency_key=key
+                    self._format_path(call),
+                    body,
+                    idempotency_key=key,
+                    seen_snapshot=self._seen_snapshot,
                 )
                 return response
             except UnavailableError:
@@ -179,10 +187,8 @@ def _select_mixed_partitions(paths: list[str], names: set[str]) -> list[str]:
         for name, value in {unquote(name): unquote(value) for name, value in pairs}.items():
             if name in names and value != "__HIVE_DEFAULT_PARTITION__":
                 examples[name].setdefault(_infer_partition_type(value), path)
-    pairs_by_name = (by_type.items() for by_type in examples.values() if len(by_type) > 1)
-    # The node checks the types after each file, and infers none from only integers and dates.
-    keys = sorted((kind != "string", path) for items in pairs_by_name for kind, path in items)
-    return list(dict.fromkeys(path for _, path in keys))
+    mixed_examples = (by_type for by_type in examples.values() if len(by_type) > 1)
+    return sorted({path for by_type in mixed_examples for path in by_type.values()})
 
 
 def _infer_partition_type(value: str) -> str:

@@ -59,6 +59,11 @@ fn strip_metadata_suffix(name: &str) -> Option<&str> {
     METADATA_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix))
 }
 
+/// Of `vN` or `N`.
+fn parse_version(stem: &str) -> Option<u64> {
+    stem.strip_prefix('v').unwrap_or(stem).parse().ok()
+}
+
 /// Without a catalog, creating `vN.metadata.json` is the commit, and the version hint may lag. With one,
 /// the newest file may be that of a failed commit, so only a hint can name the current one.
 fn find_newest_metadata(reader: &LakeReader, table_location: &str) -> Result<String> {
@@ -67,19 +72,28 @@ fn find_newest_metadata(reader: &LakeReader, table_location: &str) -> Result<Str
     for object in reader.list_names(&directory, "v")? {
         let name = object?.path;
         has_hint |= name == "version-hint.text";
-        let number = strip_metadata_suffix(&name).and_then(|stem| stem.strip_prefix('v'));
-        if let Some(number) = number.and_then(|number| number.parse::<u64>().ok()) {
+        if let Some(number) = strip_metadata_suffix(&name).and_then(parse_version) {
             newest = newest.max(Some((number, name)));
         }
     }
-    let name = match newest {
-        Some((_, name)) => name,
-        None if has_hint => {
-            let hint = reader.read(&format!("{directory}/version-hint.text"), None)?;
-            let hint = String::from_utf8_lossy(&hint).trim().to_owned();
-            if strip_metadata_suffix(&hint).is_some() { hint } else { hint + ".metadata.json" }
-        }
-        None => {
+    let hint = match has_hint.then(|| reader.read(&format!("{directory}/version-hint.text"), None))
+    {
+        // Hadoop deletes the hint before it writes the next one.
+        Some(Err(error)) if newest.is_some() && error.is_damage() => None,
+        hint => hint.transpose()?,
+    };
+    let hinted_name = hint.map(|hint| {
+        let hint = String::from_utf8_lossy(&hint).trim().to_owned();
+        if strip_metadata_suffix(&hint).is_some() { hint } else { hint + ".metadata.json" }
+    });
+    // A writer of `vN.metadata.json` leaves a hint that is a version, or empty while it is being written.
+    let is_of_catalog = |name: &str| {
+        strip_metadata_suffix(name).is_some_and(|it| !it.is_empty() && parse_version(it).is_none())
+    };
+    let name = match (newest, hinted_name) {
+        (_, Some(name)) if is_of_catalog(&name) => name,
+        (Some((_, name)), _) | (None, Some(name)) => name,
+        (None, None) => {
             return Err(Error::invalid_argument(format!(
                 "iceberg {table_location:?} is neither a *.metadata.json file nor a directory with \
                  metadata/vN.metadata.json or metadata/version-hint.text. If a catalog manages the table, \

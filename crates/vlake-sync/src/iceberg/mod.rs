@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use iceberg::spec::{Snapshot, TableMetadata, Transform};
 use serde::{Deserialize, Serialize};
+use vlake_api::SyncRequest;
 use vlake_catalog::SourceVersion;
 use vlake_core::{Error, Result};
 use vlake_table::PartitionValue;
@@ -43,6 +44,12 @@ struct State {
     schema_hash: u64,
     /// Of what decides the paths under which the table has the snapshot's files.
     paths_hash: u64,
+    /// Of the table's name in its catalog, if a sync has stated it.
+    identifier_hash: Option<u64>,
+    /// The `latest_update_ms` of the table's first sync, or of the previous source if that is later. Another
+    /// table that had its name or its location before that sync has no later time.
+    #[serde(default)]
+    predecessor_update_ms: i64,
 }
 
 struct LiveFile {
@@ -50,21 +57,38 @@ struct LiveFile {
     sequence_number: i64,
 }
 
-/// Returns `Stale` only with `ignores_older`, if `previous` is a later version of the table at `location`.
+/// Returns `Stale` only with `ignore_older`, if `previous` is a later version of the table at `location`.
 pub(crate) fn list_version(
     reader: &LakeReader,
     location: &str,
     previous: Option<&SourceVersion>,
-    ignores_older: bool,
+    request: &SyncRequest,
     base: Base,
 ) -> Result<ListingOutcome> {
     let (metadata, file_location) = metadata::read_metadata(reader, location)?;
     let table = IcebergTable { reader, metadata: &metadata };
     let (schema, snapshot) = (metadata.current_schema().as_struct(), metadata.current_snapshot());
     let log_times = metadata.metadata_log().iter().map(|entry| entry.timestamp_ms);
+    let latest_update_ms = log_times.fold(metadata.last_updated_ms(), i64::max);
+    let (synced_id, synced_text) = previous.map(split_fingerprint).unwrap_or_default();
+    let synced = serde_json::from_str::<State>(synced_text).ok();
+    let is_same_source = synced_id == metadata.uuid().to_string();
+    let file_hash = hash_metadata_file(&file_location, metadata.last_updated_ms());
+    let identifier_hash = request.catalog_identifier.as_ref().map(compute_hash);
     let state = State {
-        file_hash: hash_metadata_file(&file_location, metadata.last_updated_ms()),
-        latest_update_ms: log_times.fold(metadata.last_updated_ms(), i64::max),
+        file_hash,
+        identifier_hash: match synced.as_ref().filter(|_| is_same_source) {
+            // Two followers that spell the name differently must not commit in turns.
+            Some(it) if it.file_hash == file_hash => it.identifier_hash.or(identifier_hash),
+            Some(it) => identifier_hash.or(it.identifier_hash),
+            None => identifier_hash,
+        },
+        latest_update_ms,
+        predecessor_update_ms: match &synced {
+            Some(it) if is_same_source => it.predecessor_update_ms,
+            Some(it) => it.latest_update_ms.max(it.predecessor_update_ms).max(latest_update_ms),
+            None => latest_update_ms,
+        },
         schema_hash: compute_hash(&(
             serde_json::json!(schema).to_string(),
             metadata.properties().get(NAME_MAPPING_PROPERTY),
@@ -78,22 +102,27 @@ pub(crate) fn list_version(
     };
     let (mut base_snapshot, mut has_checked_table_files) = (None, false);
     if let Some(previous) = previous
-        && let (source_id, text) = split_fingerprint(previous)
-        && let Ok(synced) = serde_json::from_str::<State>(text)
+        && let Some(synced) = synced
     {
         let mut log = metadata.metadata_log().iter();
-        let is_same_source = source_id == split_fingerprint(&version).0;
-        // A table that is dropped and created again has another UUID, and the same location.
-        let is_older = (is_same_source || previous.location == version.location)
-            && state.file_hash != synced.file_hash
-            && state.latest_update_ms <= synced.latest_update_ms
+        // A table that is dropped and created again has another UUID, and the same location or name.
+        let has_same_name = identifier_hash.is_some() && identifier_hash == synced.identifier_hash;
+        let has_earlier_time = match is_same_source {
+            true => latest_update_ms <= synced.latest_update_ms,
+            false => {
+                (has_same_name || previous.location == version.location)
+                    && latest_update_ms <= synced.predecessor_update_ms
+            }
+        };
+        let is_older = has_earlier_time
+            && file_hash != synced.file_hash
             && !log.any(|it| {
                 hash_metadata_file(&it.metadata_file, it.timestamp_ms) == synced.file_hash
             });
         if *previous == version {
             return Ok(ListingOutcome::Unchanged);
         }
-        if ignores_older && is_older {
+        if request.ignore_older && is_older {
             return Ok(ListingOutcome::Stale);
         }
         has_checked_table_files = is_same_source && synced.schema_hash == state.schema_hash;
@@ -101,8 +130,8 @@ pub(crate) fn list_version(
             (previous.version.parse().ok()).and_then(|id| metadata.snapshot_by_id(id)).filter(
                 |it| has_checked_table_files && table.hash_paths(Some(it)) == synced.paths_hash,
             );
-    } else if let Some(previous) = previous.filter(|_| ignores_older)
-        && split_fingerprint(previous).0 == split_fingerprint(&version).0
+    } else if let Some(previous) = previous.filter(|_| request.ignore_older)
+        && is_same_source
         // A fingerprint of format version 2 has no timestamp.
         && let Some(synced_number) = find_format_2_field(previous, "last_sequence_number")
         && metadata.last_sequence_number() < synced_number
@@ -110,7 +139,7 @@ pub(crate) fn list_version(
         return Ok(ListingOutcome::Stale);
     } else if let Some(previous) = previous.filter(|_| base == Base::Format2) {
         has_checked_table_files = previous.location == version.location
-            && split_fingerprint(previous).0 == split_fingerprint(&version).0
+            && is_same_source
             && find_format_2_schema_id(previous) == Some(metadata.current_schema_id().into())
             && !columns::has_escaped_names(metadata.current_schema());
         base_snapshot = (previous.version.parse().ok())

@@ -80,6 +80,8 @@ pub struct WriteOptions {
     pub request_hash: Option<u128>,
     /// Identifies all requests of a load, or is 0. `idempotency_key` is bound to it too.
     pub load_hash: u128,
+    /// The write fails with `TableNotFound` if the table was created after this snapshot.
+    pub seen_snapshot: Option<u64>,
 }
 
 impl From<Option<String>> for WriteOptions {
@@ -177,6 +179,9 @@ impl Writer {
         // A repeated key ends the write with its receipt, without a wait in the queue or a refusal.
         let read_head = async {
             let head = table.get_fresh_head().await.map_err(Err)?;
+            if let Some(snapshot) = options.seen_snapshot {
+                head.check_not_recreated(snapshot).map_err(Err)?;
+            }
             let Some(key) = &key else { return Ok(head) };
             match table.find_receipt(&head, key).await.map_err(Err)? {
                 Some(receipt) => Err(Ok(receipt)),

@@ -28,6 +28,7 @@ use super::leaf_buffer::{LeafBuffer, RowGroupWriter, create_buffer, write_chunk}
 use super::parquet::create_properties;
 use crate::errors::{catch_decoder_panic, create_decoder_error};
 use crate::inspect::{decode_footer, list_column_chunks, locate_footer, reject_concatenation};
+use crate::lake_table::reject_iceberg_data_file;
 use crate::schema::{FileSchema, PANDAS_KEY, RangeIndex, visit_arrow_schema};
 use crate::{ConstantColumn, InputRules};
 
@@ -74,6 +75,11 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
     /// Fails if the file is a concatenation of files, which the validation of its pieces cannot detect.
     pub fn reject_concatenation(&self) -> Result<()> {
         reject_concatenation(self.reader.metadata(), &self.footer)
+    }
+
+    /// Fails if the file, which is at `path`, belongs to an Iceberg table. Its pieces have no name.
+    pub fn reject_iceberg_data_file(&self, path: &str) -> Result<()> {
+        reject_iceberg_data_file(path, self.reader.metadata().file_metadata().schema_descr())
     }
 
     /// Leaves out the rows at `positions`, which ascend. Call it before the first piece.

@@ -193,10 +193,6 @@ fn take_mixed_partitions(
         }
     }
     let examples = examples.into_values().filter(|examples| examples.len() > 1).flatten();
-    // The node checks the types after each file, and infers none from only integers and dates.
-    let (texts, others): (Vec<_>, Vec<_>) =
-        examples.partition(|(value_type, _)| *value_type == AttributeType::String);
-    let examples = texts.into_iter().chain(others);
     let paths = examples.map(|(_, path)| path).filter(|path| file_sizes.remove(path).is_some());
     Some(Vec::from_iter(paths)).filter(|paths| !paths.is_empty())
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::channel::mpsc;
-use futures::{SinkExt, StreamExt, TryStreamExt};
+use futures::{SinkExt, Stream, StreamExt, TryStreamExt};
 use tokio::task::spawn_blocking;
 use vlake_catalog::TableSettings;
 use vlake_client::{AttributeType, Client, ErrorCode, TableStatus};
@@ -18,10 +18,8 @@ use vlake_table::{InputRules, RowCounts};
 
 use super::Command;
 use super::bulk::{BulkArguments, get_error_code, retry_refusals};
-use super::load_record::{
-    KeyState, Load, LoadInput, LoadRecord, append_first_batch, compute_content_hash,
-    format_batch_key,
-};
+use super::load_appender::{LoadAppender, check_load_key, format_batch_key, is_key_used};
+use super::load_record::{KeyState, Load, LoadInput, LoadRecord, compute_content_hash};
 use super::output::{Output, create_progress_bar};
 use crate::input::{
     AttributeTypes, Batch, FileFormat, IdSource, InputFile, check_distinct_ids, open_dataset,
@@ -93,6 +91,9 @@ impl Command for Ingest {
             input.prepare_batches(&table, self.upsert).await.context("nothing was committed")?;
         let RowCounts { accepted: row_count, skipped: skipped_row_count } =
             input_summary.row_counts;
+        if let Some(key) = &self.idempotency_key {
+            check_load_key(key, input_summary.batch_hashes.len())?;
+        }
         // Of two batches with one id, the later one must commit later.
         if self.upsert || input_summary.is_order_dependent {
             self.bulk.concurrency = NonZero::<usize>::MIN;
@@ -119,29 +120,32 @@ impl Command for Ingest {
         let bar = create_progress_bar("commit", row_count);
         let load = async {
             let writer = writer?;
-            let commit_batch = async |(index, batch): (usize, Result<(usize, Batch)>)| {
-                let (file_index, batch) = batch?;
-                let Batch { format, content, .. } =
-                    input.files[file_index].add_constants(batch, &input.rules)?;
-                let key = format_batch_key(&key, index);
-                let table = &self.table;
+            let appender =
+                LoadAppender { writer: &writer, table: &self.table, key: &key, load_hash };
+            if self.idempotency_key.is_some() && !self.upsert {
+                let concurrency = self.bulk.concurrency.get();
+                appender.check_unbound_key(concurrency, || input.stream_requests()).await?;
+            }
+            let commit_batch = async |(index, batch): (usize, Result<Batch>)| {
+                let batch = batch?;
                 let response = match self.upsert {
                     true => {
-                        retry_refusals(|| client.upsert(table, format, content.clone(), Some(&key)))
-                            .await?
+                        let (key, Batch { format, content, .. }) =
+                            (format_batch_key(&key, index), batch);
+                        retry_refusals(|| {
+                            writer.upsert(&self.table, format, content.clone(), Some(&key))
+                        })
+                        .await?
                     }
                     false if index == 0 => {
-                        append_first_batch(&writer, table, format, content, &key, load_hash).await?
+                        appender.append_first_batch(&batch, || input.stream_requests()).await?
                     }
-                    false => {
-                        retry_refusals(|| writer.append(table, format, content.clone(), Some(&key)))
-                            .await?
-                    }
+                    false => appender.append_batch(index, &batch).await?,
                 };
                 bar.inc(response.row_count);
                 Ok(response)
             };
-            let commits = input.stream_batches().enumerate().map(&commit_batch);
+            let commits = input.stream_requests().enumerate().map(&commit_batch);
             let summary = self.bulk.run_commits(&table, commits, 1).await?;
             bar.finish_and_clear();
             summary.finish(&writer, &self.table).await
@@ -222,7 +226,11 @@ impl Ingest {
         load_input: &LoadInput,
         recorded_key: Option<&str>,
     ) -> Result<()> {
-        self.check_default_ids(table, &input.files)?;
+        if let Err(error) = self.check_default_ids(table, &input.files) {
+            // The rows may be those of this load. A key that belongs to other rows commits nothing.
+            let Some(key) = &self.idempotency_key else { return Err(error) };
+            ensure!(is_key_used(client, &table.name, &format_batch_key(key, 0)).await?, error);
+        }
         if self.upsert {
             return self.revoke_stopped_loads(client, table, load_input).await;
         }
@@ -369,6 +377,14 @@ impl Input {
             summary.size_bytes += batch.content.len();
         }
         Ok(InputSummary { attribute_types: types.into_map(), ..summary })
+    }
+
+    /// The batches with their partition columns.
+    fn stream_requests(&self) -> impl Stream<Item = Result<Batch>> {
+        self.stream_batches().map(|batch| {
+            let (file_index, batch) = batch?;
+            self.files[file_index].add_constants(batch, &self.rules)
+        })
     }
 
     /// Reads the batches on another thread, each with the index of its file. An error ends them.

@@ -13,9 +13,10 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use vlake_client::{Client, ErrorCode, RowFormat, TableStatus, WriteResponse};
+use vlake_client::{Client, ErrorCode, RowFormat, TableStatus};
 
 use super::bulk::{get_error_code, retry_refusals};
+use super::load_appender::{format_batch_key, is_key_used};
 
 /// How long the nodes keep an idempotency key.
 const KEY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
@@ -40,22 +41,13 @@ pub enum KeyState {
 }
 
 impl Load {
-    /// A node looks up the key of an append before it reads the body, so an empty one tells whether the
-    /// key is in use. The repeat of a revocation succeeds, and changes nothing.
+    /// The repeat of a revocation succeeds, and changes nothing.
     pub async fn get_key_state(&self, client: &Client, table: &str) -> Result<KeyState> {
-        let key = format_batch_key(&self.key, 0);
-        let send_probe = || client.append(table, RowFormat::Parquet, Bytes::new(), Some(&key));
-        let Err(error) = retry_refusals(send_probe).await else {
-            bail!("the node has accepted an empty Parquet file");
-        };
-        match get_error_code(&error) {
-            Some(ErrorCode::IdempotencyKeyReused) => {
-                let is_revoked = self.revoke_batch(client, table, 0).await?;
-                Ok(if is_revoked { KeyState::Revoked } else { KeyState::Committed })
-            }
-            Some(ErrorCode::InvalidArgument) => Ok(KeyState::Unused),
-            _ => Err(error),
+        if !is_key_used(client, table, &format_batch_key(&self.key, 0)).await? {
+            return Ok(KeyState::Unused);
         }
+        let is_revoked = self.revoke_batch(client, table, 0).await?;
+        Ok(if is_revoked { KeyState::Revoked } else { KeyState::Committed })
     }
 
     /// No request of the load commits after this. Returns false if the load has a commit.
@@ -87,30 +79,6 @@ impl Load {
             }
             result => result.map(|_| true),
         }
-    }
-}
-
-pub fn format_batch_key(load_key: &str, batch_index: usize) -> String {
-    format!("{load_key}/{batch_index}")
-}
-
-/// Binds the load's key to all its batches. No other batch is sent before this returns, so a run with
-/// other batches commits none of them.
-pub async fn append_first_batch(
-    writer: &Client,
-    table: &str,
-    format: RowFormat,
-    content: Bytes,
-    key: &str,
-    load_hash: u128,
-) -> Result<WriteResponse> {
-    let append = || writer.append_with_load_hash(table, format, content.clone(), key, load_hash);
-    match retry_refusals(append).await {
-        // A release before format version 3 has bound the key to this batch alone.
-        Err(error) if get_error_code(&error) == Some(ErrorCode::IdempotencyKeyReused) => {
-            retry_refusals(|| writer.append(table, format, content.clone(), Some(key))).await
-        }
-        result => result,
     }
 }
 

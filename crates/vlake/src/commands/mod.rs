@@ -6,6 +6,7 @@ mod bulk;
 mod delete;
 mod get;
 mod ingest;
+mod load_appender;
 mod load_record;
 mod maintenance;
 mod output;

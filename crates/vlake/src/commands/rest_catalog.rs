@@ -60,6 +60,16 @@ impl CatalogTable {
         Ok(Some(Self { http, url: location.to_owned(), display_url, arguments }))
     }
 
+    /// Returns `namespace.table`, which all replicas of the catalog share.
+    pub fn parse_identifier(&self) -> String {
+        let path = self.url.split('?').next().unwrap_or_default().trim_end_matches('/');
+        let (_, identifier) = path.split_once("/namespaces/").unwrap_or_default();
+        // The levels of a namespace are separated by U+001F.
+        ["/tables/", "%1F", "%1f"]
+            .iter()
+            .fold(identifier.to_owned(), |text, it| text.replace(it, "."))
+    }
+
     pub async fn fetch_metadata_location(&mut self) -> Result<String> {
         let mut response = self.fetch_table().await;
         let is_unauthorized = |error: &ClientError| {

@@ -59,8 +59,14 @@ impl Command for Sync {
              REST catalog, or the directory of a table without a catalog"
         );
         let ignore_older = catalog.is_some();
-        let mut request =
-            SyncRequest { delta, iceberg, skip_null_vectors, ignore_older, seen_snapshot: None };
+        let mut request = SyncRequest {
+            delta,
+            iceberg,
+            skip_null_vectors,
+            ignore_older,
+            catalog_identifier: catalog.as_ref().map(CatalogTable::parse_identifier),
+            seen_snapshot: None,
+        };
         let (mut printed_source, mut printed_warning) = (None, None);
         loop {
             match sync_newest_version(client, &table, &mut request, catalog.as_mut()).await {

@@ -136,6 +136,7 @@ impl InputFile {
                     size_bytes,
                 )?;
                 pieces.reject_concatenation()?;
+                pieces.reject_iceberg_data_file(&self.name)?;
                 Ok(Box::new(pieces.map(|piece| Ok(Batch::from_piece(0, piece?)))))
             }
             FileFormat::Npy => {

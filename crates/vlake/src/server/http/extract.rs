@@ -9,15 +9,16 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use vlake_api::{IDEMPOTENCY_KEY_HEADER, LOAD_HASH_HEADER, RowFormat, WriteParameters};
+use vlake_api::{
+    IDEMPOTENCY_KEY_HEADER, LOAD_HASH_HEADER, MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat,
+    SEEN_SNAPSHOT_HEADER, WriteParameters,
+};
 use vlake_core::{Error, Priority, Result};
 use vlake_table::WriteOptions;
 
 use super::Services;
 use super::body::SMALL_BODY_SIZE_BYTES;
 use super::response::{ApiError, ApiResult};
-
-const MAX_IDEMPOTENCY_KEY_SIZE_BYTES: usize = 256;
 
 pub struct TableName(pub String);
 
@@ -82,6 +83,7 @@ impl<S: Send + Sync> FromRequestParts<S> for RowWrite {
             is_dry_run: dry_run,
             request_hash: None,
             load_hash: parse_load_hash(parts)?,
+            seen_snapshot: parse_snapshot(parts, SEEN_SNAPSHOT_HEADER)?,
         }))
     }
 }
@@ -92,6 +94,14 @@ fn parse_load_hash(parts: &Parts) -> Result<u128> {
         Error::invalid_argument(format!(
             "Vlake-Load-Hash is not 1 to 32 hexadecimal digits: {value:?}"
         ))
+    })
+}
+
+fn parse_snapshot(parts: &Parts, header: &str) -> Result<Option<u64>> {
+    let Some(value) = parts.headers.get(header) else { return Ok(None) };
+    let snapshot = value.to_str().ok().and_then(|text| text.parse().ok());
+    snapshot.map(Some).ok_or_else(|| {
+        Error::invalid_argument(format!("header {header} is not a snapshot: {value:?}"))
     })
 }
 
