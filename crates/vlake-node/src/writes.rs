@@ -72,17 +72,19 @@ impl Node {
         mut change: FileChange,
         options: impl Into<WriteOptions>,
     ) -> Result<WriteResponse> {
-        let (handle, first_head) = self.open_snapshot(table, None).await?;
+        let (handle, mut head) = self.open_snapshot(table, None).await?;
         let mut options = options.into();
         let mut may_flush = !options.is_dry_run;
         let mut may_expand = change.source.is_none() && !change.remove.is_empty();
         loop {
             let write = Write::ChangeFiles(change.clone());
             let error = match self.write(table, write, options.clone()).await {
-                Err(error) => error,
+                Err(error) => handle.explain_read_error(&head, error).await,
                 result => return result,
             };
             match error.kind() {
+                // GC has deleted an object of a snapshot that the plan has read. Nothing was committed.
+                ErrorKind::SnapshotExpired => {}
                 // Another write has changed one of the files. Once it is visible, the outcome is final.
                 ErrorKind::Conflict if std::mem::take(&mut may_flush) => {
                     self.flush_writes(table).await?;
@@ -96,7 +98,8 @@ impl Node {
                 }
                 _ => return Err(error),
             }
-            check_same_table(table, first_head.get_uuid(), handle.get_cached_head()?.get_uuid())?;
+            let previous_head = std::mem::replace(&mut head, handle.get_cached_head()?);
+            check_same_table(table, previous_head.get_uuid(), head.get_uuid())?;
         }
     }
 

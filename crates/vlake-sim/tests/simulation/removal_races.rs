@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::time::sleep;
 use vlake_catalog::Snapshot;
+use vlake_cluster::Role;
 use vlake_sim::{Config, Machine, Query, Replacement, Simulation, Write};
 use vlake_storage::{Request, RequestKind};
 
@@ -98,6 +99,42 @@ fn rows_that_are_deleted_while_a_replacement_is_planned_stay_deleted() {
             assert_eq!(simulation.get_counter(REPLANS), u64::from(is_retired));
             assert_eq!(count_live_rows(simulation).await?, 297);
             assert_eq!(count_entries(&simulation.wait_until_settled().await?), 297);
+            assert_eq!(count_live_rows(simulation).await?, 297);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn replacement_commits_when_the_deletion_vectors_of_its_first_snapshot_are_collected() {
+    let is_deletions_read = |machine: &Machine, request: Request<'_>| {
+        machine.index == 0 && request.path.ends_with(".deletions")
+    };
+    let configure = |config: &mut Config| {
+        config.options.indexer.max_tombstone_age = Duration::from_millis(1);
+        config.options.catalog.cache_size_bytes = 0;
+        // Machine 0 is no committer, so only the replacement reads deletion vectors there.
+        config.roles[0] = vec![Role::Query];
+        config.client_timeout = 120 * SECOND;
+    };
+    for is_paused_request in [is_data_read, is_deletions_read] {
+        run_scenario(configure, async |simulation| {
+            let replacement = register_files(simulation).await?;
+            delete_rows(simulation, 1000..1001).await;
+            let paths = simulation.wait_until_settled().await?.list_object_paths();
+            let path = paths.iter().find(|path| path.ends_with(".deletions")).unwrap();
+            let (trap, machine) =
+                (simulation.set_pause_trap(is_paused_request), simulation.get_machine(0));
+            let interfere = async {
+                trap.wait_for_hit().await?;
+                hide_rows(simulation, REGISTERED_IDS, true).await?;
+                collect_object(simulation, &simulation.get_machine(1), path).await?;
+                machine.resume();
+                anyhow::Ok(())
+            };
+            let (snapshot, outcome) =
+                futures::join!(machine.write_once(Write::Replace(replacement)), interfere);
+            outcome.and(Ok(snapshot?))?;
             assert_eq!(count_live_rows(simulation).await?, 297);
             Ok(())
         });

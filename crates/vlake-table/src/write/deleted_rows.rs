@@ -52,11 +52,12 @@ struct Comparison<'a> {
 
 impl Writer {
     /// Deletes the rows of the added files that `head` has deleted in the removed ones, and sets the
-    /// origins of the others.
+    /// origins of the others. `deletion_vectors` are those of the removed files in `head`.
     pub(super) async fn carry_deletes(
         &self,
         head: &Snapshot,
         plan: &mut ReplacementPlan,
+        deletion_vectors: DeletionVectors,
     ) -> Result<()> {
         let ranges = plan.removed_files.iter().map(|(id, file)| file.compute_origin_files(*id));
         let range = ranges.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()));
@@ -71,7 +72,7 @@ impl Writer {
         let mut comparison = Comparison {
             writer: self,
             head,
-            deleted_rows: plan.read_deletion_vectors(head).await?,
+            deleted_rows: deletion_vectors,
             added_files: (0..).zip(plan.files.clone()).collect(),
             removed_files: &mut plan.removed_files,
             lost_files: BTreeMap::new(),

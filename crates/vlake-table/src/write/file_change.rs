@@ -15,7 +15,7 @@ use vlake_core::{Error, ErrorKind, FileId, Result};
 
 use super::Writer;
 use super::prepare::{PreparedWrite, check_length, remove_known_columns};
-use super::replacement::ReplacementPlan;
+use super::replacement::{ReplacementPlan, read_deletion_vectors};
 use super::validate::{MemoryShare, Validation};
 use crate::errors::{add_file_context, convert_input_error};
 use crate::read::Source;
@@ -60,6 +60,11 @@ impl FileChange {
     pub fn from_paths(add: Vec<String>, remove: Vec<String>) -> Self {
         let add = add.into_iter().map(|path| AddedFile { path, ..AddedFile::default() }).collect();
         Self { add, remove, ..Self::default() }
+    }
+
+    /// A plain removal compares no rows, so it also succeeds if deletion vectors are lost.
+    fn may_add_successors(&self) -> bool {
+        !self.add.is_empty() || !self.skipped_paths.is_empty()
     }
 
     /// Whether it is a plain registration.
@@ -109,6 +114,10 @@ impl Writer {
             *replacement.deleted_rows.entry(*file_id).or_default() |= find_rows(file, positions)?;
         }
         replacement.deleted_rows.retain(|file_id, _| !removed.contains_key(file_id));
+        let deletion_vectors = match change.source.is_none() && change.may_add_successors() {
+            true => Some(read_deletion_vectors(head, &removed).await?),
+            false => None,
+        };
 
         let (files, columns) = self.validate_files(rules, head, &change).await?;
         // Format version 2 recorded other types for the partition columns of a source, and the escaped
@@ -130,9 +139,9 @@ impl Writer {
             }
         }
         let mut plan = ReplacementPlan::new(files, true, removed, replacement);
-        if change.source.is_none() {
-            Box::pin(self.check_skipped_files(head, &plan, &change)).await?;
-            Box::pin(self.carry_deletes(head, &mut plan)).await?;
+        if let Some(deletion_vectors) = deletion_vectors {
+            Box::pin(self.check_skipped_files(head, &plan, &change, &deletion_vectors)).await?;
+            Box::pin(self.carry_deletes(head, &mut plan, deletion_vectors)).await?;
         }
         Ok(PreparedWrite::Replacement(plan))
     }

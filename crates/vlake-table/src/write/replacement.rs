@@ -78,16 +78,19 @@ impl ReplacementPlan {
             limits: None,
         }
     }
+}
 
-    /// Those of the removed files.
-    pub async fn read_deletion_vectors(&self, head: &Snapshot) -> Result<DeletionVectors> {
-        let file_ids = FileSet::from_iter(self.removed_files.keys().map(|id| *id..id + 1));
-        let mut vectors = DeletionVectors::new();
-        for file_ids in file_ids.iterate_ranges() {
-            vectors.extend(head.get_deletion_vectors(file_ids).await?);
-        }
-        Ok(vectors)
+/// GC deletes the objects of `head` once it has expired, so this must precede any read of data files.
+pub(super) async fn read_deletion_vectors(
+    head: &Snapshot,
+    files: &BTreeMap<FileId, DataFile>,
+) -> Result<DeletionVectors> {
+    let file_ids = FileSet::from_iter(files.keys().map(|id| *id..id + 1));
+    let mut vectors = DeletionVectors::new();
+    for file_ids in file_ids.iterate_ranges() {
+        vectors.extend(head.get_deletion_vectors(file_ids).await?);
     }
+    Ok(vectors)
 }
 
 impl Writer {
@@ -111,9 +114,10 @@ impl Writer {
             return Ok(false);
         };
         let mut reads = Vec::new();
-        for (file_id, rows) in plan.read_deletion_vectors(head).await? {
+        let deletion_vectors = read_deletion_vectors(head, &plan.removed_files).await?;
+        for (&file_id, rows) in &deletion_vectors {
             let carried_rows = plan.carried_rows.entry(file_id).or_default();
-            let new_rows = &rows - &*carried_rows;
+            let new_rows = rows - &*carried_rows;
             *carried_rows |= rows;
             reads.push(self.read_ids(head, &plan.removed_files[&file_id], new_rows));
         }
@@ -137,7 +141,7 @@ impl Writer {
             }
             // The comparison fails unless the match was a false positive.
             plan.replacement.deleted_added_rows.clear();
-            return self.carry_deletes(head, plan).await.map(|()| true);
+            return self.carry_deletes(head, plan, deletion_vectors).await.map(|()| true);
         }
         carried.ids.sort();
         carried.ids.dedup();

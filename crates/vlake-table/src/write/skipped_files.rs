@@ -43,6 +43,7 @@ impl Writer {
         head: &Snapshot,
         plan: &ReplacementPlan,
         change: &FileChange,
+        deletion_vectors: &DeletionVectors,
     ) -> Result<()> {
         let skipped_paths = &change.skipped_paths;
         if skipped_paths.is_empty() {
@@ -56,7 +57,9 @@ impl Writer {
         }
         // An id suffices only if every removed row has a successor, and no other removed file has that id.
         // Otherwise the added row may succeed another file's.
-        let ids = self.compare_keys(head, plan, &plan.removed_files, &KeyScope::default()).await?;
+        let ids = self
+            .compare_keys(head, plan, &plan.removed_files, deletion_vectors, &KeyScope::default())
+            .await?;
         let has_all_ids = ids.unmatched_path.is_none();
         if let Some(path) = earlier_paths.first()
             && has_all_ids
@@ -73,7 +76,9 @@ impl Writer {
             column_names: Some(self.list_column_names(head, &files).await?),
             selected_ids: has_all_ids.then(|| Arc::new(ids.repeated_keys)),
         };
-        let Some(path) = self.compare_keys(head, plan, &files, &scope).await?.unmatched_path else {
+        let Some(path) =
+            self.compare_keys(head, plan, &files, deletion_vectors, &scope).await?.unmatched_path
+        else {
             return Ok(());
         };
         let skipped_path = skipped_paths.get(&*path).or(earlier_paths.first());
@@ -104,6 +109,7 @@ impl Writer {
         head: &Snapshot,
         plan: &ReplacementPlan,
         removed_files: &Files,
+        deletion_vectors: &DeletionVectors,
         scope: &KeyScope,
     ) -> Result<KeyComparison> {
         let added_files: Files = (0..).zip(plan.files.clone()).collect();
@@ -113,7 +119,7 @@ impl Writer {
         if let Some((_, error)) = damage.await? {
             return Err(error);
         }
-        let vectors = Some(plan.read_deletion_vectors(head).await?);
+        let vectors = Some(deletion_vectors.clone());
         let damage = self.read_row_keys(head, removed_files, vectors, scope, &mut removed);
         let mut first_file_id = damage.await?.map(|(file_id, _)| file_id);
         let (mut repeated_keys, mut previous) = (RoaringBitmap::new(), None);
