@@ -336,6 +336,7 @@ impl Machine {
                     error,
                     interval,
                     pinned_snapshot,
+                    key: None,
                 });
             }
         }
@@ -360,8 +361,11 @@ impl Simulation {
         let snapshot = self
             .retry(
                 || self.choose_machine(),
-                async |machine, key| match machine.attempt_write(index, key).await {
-                    Err(error) if error.kind() == ErrorKind::IdempotencyKeyReused => Ok(0),
+                async |machine, key| match machine.attempt_write(index, key.clone()).await {
+                    Err(error) if error.kind() == ErrorKind::IdempotencyKeyReused => {
+                        self.record_refused_key(key);
+                        Ok(0)
+                    }
                     result => result,
                 },
             )
@@ -424,15 +428,15 @@ impl Simulation {
         choose_machine: impl Fn() -> Machine,
         attempt: impl AsyncFn(Machine, Option<String>) -> Result<T>,
     ) -> T {
-        let generate_key = || format!("{:x}", self.world.environment.generate_id());
-        let mut key = generate_key();
+        let mut key = self.generate_key();
         loop {
             match attempt(choose_machine(), Some(key.clone())).await {
                 Ok(value) => return value,
                 Err(error) if error.kind() == ErrorKind::Unavailable => sleep(RETRY_DELAY).await,
                 // The table that took the key has been dropped.
                 Err(error) if error.kind() == ErrorKind::IdempotencyKeyReused => {
-                    key = generate_key()
+                    self.record_refused_key(Some(key));
+                    key = self.generate_key();
                 }
                 Err(_) => sleep(10 * RETRY_DELAY).await,
             }

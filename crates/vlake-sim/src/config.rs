@@ -103,8 +103,12 @@ impl Config {
         indexer.min_bulk_size_bytes = 0;
         indexer.fold_ratio = 0.08;
         indexer.bulk_stall_timeout = Duration::from_secs(1);
-        self.index_machine_budget_factor = [1, 1, 16][self.seed as usize % 3];
         self
+    }
+
+    /// A write can then exceed the scan budget of its node, and not that of the table's leader.
+    pub fn with_large_index_machines(self) -> Self {
+        Self { index_machine_budget_factor: 16, ..self }
     }
 
     /// Gives the machines 1, 4 or 16 times the memory, so that they disagree about budgets. On even
@@ -113,7 +117,6 @@ impl Config {
         if self.seed.is_multiple_of(2) {
             self = self.with_small_scan_budget();
             self.options.indexer.max_uncovered_value_count = 4 * self.table.dimension as u64;
-            self.index_machine_budget_factor = 1;
         }
         let rng = &mut Environment::for_test(!self.seed).create_rng();
         self.size_factors = self.roles.iter().map(|_| choose(rng, &[1, 4, 16])).collect();

@@ -14,6 +14,7 @@ use vlake_core::{Error, ErrorKind, SnapshotId};
 use vlake_storage::Store;
 
 use crate::admission::WriteAttempt;
+use crate::keys::KeyCommits;
 use crate::model::{DataFiles, Model};
 use crate::selections::SelectionRecord;
 use crate::{Simulation, TABLE, Write, trace};
@@ -31,6 +32,8 @@ pub struct History {
     pub searches: Vec<SearchRecord>,
     pub selections: Vec<SelectionRecord>,
     pub refusals: Vec<Refusal>,
+    /// Every idempotency key that was sent.
+    pub keys: Vec<String>,
     /// The snapshot of each drop, and the time from its request until the table existed again.
     pub drops: Vec<(SnapshotId, Range<Duration>)>,
     /// Whether the run may drop the table.
@@ -46,6 +49,8 @@ pub struct History {
     pub damaged_paths: BTreeSet<String>,
     /// The newest snapshot that any response has named.
     pub newest_snapshot: SnapshotId,
+    /// When the index had settled after the faults. The recall of later searches is counted separately.
+    pub settled_at: Option<Duration>,
 }
 
 pub struct WriteRecord {
@@ -56,7 +61,7 @@ pub struct WriteRecord {
     pub snapshot: Option<SnapshotId>,
     /// The first snapshot that certainly shows the write. A deferred one has none until a flush.
     pub visible_snapshot: Option<SnapshotId>,
-    /// Such an attempt may commit at any time, and its key has no effect on a later table.
+    /// Such an attempt may commit at any time.
     pub has_failed_attempt: bool,
     /// A deferred attempt has reached a node and has not been refused, so it may have committed.
     pub has_deferred_attempt: bool,
@@ -80,6 +85,8 @@ pub struct Refusal {
     pub error: Error,
     pub interval: Range<Duration>,
     pub pinned_snapshot: Option<SnapshotId>,
+    /// Set only for `IdempotencyKeyReused`.
+    pub key: Option<String>,
 }
 
 impl History {
@@ -117,7 +124,9 @@ impl History {
                 search.min_snapshot
             ),
         }
-        model.check_results(&search.request, &search.response.results, files)
+        let is_settled = self.settled_at.is_some_and(|time| time <= search.returned_at);
+        let phase = if is_settled { "settled" } else { "faults" };
+        model.check_results(&search.request, &search.response.results, files, phase)
     }
 
     /// `commit_times` has the time at which each log entry appeared.
@@ -125,9 +134,10 @@ impl History {
         &self,
         refusal: &Refusal,
         commit_times: &BTreeMap<SnapshotId, Duration>,
+        key_commits: &KeyCommits,
         retention: Duration,
     ) -> Result<()> {
-        let Refusal { error, interval, pinned_snapshot } = refusal;
+        let Refusal { error, interval, pinned_snapshot, key } = refusal;
         let overlaps =
             |other: &Range<Duration>| other.start <= interval.end && interval.start <= other.end;
         let is_pinned_table_dropped = pinned_snapshot.is_some_and(|pinned| {
@@ -140,7 +150,11 @@ impl History {
                 is_pinned_table_dropped || self.drops.iter().any(|(_, time)| overlaps(time))
             }
             ErrorKind::IdempotencyKeyReused => {
-                self.drops.iter().any(|(_, time)| time.start <= interval.end)
+                let commit = key.as_ref().and_then(|key| key_commits.get(key)?.last());
+                self.drops.iter().any(|(dropped, _)| {
+                    commit.is_some_and(|(committed, _)| committed < dropped)
+                        && commit_times.get(dropped).is_some_and(|time| *time <= interval.end)
+                })
             }
             ErrorKind::SnapshotExpired => {
                 let superseded_at =
@@ -164,12 +178,14 @@ impl Simulation {
     pub(crate) async fn check_history(&self) {
         let entries =
             self.get_store().list_all(&format!("{TABLE}/log")).await.expect("the prefix is valid");
-        let commit_times: BTreeMap<SnapshotId, Duration> = entries
-            .iter()
+        let (commit_times, entry_paths): (BTreeMap<_, _>, BTreeMap<_, _>) = entries
+            .into_iter()
             .filter_map(|entry| {
-                Some((entry.path.rsplit_once('/')?.1.parse().ok()?, entry.modified_at))
+                let id: SnapshotId = entry.path.rsplit_once('/')?.1.parse().ok()?;
+                Some(((id, entry.modified_at), (id, entry.path)))
             })
-            .collect();
+            .unzip();
+        let key_commits = self.find_key_commits(&entry_paths).await;
         let (history, table) = (self.world.history.lock(), &self.get_config().table);
         let started_at = commit_times.get(&1).copied().unwrap_or_default();
         let report = |time: Duration, result: Result<()>| {
@@ -213,7 +229,9 @@ impl Simulation {
         metrics::counter!("checked_writes").increment(history.writes.len() as u64);
         let retention = Duration::from_secs(table.retention_seconds);
         for refusal in &history.refusals {
-            report(refusal.interval.end, history.check_refusal(refusal, &commit_times, retention));
+            let result = history.check_refusal(refusal, &commit_times, &key_commits, retention);
+            report(refusal.interval.end, result);
         }
+        report(self.get_store().get_time(), history.check_single_commits(&key_commits));
     }
 }

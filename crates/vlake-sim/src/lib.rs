@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | The simulated world | `simulation`, `config`, `machine`, `host`, `scheduler`, `trace` |
 //! | The time that work and transfers take | `cpu`, `bandwidth` |
-//! | Clients, and the check of their answers | `client`, `admission`, `load`, `write`, `history`, `model` |
+//! | Clients, and the check of their answers | `client`, `admission`, `load`, `write`, `history`, `keys`, `model` |
 //! | A random run | `random`, `workload`, `removal`, `faults`, `progress` |
 //!
 //! [`simulate`] runs any scenario, and [`run_random_scenario`] is the one that the seeds vary.
@@ -21,6 +21,7 @@ mod cpu;
 mod faults;
 mod history;
 mod host;
+mod keys;
 mod load;
 mod machine;
 mod model;

@@ -34,6 +34,9 @@ struct Arguments {
     /// Makes most writes pending before they are visible.
     #[arg(long)]
     small_scan_budget: bool,
+    /// Gives the machines with only the index role 16 times the scan budget.
+    #[arg(long, requires = "small_scan_budget")]
+    large_index_machines: bool,
     /// Gives the machines different amounts of memory, and so different budgets.
     #[arg(long, conflicts_with = "small_scan_budget")]
     mixed_sizes: bool,
@@ -66,6 +69,11 @@ fn main() -> ExitCode {
         let config = Config::generate(seed);
         let config = if arguments.charge_costs { config.with_costs() } else { config };
         let config = if arguments.mixed_sizes { config.with_mixed_sizes() } else { config };
+        let config = if arguments.large_index_machines {
+            config.with_large_index_machines()
+        } else {
+            config
+        };
         if arguments.small_scan_budget { config.with_small_scan_budget() } else { config }
     };
     let totals = Mutex::new(Totals::default());

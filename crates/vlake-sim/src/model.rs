@@ -103,12 +103,14 @@ impl<'a> Model<'a> {
     }
 
     /// Each result is a distinct live row with its distance, in order, and none is missing that
-    /// must be there. An index search for few rows may miss near ones, which counts toward recall.
+    /// must be there. An index search for few rows may miss near ones, which counts toward the
+    /// recall of `phase`.
     pub fn check_results(
         &self,
         request: &SearchRequest,
         results: &[SearchResult],
         files: &mut DataFiles,
+        phase: &'static str,
     ) -> Result<()> {
         let query = &request.vector.values;
         let compute_tolerance = |vector| match request.exact || request.rescore {
@@ -166,7 +168,7 @@ impl<'a> Model<'a> {
             nearer_distances.extend(is_nearer.then_some(distance));
         }
         if !is_complete && !request.exact {
-            record_recall(self.metric, returned.into_values().collect(), nearer_distances);
+            record_recall(self.metric, phase, returned.into_values().collect(), nearer_distances);
         }
         Ok(())
     }
@@ -205,11 +207,17 @@ fn compute_dot(left: &[f32], right: &[f32]) -> f64 {
     left.iter().zip(right).map(|(left, right)| f64::from(*left) * f64::from(*right)).sum()
 }
 
-fn record_recall(metric: Metric, returned_distances: Vec<f64>, mut distances: Vec<f64>) {
+fn record_recall(
+    metric: Metric,
+    phase: &'static str,
+    returned_distances: Vec<f64>,
+    mut distances: Vec<f64>,
+) {
     distances.extend(&returned_distances);
     distances.sort_by(f64::total_cmp);
     let k = returned_distances.len();
     let recall = metric.compute_recall(k, distances, returned_distances);
-    metrics::counter!("recall_hits").increment((recall * k as f64).round() as u64);
-    metrics::counter!("recall_results").increment(k as u64);
+    metrics::counter!("recall_hits", "phase" => phase)
+        .increment((recall * k as f64).round() as u64);
+    metrics::counter!("recall_results", "phase" => phase).increment(k as u64);
 }

@@ -39,6 +39,7 @@ impl Simulation {
             self.request_rebuild().await;
         }
         self.wait_until_settled().await?;
+        self.world.history.lock().settled_at = Some(self.get_store().get_time());
         let flushed_at = Instant::now();
         self.flush_writes().await;
         ensure!(flushed_at.elapsed() < MAX_RESPONSE_TIME, "a flush without pending rows was slow");

@@ -5,10 +5,14 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 use vlake_sim::{Config, CrashMode, CrashPoint, run_crash_scenario, run_random_scenario};
 
-use crate::support::assert_recall;
+use crate::support::{RECALL_PHASES, assert_recall, count_recall_results};
+
+/// A phase of one run is judged by itself if it has this many results.
+const MIN_RECALL_RESULT_COUNT: u64 = 100;
 
 /// Each must be above zero, or the runs have stopped reaching what they are meant to test.
 const REQUIRED_COUNTERS: [&str; 29] = [
+    "committed_keys",
     "compactions",
     "deferred_writes",
     "erased_rows",
@@ -18,7 +22,6 @@ const REQUIRED_COUNTERS: [&str; 29] = [
     "filtered_searches/false",
     "filtered_searches/true",
     "lost_unsynced_objects",
-    "recall_results",
     "repeated_searches",
     "rows_by_id",
     "store_faults/applied_but_failed",
@@ -40,51 +43,49 @@ const REQUIRED_COUNTERS: [&str; 29] = [
     "vlake_query_peer_scans_total",
 ];
 
-#[test]
-fn promises_hold_under_random_faults() {
-    let reports: Vec<_> =
-        (0..200).into_par_iter().map(|seed| run_random_scenario(Config::generate(seed))).collect();
+/// Runs each of `configs`, and checks its promises and the recall. Each of `required_counters` must
+/// be above zero in a run.
+fn check_random_runs(configs: impl Iterator<Item = Config>, required_counters: &[&str]) {
+    let run_config = |config: Config| (config.seed, run_random_scenario(config));
+    let reports: Vec<_> = Vec::from_iter(configs).into_par_iter().map(run_config).collect();
     let mut totals = BTreeMap::<String, u64>::new();
-    for (seed, report) in reports.iter().enumerate() {
+    for (seed, report) in reports {
         assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
         // The mean of all runs would hide one table with a low recall.
-        if report.counters.get("recall_results") >= Some(&300) {
-            assert_recall(&report.counters);
+        for phase in RECALL_PHASES {
+            if count_recall_results(&report.counters, phase) >= MIN_RECALL_RESULT_COUNT {
+                assert_recall(&report.counters, phase);
+            }
         }
-        report
-            .counters
-            .iter()
-            .for_each(|(name, count)| *totals.entry(name.clone()).or_default() += count);
+        for (name, count) in report.counters {
+            *totals.entry(name).or_default() += count;
+        }
     }
-    for name in REQUIRED_COUNTERS {
-        assert!(totals.get(name) > Some(&0), "no run reached {name}");
+    for name in required_counters {
+        assert!(totals.get(*name) > Some(&0), "no run reached {name}");
     }
-    assert_recall(&totals);
+    RECALL_PHASES.into_iter().for_each(|phase| assert_recall(&totals, phase));
+}
+
+#[test]
+fn promises_hold_under_random_faults() {
+    check_random_runs((0..200).map(Config::generate), &REQUIRED_COUNTERS);
 }
 
 #[test]
 fn promises_hold_for_pending_writes_under_random_faults() {
-    let run_seed = |seed: u64| {
-        let report = run_random_scenario(Config::generate(seed).with_small_scan_budget());
-        assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
-        report.counters
-    };
-    let counters: Vec<_> = (1000..1040).into_par_iter().map(run_seed).collect();
-    for name in ["vlake_released_rows_total", "vlake_indexer_rebuilds_total/load"] {
-        assert!(counters.iter().any(|it| it.get(name) > Some(&0)), "no run reached {name}");
-    }
+    let configs = (1000..1040).map(|seed| Config::generate(seed).with_small_scan_budget());
+    let large_configs = configs.clone().filter(|config| config.seed % 3 == 2);
+    check_random_runs(
+        configs.chain(large_configs.map(Config::with_large_index_machines)),
+        &["vlake_released_rows_total", "vlake_indexer_rebuilds_total/load"],
+    );
 }
 
 #[test]
 fn promises_hold_on_machines_of_different_sizes() {
-    let run_seed = |seed: u64| {
-        let report = run_random_scenario(Config::generate(seed).with_mixed_sizes());
-        assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
-        report.counters
-    };
-    let counters: Vec<_> = (2000..2040).into_par_iter().map(run_seed).collect();
-    let name = "vlake_indexer_rebuilds_total/load";
-    assert!(counters.iter().any(|it| it.get(name) > Some(&0)), "no run reached {name}");
+    let configs = (2000..2040).map(|seed| Config::generate(seed).with_mixed_sizes());
+    check_random_runs(configs, &["vlake_indexer_rebuilds_total/load"]);
 }
 
 #[test]

@@ -15,6 +15,8 @@ use vlake_storage::{Fault, Request, RequestKind, Store};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const LOADED_IDS: Range<i64> = 0..200;
+/// Before and after the index has settled at the end of a run.
+pub const RECALL_PHASES: [&str; 2] = ["faults", "settled"];
 
 /// Each seed gives the scenario other latencies and another interleaving.
 const SEEDS: Range<u64> = 0..3;
@@ -47,15 +49,26 @@ pub fn run_scenario_with_seeds(
             simulation.require_progress().await
         });
         assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
-        assert_recall(&report.counters);
+        assert_recall(&report.counters, "settled");
+        if count_recall_results(&report.counters, "faults") > 0 {
+            assert_recall(&report.counters, "faults");
+        }
     }
 }
 
-pub fn assert_recall(counters: &BTreeMap<String, u64>) {
-    let [hit_count, result_count] =
-        ["recall_hits", "recall_results"].map(|name| counters.get(name).copied().unwrap_or(0));
-    assert!(result_count > 0, "no search measured recall");
-    assert!(100 * hit_count >= 95 * result_count, "recall is {hit_count} of {result_count}");
+/// The results that have measured recall in `phase`, one of [`RECALL_PHASES`].
+pub fn count_recall_results(counters: &BTreeMap<String, u64>, phase: &str) -> u64 {
+    counters.get(&format!("recall_results/{phase}")).copied().unwrap_or(0)
+}
+
+pub fn assert_recall(counters: &BTreeMap<String, u64>, phase: &str) {
+    let result_count = count_recall_results(counters, phase);
+    assert!(result_count > 0, "no search measured recall in phase {phase}");
+    let hit_count = counters[&format!("recall_hits/{phase}")];
+    assert!(
+        100 * hit_count >= 95 * result_count,
+        "recall in phase {phase} is {hit_count} of {result_count}"
+    );
 }
 
 pub async fn append_rows(simulation: &Simulation, ids: Range<i64>) -> SnapshotId {
