@@ -7,4 +7,8 @@ That of 081f52b gets it too. No row is duplicated. Small Parquet files, `.npy` a
 
 **Cause** (from reading). 0.1.0 sent such a file as Arrow batches. Since 0602b32 the parts have other bytes under the same keys.
 
-**Not fixed**, and no fix was tried. Finish such a load with the command of 0.1.0, or run it with `--upsert` and without the key. It has no test.
+**Not fixed**, and no fix was tried: it needs the parts of 0.1.0, byte for byte.
+Finish such a load with the command of 0.1.0, or run it with `--upsert` and without the key.
+
+**Test.** `test_keyed_ingest_of_the_first_release_can_be_repeated` in `python/tests/test_key_upgrade.py`, an expected failure on a store that 0.1.0 wrote.
+It fails CI if the repeat adds a row.

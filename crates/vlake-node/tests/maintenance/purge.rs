@@ -198,6 +198,28 @@ async fn purge_ends_and_stays_done_while_short_lived_standalone_nodes_start() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the purge is no longer done")]
+async fn purge_stays_done_while_a_slow_standalone_node_starts() {
+    let node = TestNode::start(&Role::ALL).await;
+    node.append_rows(0..10).await;
+    node.delete_rows(7..8).await;
+    node.node.purge_table(TABLE, WAIT).await.unwrap();
+    let job_store = node.store.create_handle();
+    job_store.0.set_fault_hook(|request| {
+        let create_delay = || Fault::PauseBefore(Box::pin(sleep(Duration::from_secs(2))));
+        request.path.contains("/log/").then(create_delay)
+    });
+    let check_status = async {
+        for _ in 0..60 {
+            sleep(Duration::from_millis(500)).await;
+            let status = node.node.get_purge_status(TABLE).await.unwrap();
+            assert_eq!(status.phase, PurgePhase::Done, "the purge is no longer done");
+        }
+    };
+    tokio::join!(job_store.start_node_with(&[Role::Query], 10, true), check_status);
+}
+
+#[tokio::test(start_paused = true)]
 async fn purge_is_done_on_a_standalone_node_beside_a_cluster_without_an_index_node() {
     for role in [Role::Query, Role::Ingest] {
         let store = TestStore::new();
